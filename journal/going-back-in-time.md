@@ -6,8 +6,11 @@ issued since is then issued again: packets, terms, revocation versions, epochs a
 ## The rule
 
 A leader that has been replaced also finds its peers ahead of it. The difference is that it cannot commit. So a leader acts on such evidence
-by changing its state, and whatever follows from that leaves only after the commit, as all outputs do. No clock and no flag from the host is involved,
+by changing its state, and whatever follows from that leaves only after the commit, as all outputs do. No clock is involved,
 and the same code serves a resume, a restore, and a majority that lost its disks.
+
+That is not enough for outside effects. Every witness may have gone back too, and by the time that one answers, the outbox has sent. So the host also tells each leader
+when its group was last resumed (`Machine.resumed`), and the first that hears of a resume counts it as a setback at once.
 
 ## Calls
 
@@ -64,6 +67,18 @@ A partition may lack any part of the repairs after the last that it knows to be 
 Several repairs in one epoch give a serial replay under the same rulings, but not always the same questions: an action in question keeps its last run, and
 the runs in between never happened there.
 
+## What others have built on lost work
+
+Each setback says from which clock value on the partition may have lost actions, and always leads to a redo. In it, every partition reads its own history from there (`LossScan`).
+
+- A look-up or a citation of that partition is asked for again. To ask a person about each reader was the other option, but the lost write's author is unknown, so they could not tell a revoked agent's price from a sound one.
+- A posting from that partition is undone if its sender is gone, as a call is.
+- A posting to that partition is sent again. The outbox forgets what it has delivered, and a delivery can come any time after its action, so history cannot say which postings ran when. Each sender therefore keeps
+  a copy under the position where it ran (`SentPostings`). The receiver queues them, and skips those whose key it has, at any age (`Reposts`).
+
+A call that may have run before carries a mark, and so do the calls that it makes (`Delivery.again`). Beside the fetched ones, those are the calls that waited in the survivor's log,
+and from each caller the first two seconds of those that were not acknowledged (`CallsInDoubt`). To mark all that piled up during the outage would ask about every one of their effects.
+
 ## The coordinator
 
 It cannot wait for every partition before it takes an order, since a revocation must work during an outage. So its new numbers may collide with lost
@@ -84,5 +99,7 @@ Giving the lost orders again was the other option. The log does not have a plan'
 | A partition that went back | It tells the peers that noticed of every changed cell from then on, whether they read it or not |
 | A redo | It publishes nothing until every partition has been through its revised actions. An interrupted repair's counts leave out what it had published, and it needs approval again if it had a limit |
 | The coordinator's new leader | One batch, and one round trip before a partition obeys it. 20 bytes stay for each leader |
+| Each posting | One more stored value at its sender, with its payload, until history expires |
+| Any setback | A redo, which needs every partition, and reads each one's history since the loss. Postings from before 0.4.0 have no copy |
 | A callee that went back | It takes no calls from that caller until it has read the caller's history since its last call |
 | Formats | New keys in value format 3, and new frames in link protocol 3 |

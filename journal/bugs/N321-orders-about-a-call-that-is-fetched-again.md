@@ -11,7 +11,7 @@ and the repair said `done`.
 
 **Fix.** A partition that drafts a call under a new order tells the caller, which notes that with the epoch's revisions and tells its own caller (`OrderTrail`).
 A [redo](../going-back-in-time.md#repairs) tells the notes back. If the call has another position by then, or gets one later, a follow-up repair asks a person (`OrphanedOrders`,
-cause `order-lost`). The question names the repair and the action that it had ruled on.
+cause `run-lost`). The question names the repair and the action that it had ruled on.
 
 | Option | |
 |---|---|

@@ -8,6 +8,7 @@ import dev.unpick.core.control.Version;
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.core.partition.Parts;
+import dev.unpick.core.partition.SentPostings;
 import dev.unpick.core.repair.Repairs;
 import dev.unpick.core.revocation.Gossip;
 import dev.unpick.core.revocation.RevocationLog;
@@ -150,6 +151,7 @@ final class Liaison {
     }
     stamp.setLazily(mandate.stamp());
     gossip.directed(now);
+    realignment.alibi().heeded();
     earlierFailures.directed();
     if (isEnlisted()) {
       obeyed.setLazily(directive.version());
@@ -184,6 +186,7 @@ final class Liaison {
     }
     if (standing.horizon() != before.horizon()) {
       parts.history().expireBefore(expiredBefore());
+      SentPostings.expireBefore(parts.staging(), standing.horizon());
       outbox.expire(standing.horizon());
     }
     news |= !standing.equals(before);
@@ -255,7 +258,8 @@ final class Liaison {
             stamp.get(),
             standing,
             revocations.digest(),
-            realignment.alibi().lastSetback());
+            realignment.alibi().lastSetback(),
+            realignment.alibi().lostAfter());
     parts
         .post()
         .send(

@@ -53,6 +53,12 @@ public interface Machine {
         conversion, start -> open(group, catalog, settings, store, term, start, workers));
   }
 
+  /**
+   * Says when the group was last resumed, or 0. The host calls it before anything else. The first
+   * leader after that may lack work whose outside effects have left.
+   */
+  default void resumed(long lineage, long now) {}
+
   /** Takes a command. Exactly one {@link Output.Respond} with its ticket follows, now or later. */
   void submit(long ticket, Command command, long now);
 

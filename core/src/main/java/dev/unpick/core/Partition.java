@@ -8,17 +8,20 @@ import dev.unpick.core.history.Sweeper;
 import dev.unpick.core.link.Delivery;
 import dev.unpick.core.link.Envelope;
 import dev.unpick.core.link.Frame;
+import dev.unpick.core.link.Posting;
 import dev.unpick.core.live.CallRecovery;
 import dev.unpick.core.live.Inbox;
 import dev.unpick.core.live.LookAhead;
 import dev.unpick.core.live.Lookups;
 import dev.unpick.core.live.Reading;
+import dev.unpick.core.live.Reposts;
 import dev.unpick.core.live.Requests;
 import dev.unpick.core.live.Runner;
 import dev.unpick.core.live.SentCalls;
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.core.partition.CodeWatch;
 import dev.unpick.core.partition.Parts;
+import dev.unpick.core.partition.SentPostings;
 import dev.unpick.core.query.Queries;
 import dev.unpick.core.repair.Repairs;
 import dev.unpick.core.state.Backlog;
@@ -44,7 +47,7 @@ import java.util.function.Supplier;
 /**
  * One partition's leader. It wires the live path, repair and the outbox together, and routes input.
  */
-final class Partition implements Machine, Outbox.Host {
+final class Partition implements Machine, Outbox.Host, Repairs.Host {
   private final Parts parts;
   private final Outbox outbox;
   private final Repairs repairs;
@@ -53,6 +56,7 @@ final class Partition implements Machine, Outbox.Host {
   private final LookAhead lookAhead;
   private final Reading reading;
   private final Requests requests;
+  private final Reposts reposts;
   private final Inbox inbox;
   private final SentCalls sentCalls;
   private final CallRecovery recovery;
@@ -70,7 +74,7 @@ final class Partition implements Machine, Outbox.Host {
     outbox =
         new Outbox(
             parts.staging(), parts.post(), parts.catalog(), parts.id(), parts.settings(), this);
-    repairs = new Repairs(parts, outbox, this::requestVerdict);
+    repairs = new Repairs(parts, outbox, this);
     lookups = new Lookups(parts, repairs);
     reading = new Reading(parts, repairs);
     lookAhead = new LookAhead(parts);
@@ -82,6 +86,7 @@ final class Partition implements Machine, Outbox.Host {
     inbox = new Inbox(parts, repairs, lookups, runner, outbox, recovery);
     sentCalls = new SentCalls(parts);
     requests = new Requests(parts, repairs, lookups, runner, liaison::isBlocked);
+    reposts = new Reposts(parts, requests, liaison::requestVerdict);
     sweeper =
         new Sweeper(
             parts.staging(),
@@ -96,6 +101,14 @@ final class Partition implements Machine, Outbox.Host {
     codeWatch = new CodeWatch(parts, liaison::requestVerdict);
     changes = new ChangeLog(parts.staging());
     queries = new Queries(parts, repairs, outbox, changes, liaison::isBlocked);
+  }
+
+  @Override
+  public void resumed(long lineage, long now) {
+    if (realignment.alibi().isFirstOf(lineage, now)) {
+      repairs.wentBack();
+      inbox.resumed(now);
+    }
   }
 
   @Override
@@ -125,6 +138,14 @@ final class Partition implements Machine, Outbox.Host {
           respond(
               ticket,
               () -> Reply.refuse(Problem.REVOKED, order.author().principal() + " is revoked"));
+      case OutboxCommand.Attempted report -> {
+        OutboxCommand.Posted posted = report.posted();
+        if (posted != null) {
+          SentPostings.add(
+              parts.staging(), new Posting(posted.action().position(), posted.request()));
+        }
+        parts.post().respond(ticket, outbox.submit(report, now));
+      }
       case OutboxCommand effect -> parts.post().respond(ticket, outbox.submit(effect, now));
       case Command.Vouch vouch -> respond(ticket, () -> vouch.answer(liaison::isBlocked));
       case Control _, Command.ListVerdicts _, AuditCommand _ ->
@@ -249,6 +270,7 @@ final class Partition implements Machine, Outbox.Host {
     letIn(now);
     doorstep.tick(now);
     requests.tick(now);
+    reposts.tick();
     inbox.tick(now);
     lookAhead.tick();
     changes.tick(now);
@@ -261,9 +283,10 @@ final class Partition implements Machine, Outbox.Host {
   @Override
   public boolean work(long now) {
     boolean calls = inbox.work(now);
+    boolean postings = reposts.work(now);
     boolean receipts = reading.work();
     lookups.flush(now);
-    return (parts.deployments().canRepair() && repairs.work(now)) || calls || receipts;
+    return (parts.deployments().canRepair() && repairs.work(now)) || calls || postings || receipts;
   }
 
   @Override
@@ -340,6 +363,11 @@ final class Partition implements Machine, Outbox.Host {
   public String inputOf(Position result) {
     Revised stored = Objects.requireNonNull(parts.history().get(result));
     return (stored.current().isCancelled() ? stored.action().run() : stored.current()).input();
+  }
+
+  @Override
+  public void repost(Posting posting) {
+    reposts.add(posting);
   }
 
   @Override

@@ -20,11 +20,17 @@ final class Upgrading implements Machine {
   private final Map<Long, Command> waiting = new LinkedHashMap<>();
 
   private long lastNow;
+  private long lineage;
   private @Nullable Machine machine;
 
   Upgrading(Staging conversion, LongFunction<Machine> openAt) {
     this.conversion = conversion;
     this.openAt = openAt;
+  }
+
+  @Override
+  public void resumed(long lineage, long now) {
+    this.lineage = lineage;
   }
 
   @Override
@@ -81,6 +87,7 @@ final class Upgrading implements Machine {
     if (machine == null) {
       Machine opened = openAt.apply(lastNow);
       machine = opened;
+      opened.resumed(lineage, lastNow);
       waiting.forEach((ticket, command) -> opened.submit(ticket, command, lastNow));
       waiting.clear();
     } else {

@@ -29,6 +29,7 @@ public final class Group {
   private @Nullable Catalog oldCatalog;
   private List<Catalog> replicas = List.of();
   private long term;
+  private long lineage;
   private long skewMicros;
   private long storeReads;
   private boolean commitsHeld;
@@ -115,15 +116,19 @@ public final class Group {
               cluster,
               this,
               catalog,
-              workers ->
-                  Machine.open(
-                      number,
-                      catalog,
-                      cluster.settings(),
-                      new CountingStore(store, reads -> storeReads += reads),
-                      ++term,
-                      wallClock(),
-                      workers));
+              workers -> {
+                Machine machine =
+                    Machine.open(
+                        number,
+                        catalog,
+                        cluster.settings(),
+                        new CountingStore(store, reads -> storeReads += reads),
+                        ++term,
+                        wallClock(),
+                        workers);
+                machine.resumed(lineage, wallClock());
+                return machine;
+              });
     }
   }
 
@@ -154,8 +159,8 @@ public final class Group {
   }
 
   /**
-   * Kills the leader and forgets all that came after a point, as a resume or a restore does. The
-   * group stays down until {@link #start}.
+   * Kills the leader and forgets all that came after a point, as a restore does. The group stays
+   * down until {@link #start}.
    */
   public void goBackTo(Point point) {
     stop(0);
@@ -163,6 +168,12 @@ public final class Group {
     term = point.term;
     store = new MemoryStore();
     log.forEach(store::apply);
+  }
+
+  /** The same as {@link #goBackTo}, but its next leader is told, as after a resume. */
+  public void resumeFrom(Point point) {
+    goBackTo(point);
+    lineage++;
   }
 
   /** Loses the oldest proposal and commits the later ones, which must then be void. */

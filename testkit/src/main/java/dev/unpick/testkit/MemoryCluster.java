@@ -216,25 +216,25 @@ public final class MemoryCluster {
     if (attempt.verb() != Attempt.Verb.LOOK_UP) {
       lastActivity = timeline.now();
     }
-    Consumer<Outcome> back =
-        outcome -> {
-          if (outcome.kind() == Outcome.Kind.DONE) {
+    Consumer<OutboxCommand.Attempted> back =
+        report -> {
+          if (report.outcome().kind() == Outcome.Kind.DONE) {
             lastActivity = timeline.now();
           }
-          timeline.after(
-              conditions.receiverDelay(group), () -> answer.accept(attempt.ended(outcome)));
+          timeline.after(conditions.receiverDelay(group), () -> answer.accept(report));
         };
     timeline.after(conditions.receiverDelay(group), () -> carryOut(group, attempt, back));
   }
 
-  private void carryOut(int group, Attempt attempt, Consumer<Outcome> back) {
+  private void carryOut(int group, Attempt attempt, Consumer<OutboxCommand.Attempted> back) {
     if (group(group).wallClock() > attempt.notAfterMicros()) {
-      back.accept(Outcome.notSent("Its deadline passed before it could start", 0));
+      back.accept(attempt.ended(Outcome.notSent("Its deadline passed before it could start", 0)));
     } else if (attempt.target() instanceof Attempt.Inside inside) {
       group(inside.partition())
-          .submit(attempt.invocation(inside), reply -> back.accept(Outcome.of(reply)));
+          .submit(
+              attempt.invocation(inside), reply -> back.accept(attempt.answered(inside, reply)));
     } else {
-      back.accept(receiver.attempt(attempt));
+      back.accept(attempt.ended(receiver.attempt(attempt)));
     }
   }
 }

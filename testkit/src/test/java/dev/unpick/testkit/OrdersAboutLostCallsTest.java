@@ -166,11 +166,7 @@ final class OrdersAboutLostCallsTest {
 
   private Decision theQuestion() {
     List<Decision> open = questions();
-    assertThat(open)
-        .extracting(Decision::group)
-        .singleElement()
-        .asString()
-        .startsWith("order-lost");
+    assertThat(open).extracting(Decision::group).singleElement().asString().startsWith("run-lost");
     return open.getFirst();
   }
 

@@ -37,9 +37,9 @@ final class PartitionGoesBackTest {
 
     assertBothHold("abfg");
     assertThat(unpick.repairs())
-        .singleElement()
-        .extracting(RepairView::state)
-        .isEqualTo(RepairView.State.DONE);
+        .allMatch(repair -> repair.state() == RepairView.State.DONE)
+        .extracting(repair -> repair.orders().getFirst().command())
+        .containsExactly("redo", "follow-up");
     assertThatRevocationsWork();
   }
 

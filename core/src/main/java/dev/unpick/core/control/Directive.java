@@ -118,13 +118,15 @@ public record Directive(
    * @param givenBy the one whose verdicts the brief has
    * @param reinstates whether any of them does
    * @param mayHaveLeft whether the outside effects that it changes may have been sent before
+   * @param lostAfter by partition, the clock value after which it may have lost actions
    */
   public record Redo(
       long fromEpoch,
       List<Redone> repairs,
       long givenBy,
       boolean reinstates,
-      boolean mayHaveLeft) {}
+      boolean mayHaveLeft,
+      @Nullable Map<Integer, Long> lostAfter) {}
 
   /** A repair, and the patches that it makes or ends. */
   public record Redone(long repair, List<Ruling> patches) {}

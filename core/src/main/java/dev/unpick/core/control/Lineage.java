@@ -62,16 +62,22 @@ public final class Lineage {
    * @param obeyed of the last directive that the partition has obeyed
    * @param digest see {@link RevocationLog#digest}
    * @param lastSetback rises whenever it finds that it has lost some of its history
+   * @param lostAfter what it has lost then was after this clock value
    */
   public record Footing(
-      Stamp own, Stamp obeyed, Directive.Standing standing, long digest, long lastSetback) {
+      Stamp own,
+      Stamp obeyed,
+      Directive.Standing standing,
+      long digest,
+      long lastSetback,
+      long lostAfter) {
     public static final Codec<Footing> CODEC =
         new Codec<>(
             (out, it) -> {
               Stamp.CODEC.writer().accept(out, it.own);
               Stamp.CODEC.writer().accept(out, it.obeyed);
               ControlCodec.STANDING.writer().accept(out, it.standing);
-              out.signed(it.digest).number(it.lastSetback);
+              out.signed(it.digest).number(it.lastSetback).number(it.lostAfter);
             },
             in ->
                 new Footing(
@@ -79,6 +85,7 @@ public final class Lineage {
                     Stamp.CODEC.reader().apply(in),
                     ControlCodec.STANDING.reader().apply(in),
                     in.signed(),
+                    in.number(),
                     in.number()));
   }
 

@@ -116,7 +116,8 @@ final class Briefs {
                 withRedone().map(each -> new Directive.Redone(each.id, patchesOf(each))).toList(),
                 source.id,
                 withRedone().anyMatch(each -> !each.rulingsOf(Ruling.Reinstate.class).isEmpty()),
-                repair.redo.mayHaveLeft()));
+                repair.redo.mayHaveLeft(),
+                repair.redo.lostAfter()));
   }
 
   private Stream<Repair> withRedone() {

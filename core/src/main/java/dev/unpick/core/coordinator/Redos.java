@@ -9,8 +9,11 @@ import dev.unpick.model.store.Spaces;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Has repairs done again of which a partition may have lost a part, in a resume or a restore. One
@@ -19,8 +22,7 @@ import java.util.TreeSet;
  */
 final class Redos {
   private static final Control.Author AUTHOR =
-      new Control.Author(
-          "$unpick", "A resume or a restore may have lost a part of earlier repairs", "");
+      new Control.Author("$unpick", "A resume or a restore may have lost earlier work", "");
 
   private final Docket docket;
   private final Shelf<Long, Long> doneByEpoch;
@@ -32,13 +34,19 @@ final class Redos {
    * @param rulings how many they have together
    * @param principals those whose revocations were changed by repairs that are not on record
    * @param mayHaveLeft whether outside effects that they changed may have been sent
+   * @param lostAfter by partition, the clock value after which it may have lost actions
    */
   record Redo(
       long fromEpoch,
       List<Long> repairs,
       int rulings,
       List<String> principals,
-      boolean mayHaveLeft) {}
+      boolean mayHaveLeft,
+      @Nullable Map<Integer, Long> lostAfter) {
+    Map<Integer, Long> losses() {
+      return Objects.requireNonNullElse(lostAfter, Map.of());
+    }
+  }
 
   Redos(Staging staging, Docket docket) {
     this.docket = docket;
@@ -51,27 +59,31 @@ final class Redos {
   }
 
   /** A partition has lost some of its history, and knows the epochs up to one to be done. */
-  void partitionWentBack(long lastDone, long now) {
+  void partitionWentBack(int partition, long lostAfter, long lastDone, long now) {
     docket.open().stream().filter(repair -> !repair.mayHavePublished()).forEach(docket::redraft);
-    Repair next = docket.applying();
-    if (lastDone < docket.books().lastDone || (next != null && next.mayHavePublished())) {
-      begin(lastDone + 1, List.of(), false, now);
-    }
+    begin(lastDone + 1, List.of(), false, Map.of(partition, lostAfter), now);
   }
 
   /**
    * @param unrecorded whether some of the epochs from that one on were done in a lost history
    */
-  void begin(long fromEpoch, Collection<String> principals, boolean unrecorded, long now) {
+  void begin(
+      long fromEpoch,
+      Collection<String> principals,
+      boolean unrecorded,
+      Map<Integer, Long> losses,
+      long now) {
     Repair repair = carrier(now);
     Redo earlier =
         Objects.requireNonNullElse(
-            repair.redo, new Redo(Long.MAX_VALUE, List.of(), 0, List.of(), false));
+            repair.redo, new Redo(Long.MAX_VALUE, List.of(), 0, List.of(), false, null));
     long from = Math.min(fromEpoch, earlier.fromEpoch);
     from = repair.epoch == 0 ? from : Math.min(from, repair.epoch);
     var names = new TreeSet<>(principals);
     names.addAll(earlier.principals);
     boolean mayHaveLeft = unrecorded || earlier.mayHaveLeft;
+    var lostAfter = new TreeMap<>(losses);
+    earlier.losses().forEach((partition, clock) -> lostAfter.merge(partition, clock, Math::min));
     var ids = new ArrayList<Long>();
     int rulings = 0;
     for (long epoch = docket.books().lastDone; epoch >= from; epoch--) {
@@ -85,11 +97,15 @@ final class Redos {
           from = Math.min(from, done.redo.fromEpoch);
           names.addAll(done.redo.principals);
           mayHaveLeft |= done.redo.mayHaveLeft;
+          done.redo
+              .losses()
+              .forEach((partition, clock) -> lostAfter.merge(partition, clock, Math::min));
         }
       }
     }
     repair.redo =
-        new Redo(from, List.copyOf(ids.reversed()), rulings, List.copyOf(names), mayHaveLeft);
+        new Redo(
+            from, List.copyOf(ids.reversed()), rulings, List.copyOf(names), mayHaveLeft, lostAfter);
     if (redoesWithheld(repair)) {
       repair.outsideLimit = 0L;
     }

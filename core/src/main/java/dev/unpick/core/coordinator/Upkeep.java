@@ -53,7 +53,7 @@ final class Upkeep {
     Repair applying = docket.applying();
     if (applying != null) {
       lastApplied = now;
-      lastFollowUp = isFollowUp(applying) ? now : lastFollowUp;
+      lastFollowUp = isFollowUp(applying) && applying.redo == null ? now : lastFollowUp;
       return;
     }
     if (Math.abs(now - lastApplied) >= FOLLOW_UP_MICROS

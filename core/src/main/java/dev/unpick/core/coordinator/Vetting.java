@@ -77,7 +77,7 @@ final class Vetting {
       vetted.put(partition, footing.obeyed());
       if (footing.lastSetback() > Objects.requireNonNullElse(setbacks.get(partition), 0L)) {
         setbacks.put(partition, footing.lastSetback());
-        heedSetback(partition, report, now);
+        heedSetback(partition, report, footing.lostAfter(), now);
       }
       return true;
     }
@@ -92,7 +92,7 @@ final class Vetting {
   }
 
   /** No leader of the partition has obeyed a directive since it went back. */
-  private void heedSetback(int partition, Report report, long now) {
+  private void heedSetback(int partition, Report report, long lostAfter, long now) {
     Books books = docket.amend();
     Report last = reports.of(partition);
     if (last == null || last.version().tenure() != report.version().tenure()) {
@@ -105,7 +105,7 @@ final class Vetting {
         books.nettingLostThrough.put(service.firstPartition() + index, books.lastDone);
       }
     }
-    redos.partitionWentBack(report.lastDone(), now);
+    redos.partitionWentBack(partition, lostAfter, report.lastDone(), now);
   }
 
   /** The numbers count too, since a store of value format 2 has no stamp. */
@@ -148,6 +148,7 @@ final class Vetting {
           lastDone + 1,
           changed.stream().map(PrincipalState::principal).toList(),
           lastDone < docket.books().lastDone,
+          Map.of(),
           now);
     }
   }

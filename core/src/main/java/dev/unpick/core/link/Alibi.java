@@ -26,7 +26,23 @@ public final class Alibi {
   /** By witness, the last lost stamp that has been counted as a setback. */
   private final Shelf<Integer, Stamp> admitted;
 
-  public Alibi(Staging staging, Post post, Clock clock, long term, long now) {
+  private final Register<Long> lineage;
+
+  /** Its setbacks have lost only actions after this clock value, but for those that were heeded. */
+  private final Register<Long> lostAfter;
+
+  private final Register<Long> heeded;
+  private final long confirmed;
+
+  /**
+   * @param confirmed a clock value up to which this leader's store has lost nothing. It is 0 only
+   *     if the store is empty
+   */
+  public Alibi(Staging staging, Post post, Clock clock, long confirmed, long term, long now) {
+    this.confirmed = confirmed;
+    lineage = staging.register(Spaces.PACKETS, 'N', Codec.NUMBER, 0L);
+    lostAfter = staging.register(Spaces.PACKETS, 'B', Codec.NUMBER, 0L);
+    heeded = staging.register(Spaces.PACKETS, 'D', Codec.NUMBER, 0L);
     this.post = post;
     this.clock = clock;
     tenures = new Tenures(staging, Spaces.PACKETS, term, 0, now);
@@ -49,13 +65,43 @@ public final class Alibi {
     return setbacks.get();
   }
 
+  public long lostAfter() {
+    return lostAfter.get();
+  }
+
+  /** The coordinator has answered a report of this leader. */
+  public void heeded() {
+    if (heeded.get() < setbacks.get()) {
+      heeded.setLazily(setbacks.get());
+    }
+  }
+
+  /** Returns whether no earlier leader knew of a resume. It counts as a setback then. */
+  public boolean isFirstOf(long resume, long now) {
+    boolean first = resume > lineage.get();
+    if (first) {
+      lineage.set(resume);
+    }
+    // A resume also founds groups. If one that is empty has lost anything, a witness says so.
+    if (!first || confirmed == 0) {
+      return false;
+    }
+    noteSetback(now);
+    return true;
+  }
+
+  private void noteSetback(long now) {
+    lostAfter.set(heeded.get() < setbacks.get() ? Math.min(lostAfter.get(), confirmed) : confirmed);
+    setbacks.set(Math.max(setbacks.get() + 1, now));
+  }
+
   /** Returns whether the witness has just shown such a loss. */
   public boolean answer(int witness, Frame.Challenge challenge, long now) {
     Stamp heard = challenge.heard();
     boolean lost = !tenures.includes(heard) && !heard.equals(admitted.get(witness));
     if (lost) {
       admitted.put(witness, heard);
-      setbacks.set(Math.max(setbacks.get() + 1, now));
+      noteSetback(now);
       // The wall clock may have yet to reach the lost positions, which must not be used again.
       clock.advance(heard.mark() + UNSTAMPED_MICROS);
     }

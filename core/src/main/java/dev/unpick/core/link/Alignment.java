@@ -136,6 +136,11 @@ public final class Alignment {
     }
   }
 
+  /** A clock value before any action that a silent peer may show to be lost. */
+  public long confirmed(long ifNone) {
+    return unconfirmed.get().values().stream().mapToLong(at -> at.clock).min().orElse(ifNone);
+  }
+
   /** The peers that have yet to answer this leader. */
   public Set<Integer> silent() {
     return Collections.unmodifiableSet(unconfirmed.get().keySet());

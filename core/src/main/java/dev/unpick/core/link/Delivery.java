@@ -2,21 +2,41 @@ package dev.unpick.core.link;
 
 import dev.unpick.model.Position;
 import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Decoder;
+import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.codec.HistoryCodec;
 import dev.unpick.model.history.Origin;
 import org.jspecify.annotations.Nullable;
 
-/** A call or an effect's result on its way to a handler. */
-public record Delivery(Origin origin, String key, String handler, String input) {
-  public static final Codec<Delivery> CODEC =
-      new Codec<>(
-          (out, delivery) -> {
-            HistoryCodec.ORIGIN.writer().accept(out, delivery.origin);
-            out.text(delivery.key).text(delivery.handler).text(delivery.input);
-          },
-          in ->
-              new Delivery(
-                  HistoryCodec.ORIGIN.reader().apply(in), in.text(), in.text(), in.text()));
+/**
+ * A call or an effect's result on its way to a handler.
+ *
+ * @param again it may have run before, in a history that is lost. Its outside effects then left
+ *     under keys that are lost too, and so did those of its own calls
+ */
+public record Delivery(Origin origin, String key, String handler, String input, boolean again) {
+  public static final Codec<Delivery> CODEC = new Codec<>(Delivery::write, Delivery::read);
+
+  private static final int AGAIN = 64;
+
+  public Delivery(Origin origin, String key, String handler, String input) {
+    this(origin, key, handler, input, false);
+  }
+
+  public Delivery againIf(boolean mayHaveRun) {
+    return mayHaveRun ? new Delivery(origin, key, handler, input, true) : this;
+  }
+
+  private static void write(Encoder out, Delivery delivery) {
+    HistoryCodec.ORIGIN.writer().accept(delivery.again ? out.number(AGAIN) : out, delivery.origin);
+    out.text(delivery.key).text(delivery.handler).text(delivery.input);
+  }
+
+  private static Delivery read(Decoder in) {
+    int tag = in.count();
+    Origin origin = HistoryCodec.readOrigin(tag == AGAIN ? in.count() : tag, in);
+    return new Delivery(origin, in.text(), in.text(), in.text(), tag == AGAIN);
+  }
 
   /** Only a call that is fetched again, and that a repair has withdrawn, has no input. */
   public @Nullable String inputUnlessWithdrawn() {

@@ -64,7 +64,6 @@ public final class CallRecovery {
 
   private final Parts parts;
   private final LongSupplier horizon;
-  private final FetchedCalls fetchedCalls;
   private final Consumer<Ruling.Verdict> followUps;
   private final Register<Map<Integer, Search>> searches;
 
@@ -79,7 +78,6 @@ public final class CallRecovery {
   public CallRecovery(Parts parts, LongSupplier horizon, Consumer<Ruling.Verdict> followUps) {
     this.parts = parts;
     this.horizon = horizon;
-    fetchedCalls = new FetchedCalls(parts);
     this.followUps = followUps;
     Codec<Map<Integer, Search>> codec =
         new Codec<>(
@@ -113,11 +111,6 @@ public final class CallRecovery {
     if (clock - markOf(source) > MARK_MICROS) {
       marks.putLazily(source, clock - 1);
     }
-  }
-
-  /** See {@link FetchedCalls#ran}. */
-  boolean mayHaveRunBefore(Action action) {
-    return fetchedCalls.ran(action);
   }
 
   /**
@@ -224,10 +217,7 @@ public final class CallRecovery {
     for (Delivery delivery : page.calls()) {
       var call = (Origin.Called) delivery.origin();
       if (parts.history().call(call.parent(), call.index(), 0) == null) {
-        if (search.lostCalls) {
-          fetchedCalls.add(call.parent(), call.index());
-        }
-        inbox.accept(delivery);
+        inbox.accept(delivery.againIf(search.lostCalls));
       }
     }
     if (page.packets() == 0) {

@@ -46,6 +46,7 @@ public final class Inbox {
   private final Runner runner;
   private final Outbox outbox;
   private final CallRecovery recovery;
+  private final CallsInDoubt inDoubt;
 
   /** The one that has waited longest is first. */
   private final LinkedHashMap<Delivery.Lane, Worker> workers = new LinkedHashMap<>();
@@ -101,7 +102,13 @@ public final class Inbox {
     this.runner = runner;
     this.outbox = outbox;
     this.recovery = recovery;
+    inDoubt = new CallsInDoubt(parts);
     parked = parts.waiting().laneCount();
+  }
+
+  /** This is the first leader after a resume. */
+  public void resumed(long now) {
+    inDoubt.resumed(now);
   }
 
   public void receive(int from, Frame.Packet packet, long now) {
@@ -114,7 +121,7 @@ public final class Inbox {
             .take(
                 (delivery, _) -> {
                   recovery.taken(from, delivery);
-                  arrive(delivery, now);
+                  arrive(delivery.againIf(inDoubt.mayHaveCome(delivery)), now);
                 });
         repairs.callsArrived();
         parkSurplus();
@@ -123,7 +130,7 @@ public final class Inbox {
   }
 
   public void receive(int from, Frame.FoundCalls page, long now) {
-    recovery.receive(from, page, delivery -> arrive(delivery, now), now);
+    recovery.receive(from, page, call -> arrive(call.againIf(inDoubt.isEarlier(call)), now), now);
     repairs.callsArrived();
   }
 
@@ -268,7 +275,7 @@ public final class Inbox {
         worker.reader.forget();
         worker.freshThrough = parts.waiting().lastNumber();
       }
-      if (!run(worker, first.delivery(), true, now)) {
+      if (!run(worker, first.delivery().againIf(inDoubt.wasWaiting(first.number())), true, now)) {
         return;
       }
     }
@@ -324,7 +331,8 @@ public final class Inbox {
             input != null ? input : Objects.requireNonNullElse(delivery.inputUnlessWithdrawn(), ""),
             program,
             List.of(),
-            correction != null && !corrected);
+            correction != null && !corrected,
+            delivery.again());
     long held = parts.staging().heldBytes();
     Runner.Outcome outcome = runner.run(task, worker.reader, now);
     growth.add(parts.staging().heldBytes() - held);
@@ -338,9 +346,6 @@ public final class Inbox {
       }
       if (action.failsUnseen(action.run())) {
         parts.listings().setUndecided(action.position(), true);
-      }
-      if (recovery.mayHaveRunBefore(action)) {
-        outbox.mayHaveLeft(action, now);
       }
       repairs.callRan(delivery, action, corrected);
       if (delivery.origin() instanceof Origin.Result result) {

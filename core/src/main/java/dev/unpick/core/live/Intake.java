@@ -128,7 +128,7 @@ final class Intake {
     String named = KeyReader.checkRowKey(Json.read(invoke.input(), Bundle.class).key());
     String key = RowRef.partitionKey(parts.requireOwn(named));
     return new Runner.Task(
-        origin, key, Action.CITE, 1, invoke.input(), new Program.Cite(), invoke.receipts(), false);
+        origin, key, Action.CITE, 1, invoke.input(), new Program.Cite(), invoke.receipts());
   }
 
   /** Null unless it is a posting that some version takes. */
@@ -174,8 +174,7 @@ final class Intake {
         program.handler().version(),
         invoke.input(),
         program,
-        program.isReadOnly() ? List.of() : invoke.receipts(),
-        false);
+        program.isReadOnly() ? List.of() : invoke.receipts());
   }
 
   private Runner.Task prepare(Origin origin, Command.Edit command, String input, Catalog release) {
@@ -185,7 +184,7 @@ final class Intake {
     Edits.checkDecimals(edit);
     String key = RowRef.partitionKey(parts.requireOwn(edit.key()));
     if (edit.kind() != EditInput.Kind.SAVE) {
-      return new Runner.Task(origin, key, Action.EDIT, 1, input, edit, command.receipts(), false);
+      return new Runner.Task(origin, key, Action.EDIT, 1, input, edit, command.receipts());
     }
     var row = new RowRef(service.tableNumberOrThrow(edit.table().name()), edit.key());
     List<Receipt> reads =
@@ -210,7 +209,6 @@ final class Intake {
         1,
         Json.write(narrowed),
         Edits.compile(release, parts.id(), narrowed),
-        command.receipts(),
-        false);
+        command.receipts());
   }
 }

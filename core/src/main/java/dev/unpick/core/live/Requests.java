@@ -18,6 +18,7 @@ import dev.unpick.model.history.Run;
 import java.util.LinkedHashSet;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +53,7 @@ public final class Requests {
   private final Growth growth = new Growth();
 
   private final class Pending {
-    final long ticket;
+    final Consumer<Reply> client;
     final long arrivedAt;
     long deadline;
     boolean hasWaited;
@@ -62,9 +63,13 @@ public final class Requests {
     final Lookups.Reader reader = lookups.new Reader(now -> attempt(this, now));
 
     Pending(
-        long ticket, long now, Origin.Request origin, Intake.Arrival arrival, Runner.Task task) {
+        Consumer<Reply> client,
+        long now,
+        Origin.Request origin,
+        Intake.Arrival arrival,
+        Runner.Task task) {
       this.arrival = arrival;
-      this.ticket = ticket;
+      this.client = client;
       arrivedAt = now;
       deadline = now + PATIENCE_MICROS;
       this.origin = origin;
@@ -84,6 +89,15 @@ public final class Requests {
   }
 
   public void submit(long ticket, Command.Write write, long now) {
+    submit(write, false, reply -> parts.post().respond(ticket, reply), now);
+  }
+
+  /** For one that has run before, in a history that is lost. */
+  void submitAgain(Command.Write write, Consumer<Reply> client, long now) {
+    submit(write, true, client, now);
+  }
+
+  private void submit(Command.Write write, boolean again, Consumer<Reply> client, long now) {
     var arrival = Intake.Arrival.of(write);
     Origin.Request origin = arrival.origin();
     Runner.Task task = null;
@@ -93,11 +107,11 @@ public final class Requests {
     } catch (Refusal e) {
       // What was once accepted keeps its answer, even if a deployment has since changed the rules.
       Reply first = growth.isFull() ? NO_ROOM : firstAnswer(origin, arrival, task, now);
-      parts.post().respond(ticket, Objects.requireNonNullElse(first, e.refusal()));
+      client.accept(Objects.requireNonNullElse(first, e.refusal()));
       return;
     }
     write.receipts().forEach(receipt -> parts.clock().advance(receipt.clock()));
-    attempt(new Pending(ticket, now, origin, arrival, task), now);
+    attempt(new Pending(client, now, origin, arrival, again ? task.onceMore() : task), now);
   }
 
   private void requireRoom() {
@@ -137,7 +151,7 @@ public final class Requests {
       if (request.hasWaited) { // The first hash of an object takes a call into the JVM.
         waiting.remove(request);
       }
-      parts.post().respond(request.ticket, reply);
+      request.client.accept(reply);
     }
   }
 
@@ -208,12 +222,9 @@ public final class Requests {
       }
       oldest.remove();
       request.reader.abandon();
-      parts
-          .post()
-          .respond(
-              request.ticket,
-              Reply.refuse(
-                  Problem.UNAVAILABLE, "A partition that this request reads has not answered"));
+      request.client.accept(
+          Reply.refuse(
+              Problem.UNAVAILABLE, "A partition that this request reads has not answered"));
     }
   }
 }

@@ -3,6 +3,7 @@ package dev.unpick.core.live;
 import dev.unpick.core.exec.Program;
 import dev.unpick.core.exec.Source;
 import dev.unpick.core.exec.Suspended;
+import dev.unpick.core.link.Delivery;
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.core.partition.Parts;
@@ -42,6 +43,7 @@ public final class Runner {
    *
    * @param program null for a call that was withdrawn. Its input is then the one that was sent
    * @param amended it is a call with an amendment that is not final yet
+   * @param again see {@link Delivery#again}
    */
   record Task(
       Origin origin,
@@ -51,9 +53,25 @@ public final class Runner {
       String input,
       @Nullable Program program,
       List<Receipt> receipts,
-      boolean amended) {
+      boolean amended,
+      boolean again) {
+    Task(
+        Origin origin,
+        String key,
+        String handler,
+        int version,
+        String input,
+        Program program,
+        List<Receipt> receipts) {
+      this(origin, key, handler, version, input, program, receipts, false, false);
+    }
+
+    Task onceMore() {
+      return new Task(origin, key, handler, version, input, program, receipts, amended, true);
+    }
+
     Task running(Program other) {
-      return new Task(origin, key, handler, version, input, other, receipts, amended);
+      return new Task(origin, key, handler, version, input, other, receipts, amended, again);
     }
   }
 
@@ -139,10 +157,13 @@ public final class Runner {
     if (run.isDone() && live.wasLarge() && !parts.settings().largeTurn().getAsBoolean()) {
       return NO_TURN;
     }
-    Action action = commit(header, run, task.program != null && task.program.isFact());
+    Action action = commit(header, run, task);
     admission.committed(action);
     if (!run.effects().isEmpty()) {
       outbox.requested(action, now);
+      if (task.again) {
+        outbox.mayHaveLeft(action, now);
+      }
     }
     return new Committed(action);
   }
@@ -175,7 +196,7 @@ public final class Runner {
     return fetched == null ? List.of() : fetched.suspicions();
   }
 
-  private Action commit(Action header, Run run, boolean isFact) {
+  private Action commit(Action header, Run run, Task task) {
     var writes = new ArrayList<Write>(run.writes().size());
     for (Write write : run.writes()) {
       writes.add(
@@ -183,10 +204,14 @@ public final class Runner {
     }
     run.serials().forEach(serial -> parts.serials().issue(serial.sequence()));
     for (Call call : run.calls()) {
-      parts.calls().send(parts.catalog().targetOf(call), SentCalls.deliveryOf(parts, header, call));
+      parts
+          .calls()
+          .send(
+              parts.catalog().targetOf(call),
+              SentCalls.deliveryOf(parts, header, call).againIf(task.again));
     }
     Action action = header.with(run.withWrites(writes));
-    parts.history().append(action, isFact);
+    parts.history().append(action, task.program != null && task.program.isFact());
     writes.forEach(parts.rows()::apply);
     return action;
   }

@@ -19,7 +19,7 @@ public enum DecisionCause {
   CALL_FAILED("Is a call whose handler failed, so it has had no effect"),
   MAYBE_SLIPPED("May have been made after its principal was revoked"),
   CODE_UNKEPT("Ran with code that was not kept, and may have been edited since"),
-  ORDER_LOST("Has run again as it was sent, and an order about its earlier run is lost"),
+  RUN_LOST("Has run again, since a resume or a restore has lost its first run"),
   LATE("Should have gone out, but it is now late"),
   NO_COMPENSATION("Went out wrong, and cannot be taken back automatically"),
   COMPENSATION_THREW("Went out wrong, and the service failed to make the compensation"),
@@ -123,7 +123,7 @@ public enum DecisionCause {
 
   public List<Option> options() {
     return switch (this) {
-      case CITED_READ_CHANGED, FACT_CHANGED, NOW_REJECTED, FIXED_BY_HAND, ORDER_LOST ->
+      case CITED_READ_CHANGED, FACT_CHANGED, NOW_REJECTED, FIXED_BY_HAND, RUN_LOST ->
           List.of(KEEP, UNDO, REPLACE);
       case NOW_THROWS, CALL_FAILED -> List.of(KEEP, UNDO, REPLACE, RUN_AGAIN);
       case HANDLER_MISSING -> List.of(KEEP, UNDO);

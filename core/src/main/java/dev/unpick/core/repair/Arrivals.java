@@ -32,6 +32,7 @@ final class Arrivals {
   private final Notices notices;
   private final Recheck recheck;
   private final OrderTrail trail;
+  private final LossScan losses;
   private final OrphanedOrders orphans;
 
   /** The latest notice that the frontier has not passed, or the start. */
@@ -56,7 +57,9 @@ final class Arrivals {
       Notices notices,
       Recheck recheck,
       OrderTrail trail,
-      OrphanedOrders orphans) {
+      OrphanedOrders orphans,
+      LossScan losses) {
+    this.losses = losses;
     this.trail = trail;
     this.orphans = orphans;
     this.recheck = recheck;
@@ -178,6 +181,8 @@ final class Arrivals {
         case Message.Resend question -> recheck.receive(from, question);
         case Message.Ordered ordered -> trail.receive(ordered);
         case Message.Reminder reminder -> orphans.remindedOf(reminder.call());
+        case Message.Sender sender -> losses.receive(from, sender);
+        case Message.Repost repost -> losses.receive(repost);
         case Message.Ask ask -> notices.receive(from, ask);
         case Message.Answer answer -> notices.receive(from, answer);
       }

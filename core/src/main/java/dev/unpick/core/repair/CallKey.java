@@ -4,8 +4,8 @@ import dev.unpick.model.Position;
 import dev.unpick.model.codec.Encoder;
 
 /** How its caller knows a call, wherever and whenever that runs. */
-public record CallKey(Position parent, int index) {
-  public byte[] bytes() {
+record CallKey(Position parent, int index) {
+  byte[] bytes() {
     return new Encoder().position(parent).number(index).toBytes();
   }
 }

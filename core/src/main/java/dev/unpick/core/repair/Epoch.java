@@ -74,6 +74,7 @@ public final class Epoch {
   private final Fence fence;
   private final Amendments amendments;
   private final OrderTrail trail;
+  private final LossScan losses;
   private final Recheck recheck;
   private final Arrivals arrivals;
   private final Scouting scouting;
@@ -83,7 +84,13 @@ public final class Epoch {
   private final Slimming slimming;
   private boolean news = true;
 
-  Epoch(long number, Parts parts, Outbox outbox, Allotment allotment, OrphanedOrders orphans) {
+  Epoch(
+      long number,
+      Parts parts,
+      Outbox outbox,
+      Allotment allotment,
+      OrphanedOrders orphans,
+      Repairs.Host host) {
     this.allotment = allotment;
     int space = Spaces.ofEpoch(number);
     Staging staging = parts.staging();
@@ -144,13 +151,23 @@ public final class Epoch {
         new Findings(
             parts, queue, sweeps, drafts, tallies, forecasts, notices, messenger, scouting, serials,
             handFixes, trickle);
+    losses = new LossScan(parts, space, rulings, queue, messenger, notices, host);
     trail = new OrderTrail(parts, number, drafts, messenger);
     recheck =
         new Recheck(
             parts, space, drafts, queue, messenger, notices, findings, guesses, trail, horizon);
     arrivals =
         new Arrivals(
-            parts, space, number, messenger.links(), amendments, notices, recheck, trail, orphans);
+            parts,
+            space,
+            number,
+            messenger.links(),
+            amendments,
+            notices,
+            recheck,
+            trail,
+            orphans,
+            losses);
     drafter = new Drafter(parts, number, keys, queue, contexts, findings, publisher);
     slimming = new Slimming(keys, contexts, OpenKeys.pageSteps(parts.settings()), this::review);
     List.copyOf(keys.all()).forEach(queue::review);
@@ -234,7 +251,8 @@ public final class Epoch {
     Position requeued =
         Position.min(
             previews.lowMark(), Position.min(beforeNewFields.lowMark(), takenBack.lowMark()));
-    Position sought = Position.min(sweeps.lowMark(), patchScan.lowMark());
+    Position sought =
+        Position.min(sweeps.lowMark(), Position.min(patchScan.lowMark(), losses.lowMark()));
     return Position.min(
         Position.min(queue.lowMark(), recheck.lowMark()), Position.min(sought, requeued));
   }
@@ -250,6 +268,7 @@ public final class Epoch {
         Directive.Redo redo = drive.brief().redo();
         if (redo != null) {
           recheck.begin(redo.fromEpoch());
+          losses.begin(horizon);
         }
       }
       news = true;
@@ -342,7 +361,7 @@ public final class Epoch {
     beforeNewFields.queueSome(parts.settings().sliceSteps());
     takenBack.queueSome(parts.settings().sliceSteps());
     boolean paired = handFixes.work(parts.settings().sliceSteps(), visitedBefore());
-    boolean scanned = patchScan.work() || (!isFull() && recheck.work());
+    boolean scanned = patchScan.work() || (!isFull() && (recheck.work() || losses.work()));
     news |= paired || scanned;
     for (Jobs.Job job; jobs.hasRoom() && (job = nextJob(now)) != null; ) {
       jobs.start(job);

@@ -63,11 +63,10 @@ final class OrphanedOrders {
         call.named().position().equals(call.ran())
             ? "this call when it was " + call.named()
             : call.named() + ", which this call had led to";
-    String detail =
-        "Repair %d had an order about %s. A resume or a restore has lost that run"
-            .formatted(call.repair(), which);
     followUps.accept(
-        new Ruling.Verdict(
-            new ActionId(parts.id(), action.position()), Ruling.Choice.ASK, detail, 0));
+        Ruling.Verdict.ask(
+            new ActionId(parts.id(), action.position()),
+            "Repair %d had an order about %s. This run is under no order"
+                .formatted(call.repair(), which)));
   }
 }

@@ -8,6 +8,7 @@ import dev.unpick.core.history.PastValues;
 import dev.unpick.core.link.Delivery;
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.link.Links;
+import dev.unpick.core.link.Posting;
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.replay.Message;
@@ -28,12 +29,21 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A partition's open epochs, and what they mean for live traffic. */
 public final class Repairs {
+  /** What a redo leaves for its partition to do. */
+  public interface Host {
+    /** Has the coordinator apply a verdict in a follow-up repair. */
+    void requestVerdict(Ruling.Verdict verdict);
+
+    /** Runs a posting again, unless it is in this history. */
+    void repost(Posting posting);
+  }
+
+  private final Host host;
   private final Parts parts;
   private final Outbox outbox;
   private final Allotment allotment;
@@ -46,8 +56,9 @@ public final class Repairs {
   /** Whether the coordinator has checked this leader's history. */
   private boolean directed;
 
-  public Repairs(Parts parts, Outbox outbox, Consumer<Ruling.Verdict> followUps) {
-    orphans = new OrphanedOrders(parts, followUps);
+  public Repairs(Parts parts, Outbox outbox, Host host) {
+    this.host = host;
+    orphans = new OrphanedOrders(parts, host::requestVerdict);
     this.parts = parts;
     this.outbox = outbox;
     allotment = new Allotment(parts, open::size);
@@ -57,7 +68,8 @@ public final class Repairs {
     lostThrough = parts.staging().register(Spaces.PACKETS, 'E', Codec.NUMBER, 0L);
     epochs
         .get()
-        .forEach(epoch -> open.put(epoch, new Epoch(epoch, parts, outbox, allotment, orphans)));
+        .forEach(
+            epoch -> open.put(epoch, new Epoch(epoch, parts, outbox, allotment, orphans, host)));
   }
 
   public Directive.Standing standing() {
@@ -74,7 +86,7 @@ public final class Repairs {
     if (epoch > standing.get().lastEpoch() && !open.containsKey(epoch)) {
       parts.staging().begin(Spaces.ofEpoch(epoch));
       parts.staging().begin(Spaces.ofRevisions(epoch));
-      open.put(epoch, new Epoch(epoch, parts, outbox, allotment, orphans));
+      open.put(epoch, new Epoch(epoch, parts, outbox, allotment, orphans, host));
       epochs.set(List.copyOf(open.keySet()));
     }
     return open.get(epoch);

@@ -72,6 +72,12 @@ final class Rulings {
     return brief.get().redo() != null;
   }
 
+  /** See {@link Directive.Redo}. */
+  Map<Integer, Long> lostAfter() {
+    Directive.Redo redo = brief.get().redo();
+    return redo == null || redo.lostAfter() == null ? Map.of() : redo.lostAfter();
+  }
+
   /** 0 until the coordinator's brief arrives. */
   int count() {
     return brief.get().rulings();

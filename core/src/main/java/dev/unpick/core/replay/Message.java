@@ -1,6 +1,7 @@
 package dev.unpick.core.replay;
 
 import dev.unpick.core.history.Schema;
+import dev.unpick.core.link.Posting;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
@@ -86,6 +87,17 @@ public sealed interface Message {
     }
   }
 
+  /** Asks whether the sender of the posting at the position is lost, or answers that it is. */
+  record Sender(Position position, Position sender, boolean isLost) implements Message {}
+
+  /** Gives a partition a posting that it may have lost. */
+  record Repost(Posting posting) implements Message {
+    @Override
+    public Position position() {
+      return posting.ran();
+    }
+  }
+
   private static void write(Encoder out, Message message) {
     out.position(message.position());
     switch (message) {
@@ -102,6 +114,8 @@ public sealed interface Message {
       case Resend m -> out.number(5).number(m.index);
       case Ordered m -> OrderedCall.CODEC.writer().accept(out.number(6).number(m.callers), m.call);
       case Reminder m -> OrderedCall.CODEC.writer().accept(out.number(7), m.call);
+      case Sender m -> out.number(8).position(m.sender).flag(m.isLost);
+      case Repost m -> Posting.CODEC.writer().accept(out.number(9), m.posting);
       case Ask m -> out.number(2).row(m.row).mask(m.cells).position(m.point);
       case Answer m ->
           out.number(4)
@@ -136,6 +150,8 @@ public sealed interface Message {
         yield new Ordered(position, OrderedCall.CODEC.reader().apply(in), callers);
       }
       case 7 -> new Reminder(OrderedCall.CODEC.reader().apply(in));
+      case 8 -> new Sender(position, in.position(), in.flag());
+      case 9 -> new Repost(Posting.CODEC.reader().apply(in));
       default -> throw Decoder.unknown("repair message", tag);
     };
   }

@@ -10,7 +10,7 @@ import dev.unpick.model.history.VerdictLog;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks about the actions of which the record cannot say whether an order covers them. Their replays
+ * Asks about the actions of which the record cannot say whether they should stand. Their replays
  * count meanwhile, so the {@link Judge} is shown each revision without such a question.
  */
 final class SideQuestions {
@@ -18,7 +18,7 @@ final class SideQuestions {
 
   static Revision plain(Revision revision) {
     Doubt doubt = revision.doubt();
-    return doubt != null && doubt.cause().isAboutCoverage() ? revision.withDoubt(null) : revision;
+    return doubt != null && doubt.cause().isAside() ? revision.withDoubt(null) : revision;
   }
 
   /** The question about an action with a run, if one is due. */
@@ -26,7 +26,7 @@ final class SideQuestions {
     Doubt slip = slip(hearing.action, run, hearing.ruled, hearing.setting);
     return slip != null || run.isCancelled()
         ? slip
-        : lostOrder(hearing.orders.after(), hearing.ruled);
+        : lostRun(hearing.orders.after(), hearing.ruled);
   }
 
   /** Nothing but two clocks could say whether it came after the order to revoke its principal. */
@@ -47,7 +47,7 @@ final class SideQuestions {
         ruled.keeps(seen));
   }
 
-  private static @Nullable Doubt lostOrder(VerdictLog log, Ruled ruled) {
+  private static @Nullable Doubt lostRun(VerdictLog log, Ruled ruled) {
     Ruling.Verdict asked =
         log.inForce().stream()
             .map(VerdictLog.Entry::verdict)
@@ -58,6 +58,6 @@ final class SideQuestions {
       return null;
     }
     long seen = asked.action().position().hash();
-    return new Doubt(Doubt.Cause.ORDER_LOST, "", asked.input(), seen, ruled.keeps(seen));
+    return new Doubt(Doubt.Cause.RUN_LOST, "", asked.input(), seen, ruled.keeps(seen));
   }
 }

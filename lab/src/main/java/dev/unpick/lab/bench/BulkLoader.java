@@ -8,7 +8,6 @@ import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.OutboxCommand;
-import dev.unpick.model.api.Outcome;
 import dev.unpick.model.api.Receipt;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.history.EditInput;
@@ -169,7 +168,7 @@ final class BulkLoader implements Rounds.Stage, AutoCloseable {
     if (attempt.target() instanceof Attempt.Inside inside) {
       group(inside.partition())
           .submit(
-              attempt.invocation(inside), reply -> report.accept(attempt.ended(Outcome.of(reply))));
+              attempt.invocation(inside), reply -> report.accept(attempt.answered(inside, reply)));
     } else {
       begin();
       outside.dispatch(attempt, report.andThen(_ -> end(1)));

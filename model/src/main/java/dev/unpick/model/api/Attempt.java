@@ -48,7 +48,7 @@ public record Attempt(
   /** A connector of the cluster file. */
   public record Outside(String connector) implements Target {}
 
-  /** A handler. Submit {@link #invocation} to the partition, and report {@link Outcome#of}. */
+  /** A handler. Submit {@link #invocation} to the partition, and report {@link #answered}. */
   public record Inside(int partition, String handler) implements Target {}
 
   public boolean isRetry() {
@@ -65,6 +65,14 @@ public record Attempt(
   }
 
   public OutboxCommand.Attempted ended(Outcome outcome) {
-    return new OutboxCommand.Attempted(effect, number, outcome);
+    return new OutboxCommand.Attempted(effect, number, outcome, null);
+  }
+
+  public OutboxCommand.Attempted answered(Inside inside, Reply reply) {
+    OutboxCommand.Posted posted =
+        reply instanceof Reply.Done done
+            ? new OutboxCommand.Posted(invocation(inside), done.action())
+            : null;
+    return new OutboxCommand.Attempted(effect, number, Outcome.of(reply), posted);
   }
 }

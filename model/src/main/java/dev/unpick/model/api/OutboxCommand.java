@@ -1,12 +1,22 @@
 package dev.unpick.model.api;
 
+import dev.unpick.model.ActionId;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** A command to a partition's outbox. Answered with {@link Reply.Accepted}, or refused. */
 public sealed interface OutboxCommand extends Command {
-  /** What a host learned from an {@link Attempt}. Late and repeated reports are safe. */
-  record Attempted(EffectId effect, int number, Outcome outcome) implements OutboxCommand {}
+  /**
+   * What a host learned from an {@link Attempt}. Late and repeated reports are safe.
+   *
+   * @param posted null unless a handler has carried it out
+   */
+  record Attempted(EffectId effect, int number, Outcome outcome, @Nullable Posted posted)
+      implements OutboxCommand {}
+
+  /** A request, and the action that it became. */
+  record Posted(Invoke request, ActionId action) {}
 
   /**
    * A person settles effects of one partition that await a decision: all of them, or none.

@@ -117,7 +117,11 @@ public final class HistoryCodec {
   }
 
   private static Origin readOrigin(Decoder in) {
-    int tag = in.count();
+    return readOrigin(in.count(), in);
+  }
+
+  /** For a record that has tags of its own, from 64 on, in the same place. */
+  public static Origin readOrigin(int tag, Decoder in) {
     return switch (tag) {
       case 0, 4, 5 ->
           new Origin.Request(

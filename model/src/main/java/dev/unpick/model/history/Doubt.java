@@ -51,12 +51,12 @@ public record Doubt(
      * Its code was never kept, and nothing can prove that the version which is loaded is the same.
      */
     CODE_UNKEPT,
-    /** It is a call that has run again, and an order was about a lost run. The new one counts. */
-    ORDER_LOST;
+    /** It has run again after a resume or a restore, and may differ from its lost run. */
+    RUN_LOST;
 
-    /** Whether it asks only if an order covers the action, which is replayed as if none did. */
-    public boolean isAboutCoverage() {
-      return this == MAYBE_SLIPPED || this == ORDER_LOST;
+    /** Whether the action is replayed as if nothing were asked. */
+    public boolean isAside() {
+      return this == MAYBE_SLIPPED || this == RUN_LOST;
     }
   }
 

@@ -83,7 +83,7 @@ public record Revision(
   /** Whether its run is just what its handler read and did, whatever is asked about it. */
   boolean isPlainRun() {
     return !run.isCancelled()
-        && (doubt == null || restoresIncompleteRow() || doubt.cause().isAboutCoverage());
+        && (doubt == null || restoresIncompleteRow() || doubt.cause().isAside());
   }
 
   /** Whether it is cancelled, and its doubt only notes what to ask if it comes back. */

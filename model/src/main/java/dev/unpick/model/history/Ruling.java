@@ -273,6 +273,10 @@ public sealed interface Ruling {
       return new Verdict(action, Choice.EDIT, changes, 1);
     }
 
+    public static Verdict ask(ActionId action, String why) {
+      return new Verdict(action, Choice.ASK, why, 0);
+    }
+
     public static Verdict retry(ActionId action) {
       return new Verdict(action, Choice.RETRY, "", 0);
     }
@@ -334,7 +338,7 @@ public sealed interface Ruling {
      * Goes with an answer, in a log only. Its input names an earlier one, which was revoked then.
      */
     OVERRULE,
-    /** Has a person asked about a call, since an order about it is lost. Its input says which. */
+    /** Has a person asked about an action whose first run is lost. Its input says why. */
     ASK
   }
 }

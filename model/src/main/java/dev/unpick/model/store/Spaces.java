@@ -41,6 +41,9 @@ public final class Spaces {
   /** Ordered. Where the published revisions of each action are: see {@link RevisionPage}. */
   public static final int REVISION_INDEX = 14;
 
+  /** Ordered. The requests that {@code into} effects have made, by where they ran. */
+  public static final int SENT_POSTINGS = 15;
+
   /** The first of eight spaces that belong to the outbox. */
   public static final int OUTBOX = 16;
 

@@ -144,14 +144,14 @@ final class Stage implements AutoCloseable {
   }
 
   private void carryOut(int group, Attempt attempt) {
-    Consumer<Outcome> report = outcome -> submit(group, attempt.ended(outcome), _ -> {});
+    Consumer<Command> report = ended -> submit(group, ended, _ -> {});
     switch (attempt.target()) {
-      case Attempt.Outside _ -> report.accept(Outcome.done(""));
+      case Attempt.Outside _ -> report.accept(attempt.ended(Outcome.done("")));
       case Attempt.Inside inside ->
           submit(
               inside.partition(),
               attempt.invocation(inside),
-              reply -> report.accept(Outcome.of(reply)));
+              reply -> report.accept(attempt.answered(inside, reply)));
     }
   }
 }

@@ -80,7 +80,8 @@ final class Dispatcher {
             .thenAccept(
                 replies -> {
                   for (int i = 0; i < replies.size(); i++) {
-                    ended.add(timely.get(i).ended(Outcome.of(replies.get(i))));
+                    Attempt attempt = timely.get(i);
+                    ended.add(attempt.answered((Attempt.Inside) attempt.target(), replies.get(i)));
                   }
                   report(group, ended, 1);
                 });

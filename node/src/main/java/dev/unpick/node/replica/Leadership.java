@@ -136,6 +136,7 @@ final class Leadership {
                       replica.group(), room, () -> replica.post(() -> resume(this::jobFinished))),
               turn::claim,
               () -> driver != null && driver.isOvertime());
+      machine.resumed(replica.log().status().lineage(), services.clock().micros());
       var pacer =
           new Pacer(System.nanoTime(), Pacer.usualGapNanos(services.config().replicasPerCore()));
       driver =

@@ -1,0 +1,77 @@
+package dev.unpick.core.live;
+
+import dev.unpick.core.link.Delivery;
+import dev.unpick.core.partition.Parts;
+import dev.unpick.core.state.Register;
+import dev.unpick.core.state.Shelf;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Keys;
+import dev.unpick.model.history.Origin;
+import dev.unpick.model.store.Spaces;
+
+/**
+ * The calls that were on their way here when this partition was resumed. They may have run in the
+ * history that it has lost, though no acknowledgement shows that.
+ */
+final class CallsInDoubt {
+  /** A caller that ran on for this long would have saved the acknowledgement of an earlier call. */
+  private static final long UNACKNOWLEDGED_MICROS = 2_000_000;
+
+  private final Parts parts;
+
+  /** This partition's clock at its last resume, or 0. */
+  private final Register<Long> resumedAt;
+
+  private final Register<Long> lastWaiting;
+
+  /**
+   * By source, the clock value of the first caller whose packet has come since, and that resume.
+   */
+  private final Shelf<Integer, First> firsts;
+
+  private record First(long resumedAt, long clock) {}
+
+  CallsInDoubt(Parts parts) {
+    this.parts = parts;
+    resumedAt = parts.staging().register(Spaces.INBOX, 's', Codec.NUMBER, 0L);
+    lastWaiting = parts.staging().register(Spaces.INBOX, 't', Codec.NUMBER, 0L);
+    firsts =
+        parts
+            .staging()
+            .shelf(
+                Spaces.INBOX,
+                'u',
+                source -> Keys.of(source.longValue()),
+                new Codec<>(
+                    (out, it) -> out.number(it.resumedAt).number(it.clock),
+                    in -> new First(in.number(), in.number())));
+  }
+
+  void resumed(long now) {
+    resumedAt.set(Math.max(now, parts.clock().read()));
+    lastWaiting.set(parts.waiting().lastNumber());
+  }
+
+  /** Whether a waiting call was already waiting then. */
+  boolean wasWaiting(long number) {
+    return number <= lastWaiting.get();
+  }
+
+  /** Whether a call was made before then. */
+  boolean isEarlier(Delivery call) {
+    return call.cause().clock() <= resumedAt.get();
+  }
+
+  /** Whether a call that has come in a packet may have come before. */
+  boolean mayHaveCome(Delivery call) {
+    if (!isEarlier(call) || !(call.origin() instanceof Origin.Called origin)) {
+      return false;
+    }
+    First first = firsts.get(origin.source());
+    if (first == null || first.resumedAt != resumedAt.get()) {
+      first = new First(resumedAt.get(), origin.parent().clock());
+      firsts.put(origin.source(), first);
+    }
+    return origin.parent().clock() - first.clock <= UNACKNOWLEDGED_MICROS;
+  }
+}

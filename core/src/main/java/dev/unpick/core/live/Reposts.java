@@ -1,0 +1,100 @@
+package dev.unpick.core.live;
+
+import dev.unpick.core.link.Posting;
+import dev.unpick.core.partition.Parts;
+import dev.unpick.core.state.Register;
+import dev.unpick.core.state.Shelf;
+import dev.unpick.model.api.Caller;
+import dev.unpick.model.api.Reply;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Keys;
+import dev.unpick.model.history.Ruling;
+import dev.unpick.model.store.Spaces;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/**
+ * Runs again, one at a time, the postings that this partition has lost in a resume or a restore.
+ */
+public final class Reposts {
+  private final Parts parts;
+  private final Requests requests;
+  private final Consumer<Ruling.Verdict> followUps;
+  private final Shelf<Long, Posting> queue;
+  private final Register<Long> first;
+  private final Register<Long> end;
+
+  /** The first one is running, or was refused since the last tick. */
+  private boolean running;
+
+  private boolean refused;
+
+  public Reposts(Parts parts, Requests requests, Consumer<Ruling.Verdict> followUps) {
+    this.parts = parts;
+    this.requests = requests;
+    this.followUps = followUps;
+    queue =
+        parts
+            .staging()
+            .shelf(Spaces.INBOX, 'p', number -> Keys.of(number.longValue()), Posting.CODEC);
+    first = parts.staging().register(Spaces.INBOX, 'q', Codec.NUMBER, 0L);
+    end = parts.staging().register(Spaces.INBOX, 'r', Codec.NUMBER, 0L);
+  }
+
+  /** It does no harm if the posting is here after all. */
+  public void add(Posting posting) {
+    queue.put(end.get(), posting);
+    end.set(end.get() + 1);
+  }
+
+  public void tick() {
+    refused = false;
+  }
+
+  /** Returns whether more can run at once. */
+  public boolean work(long now) {
+    for (int step = 0; step < parts.settings().sliceSteps() && isDue(); step++) {
+      Posting posting = Objects.requireNonNull(queue.read(first.get()));
+      String key = posting.request().idempotencyKey();
+      // A key's usual lifetime may be over by now.
+      if (Repeats.first(parts.history(), Caller.EFFECTS.principal(), key, 0) != null) {
+        removeFirst();
+      } else {
+        running = true;
+        requests.submitAgain(posting.request(), reply -> answered(posting, reply), now);
+      }
+    }
+    return isDue();
+  }
+
+  private boolean isDue() {
+    return !running && !refused && first.get() < end.get();
+  }
+
+  private void answered(Posting posting, Reply reply) {
+    running = false;
+    if (!(reply instanceof Reply.Refused refusal)) {
+      removeFirst();
+    } else if (refusal.action() != null) {
+      removeFirst();
+      followUps.accept(
+          Ruling.Verdict.ask(
+              refusal.action(),
+              "This posting had been carried out, and its sender counts it as done. Now it is"
+                  + " refused: "
+                  + refusal.detail()));
+    } else {
+      refused = true;
+      if (!refusal.problem().retryable()) {
+        // It waits for its code, behind the others.
+        removeFirst();
+        add(posting);
+      }
+    }
+  }
+
+  private void removeFirst() {
+    queue.put(first.get(), null);
+    first.set(first.get() + 1);
+  }
+}

@@ -1,0 +1,144 @@
+package dev.unpick.core.repair;
+
+import dev.unpick.core.control.Directive;
+import dev.unpick.core.link.Posting;
+import dev.unpick.core.partition.Parts;
+import dev.unpick.core.partition.SentPostings;
+import dev.unpick.core.replay.Message;
+import dev.unpick.core.replay.Visit;
+import dev.unpick.core.state.Register;
+import dev.unpick.model.ActionId;
+import dev.unpick.model.Position;
+import dev.unpick.model.Quota;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.HistoryCodec;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Origin;
+import dev.unpick.model.history.Reads;
+import dev.unpick.model.history.Ruling;
+import java.util.Collections;
+import java.util.Map;
+
+/**
+ * In a {@linkplain Directive.Redo redo}, finds what this partition still has of the histories that
+ * others have lost. Its reads of them are made again, postings from them are undone, and postings
+ * to them are sent again.
+ */
+final class LossScan {
+  private final Parts parts;
+  private final Rulings rulings;
+  private final RepairQueue queue;
+  private final Messenger messenger;
+  private final Notices notices;
+  private final Repairs.Host host;
+
+  /** How far this partition's actions have been read, or the end, and the last that needs to be. */
+  private final Register<Position> actions;
+
+  private final Register<Long> lastClock;
+
+  /** The same for its {@link SentPostings}. */
+  private final Register<Position> postings;
+
+  /** All of those are in the store from this batch on. */
+  private long notBefore;
+
+  LossScan(
+      Parts parts,
+      int space,
+      Rulings rulings,
+      RepairQueue queue,
+      Messenger messenger,
+      Notices notices,
+      Repairs.Host host) {
+    this.parts = parts;
+    this.rulings = rulings;
+    this.queue = queue;
+    this.messenger = messenger;
+    this.notices = notices;
+    this.host = host;
+    actions = parts.staging().register(space, ',', Codec.POSITION, Position.END);
+    lastClock = parts.staging().register(space, ';', Codec.NUMBER, 0L);
+    postings = parts.staging().register(space, ':', Codec.POSITION, Position.END);
+  }
+
+  /** Call it when the rulings have come. */
+  void begin(long horizon) {
+    if (!rulings.lostAfter().isEmpty()) {
+      long from = Math.max(horizon, Collections.min(rulings.lostAfter().values()));
+      actions.set(Position.before(from));
+      postings.set(actions.get());
+      lastClock.set(parts.clock().read());
+      notBefore = parts.staging().openBatch();
+    }
+  }
+
+  Position lowMark() {
+    return Position.min(actions.get(), postings.get());
+  }
+
+  /** Does a slice, and returns whether there was one. */
+  boolean work() {
+    if (lowMark().equals(Position.END) || parts.staging().committedBatch() < notBefore) {
+      return false;
+    }
+    var quota = Quota.page(parts.settings().sliceSteps());
+    Position last = Position.END;
+    if (!postings.get().equals(Position.END)) {
+      for (Posting posting : SentPostings.after(parts.staging(), postings.get(), quota)) {
+        last = posting.ran();
+        if (mayBeLost(last.partition(), last)) {
+          messenger.send(last.partition(), new Message.Repost(posting));
+        }
+      }
+      postings.set(last);
+      return true;
+    }
+    long after = actions.get().clock() - (actions.get().partition() == parts.id() ? 0 : 1);
+    for (byte[] record : parts.staging().store().records(after, quota)) {
+      Action action = HistoryCodec.ACTION.decode(record);
+      last = action.position();
+      check(action);
+    }
+    actions.set(last.clock() >= lastClock.get() ? Position.END : last);
+    return true;
+  }
+
+  private void check(Action action) {
+    for (Reads.Remote read : action.run().reads().remotes()) {
+      if (mayBeLost(read.partition(), read.point()) && !isEmptied(read)) {
+        notices.doubt(read);
+        queue.add(action.key(), action.position(), Visit.PLAIN);
+      }
+    }
+    if (action.origin() instanceof Origin.Request request
+        && request.sender() instanceof ActionId(int sender, Position position)
+        && position.isLive()
+        && mayBeLost(sender, position)) {
+      messenger.send(sender, new Message.Sender(action.position(), position, false));
+    }
+  }
+
+  /** To replay all its readers against no rows at all would only lose their work too. */
+  private boolean isEmptied(Reads.Remote read) {
+    return rulings.lostAfter().getOrDefault(read.partition(), Long.MAX_VALUE) == 0;
+  }
+
+  private boolean mayBeLost(int partition, Position position) {
+    Map<Integer, Long> lostAfter = rulings.lostAfter();
+    return position.clock() > lostAfter.getOrDefault(partition, Long.MAX_VALUE);
+  }
+
+  /** No revocation could reach a posting whose sender is lost, and a retry would post it again. */
+  void receive(int from, Message.Sender message) {
+    if (message.isLost()) {
+      host.requestVerdict(Ruling.Verdict.cancel(new ActionId(parts.id(), message.position())));
+    } else if (parts.history().live(message.sender()) == null) {
+      messenger.send(from, new Message.Sender(message.position(), message.sender(), true));
+    }
+  }
+
+  void receive(Message.Repost message) {
+    host.repost(message.posting());
+  }
+}

@@ -1,0 +1,14 @@
+# What looked up a lost write keeps its value
+
+**Found by** an outside check of the operator's tools, by a model.
+
+**How it showed.** A bot set a price to 1000, and another service billed at that price. The price's partition was resumed to before the write. Revoking the bot changed nothing, and the bills stayed.
+
+**Cause.** A setback led to a redo only if a repair was lost.
+
+**Fix.** Every setback does, and the redo asks again for each read since. See [going back in time](../going-back-in-time.md#what-others-have-built-on-lost-work).
+
+**Wrong guess.** To queue the readers was not enough. A redo distrusts local reads only, so each remote one has to be put in doubt too.
+And the first version took a loss from clock 0 for an empty store, which a new cluster's first leader also reported.
+
+**Test.** `LostWorkTest.whatLookedUpALostWriteIsRepaired`, and the one after it.

@@ -1,0 +1,259 @@
+package dev.unpick.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.unpick.core.Settings;
+import dev.unpick.core.inspect.Viewer;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.view.DecisionFilter;
+import dev.unpick.model.view.Page;
+import dev.unpick.sdk.Context;
+import dev.unpick.sdk.EffectKind;
+import dev.unpick.sdk.Endpoint;
+import dev.unpick.sdk.Field;
+import dev.unpick.sdk.Handler;
+import dev.unpick.sdk.Rejection;
+import dev.unpick.sdk.Service;
+import dev.unpick.sdk.Table;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A resume loses work that other partitions, or receivers outside, have built on. */
+final class LostWorkTest {
+  record Sum(String account, long amount) {}
+
+  private static final Table PRICES = Table.of("shop", "prices");
+  private static final Field<Long> PRICE = PRICES.integer("price");
+  private static final Table ACCOUNTS = Table.of("bank", "accounts");
+  private static final Field<Long> BALANCE = ACCOUNTS.integer("balance");
+
+  private static final Endpoint<Sum> SELL = new Endpoint<>("shop", "sell", Sum.class, "account");
+  private static final Endpoint<Sum> CLAIM = new Endpoint<>("shop", "claim", Sum.class, "account");
+  private static final Endpoint<Sum> PAY = new Endpoint<>("shop", "pay", Sum.class, "account");
+  private static final Endpoint<Sum> POST = new Endpoint<>("bank", "post", Sum.class, "account");
+  private static final Endpoint<Sum> BILL = new Endpoint<>("bank", "bill", Sum.class, "account");
+  private static final Endpoint<Sum> RELAY = new Endpoint<>("bank", "relay", Sum.class, "account");
+
+  private static final EffectKind<Sum> POSTING =
+      EffectKind.into(POST, "posting").reversedBy(sum -> new Sum(sum.account, -sum.amount));
+  private static final EffectKind<Sum> WIRE = EffectKind.through("wires", "wire", Sum.class);
+
+  private final TestCluster unpick =
+      TestCluster.of(
+          new Catalog()
+              .add(
+                  Service.named("shop")
+                      .tables(PRICES)
+                      .effect(POSTING)
+                      .effect(WIRE)
+                      .handler(Handler.of(SELL, 1, (c, sum) -> c.effect("p", POSTING, "r", sum)))
+                      .handler(Handler.of(CLAIM, 1, (c, sum) -> c.call("relay", RELAY, sum)))
+                      .handler(Handler.of(PAY, 1, (c, sum) -> c.effect("w", WIRE, "r", sum)))
+                      .build(),
+                  1)
+              .add(
+                  Service.named("bank")
+                      .tables(ACCOUNTS)
+                      .handler(Handler.of(POST, 1, LostWorkTest::post))
+                      .handler(Handler.of(BILL, 1, LostWorkTest::bill))
+                      .handler(Handler.of(RELAY, 1, LostWorkTest::relay))
+                      .build(),
+                  1),
+          Settings.defaults("test"));
+  private final Group shop = unpick.cluster().group(1);
+  private final Group bank = unpick.cluster().group(2);
+
+  private static void post(Context context, Sum sum) {
+    var account = context.row(ACCOUNTS, sum.account);
+    if (account.get(BALANCE) + sum.amount < 0) {
+      throw new Rejection("Overdrawn");
+    }
+    account.set(BALANCE, account.get(BALANCE) + sum.amount);
+  }
+
+  private static void bill(Context context, Sum sum) {
+    post(context, new Sum(sum.account, sum.amount * context.lookUp(PRICES, "tea").get(PRICE)));
+  }
+
+  /** The look-up makes it wait for a batch or two. */
+  private static void relay(Context context, Sum sum) {
+    context.call(
+        "pay", PAY, new Sum(sum.account, sum.amount * context.lookUp(PRICES, "tea").get(PRICE)));
+  }
+
+  @BeforeEach
+  void open() {
+    setPrice("clerk", 5);
+    setBalance(100);
+    unpick.advance(Duration.ofSeconds(1));
+  }
+
+  @Test
+  void aLedgerGetsItsPostingsAgain_onceEach() {
+    call("clerk", SELL, 1);
+    Group.Point point = bank.point();
+    call("clerk", SELL, 10);
+    call("bot", SELL, 1000);
+
+    resume(bank, point);
+
+    assertThat(balance()).isEqualTo(1111);
+    unpick.revoke("bot");
+    assertThat(balance()).isEqualTo(111);
+    assertThat(causes()).isEmpty();
+  }
+
+  @Test
+  void andTheirReversals_alsoLongAfterTheirKeysHaveEnded() {
+    call("bot", SELL, 1000);
+    call("clerk", SELL, 1);
+    Group.Point point = bank.point();
+    unpick.revoke("bot");
+    call("clerk", SELL, 10);
+    unpick.advance(Duration.ofDays(2));
+
+    resume(bank, point);
+
+    assertThat(balance()).isEqualTo(111);
+  }
+
+  @Test
+  void oneThatIsNowRejectedIsAskedAbout() {
+    Group.Point point = bank.point();
+    setBalance(500);
+    call("clerk", SELL, -300);
+
+    resume(bank, point);
+
+    assertThat(balance()).isEqualTo(100);
+    assertThat(causes()).singleElement().asString().startsWith("run-lost");
+  }
+
+  @Test
+  void thePostingsOfALostSenderAreUndone_andNoOthers() {
+    call("clerk", SELL, 1);
+    Group.Point point = shop.point();
+    call("bot", SELL, 1000);
+
+    shop.resumeFrom(point);
+    shop.start();
+    call("clerk", SELL, 10);
+
+    assertThat(balance()).isEqualTo(111);
+    assertThat(causes()).isEmpty();
+  }
+
+  @Test
+  void whatLookedUpALostWriteIsRepaired() {
+    call("clerk", BILL, 1);
+    Group.Point point = shop.point();
+    setPrice("bot", 1000);
+    call("clerk", BILL, 2);
+
+    resume(shop, point);
+
+    assertThat(balance()).isEqualTo(115);
+  }
+
+  @Test
+  void soItIsWhenOnlyItsPeersCanTellThatThePartitionWentBack() {
+    Group.Point point = shop.point();
+    setPrice("bot", 1000);
+    call("clerk", BILL, 2);
+
+    shop.goBackTo(point);
+    shop.start();
+
+    assertThat(balance()).isEqualTo(110);
+  }
+
+  @Test
+  void aCallThatIsFetchedAgainSendsNothingTwiceThroughItsOwnCalls() {
+    Group.Point point = bank.point();
+    call("clerk", CLAIM, 1);
+
+    resume(bank, point);
+
+    assertThat(unpick.receivers().log()).hasSize(1);
+    assertThat(causes()).anyMatch(cause -> cause.startsWith("outcome-unknown"));
+  }
+
+  /** Each of them waits, is on its way, or has its effect due at some of these points. */
+  @Test
+  void noWireLeavesTwice_fromWhicheverPointsBothAreResumed() {
+    for (int shops = 0; shops < 8; shops++) {
+      for (int banks = 0; banks < 6; banks++) {
+        var test = new LostWorkTest();
+        test.open();
+        test.resumeBothDuringAClaim(shops, banks);
+        assertThat(test.unpick.receivers().log()).as("%d and %d", shops, banks).hasSize(1);
+      }
+    }
+  }
+
+  private void resumeBothDuringAClaim(int shopBatches, int bankBatches) {
+    var starts = List.of(shop.point(), bank.point());
+    call("clerk", CLAIM, 1);
+    unpick.advance(Duration.ofSeconds(1));
+    shop.resumeFrom(later(starts.getFirst(), shopBatches, shop.point()));
+    bank.resumeFrom(later(starts.getLast(), bankBatches, bank.point()));
+    unpick.cluster().timeline().runFor(Duration.ofSeconds(30));
+    shop.start();
+    bank.start();
+    unpick.advance(Duration.ofSeconds(5));
+  }
+
+  private static Group.Point later(Group.Point start, int batches, Group.Point end) {
+    return new Group.Point(Math.min(start.batches() + batches, end.batches()), start.term());
+  }
+
+  @Test
+  void callsThatPiledUpMeanwhileAreNotAllAskedAbout() {
+    bank.resumeFrom(bank.point());
+    for (int index = 0; index < 10; index++) {
+      unpick.as("clerk").call(CLAIM, new Sum("ann", index));
+      unpick.cluster().timeline().runFor(Duration.ofSeconds(5));
+    }
+
+    bank.start();
+    call("clerk", CLAIM, 10);
+
+    assertThat(causes()).hasSize(1);
+    assertThat(unpick.receivers().log()).hasSize(10);
+  }
+
+  private void call(String principal, Endpoint<Sum> endpoint, long amount) {
+    unpick.as(principal).call(endpoint, new Sum("ann", amount));
+    unpick.advance(Duration.ofMillis(100));
+  }
+
+  private void setPrice(String principal, long price) {
+    unpick.as(principal).upsert(PRICES, "tea", Map.of("price", price));
+  }
+
+  private void setBalance(long amount) {
+    unpick.as("clerk").upsert(ACCOUNTS, "ann", Map.of("balance", amount));
+  }
+
+  private long balance() {
+    unpick.advance(Duration.ofSeconds(3));
+    return unpick.get(BALANCE, "ann");
+  }
+
+  private void resume(Group group, Group.Point point) {
+    group.resumeFrom(point);
+    group.start();
+    unpick.advance(Duration.ofSeconds(3));
+  }
+
+  private List<String> causes() {
+    unpick.advance(Duration.ofSeconds(3));
+    var inspector = unpick.cluster().inspector(Viewer.operator("operator"));
+    return Page.all(paging -> inspector.decisions(DecisionFilter.OPEN, paging)).stream()
+        .map(decision -> decision.group())
+        .toList();
+  }
+}
