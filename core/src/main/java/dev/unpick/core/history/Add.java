@@ -2,11 +2,13 @@ package dev.unpick.core.history;
 
 import dev.unpick.model.Cells;
 import dev.unpick.model.RowRef;
+import dev.unpick.model.Value;
 import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Write;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** An amount that a run added to a counter. */
 public record Add(RowRef row, int cell, long amount) {
@@ -25,6 +27,30 @@ public record Add(RowRef row, int cell, long amount) {
       adds.add(new Add(write.row(), cell, write.values().get(cell).count()));
     }
     return adds;
+  }
+
+  /** The same, with what the rows that it creates start with: that adds to nothing. */
+  public static List<Add> withInserts(Run run) {
+    var adds = new ArrayList<Add>(0);
+    for (Write write : run.writes()) {
+      adds.addAll(of(write));
+      for (int cell = 1; write.isWholeRow() && cell < write.values().width(); cell++) {
+        if (amountOf(write, cell) != 0) {
+          adds.add(new Add(write.row(), cell, amountOf(write, cell)));
+        }
+      }
+    }
+    return adds;
+  }
+
+  /** What a write adds to a counter, or starts it with in a new row. */
+  public static long amountOf(@Nullable Write write, int cell) {
+    return write != null
+            && !write.dormant()
+            && (write.isWholeRow() || Cells.has(write.adds(), cell))
+            && write.values().get(cell) instanceof Value.Count count
+        ? count.count()
+        : 0;
   }
 
   public Add opposite() {

@@ -234,7 +234,8 @@ public final class KeyReplay {
   /** Tells of the changes to counters that one draft takes back, and another did not. */
   private void recount(Revised stored, @Nullable Revision was, @Nullable Revision now) {
     Position position = stored.action().position();
-    List<Add> adds = takesBack(was) == takesBack(now) ? List.of() : Add.of(stored.current());
+    List<Add> adds =
+        takesBack(was) == takesBack(now) ? List.of() : Add.withInserts(stored.current());
     Recount.adjustments(stored, was)
         .forEach(fix -> bench.findings.add(new Finding.Adjusted(position, fix, false)));
     if (!adds.isEmpty()) {

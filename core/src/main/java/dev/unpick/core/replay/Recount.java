@@ -53,7 +53,7 @@ public record Recount(Map<Add, Fate> fates, List<Add> debts, List<Heading> answe
 
   public static Map<Add, Fate> fates(Action action, Revision now) {
     var fates = new LinkedHashMap<Add, Fate>(0);
-    var again = new HashSet<>(Add.of(now.run()));
+    var again = new HashSet<>(Add.withInserts(now.run()));
     for (Add add : Add.of(action.run())) {
       fates.put(
           add,
@@ -87,7 +87,7 @@ public record Recount(Map<Add, Fate> fates, List<Add> debts, List<Heading> answe
     return had > 0
         && (published.current().isCancelled()
             || (!first.sets(cell)
-                && against * added(published.current().write(heading.row()), cell) < had));
+                && against * Add.amountOf(published.current().write(heading.row()), cell) < had));
   }
 
   private static long changeOf(Write first, int cell) {
@@ -121,11 +121,11 @@ public record Recount(Map<Add, Fate> fates, List<Add> debts, List<Heading> answe
       return List.of();
     }
     var fixes = new ArrayList<Fix>(0);
-    for (Add had : Add.of(stored.current())) {
-      long by = added(draft.run().write(had.row()), had.cell()) - had.amount();
+    for (Add had : Add.withInserts(stored.current())) {
+      long by = Add.amountOf(draft.run().write(had.row()), had.cell()) - had.amount();
       if (by != 0
           && !isDecided(stored, draft)
-          && (had.amount() != added(stored.action().run().write(had.row()), had.cell())
+          && (had.amount() != Add.amountOf(stored.action().run().write(had.row()), had.cell())
               || (Long.signum(by) == Long.signum(had.amount()) && !isAmended(stored, draft)))) {
         fixes.add(new Fix(new Add(had.row(), had.cell(), by), Fix.Way.REQUEST));
       }
@@ -168,7 +168,7 @@ public record Recount(Map<Add, Fate> fates, List<Add> debts, List<Heading> answe
             && !open.exact()
             && open.row().equals(first.row())
             && open.cell() == cell
-            && added(was, cell) == add.amount()
+            && Add.amountOf(was, cell) == add.amount()
             && (fates.get(add) == Fate.CANCELLED || fates.get(add) == Fate.CHANGED)) {
           Value right = Objects.requireNonNull(published.run().reads().cell(first.row(), cell));
           long left = sign * (knowingly ? right.count() - found - add.amount() : add.amount());
@@ -192,32 +192,30 @@ public record Recount(Map<Add, Fate> fates, List<Add> debts, List<Heading> answe
     long amount = first.values().get(cell).count();
     int sign = Long.signum(amount);
     if (!first.sets(cell)) {
-      long had = sign * Math.min(sign * amount, sign * added(published, cell));
-      long fix = added(now, cell) - had;
-      return (sign * had > 0 && sign * fix < 0) || (amended && added(published, cell) == amount)
+      long had = sign * Math.min(sign * amount, sign * Add.amountOf(published, cell));
+      long fix = Add.amountOf(now, cell) - had;
+      return (sign * had > 0 && sign * fix < 0)
+              || (amended && Add.amountOf(published, cell) == amount)
           ? fix
           : 0;
     }
     if (draft.run().isCancelled()) {
-      return first.isWholeRow() ? 0 : -changeOf(first, cell);
+      return -changeOf(first, cell);
     }
-    if (!gives(published, cell)
+    if (!gives(published, cell, first)
         || published.values().get(cell).count() != amount
         || now == null
-        || !gives(now, cell)) {
+        || !gives(now, cell, first)) {
       return 0;
     }
     long fix = now.values().get(cell).count() - amount;
     return amended || sign * fix < 0 ? fix : 0;
   }
 
-  private static boolean gives(Write write, int cell) {
-    return write.sets(cell) && !write.dormant() && (!write.isWholeRow() || write.values().exists());
-  }
-
-  static long added(@Nullable Write write, int cell) {
-    return write == null || write.dormant() || !Cells.has(write.adds(), cell)
-        ? 0
-        : write.values().get(cell).count();
+  /** An add can stand in for an insert, if its row is there by now. */
+  private static boolean gives(Write write, int cell, Write first) {
+    return (first.isWholeRow() ? write.touches(cell) : write.sets(cell))
+        && !write.dormant()
+        && (!write.isWholeRow() || write.values().exists());
   }
 }

@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,8 +65,8 @@ final class Suspicion {
     if (cause == null || cause.current().isCancelled()) {
       return true;
     }
-    long first = Recount.added(cause.action().run().write(debt.row()), debt.cell());
-    long now = Recount.added(cause.current().write(debt.row()), debt.cell());
+    long first = Add.amountOf(cause.action().run().write(debt.row()), debt.cell());
+    long now = Add.amountOf(cause.current().write(debt.row()), debt.cell());
     return Long.signum(first) * now < Math.abs(first);
   }
 
@@ -131,7 +132,7 @@ final class Suspicion {
         asked.add(Objects.requireNonNull(revision.doubt()));
       } else if (counts
           && revision.isExecuted()
-          && !Collections.disjoint(new HashSet<>(adds), Add.of(revision.run()))) {
+          && !Collections.disjoint(new HashSet<>(adds), Add.withInserts(revision.run()))) {
         break;
       }
       if (counts) {
@@ -142,7 +143,7 @@ final class Suspicion {
   }
 
   private List<Repeated> repeated(Run run) {
-    var again = new HashSet<>(Add.of(run));
+    var again = new HashSet<>(Add.withInserts(run));
     var repeated = new ArrayList<Repeated>();
     for (Write write : hearing.action.run().writes()) {
       for (Add add : Add.of(write)) {
@@ -211,7 +212,11 @@ final class Suspicion {
                 + " taken back, and would count twice. If it was this one, undo it. If not, check"
                 + " the counter before you keep it: the later adds are not asked about";
     // All of them, or a keep that was given over another would not be found to hold again.
-    List<Reads.Local> counters = Add.of(run).stream().map(this::readCounter).toList();
+    List<Reads.Local> counters =
+        Stream.concat(Add.of(run).stream(), repeated.stream().map(Repeated::add))
+            .distinct()
+            .map(this::readCounter)
+            .toList();
     Reads reads = run.reads().plus(new Reads(counters, List.of(), List.of(), List.of()));
     return new Doubts(hearing)
         .ask(

@@ -85,7 +85,7 @@ public final class EarlierAdds {
     var quota = new Quota(limit, Growth.LIMIT);
     for (Position at = lowMark(); !quota.isSpent() && !at.equals(Position.END); at = lowMark()) {
       Revised stored = history.get(at);
-      List<Add> adds = stored == null ? List.of() : Add.of(stored.current());
+      List<Add> adds = stored == null ? List.of() : Add.withInserts(stored.current());
       for (Add add : adds) {
         if (!indexAfter(at, new Counter(add), quota)) {
           return true;

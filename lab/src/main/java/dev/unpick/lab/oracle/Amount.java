@@ -2,6 +2,7 @@ package dev.unpick.lab.oracle;
 
 import dev.unpick.model.Cells;
 import dev.unpick.model.RowRef;
+import dev.unpick.model.Value;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Debt;
 import dev.unpick.model.history.Run;
@@ -35,6 +36,19 @@ record Amount(int partition, RowRef row, int cell, long added) {
         if (Cells.has(write.adds(), cell) && !write.dormant()) {
           amounts.add(
               new Amount(subject.partition(), write.row(), cell, write.values().get(cell).count()));
+        }
+      }
+    }
+    return amounts;
+  }
+
+  /** Those, and what the counters of its new rows start with. */
+  static List<Amount> broughtBy(Subject subject, Run run) {
+    var amounts = new ArrayList<>(addedBy(subject, run));
+    for (Write write : run.writes()) {
+      for (int cell = 1; write.isWholeRow() && cell < write.values().width(); cell++) {
+        if (write.values().get(cell) instanceof Value.Count(long start) && start != 0) {
+          amounts.add(new Amount(subject.partition(), write.row(), cell, start));
         }
       }
     }

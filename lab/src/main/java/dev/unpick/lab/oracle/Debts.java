@@ -17,7 +17,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What the last repair has taken back from counters, and the later adds that it is paired with. */
@@ -105,8 +107,8 @@ final class Debts {
     boolean revised = !subject.recorded().revisions().isEmpty();
     Run first = subject.action().run();
     if (revised) {
-      given(subject, first).forEach(amount -> sets.putIfAbsent(amount.counter(), Position.START));
       for (Run run : List.of(first, subject.earlier().current())) {
+        given(subject, run).forEach(amount -> sets.putIfAbsent(amount.counter(), Position.START));
         changes(subject, run).forEach(amount -> sets.putIfAbsent(amount.counter(), Position.START));
       }
     }
@@ -142,23 +144,16 @@ final class Debts {
   private void book(Subject subject, Revision before, Revision now) {
     boolean undone = rulings.verdicts.about(subject.id()).isUndoneByDecision();
     if (now.run().isCancelled() && !undone) {
-      Amount.addedBy(subject, before.run()).forEach(amount -> takeBack(subject, amount));
+      Amount.broughtBy(subject, before.run()).forEach(amount -> takeBack(subject, amount));
     }
     boolean amended = !before.verdicts().entries().equals(now.verdicts().entries());
     boolean decided = undone || (before.awaitsDecision() && amended);
     if (!decided && !now.run().isCancelled()) {
-      Amount.addedBy(subject, before.run()).forEach(had -> adjust(subject, had, now, amended));
+      Amount.broughtBy(subject, before.run()).forEach(had -> adjust(subject, had, now, amended));
     }
-    List<Amount> published = given(subject, before.run());
-    for (Amount first : decided ? List.<Amount>of() : given(subject, subject.action().run())) {
-      for (Amount right : given(subject, now.run())) {
-        long by = right.added() - first.added();
-        if (right.counter().equals(first.counter())
-            && published.contains(first)
-            && (amended || by * Long.signum(first.added()) < 0)) {
-          owe(subject, first.of(Long.signum(by)), Math.abs(by));
-        }
-      }
+    if (!decided) {
+      given(subject, subject.action().run())
+          .forEach(first -> bookSet(subject, first, before.run(), now.run(), amended));
     }
     Debt standsFor = before.awaitsDecision() ? Objects.requireNonNull(before.doubt()).debt() : null;
     List<Amount> adds = Amount.addedBy(subject, subject.action().run());
@@ -193,6 +188,29 @@ final class Debts {
         owe(subject, first.direction(), open);
         Balance balance = balances.computeIfAbsent(first.direction(), _ -> new Balance());
         balance.seeking = balance.debts == 0;
+      }
+    }
+  }
+
+  /** A value that a first run gave to a counter has changed, or its new row has gone. */
+  private void bookSet(Subject subject, Amount first, Run before, Run now, boolean amended) {
+    Write write = Objects.requireNonNull(subject.action().run().write(first.row()));
+    if (write.isWholeRow() && now.isCancelled() && before.write(first.row()) != null) {
+      long by = first.foundBy(subject.action()) - first.added();
+      owe(subject, first.of(Long.signum(by)), Math.abs(by));
+    }
+    Function<Run, List<Amount>> values =
+        run ->
+            Stream.concat(
+                    given(subject, run).stream(),
+                    write.isWholeRow() ? Amount.addedBy(subject, run).stream() : Stream.empty())
+                .toList();
+    for (Amount right :
+        values.apply(before).contains(first) ? values.apply(now) : List.<Amount>of()) {
+      long by = right.added() - first.added();
+      if (right.counter().equals(first.counter())
+          && (amended || by * Long.signum(first.added()) < 0)) {
+        owe(subject, first.of(Long.signum(by)), Math.abs(by));
       }
     }
   }
@@ -260,7 +278,7 @@ final class Debts {
 
   /** The counters to which an action now adds less than it first did, or takes less from. */
   static Set<Amount> shrunk(Subject subject) {
-    return Amount.addedBy(subject, subject.action().run()).stream()
+    return Amount.broughtBy(subject, subject.action().run()).stream()
         .filter(
             first ->
                 Long.signum(first.added())
@@ -271,7 +289,7 @@ final class Debts {
   }
 
   private static long addedTo(Subject subject, Amount counter, Run run) {
-    return Amount.addedBy(subject, run).stream()
+    return Amount.broughtBy(subject, run).stream()
         .filter(each -> each.counter().equals(counter.counter()))
         .mapToLong(Amount::added)
         .sum();

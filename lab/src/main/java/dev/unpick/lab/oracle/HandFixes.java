@@ -77,7 +77,7 @@ final class HandFixes {
       return paired != null || (!isNew && asks(latest));
     }
     var repeated = new ArrayList<>(Amount.addedBy(subject, subject.action().run()));
-    repeated.retainAll(new HashSet<>(Amount.addedBy(subject, run)));
+    repeated.retainAll(new HashSet<>(Amount.broughtBy(subject, run)));
     if (repeated.isEmpty()) {
       return false;
     }
@@ -106,7 +106,7 @@ final class HandFixes {
         hanging.add(Objects.requireNonNull(revision.doubt()));
       } else if (!voided.contains(revision.repair())
           && Fallback.ran(revision)
-          && Amount.addedBy(subject, revision.run()).stream().anyMatch(first::contains)) {
+          && Amount.broughtBy(subject, revision.run()).stream().anyMatch(first::contains)) {
         hanging.clear();
       }
     }

@@ -1,5 +1,6 @@
 package dev.unpick.testkit.orders;
 
+import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.knownbugs.KnownBug;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A fix by hand gives the right value or a question, which stays until somebody answers it. */
@@ -395,5 +397,24 @@ final class FixByHandTest {
 
     assertThat(depot.asked()).containsExactlyInAnyOrder("cited-read-changed", "fixed-by-hand");
     assertThat(depot.operator.why(next, repair.id()).ruling()).contains("revoked pricer");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, -99, 0", "0, -50, 0", "30, -30, 0", "0, -99, 7"})
+  void soIsOneOfAnAddThatHadCreatedTheRow(long more, long refund, long sound) {
+    unpick.as("bot").call(Depot.FEE, new Depot.Payment("new", 99));
+    unpick.as("bot").call(Depot.FEE, new Depot.Payment("new", more));
+    unpick.as("till").call(Depot.FEE, new Depot.Payment(sound == 0 ? "other" : "new", sound));
+    ActionId fix = unpick.as("clerk").call(Depot.FEE, new Depot.Payment("new", refund)).action();
+
+    unpick.revoke("bot");
+    assertAskedAbout(fix);
+
+    RepairView undo = depot.decide("undo");
+    assertThat(requireNonNullElse(unpick.get(Depot.OWED, "new"), 0L)).isEqualTo(sound);
+    depot.reopen(undo);
+    assertAskedAbout(fix);
+    unpick.reinstate("bot");
+    assertAskedAbout();
   }
 }
