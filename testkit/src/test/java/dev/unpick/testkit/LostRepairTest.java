@@ -4,13 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.core.Settings;
 import dev.unpick.core.inspect.Viewer;
+import dev.unpick.core.state.Staging;
 import dev.unpick.knownbugs.KnownBug;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
+import dev.unpick.model.codec.Codec;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Store;
 import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.Page;
 import dev.unpick.sdk.Endpoint;
@@ -69,6 +72,26 @@ final class LostRepairTest {
     assertBothHold("ab");
     assertThat(unpick.receivers().log()).hasSize(requests);
     assertThat(causes()).singleElement().asString().startsWith("maybe-sent");
+  }
+
+  @Test
+  void alsoARepairOfAnEarlierRelease() {
+    Group.Point point = shop.till.point();
+    unpick.revoke("bot");
+    shop.coordinator.stop(0);
+    // Value format 2 had no index of the repairs that are done.
+    Store store = shop.coordinator.store();
+    var older = new Staging(store, 1, 16);
+    older.put(Spaces.META, new byte[] {'F'}, Codec.NUMBER.encode(2L));
+    store
+        .scan(Spaces.CONTROL, new byte[] {'D'}, new byte[] {'E'}, 10)
+        .forEach(entry -> older.put(Spaces.CONTROL, entry.key(), null));
+    store.apply(older.seal());
+    shop.coordinator.start();
+
+    resume(shop.till, point);
+
+    assertBothHold("ab");
   }
 
   @Test

@@ -5,14 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.codec.Codec;
-import dev.unpick.model.codec.Keys;
 import dev.unpick.model.store.Spaces;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
 
 /** By principal or grant, the repairs in which it has given decisions or amendments. */
-public final class Deciders {
+final class Deciders {
   private static final char TAG = 'd';
 
   /** By the principal, a NUL and the repair. */
@@ -20,18 +19,6 @@ public final class Deciders {
 
   Deciders(Staging staging) {
     repairs = staging.shelf(Spaces.CONTROL, TAG, key -> key.getBytes(UTF_8), Codec.NUMBER);
-  }
-
-  /** For a store from before this index. It holds one repair at a time. */
-  public static void indexStored(Staging staging) {
-    var index = new Deciders(staging);
-    byte[] stored;
-    for (long id = 1; (stored = staging.store().get(Spaces.REPAIRS, Keys.of(id))) != null; id++) {
-      Repair repair = Repair.CODEC.decode(stored);
-      repair.orders.stream()
-          .filter(order -> order.command().equals("decide") || order.command().equals("amend"))
-          .forEach(order -> index.add(order.principal(), repair.id));
-    }
   }
 
   /** Notes a repair's last order. */
@@ -43,7 +30,7 @@ public final class Deciders {
         .forEach(grant -> add(grant, repair.id));
   }
 
-  private void add(String principal, long repair) {
+  void add(String principal, long repair) {
     repairs.put(principal + "\0" + repair, repair);
   }
 

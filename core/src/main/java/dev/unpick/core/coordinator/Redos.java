@@ -50,8 +50,11 @@ final class Redos {
 
   Redos(Staging staging, Docket docket) {
     this.docket = docket;
-    doneByEpoch =
-        staging.shelf(Spaces.CONTROL, 'D', epoch -> Keys.of(epoch.longValue()), Codec.NUMBER);
+    doneByEpoch = doneByEpoch(staging);
+  }
+
+  static Shelf<Long, Long> doneByEpoch(Staging staging) {
+    return staging.shelf(Spaces.CONTROL, 'D', epoch -> Keys.of(epoch.longValue()), Codec.NUMBER);
   }
 
   void noteDone(Repair repair) {

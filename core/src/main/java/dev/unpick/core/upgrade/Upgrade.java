@@ -16,7 +16,7 @@ public final class Upgrade {
 
   /** These also meet what {@link #FROM_FIRST} has just written, in today's encodings. */
   private static final List<Conversion> FROM_SECOND =
-      List.of(new EarlierDeciders(), new EarlierEffects(), new EarlierTimes());
+      List.of(new EarlierRepairs(), new EarlierEffects(), new EarlierTimes());
 
   private Upgrade() {}
 
