@@ -19,6 +19,9 @@ import org.slf4j.LoggerFactory;
 final class Logs {
   private static final int WAITING_LINES = 4096;
 
+  /** A busy machine takes over a second for the first line, which loads the JSON library. */
+  private static final Duration LAST_LINES = Duration.ofSeconds(8);
+
   private Logs() {}
 
   /** {@code UNPICK_LOG} sets the level. Libraries stay at warnings unless it is debug. */
@@ -40,6 +43,7 @@ final class Logs {
     queue.setName("log");
     queue.setQueueSize(WAITING_LINES);
     queue.setNeverBlock(true);
+    queue.setMaxFlushTime((int) LAST_LINES.toMillis());
     queue.addAppender(appender);
     queue.start();
     Level level = Level.toLevel(System.getenv("UNPICK_LOG"), Level.INFO);
@@ -56,14 +60,14 @@ final class Logs {
         .setLevel(level.isGreaterOrEqual(Level.INFO) ? Level.ERROR : Level.INFO);
   }
 
-  /** Gives the waiting lines a second to be written. */
+  /** Gives the waiting lines time to be written. */
   static void end() {
     var stopping =
         Thread.ofPlatform()
             .daemon()
             .start(((LoggerContext) LoggerFactory.getILoggerFactory())::stop);
     try {
-      stopping.join(Duration.ofSeconds(1));
+      stopping.join(LAST_LINES);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }

@@ -1,10 +1,15 @@
 package dev.unpick.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.FilterOutputStream;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.slf4j.LoggerFactory;
 
@@ -14,6 +19,7 @@ class LogsTest {
     private Talker() {}
 
     public static void main(String[] arguments) {
+      System.setOut(new PrintStream(new SlowAtFirst(), true, UTF_8));
       Logs.toStandardOutputAsJson();
       NodeMain.stopOnExit(
           () -> LoggerFactory.getLogger(Talker.class).info("The last line"), Duration.ofMinutes(2));
@@ -21,6 +27,24 @@ class LogsTest {
         LoggerFactory.getLogger(Talker.class).info("A line");
       }
       Runtime.getRuntime().exit(0);
+    }
+  }
+
+  /** As slow to take its first line as a busy machine is to make it. */
+  private static final class SlowAtFirst extends FilterOutputStream {
+    private boolean begun;
+
+    SlowAtFirst() {
+      super(System.out);
+    }
+
+    @Override
+    public void write(byte[] bytes, int from, int length) throws IOException {
+      if (!begun) {
+        begun = true;
+        new CompletableFuture<>().completeOnTimeout(true, 1200, TimeUnit.MILLISECONDS).join();
+      }
+      out.write(bytes, from, length);
     }
   }
 
