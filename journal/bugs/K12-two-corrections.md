@@ -19,3 +19,6 @@ another mail to Ann, and in the other it will not. The first wants her correctio
 `aVoidThatStaysPendingIsWaitedForOnlySoLong`, `aVoidThatIsPutOffForADayHoldsNothing` and one case of `CorrectionsInAnOutageTest`. That is the worse bug, so it was not landed.
 
 **Considered.** A question after ten minutes has the same cost whenever nobody answers, and a person knows no more than Unpick does. Holding only the recipients that the result's own action wrote to misses those that it reaches through calls and readers, as with a mail service.
+
+**Checked again.** That argument is too strong for a void with no rebooking: its follow-up is known in advance, so a plan could find exactly the recipients whom it will touch. But the choice stays for those. At the tenth minute, a void that will be confirmed
+in the eleventh looks the same as one that will be refused after weeks. One correction needs the wait in the first case, and a timely one forbids it in the second. A longer or narrower wait only moves the limit.

@@ -13,6 +13,6 @@ looked up or asked about, as after a lost answer. `lost` ends that, since no lat
 - A repair that changes such an effect asks about its step, and about the send that was to follow it. Repeating would send what is known to be wrong, or is withheld.
 - The doubt begins only when a step is due, so what is held or withheld still waits.
 
-**Tests.** `ResumedOutboxTest`.
+**Tests.** `ResumedOutboxTest`, and `LostWorkTest.aWireThatWasDueIsNotSentAgainUnasked`.
 
 **Cost.** After a resume, every open effect whose receiver cannot tell is a question, even if the replica had lost nothing. Nothing on record says that it had not.

@@ -13,5 +13,8 @@
 **Older records.** A reversal now names what it takes back. If a person has undone or amended that, the ledger refuses it on record, and a person is asked (`PostingsTest.oneThatAnEarlierReleaseLetSomebodyUndoIsNotReversedAsWell`).
 That costs one look-up in the index for each reversal.
 
-**Left.** Where an earlier release has both undone and reversed a posting, the ledger was wrong before the upgrade, and nobody is asked (`oneThatAnEarlierReleaseHasBothReversedAndUndoneIsAskedAbout`, which is the former expected failure, now demanding a question).
-It cannot be mended unasked: somebody may have made up for it, which the record does not show. A question needs a pass over old history and a new kind of doubt on an action that no repair has touched, which was not built.
+**Taken back twice already.** Where an earlier release had both undone and reversed a posting, the ledger was wrong before the upgrade. It cannot be mended unasked, since somebody may have made up for it.
+So after the upgrade each ledger reads its revised actions once, and tells the sender of each posting that was changed by hand (`EarlierUndos`). If that has reversed it, a person is asked, as `taken-back-twice`.
+The test is `PostingsTest.oneThatAnEarlierReleaseHasBothReversedAndUndoneIsAskedAbout`. The pass takes 256 actions at a time, and was not measured.
+
+The posting's key names its first sender, so the pass misses one that had moved to another action before it was reversed. It also misses a reversal that had run, and was not yet confirmed, at the upgrade. Both follow from the code, and were not run.

@@ -6,9 +6,9 @@
 
 **Cause.** Only the posting itself is known to be taken back by its sender. A call does not record what it descends from.
 
-**Fix.** A call that is sent live records whether a posting led to it, and is then treated like one. A call that has only ever failed can still be answered with `replace`.
+**Fix.** A call records whether a posting led to it, and is then treated like one. For a call that exists only in a replay, the amendment that makes it carries the mark. A call that has only ever failed can still be answered with `replace`.
 
-**Test.** `PostingsTest.aCallThatItMadeCannotBeUndoneEither`.
+**Tests.** `PostingsTest.aCallThatItMadeCannotBeUndoneEither` and `norCanOneThatOnlyItsReplayMade`.
 
-**Left.** Calls from before 0.4.0 have no mark, and neither have those that exist only in a replay (`norCanOneThatOnlyItsReplayMade`, which is expected to fail). For those it would have to pass through amendments, scouts and the oracle.
-Climbing from each undone call to its root was considered: that covers neither cascades nor amendments, and chains can be 100,000 deep.
+**Left.** Calls from before 0.4.0 have no mark, until they expire (`norCanOneThatAnEarlierReleaseRecorded`, which is expected to fail). Two fixes were considered, and neither was built.
+Climbing from each undone call to its root covers no cascade, and chains can be 100,000 deep. Marking them at the upgrade means reading all of history, and passing marks from partition to partition into a store beside it.

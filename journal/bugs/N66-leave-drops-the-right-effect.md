@@ -11,3 +11,5 @@
 **Test.** `PeoplesWordsTest.theRightEffectIsAskedAboutOnceTheWrongOneIsLeft`.
 
 **Cost.** One more question. The action that first sent the wrong effect is still listed as `undone`, with a note of where that has passed to.
+
+**Its first script** ran two cases on one cluster, and expected one open question in all. The first case now rightly leaves `replaces-left` open. With each case looking only at its own questions, both pass, and the first still fails on the old code.

@@ -107,6 +107,7 @@ final class Partition implements Machine, Outbox.Host, Repairs.Host {
   public void resumed(long lineage, long now) {
     if (realignment.alibi().isFirstOf(lineage, now)) {
       repairs.wentBack();
+      outbox.resumed();
       inbox.resumed(now);
     }
   }

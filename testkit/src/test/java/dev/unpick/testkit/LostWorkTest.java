@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.unpick.core.Settings;
 import dev.unpick.core.inspect.Viewer;
 import dev.unpick.model.Catalog;
+import dev.unpick.model.api.Outcome;
 import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.Page;
 import dev.unpick.sdk.Context;
@@ -118,6 +119,20 @@ final class LostWorkTest {
     resume(bank, point);
 
     assertThat(balance()).isEqualTo(111);
+  }
+
+  @Test
+  void aWireThatWasDueIsNotSentAgainUnasked() {
+    unpick.receivers().behave(WIRE, _ -> Outcome.notSent("HTTP 429", 0));
+    call("clerk", PAY, 7);
+    Group.Point point = shop.point();
+    unpick.receivers().behave(WIRE, _ -> Outcome.done(""));
+    assertThat(causes()).isEmpty();
+
+    resume(shop, point);
+
+    assertThat(causes()).containsExactly("outcome-unknown:shop:wire");
+    assertThat(unpick.receivers().log()).hasSize(1);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.unpick.testkit;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -7,6 +8,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.core.inspect.Inspection;
 import dev.unpick.core.inspect.Leaders;
 import dev.unpick.core.inspect.Viewer;
+import dev.unpick.core.outbox.Outbox;
+import dev.unpick.core.state.Staging;
 import dev.unpick.knownbugs.KnownBug;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
@@ -15,6 +18,14 @@ import dev.unpick.model.api.AuditCommand;
 import dev.unpick.model.api.AuditEntry;
 import dev.unpick.model.api.OutboxCommand;
 import dev.unpick.model.api.Reply;
+import dev.unpick.model.codec.HistoryCodec;
+import dev.unpick.model.codec.Keys;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Origin;
+import dev.unpick.model.history.Revised;
+import dev.unpick.model.store.Archive;
+import dev.unpick.model.store.Batch;
+import dev.unpick.model.store.Spaces;
 import dev.unpick.model.view.Amendment;
 import dev.unpick.model.view.CellName;
 import dev.unpick.model.view.Decided;
@@ -32,7 +43,9 @@ import dev.unpick.sdk.Rejection;
 import dev.unpick.sdk.Row;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
+import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -168,6 +181,7 @@ final class PostingsTest {
 
     assertThat(question().id()).isEqualTo("refused:shop:posting");
     olga.decide(DecisionOrder.ofGroup("happened", "It is undone", question().id()));
+    upgrade();
     assertThat(unpick.get(balance, "bob")).isIn(null, 0L);
     assertThat(open()).isEmpty();
   }
@@ -182,7 +196,29 @@ final class PostingsTest {
     unpick.decide(unpick.decisions().getFirst().undo());
 
     assertThat(unpick.get(balance, "bob")).isEqualTo(99);
-    KnownBug.stillBreaks(() -> assertThat(open()).isNotEmpty());
+    upgrade();
+
+    assertThat(question().id()).isEqualTo("taken-back-twice:shop:posting");
+    olga.decide(DecisionOrder.ofGroup("send", "Nobody has made up for it", question().id()));
+    unpick.settle();
+    assertThat(unpick.get(balance, "bob")).isZero();
+    assertThat(open()).isEmpty();
+  }
+
+  /** As if an earlier release had stored everything so far. */
+  private void upgrade() {
+    unpick.cluster().partitions().forEach(group -> rewrite(group, Outbox::upgraded));
+    unpick.cluster().timeline().runFor(Duration.ofSeconds(3));
+  }
+
+  private static void rewrite(Group group, Consumer<Staging> change) {
+    group.stop(0);
+    var staging = new Staging(group.store(), 1000, 16);
+    change.accept(staging);
+    long last = group.store().lastBatch();
+    group.commit(
+        new Batch(last + 1, last, requireNonNull(staging.seal()).puts(), List.of(), List.of(), 0));
+    group.start();
   }
 
   @Test
@@ -280,6 +316,37 @@ final class PostingsTest {
     relay.as("vandal").call(post, new Entry("shut", 1));
     relay.as("till").call(charge, new Entry("bob", -99));
     relay.revoke("vandal");
+    relay.revoke("bot");
+
+    assertThat(choicesIn(relay)).containsExactly("keep");
+    relay.decide(relay.decisions().getFirst().keep());
+    relay.revoke("till");
+    assertThat(relay.get(balance, "bob")).isZero();
+  }
+
+  @Test
+  void norCanOneThatAnEarlierReleaseRecorded() {
+    TestCluster relay = relaying();
+    relay.as("bot").call(post, new Entry("bob", 100));
+    relay.as("till").call(charge, new Entry("bob", -99));
+    Group ledger = relay.cluster().partitionOf("ledger", "bob");
+    Action marked = new Archive(ledger.store()).actions(0, 99).getLast();
+    var call = (Origin.Called) marked.origin();
+    var unmarked =
+        new Origin.Called(
+            call.source(), call.parent(), call.name(), call.index(), 0, call.target(), null);
+    var old =
+        new Action(
+            marked.position(),
+            marked.wallMicros(),
+            unmarked,
+            marked.key(),
+            marked.handler(),
+            marked.version(),
+            marked.run());
+    byte[] stored = HistoryCodec.REVISED.encode(Revised.never(old));
+    rewrite(ledger, staging -> staging.put(Spaces.REVISED, Keys.of(old.position()), stored));
+
     relay.revoke("bot");
 
     List<String> choices = choicesIn(relay);

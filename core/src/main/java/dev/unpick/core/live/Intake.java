@@ -22,7 +22,6 @@ import dev.unpick.model.history.Bundle;
 import dev.unpick.model.history.EditInput;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Revised;
-import dev.unpick.model.history.Run;
 import dev.unpick.sdk.Handler;
 import java.util.List;
 import java.util.Objects;
@@ -144,7 +143,7 @@ final class Intake {
     Runner.Task task = task(origin, invoke, taker);
     for (String key : posting.amends()) {
       Revised amended = postedUnder(key);
-      if (amended != null && isChangedByHand(amended)) {
+      if (amended != null && amended.isChangedByHand()) {
         return task.running(
             new Program.Broken(
                 "A person has undone or changed the posting %s, which this would take back in full"
@@ -160,11 +159,6 @@ final class Intake {
   }
 
   /** Releases before 0.4.0 allowed that. */
-  private static boolean isChangedByHand(Revised posting) {
-    Run now = posting.current();
-    return now.isCancelled() || !now.input().equals(posting.action().run().input());
-  }
-
   private Runner.Task task(Origin origin, Command.Invoke invoke, Program.Handled<?> program) {
     String key = parts.requireOwn(parts.executor().keyOf(program));
     return new Runner.Task(

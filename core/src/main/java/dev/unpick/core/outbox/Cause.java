@@ -31,5 +31,8 @@ public enum Cause {
   /** A step that a person had called lost has turned out to have been carried out. */
   NOT_LOST,
   /** A resume or a restore has lost the record of what may have been done about it. */
-  MAYBE_SENT
+  MAYBE_SENT,
+
+  /** An earlier release both reversed a posting, and let a person undo or amend it. */
+  TAKEN_BACK_TWICE
 }

@@ -76,8 +76,9 @@ final class Handovers {
   /** What an entry wants and does not have, if anything. */
   Run.@Nullable Effect need(Entry entry, Round round, boolean byPayload) {
     Run.Effect wanted = wanted(entry, round);
-    boolean isOnlyCorrected = entry.linkedTo != null && entry.held != null;
-    return entry.left || isOnlyCorrected || fits(had(entry, byPayload), wanted, byPayload)
+    boolean takesNoTwin =
+        entry.linkedTo != null && (entry.held != null || entry.question == Cause.TAKEN_BACK_TWICE);
+    return entry.left || takesNoTwin || fits(had(entry, byPayload), wanted, byPayload)
         ? null
         : wanted;
   }

@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.toList;
 
 import dev.unpick.core.link.Links;
 import dev.unpick.core.link.Post;
-import dev.unpick.core.outbox.NettingMessage.News;
 import dev.unpick.core.state.Growth;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Shelf;
@@ -25,7 +24,7 @@ import java.util.function.Predicate;
  * A peer may be a step or a whole round ahead, so what it sends is kept until it is wanted.
  */
 final class Mailboxes {
-  /** In place of a peer: the queue of every peer's {@link News}. */
+  /** In place of a peer: the queue of what anybody sends outside the rounds. */
   static final int NEWS = Integer.MAX_VALUE;
 
   private static final int PAGE_MESSAGES = 128;
@@ -100,7 +99,7 @@ final class Mailboxes {
 
   private void store(List<NettingMessage> page, int from) {
     page.stream()
-        .collect(groupingBy(it -> it instanceof News ? NEWS : from, TreeMap::new, toList()))
+        .collect(groupingBy(it -> it.isNews() ? NEWS : from, TreeMap::new, toList()))
         .forEach(
             (queue, part) -> {
               Range range = range(queue);

@@ -6,6 +6,7 @@ import dev.unpick.core.outbox.NettingMessage.Handover;
 import dev.unpick.core.outbox.NettingMessage.Match;
 import dev.unpick.core.outbox.NettingMessage.News;
 import dev.unpick.core.outbox.NettingMessage.Offer;
+import dev.unpick.core.outbox.NettingMessage.Undone;
 import dev.unpick.core.outbox.Rounds.Round;
 import dev.unpick.core.outbox.Rounds.Step;
 import dev.unpick.core.state.Growth;
@@ -39,6 +40,7 @@ final class Netting {
   private final Matcher matcher;
   private final Handovers handovers;
   private final LateNews lateNews;
+  private final EarlierUndos earlierUndos;
   private final Growth growth = new Growth();
   private int budget;
 
@@ -51,7 +53,9 @@ final class Netting {
       Mailboxes mailboxes,
       Matcher matcher,
       Handovers handovers,
-      LateNews lateNews) {
+      LateNews lateNews,
+      EarlierUndos earlierUndos) {
+    this.earlierUndos = earlierUndos;
     this.lateNews = lateNews;
     this.service = service;
     this.kinds = kinds;
@@ -66,6 +70,7 @@ final class Netting {
   /** Does a bounded amount of work, and returns whether a round has ended. */
   boolean pump(long now) {
     mailboxes.collect();
+    earlierUndos.advance();
     budget = MAX_PER_PUMP;
     growth.drained();
     boolean ended = false;
@@ -75,16 +80,20 @@ final class Netting {
     }
     // News follows its handover, which is certain to have been taken once no round is under way.
     if (rounds.due() == null) {
-      mailboxes.read(Mailboxes.NEWS, message -> mayGoOn() && hear((News) message, now));
+      mailboxes.read(Mailboxes.NEWS, message -> mayGoOn() && hear(message, now));
     }
     mailboxes.seal();
     return ended;
   }
 
-  private boolean hear(News news, long now) {
+  private boolean hear(NettingMessage message, long now) {
     budget--;
-    growth.add(news.about().answer.length() + book.findOrDelivered(news.move().to()).chars());
-    lateNews.hear(news, now);
+    if (message instanceof News news) {
+      growth.add(news.about().answer.length() + book.findOrDelivered(news.move().to()).chars());
+      lateNews.hear(news, now);
+    } else {
+      earlierUndos.hear(((Undone) message).key(), now);
+    }
     return true;
   }
 
@@ -220,7 +229,7 @@ final class Netting {
     }
     switch (message) {
       case Begin _ -> {}
-      case News _ -> throw new IllegalStateException("News has a queue of its own");
+      case News _, Undone _ -> throw new IllegalStateException("News has a queue of its own");
       case Offer offer -> {
         round.hasStoredOffers = true;
         Match match = matcher.add(round.pass(), offer);

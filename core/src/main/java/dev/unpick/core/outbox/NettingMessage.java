@@ -32,17 +32,25 @@ sealed interface NettingMessage {
    */
   record End(boolean sentAny, boolean hasMatches) implements NettingMessage {}
 
+  /** A ledger's word that a person has undone or amended a posting. See {@link EarlierUndos}. */
+  record Undone(String key) implements NettingMessage {}
+
   /** A round's first, once one has been abandoned. What comes before it is left over. */
   record Begin(long epoch) implements NettingMessage {}
 
   /**
-   * What has been heard of a key, on its way to the effect that has it now. It belongs to no round.
+   * What has been heard of a key, on its way to the effect that has it now.
    *
    * @param move the last one that it has followed
    * @param about the details, under the id of the effect that heard them
    */
   record News(LateNews.Kind kind, String key, Entry.Move move, Entry about)
       implements NettingMessage {}
+
+  /** Whether it belongs to no round. */
+  default boolean isNews() {
+    return this instanceof News || this instanceof Undone;
+  }
 
   private static void write(Encoder out, NettingMessage message) {
     var id = EntryCodec.ID.writer();
@@ -66,6 +74,7 @@ sealed interface NettingMessage {
             .accept(out.number(5).constant(news.kind).text(news.key), news.move);
         EntryCodec.ENTRY.writer().accept(out, news.about);
       }
+      case Undone undone -> out.number(6).text(undone.key);
       case End end -> out.number(3).flag(end.sentAny).flag(end.hasMatches);
     }
   }
@@ -85,6 +94,7 @@ sealed interface NettingMessage {
               in.text(),
               EntryCodec.MOVE.reader().apply(in),
               EntryCodec.ENTRY.reader().apply(in));
+      case 6 -> new Undone(in.text());
       default -> throw Decoder.unknown("netting message", tag);
     };
   }

@@ -25,7 +25,6 @@ import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Status;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
-import dev.unpick.sdk.Compensation;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -126,6 +125,9 @@ public final class Outbox {
     var news = new LateNews(settings.cluster(), book, mailboxes, reconciler, offshoots, writeOffs);
     var handovers =
         new Handovers(settings.cluster(), kinds, book, listings, reconciler, offshoots, results);
+    var undos =
+        new EarlierUndos(
+            staging, EarlierUndos.cursor(staging), book, listings, mailboxes, reconciler);
     netting =
         new Netting(
             service,
@@ -136,7 +138,8 @@ public final class Outbox {
             mailboxes,
             new Matcher(staging),
             handovers,
-            news);
+            news,
+            undos);
     clock = new SteadyClock(staging);
     var operations = new Operations(settings, book, kinds, reconciler, host);
     lostSteps = new LostSteps(kinds, reconciler, operations, handovers);
@@ -157,6 +160,7 @@ public final class Outbox {
   public static void upgraded(Staging staging) {
     unrecordedReleases(staging).set((long) releasesIn(staging).activations().size());
     EarlierCorrections.begin(staging);
+    EarlierUndos.cursor(staging).set(Position.START);
   }
 
   private static Register<Long> unrecordedReleases(Staging staging) {
@@ -279,33 +283,12 @@ public final class Outbox {
   public Tally.Outside forecast(
       Action action, Run.@Nullable Effect before, Run.@Nullable Effect after, long now) {
     Run.Effect subject = Objects.requireNonNull(before == null ? after : before);
-    Entry entry = book.find(id(action.position(), subject.name()));
-    Run.Effect held = entry == null || entry.implied ? before : entry.held;
-    Operation operation = entry == null ? null : entry.operation;
-    if (entry != null && operation != null) {
-      Entry carrier = reconciler.carrierOf(entry);
-      boolean inDoubt = Objects.requireNonNull(carrier.operation).mayHaveArrived();
-      if (inDoubt && carrier.operation.cause != null) {
-        return new Tally.Outside(0, 0, 0, 1);
-      }
-      held = inDoubt || carrier.stage == Stage.IN_FLIGHT ? operation.target : held;
-    }
-    if (Objects.equals(held, after)) {
-      return new Tally.Outside(1, 0, 0, 0);
-    }
-    if (entry != null && (entry.isLeftAlone() || entry.isUnsure())) {
-      return new Tally.Outside(0, 0, 0, 1);
-    }
-    if (held == null) {
-      boolean late =
-          before == null ? isLate(action, subject, now) : entry != null && entry.question != null;
-      return late ? new Tally.Outside(0, 0, 0, 1) : new Tally.Outside(0, 1, 0, 0);
-    }
-    Entry holder = entry == null ? new Entry(id(action.position(), subject.name())) : entry;
-    Compensation<?> compensation = kinds.compensationOf(holder.holding(held));
-    return compensation == null || compensation instanceof Compensation.None
-        ? new Tally.Outside(0, 0, 0, 1)
-        : new Tally.Outside(0, 0, 1, 0);
+    return new Forecast(book, kinds, reconciler)
+        .of(
+            id(action.position(), subject.name()),
+            before,
+            after,
+            before == null && isLate(action, subject, now));
   }
 
   /**

@@ -33,7 +33,8 @@ public enum DecisionCause {
   RECEIVER_UNKNOWN("Went to one of several receivers, and the record does not say which"),
   MAYBE_FAILED("May have been corrected by a message that has since failed"),
   NOT_LOST("Was called lost, but has been carried out after all"),
-  MAYBE_SENT("May have been put right already, in what a resume or a restore has lost");
+  MAYBE_SENT("May have been put right already, in what a resume or a restore has lost"),
+  TAKEN_BACK_TWICE("Was reversed, and also undone or amended by a person");
 
   private static final Option KEEP =
       new Option(
@@ -144,7 +145,8 @@ public enum DecisionCause {
           LEFT_BEFORE,
           MAYBE_FAILED,
           NOT_LOST,
-          MAYBE_SENT ->
+          MAYBE_SENT,
+          TAKEN_BACK_TWICE ->
           List.of(HAPPENED, SEND, LEAVE);
     };
   }

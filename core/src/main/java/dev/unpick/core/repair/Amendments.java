@@ -190,6 +190,7 @@ final class Amendments {
             parent,
             amendment.wallMicros(),
             amendment.depth(),
+            amendment.posted(),
             predecessor(kept.lane(), parent, call.after()));
     Action former = former(kept.lane(), call);
     offer(

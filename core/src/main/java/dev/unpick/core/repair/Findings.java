@@ -134,7 +134,8 @@ final class Findings {
             amended.withdrawn() ? call.withInput("") : call,
             amended.withdrawn(),
             call.wasSentLive() ? scouting.hopsTo(parent.position()) + 1 : parent.depthOfCalls(),
-            parts.calls().lastPacketTo(target)));
+            parts.calls().lastPacketTo(target),
+            parent.isPosted()));
     tallies.countMessage(target);
   }
 

@@ -28,9 +28,16 @@ public sealed interface Message {
    * @param depth of the call, if it was not sent live; otherwise about how many amendments in a row
    *     led to it
    * @param callPackets once the receiver has this many packets of calls, it has all earlier calls
+   * @param posted see {@link Origin.Called#posted}
    */
   record Amendment(
-      Position position, long wallMicros, Call call, boolean withdrawn, int depth, long callPackets)
+      Position position,
+      long wallMicros,
+      Call call,
+      boolean withdrawn,
+      int depth,
+      long callPackets,
+      boolean posted)
       implements Message {
     /** Null if the call is withdrawn. */
     public @Nullable String input() {
@@ -102,7 +109,7 @@ public sealed interface Message {
     out.position(message.position());
     switch (message) {
       case Amendment m -> {
-        RunCodec.writeCall(out.number(0).number(m.wallMicros), m.call);
+        RunCodec.writeCall(out.number(m.posted ? 10 : 0).number(m.wallMicros), m.call);
         out.flag(m.withdrawn).number(m.depth).number(m.callPackets);
       }
       case Notice m ->
@@ -131,9 +138,15 @@ public sealed interface Message {
     Position position = in.position();
     int tag = in.count();
     return switch (tag) {
-      case 0 ->
+      case 0, 10 ->
           new Amendment(
-              position, in.number(), RunCodec.readCall(in), in.flag(), in.count(), in.number());
+              position,
+              in.number(),
+              RunCodec.readCall(in),
+              in.flag(),
+              in.count(),
+              in.number(),
+              tag == 10);
       case 1 ->
           new Notice(position, in.row(), in.count(), in.position(), in.optional(Decoder::value));
       case 2 -> new Ask(position, in.row(), in.mask(), in.position());

@@ -303,6 +303,7 @@ public final class Scout {
                 action.position(),
                 action.wallMicros(),
                 action.depthOfCalls(),
+                action.isPosted(),
                 terrain.predecessor(step.partition(), action.position(), target, call));
         terrain.add(
             new Signal.Step(

@@ -91,7 +91,7 @@ public record Action(
             call.depth(),
             call.target(),
             former.home(),
-            former.isPosted());
+            call.posted() || former.isPosted());
     return new Action(position, former.wallMicros, moved, key, handler, former.version, run);
   }
 

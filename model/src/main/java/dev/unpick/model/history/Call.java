@@ -66,11 +66,12 @@ public record Call(
       Position parent,
       long wallMicros,
       int depth,
+      boolean posted,
       @Nullable Position predecessor) {
     return new Action(
         parent.child(index, identity(), predecessor),
         wallMicros,
-        new Origin.Called(source, parent, name, index, depth, target, null),
+        new Origin.Called(source, parent, name, index, depth, target, null, posted),
         key,
         handler,
         0,

@@ -48,7 +48,7 @@ public sealed interface Origin {
    * @param target the partition that runs it; 0 in history up to release 0.3.0, whose random values
    *     do not depend on it
    * @param home null unless a replay has moved the call here from another position
-   * @param posted whether a posting has led to it, through calls that were all sent live
+   * @param posted whether a posting has led to it, through calls of release 0.4.0 or later
    */
   record Called(
       int source,

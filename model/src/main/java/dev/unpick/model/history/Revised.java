@@ -77,4 +77,12 @@ public record Revised(Action action, List<Revision> revisions, @Nullable List<Wr
     all.add(revision);
     return new Revised(action, all, null);
   }
+
+  /**
+   * Whether a posting, which no repair cancels or changes by itself, has been undone or amended.
+   */
+  public boolean isChangedByHand() {
+    Run now = current();
+    return now.isCancelled() || !now.input().equals(action.run().input());
+  }
 }
