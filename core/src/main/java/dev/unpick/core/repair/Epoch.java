@@ -108,7 +108,7 @@ public final class Epoch {
     forecasts = new Forecasts(staging, space, outbox, tallies);
     keys = new OpenKeys(staging, space, parts.clock(), parts.settings(), allotment);
     queue = new RepairQueue(staging, space, keys, parts.settings(), allotment);
-    sweeps = new Sweeps(parts, space, queue, drafts);
+    sweeps = new Sweeps(parts, space, queue, drafts, jobs);
     serials = new ReplaySerials(parts, space, applying);
     previews =
         new Requeue(

@@ -1,5 +1,7 @@
 package dev.unpick.core.repair;
 
+import java.util.SequencedSet;
+import java.util.LinkedHashSet;
 import dev.unpick.core.partition.Workers;
 import dev.unpick.core.replay.JobStore;
 import dev.unpick.core.state.Staging;
@@ -17,7 +19,9 @@ final class Jobs {
   private final Workers workers;
   private final Queue<Attempt> finished = new ConcurrentLinkedQueue<>();
   private final Queue<Merged> uncommitted = new ArrayDeque<>();
-  private int underway;
+
+  /** Oldest first. */
+  private final SequencedSet<Attempt> underway = new LinkedHashSet<>();
 
   /** A piece of work that changes nothing but itself until it is merged. */
   interface Job {
@@ -36,10 +40,12 @@ final class Jobs {
 
   private static final class Attempt {
     final Job job;
+    final long committedBatch;
     @Nullable Throwable failure;
     Workers.@Nullable Room room;
 
-    Attempt(Job job) {
+    Attempt(Job job, long committedBatch) {
+      this.committedBatch = committedBatch;
       this.job = job;
     }
   }
@@ -52,20 +58,25 @@ final class Jobs {
   }
 
   boolean hasRoom() {
-    return underway < workers.width();
+    return underway.size() < workers.width();
+  }
+
+  /** The last batch that every job which is yet to be merged is sure to have found in the store. */
+  long seenByAll() {
+    return underway.isEmpty() ? staging.committedBatch() : underway.getFirst().committedBatch;
   }
 
   void start(Job job) {
-    underway++;
+    var attempt = new Attempt(job, staging.committedBatch());
+    underway.add(attempt);
     if (job.isUrgent()) {
-      workers.startUrgent(() -> finished.add(attempt(job)));
+      workers.startUrgent(() -> finished.add(make(attempt)));
     } else {
-      workers.start(() -> finished.add(attempt(job)));
+      workers.start(() -> finished.add(make(attempt)));
     }
   }
 
-  private Attempt attempt(Job job) {
-    var attempt = new Attempt(job);
+  private Attempt make(Attempt attempt) {
     try {
       staging.store().read(reader -> run(attempt, reader));
     } catch (RuntimeException | Error e) {
@@ -102,7 +113,7 @@ final class Jobs {
   /** A job that failed may have left its keys' drafts half changed, so it spoils the machine. */
   void mergeOne(long now) {
     Attempt next = finished.remove();
-    underway--;
+    underway.remove(next);
     switch (next.failure) {
       case null -> next.job.merge(now);
       case Error error -> throw error;

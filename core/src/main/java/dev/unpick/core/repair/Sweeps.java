@@ -27,6 +27,7 @@ final class Sweeps {
   private final Staging staging;
   private final RepairQueue queue;
   private final Drafts drafts;
+  private final Jobs jobs;
   private final PendingLog<Sweep> log;
   private final int seedsPerJob;
   private final TreeSet<Open> all = new TreeSet<>();
@@ -56,7 +57,8 @@ final class Sweeps {
     }
   }
 
-  Sweeps(Parts parts, int space, RepairQueue queue, Drafts drafts) {
+  Sweeps(Parts parts, int space, RepairQueue queue, Drafts drafts, Jobs jobs) {
+    this.jobs = jobs;
     history = parts.history();
     staging = parts.staging();
     this.queue = queue;
@@ -110,7 +112,7 @@ final class Sweeps {
     var taken = new ArrayList<Open>();
     for (Open open : all) {
       if (!open.entry.item().after().isBefore(end)
-          || open.notBefore > staging.committedBatch()
+          || open.notBefore > readyThrough(open.entry.item())
           || taken.size() == seedsPerJob) {
         break;
       }
@@ -123,6 +125,13 @@ final class Sweeps {
     return taken.isEmpty()
         ? null
         : new SweepJob(taken, Math.clamp(most, taken.size(), seedsPerJob), through);
+  }
+
+  /** A job that began too early to find a verdict may be making the very call that it is about. */
+  private long readyThrough(Sweep sweep) {
+    return sweep.mask() == 0 && !sweep.after().isLive()
+        ? jobs.seenByAll()
+        : staging.committedBatch();
   }
 
   static PendingLog<Sweep> log(Staging staging, int space) {
