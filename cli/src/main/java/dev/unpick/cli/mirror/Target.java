@@ -85,6 +85,7 @@ final class Target implements AutoCloseable {
   @Nullable String prepare(
       String cluster, Schema.Service schema, Selection selection, boolean recopy)
       throws SQLException {
+    sql.run(Intrusions.EXEMPTION);
     connection.setAutoCommit(false);
     // Two sessions that create the same thing at once would clash, even with "if not exists".
     sql.texts("select pg_advisory_xact_lock(hashtext('unpick_mirror'))");
@@ -99,6 +100,7 @@ final class Target implements AutoCloseable {
         cluster);
     Set<String> kept = load(cluster);
     sql.createSchema(service);
+    var intrusions = new Intrusions(sql, service);
     boolean whole = !recopy;
     int lastCopy = Math.max(copy, Integer.parseInt(sql.texts(SECONDS).getFirst()));
     var layout = new ArrayList<String>();
@@ -107,7 +109,11 @@ final class Target implements AutoCloseable {
     for (Schema.Table table : withThoseKept(schema, kept)) {
       var mirrored = new MirroredTable(sql, service, table);
       if (selection.includes(service, table.name()) || mirrored.wasMirrored(kept)) {
+        boolean watched = intrusions.mayWatch(mirrored.qualified(), kept);
         whole &= mirrored.prepare(kept, lastCopy);
+        if (watched) {
+          intrusions.watch(mirrored.qualified());
+        }
         layout.addAll(mirrored.layout());
         layout.addAll(mirrored.columnIdentities());
         names.add(mirrored.qualified());

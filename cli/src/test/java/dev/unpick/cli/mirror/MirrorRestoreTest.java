@@ -41,6 +41,21 @@ class MirrorRestoreTest extends MirrorFixture {
   }
 
   @Test
+  void oldRowsThatAreLoadedIntoAStandingTableGoAgain() throws Exception {
+    test.as("bot").insert(SECRET, "ghost", Map.of());
+    mirror();
+    sql("create table dump as select * from \"Shop\".secret");
+    test.revoke("bot");
+    mirror();
+
+    sql("insert into \"Shop\".secret select * from dump");
+    mirror();
+
+    assertThat(keys("secret")).isEmpty();
+    assertThat(mirror()).isZero();
+  }
+
+  @Test
   void aRunningMirrorLeavesAnEmptiedDatabaseToItsRestore() throws Exception {
     test.as("ann").insert(SECRET, "quiet", Map.of());
     try (var threads = Executors.newSingleThreadExecutor()) {

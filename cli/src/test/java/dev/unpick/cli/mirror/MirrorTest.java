@@ -325,6 +325,7 @@ class MirrorTest extends MirrorFixture {
     mirror();
     sql(
         """
+        set unpick.mirror = 'on';
         create unique index on "Shop".order ("select");
         insert into "Shop".order (_key, _copy, "select")
           select n, copy, n from generate_series(0, 1099) n, unpick_mirror.services;
