@@ -13,9 +13,17 @@ data may have changed by then.
 
 Rows now also hash by their keys, so a set of them has one order, and the check is exact for it.
 
-**Still open.** A handler can order its reads by the identity hashes of its own objects. If its first order is rare, and 200 more runs agree, it looks just like a cache: at worst
-0.2% of such attempts, when the rare order has a chance of 1 in 200. Waiting for the attempt that finishes does not settle it, since that has another time and other random values.
+**A rare order.** A handler can order its reads by the identity hashes of its own objects. If its first order is rare, and 200 more runs agree, it looks just like a cache: at worst
+0.2% of such attempts. It was then barred until its node restarted. Now such a bar names the cells that the later runs left out, and lets that one input run on. If it reads them all, twice, the bar is lifted.
+A cache cannot, and it does not matter that the finishing attempt has another time and other values.
 
-**Test.** `UnorderedReadsTest`. `norIsOneWhoseFirstOrderIsRare` is expected to fail.
+**Still open.** Until then the handler's other inputs fail, and they go on failing if that action never comes to those cells. Up to its look-up, a cache and a rare order make the very same reads. Letting others run would let a cache's actions go unrecorded.
+
+| Also considered | Why not |
+|---|---|
+| Finish the suspended run on made-up values | A cache of look-ups would keep them |
+| Give the service's objects hashes from a counter for each run | An object that the first run makes once, and keeps, shifts all the others. A first order that never comes again would become common |
+
+**Tests.** `UnorderedReadsTest`. `norIsItWhileThatActionAwaitsItsLookUp` is expected to fail.
 
 **Cost.** A few more partial runs of such a handler for each look-up that it waits for.

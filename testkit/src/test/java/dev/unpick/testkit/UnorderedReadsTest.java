@@ -2,8 +2,13 @@ package dev.unpick.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.unpick.core.exec.Bar;
 import dev.unpick.core.exec.Watched;
 import dev.unpick.knownbugs.KnownBug;
+import dev.unpick.model.Json;
+import dev.unpick.model.api.Caller;
+import dev.unpick.model.api.Command;
+import dev.unpick.model.api.Reply;
 import dev.unpick.sdk.Context;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Field;
@@ -11,7 +16,6 @@ import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Row;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
@@ -30,11 +34,11 @@ final class UnorderedReadsTest {
   private final Table line = Table.scannable("till", "line");
   private final Field<Long> count = line.integer("count");
   private final Endpoint<Tab> total = new Endpoint<>("till", "total", Tab.class, "key");
-  private final List<String> bars = new ArrayList<>();
 
   /** Like the code of a jar that calls System.nanoTime(). */
   private final class Sum implements Handler.Body<Tab>, Watched {
     private final IntPredicate reverses;
+    private final Bar bar = new Bar();
     private int runs;
 
     Sum(IntPredicate reverses) {
@@ -64,12 +68,12 @@ final class UnorderedReadsTest {
     }
 
     @Override
-    public void bar(String reason) {
-      bars.add(reason);
+    public Bar bar() {
+      return bar;
     }
   }
 
-  private Actor withTwoLines(Handler.Body<Tab> body) {
+  private TestCluster withTwoLines(Handler.Body<Tab> body) {
     var unpick =
         TestCluster.of(
             Service.named("menu").tables(menu).build(),
@@ -78,30 +82,46 @@ final class UnorderedReadsTest {
     ann.insert(menu, "tea", Map.of("price", 7));
     ann.insert(line, "t/1", Map.of("count", 1));
     ann.insert(line, "t/2", Map.of("count", 2));
-    return ann;
+    return unpick;
   }
 
   @Test
   void aSumOverRowsInAnyOrderIsNotTakenForACache() {
-    Actor ann = withTwoLines(new Sum(run -> run % 2 == 0));
+    Actor ann = withTwoLines(new Sum(run -> run % 2 == 0)).as("ann");
 
     assertThat(ann.call(total, new Tab("t")).answer()).isEqualTo("21");
 
-    assertThat(bars).isEmpty();
+    assertThat(ann.call(total, new Tab("other")).answer()).isEqualTo("0");
   }
 
   @Test
   void norIsOneWhoseFirstOrderIsRare() {
-    Actor ann = withTwoLines(new Sum(run -> run % 1000 == 0));
+    Actor ann = withTwoLines(new Sum(run -> run % 1000 == 0)).as("ann");
 
     assertThat(ann.call(total, new Tab("t")).answer()).isEqualTo("21");
 
-    KnownBug.stillBreaks(() -> assertThat(bars).isEmpty());
+    assertThat(ann.call(total, new Tab("other")).answer()).isEqualTo("0");
+  }
+
+  @Test
+  void norIsItWhileThatActionAwaitsItsLookUp() {
+    MemoryCluster cluster = withTwoLines(new Sum(run -> run == 0)).cluster();
+    Group till = cluster.partitionOf("till", "t");
+    till.submit(totalOf("t"), _ -> {});
+
+    Reply meanwhile = cluster.call(till, totalOf("other"));
+
+    KnownBug.stillBreaks(() -> assertThat(meanwhile).isInstanceOf(Reply.Done.class));
+  }
+
+  private static Command totalOf(String key) {
+    return new Command.Invoke(Caller.of("ann"), "", "total", Json.write(new Tab(key)), List.of());
   }
 
   @Test
   void rowsHaveTheSameHashesInEachRun() {
-    Actor ann = withTwoLines((context, in) -> context.scan(line, in.key() + "/", 10).hashCode());
+    Actor ann =
+        withTwoLines((context, in) -> context.scan(line, in.key() + "/", 10).hashCode()).as("ann");
 
     assertThat(ann.call(total, new Tab("t")).answer())
         .isEqualTo(ann.call(total, new Tab("t")).answer());

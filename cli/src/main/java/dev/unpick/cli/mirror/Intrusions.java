@@ -1,7 +1,7 @@
 package dev.unpick.cli.mirror;
 
-import java.util.Set;
 import java.sql.SQLException;
+import java.util.Set;
 
 /**
  * A restore without {@code --clean} loads old rows into the tables that stand, and changes nothing
@@ -41,7 +41,8 @@ record Intrusions(Sql sql, String service) {
     if (sql.texts("select 1 where to_regprocedure(?) is not null", function + "()").isEmpty()) {
       sql.run(FUNCTION.formatted(function, Sql.literal(service)));
     }
-    String present = "select 1 from pg_trigger where tgrelid = to_regclass(?) and tgname = '_recopy'";
+    String present =
+        "select 1 from pg_trigger where tgrelid = to_regclass(?) and tgname = '_recopy'";
     if (sql.texts(present, table).isEmpty()) {
       sql.run(TRIGGER.formatted(table, function));
     }

@@ -87,6 +87,10 @@ public final class Executor {
     var execution =
         new Execution(
             release, release.ofPartition(service.firstPartition()), keys, action, source, watched);
+    Bar.Charge charge = watched == null ? null : watched.bar().charge();
+    if (charge != null && !input.equals(charge.input())) {
+      return execution.finish(Run.Status.FAILED, input, Repeats.KEEPS_READS);
+    }
     Run run;
     try {
       run = run(program, input, execution);
@@ -98,7 +102,7 @@ public final class Executor {
     }
     if (run.status() != Run.Status.FAILED && watched != null && watched.mayKeepState()) {
       Run again = run(program, input, execution.again());
-      String difference = Repeats.difference(run, again, watched);
+      String difference = Repeats.difference(run, again, watched.bar(), charge);
       if (difference != null) {
         return execution.finish(Run.Status.FAILED, input, difference);
       }
@@ -119,7 +123,8 @@ public final class Executor {
           }
           return again.reads();
         },
-        code);
+        code.bar(),
+        input);
   }
 
   private Run run(Program program, String input, Execution execution) {

@@ -18,6 +18,6 @@ public interface Watched {
     return mayKeepState();
   }
 
-  /** It has kept something that it read, so no later run would record that read. */
-  void bar(String reason);
+  /** The same for all its runs. */
+  Bar bar();
 }

@@ -1,13 +1,13 @@
 package dev.unpick.core.repair;
 
-import java.util.SequencedSet;
-import java.util.LinkedHashSet;
 import dev.unpick.core.partition.Workers;
 import dev.unpick.core.replay.JobStore;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.store.StoreReader;
 import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
 import java.util.Queue;
+import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 

@@ -1,18 +1,18 @@
 package dev.unpick.lab.protocol;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import dev.unpick.core.inspect.Viewer;
-import dev.unpick.model.view.Paging;
-import dev.unpick.model.view.EffectFilter;
-import dev.unpick.model.ActionId;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.unpick.core.inspect.Viewer;
+import dev.unpick.model.ActionId;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Ruling;
+import dev.unpick.model.view.EffectFilter;
+import dev.unpick.model.view.Paging;
 import dev.unpick.testkit.Conditions;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;

@@ -1,5 +1,6 @@
 package dev.unpick.node.services;
 
+import dev.unpick.core.exec.Bar;
 import dev.unpick.core.exec.Watched;
 import dev.unpick.sdk.Context;
 import dev.unpick.sdk.Handler;
@@ -12,7 +13,7 @@ final class Watch<I> implements Handler.Body<I>, Watched {
   private final Handler.Body<I> body;
   private final OutsideState jar;
   private final boolean capturesState;
-  private volatile @Nullable String barredFor;
+  private final Bar bar = new Bar();
 
   private Watch(Handler.Body<I> body, OutsideState jar) {
     this.body = body;
@@ -36,10 +37,6 @@ final class Watch<I> implements Handler.Body<I>, Watched {
     Fuel fuel = Fuel.current();
     if (!fuel.isHandlers()) {
       return body.run(context, input);
-    }
-    String barred = barredFor;
-    if (barred != null) {
-      throw new IllegalStateException(barred);
     }
     fuel.beginHandler(context);
     try {
@@ -74,7 +71,7 @@ final class Watch<I> implements Handler.Body<I>, Watched {
   }
 
   @Override
-  public void bar(String reason) {
-    barredFor = reason;
+  public Bar bar() {
+    return bar;
   }
 }

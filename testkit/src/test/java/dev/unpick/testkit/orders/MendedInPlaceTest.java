@@ -2,6 +2,7 @@ package dev.unpick.testkit.orders;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.unpick.core.exec.Bar;
 import dev.unpick.core.exec.Watched;
 import dev.unpick.sdk.Context;
 import dev.unpick.sdk.Handler;
@@ -30,7 +31,9 @@ final class MendedInPlaceTest {
     }
 
     @Override
-    public void bar(String reason) {}
+    public Bar bar() {
+      return new Bar();
+    }
   }
 
   @Test
