@@ -11,24 +11,6 @@ record Intrusions(Sql sql, String service) {
   /** For the mirror's own session. */
   static final String EXEMPTION = "set unpick.mirror = 'on'";
 
-  private static final String FUNCTION =
-      """
-      create function %1$s() returns trigger language plpgsql security definer
-      set search_path = pg_catalog, pg_temp as $$ begin
-        if to_regclass('unpick_mirror.services') is not null then
-          update unpick_mirror.services set cursor = null, copying = true where service = %2$s;
-        end if;
-        return null;
-      end $$;
-      revoke all on function %1$s() from public
-      """;
-
-  private static final String TRIGGER =
-      """
-      create trigger _recopy after insert or truncate on %s for each statement
-      when (current_setting('unpick.mirror', true) is distinct from 'on') execute function %s()
-      """;
-
   /** A table that is being restored is about to get its trigger from the dump. */
   boolean mayWatch(String table, Set<String> layout) throws SQLException {
     String identity = sql.texts("select '#' || to_regclass(?)::oid", table).getFirst();
@@ -39,12 +21,28 @@ record Intrusions(Sql sql, String service) {
     // In the service's schema, so that a dump of that alone is whole.
     String function = Sql.quote(service) + "._recopy";
     if (sql.texts("select 1 where to_regprocedure(?) is not null", function + "()").isEmpty()) {
-      sql.run(FUNCTION.formatted(function, Sql.literal(service)));
+      sql.run(
+          """
+          create function %1$s() returns trigger language plpgsql security definer
+          set search_path = pg_catalog, pg_temp as $$ begin
+            if to_regclass('unpick_mirror.services') is not null then
+              update unpick_mirror.services set cursor = null, copying = true where service = %2$s;
+            end if;
+            return null;
+          end $$;
+          revoke all on function %1$s() from public
+          """
+              .formatted(function, Sql.literal(service)));
     }
     String present =
         "select 1 from pg_trigger where tgrelid = to_regclass(?) and tgname = '_recopy'";
     if (sql.texts(present, table).isEmpty()) {
-      sql.run(TRIGGER.formatted(table, function));
+      sql.run(
+          """
+          create trigger _recopy after insert or truncate on %s for each statement
+          when (current_setting('unpick.mirror', true) is distinct from 'on') execute function %s()
+          """
+              .formatted(table, function));
     }
   }
 }

@@ -114,7 +114,7 @@ final class Mirror {
       if (begun) {
         target.requireNotEmptied();
       }
-      Future<Fetched> next = fetch(prepare(target), Duration.ZERO);
+      Future<Fetched> next = fetch(prepare(target, source.schema()), Duration.ZERO);
       begun = true;
       for (int silentPages = 0; ; ) {
         Fetched fetched = take(next);
@@ -124,9 +124,12 @@ final class Mirror {
                 .filter(
                     row -> target.keeps(row.table()) || selection.includes(service, row.table()))
                 .toList();
-        if (!target.hasColumnsFor(rows)) {
-          next = fetch(prepare(target), POLL);
-          continue;
+        if (target.meetsNewField(rows) || !target.hasColumnsFor(rows)) {
+          Schema schema = source.schema();
+          if (!target.hasColumnsFor(rows) || !target.agreesWith(ownIn(schema))) {
+            next = fetch(prepare(target, schema), POLL);
+            continue;
+          }
         }
         silentPages = page.unavailable().isEmpty() ? 0 : silentPages + 1;
         boolean last = once && (page.caughtUp() || silentPages > SILENT_PAGES);
@@ -150,15 +153,16 @@ final class Mirror {
     }
   }
 
-  private @Nullable String prepare(Target target) throws SQLException {
-    Schema schema = source.schema();
-    Schema.Service found =
-        schema.services().stream()
-            .filter(each -> each.name().equals(service))
-            .findFirst()
-            .orElseThrow(
-                () -> new Refusal(Problem.NOT_FOUND, "The token reaches no service " + service));
-    String cursor = target.prepare(schema.cluster(), found, selection, recopy);
+  private Schema.Service ownIn(Schema schema) {
+    return schema.services().stream()
+        .filter(each -> each.name().equals(service))
+        .findFirst()
+        .orElseThrow(
+            () -> new Refusal(Problem.NOT_FOUND, "The token reaches no service " + service));
+  }
+
+  private @Nullable String prepare(Target target, Schema schema) throws SQLException {
+    String cursor = target.prepare(schema.cluster(), ownIn(schema), selection, recopy);
     recopy = false;
     return cursor;
   }

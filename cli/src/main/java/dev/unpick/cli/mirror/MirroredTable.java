@@ -20,6 +20,10 @@ import org.jspecify.annotations.Nullable;
 /** One table's form in PostgreSQL. A field's name starts with a letter, so none is {@code _key}. */
 final class MirroredTable {
   private static final String COMMENT = "Mirrored from Unpick";
+
+  /** Stands for the type of a column that the user has given one which no mirror makes. */
+  private static final String USERS_OWN = "other";
+
   private static final Set<String> SYSTEM_COLUMNS =
       Set.of("tableoid", "xmin", "cmin", "xmax", "cmax", "ctid");
 
@@ -30,16 +34,17 @@ final class MirroredTable {
       Pattern.compile("[\\x00\\p{Cs}]|\uFFFD(?=0000|d[89a-f][0-9a-f]{2}|fffd)");
 
   /** Every value travels as text. The conversion has a place for that text's name. */
-  private record Column(String name, String type, String conversion) {
+  private record Column(String name, String kind, String type, String conversion) {
     static Column of(String field, String type) {
       String name = (SYSTEM_COLUMNS.contains(field) ? "_" : "") + field;
       return switch (type) {
-        case "text" -> new Column(name, "text", "%s");
-        case "integer" -> new Column(name, "bigint", "%s::bigint");
-        case "counter" -> new Column(name, "bigint not null default 0", "coalesce(%s::bigint, 0)");
-        case "decimal" -> new Column(name, "numeric", "%s::numeric");
-        case "flag" -> new Column(name, "boolean", "%s::boolean");
-        case "bytes" -> new Column(name, "bytea", "decode(%s, 'base64')");
+        case "text" -> new Column(name, type, "text", "%s");
+        case "integer" -> new Column(name, type, "bigint", "%s::bigint");
+        case "counter" ->
+            new Column(name, type, "bigint not null default 0", "coalesce(%s::bigint, 0)");
+        case "decimal" -> new Column(name, type, "numeric", "%s::numeric");
+        case "flag" -> new Column(name, type, "boolean", "%s::boolean");
+        case "bytes" -> new Column(name, type, "bytea", "decode(%s, 'base64')");
         default -> throw new CommandFailure("This release cannot mirror the type " + type);
       };
     }
@@ -140,7 +145,13 @@ final class MirroredTable {
           qualified + " exists, and no mirror made it. Rename it, or use another database");
     }
     sql.requireKey(qualified);
-    adoptColumns(kept);
+    Map<String, String> kinds = kindsOf(kept);
+    // During a deployment, the node that gave the schema may lack a field that rows have had.
+    kinds.forEach(
+        (name, kind) -> {
+          String field = name.replaceFirst("^_", "");
+          columns.putIfAbsent(field, Column.of(field, kind.equals(USERS_OWN) ? "text" : kind));
+        });
     boolean whole =
         !comment.isEmpty()
             && kept.contains(table)
@@ -153,6 +164,10 @@ final class MirroredTable {
       whole &= present.contains(column.name) == kept.contains(layoutName(column));
       if (!present.contains(column.name)) {
         sql.run("alter table %s add %s %s".formatted(qualified, column.quoted(), column.type));
+      } else if (!List.of(USERS_OWN, column.kind)
+          .contains(kinds.getOrDefault(column.name, USERS_OWN))) {
+        retype(column);
+        whole = false;
       }
     }
     return whole
@@ -172,23 +187,48 @@ final class MirroredTable {
         columns.values().stream().map(Column::name).toArray(String[]::new));
   }
 
-  /** During a deployment, the node that gave the schema may lack a field that rows have had. */
-  private void adoptColumns(Set<String> kept) throws SQLException {
+  /** By name, the types in Unpick of the columns in a layout. */
+  private Map<String, String> kindsOf(Set<String> kept) throws SQLException {
+    var kinds = new LinkedHashMap<String, String>();
     for (String found :
         sql.texts(
             """
             select attname || ' ' || case format_type(atttypid, null)
-              when 'bigint' then case when attnotnull then 'counter' else 'integer' end
+              when 'bigint' then case when attnotnull and atthasdef then 'counter' else 'integer' end
               when 'numeric' then 'decimal' when 'boolean' then 'flag' when 'bytea' then 'bytes'
-              else 'text' end
+              when 'text' then 'text' else '%s' end
             from pg_attribute where attrelid = to_regclass(?) and ? || attname = any (?::text[])
-            """,
+            """
+                .formatted(USERS_OWN),
             qualified,
             table + ".",
             kept.toArray(String[]::new))) {
-      String[] nameAndType = found.replaceFirst("^_", "").split(" ", 2);
-      columns.putIfAbsent(nameAndType[0], Column.of(nameAndType[0], nameAndType[1]));
+      String[] nameAndKind = found.split(" ", 2);
+      kinds.put(nameAndKind[0], nameAndKind[1]);
     }
+    return kinds;
+  }
+
+  /** A node may have described a release that never became active, and the field came anew. */
+  private void retype(Column column) throws SQLException {
+    String change =
+        column.kind.equals("counter")
+            ? "type bigint using 0, alter %2$s set default 0, alter %2$s set not null"
+            : "drop not null, alter %2$s type " + column.type + " using null";
+    sql.run(
+        ("alter table %1$s alter %2$s drop default, alter %2$s " + change)
+            .formatted(qualified, column.quoted()));
+  }
+
+  /** Whether the fields that both know have the same types. */
+  boolean agreesWith(Schema.Table schema) {
+    for (var field : schema.fields()) {
+      Column column = columns.get(field.name());
+      if (column != null && !column.kind.equals(field.type())) {
+        return false;
+      }
+    }
+    return true;
   }
 
   boolean fits(FeedPage.Row row) {

@@ -10,6 +10,7 @@ import java.sql.SQLException;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -48,6 +49,7 @@ final class Target implements AutoCloseable {
   private final Sql sql;
   private final String service;
   private final Map<String, MirroredTable> tables = new LinkedHashMap<>();
+  private final Map<String, Set<String>> metFields = new HashMap<>();
   private final RefusedRows refused;
   private Shapes shapes = Shapes.NONE;
   private @Nullable String cursor;
@@ -171,6 +173,26 @@ final class Target implements AutoCloseable {
   /** False once a deployment has added a table or a field. */
   boolean hasColumnsFor(List<FeedPage.Row> rows) {
     return rows.stream().allMatch(row -> keeps(row.table()) && table(row).fits(row));
+  }
+
+  /** Whether the rows have a field that none before them had. Its release is then active. */
+  boolean meetsNewField(List<FeedPage.Row> rows) {
+    boolean any = false;
+    for (FeedPage.Row row : rows) {
+      if (row.fields() != null) {
+        Set<String> met = metFields.computeIfAbsent(row.table(), _ -> new HashSet<>());
+        for (var field : row.fields().properties()) {
+          any |= met.add(field.getKey());
+        }
+      }
+    }
+    return any;
+  }
+
+  boolean agreesWith(Schema.Service schema) {
+    return schema.tables().stream()
+        .filter(table -> keeps(table.name()))
+        .allMatch(table -> Objects.requireNonNull(tables.get(table.name())).agreesWith(table));
   }
 
   private MirroredTable table(FeedPage.Row row) {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.unpick.client.wire.Schema;
+import dev.unpick.model.Catalog;
+import dev.unpick.node.http.Schemas;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
 import java.math.BigDecimal;
@@ -12,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -122,6 +125,31 @@ class MirrorTest extends MirrorFixture {
         .containsExactly("new2", "old0");
     assertThat(ask(database, "select tablename from pg_tables where schemaname = 'Shop'"))
         .containsExactly("secret");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aColumnFromAReleaseThatNeverBecameActiveGetsItsRightType(int runs) throws Exception {
+    Table canary = Table.of("Shop", "order");
+    canary.counter("Price");
+    canary.text("sold");
+    var wrong =
+        Schemas.describe(
+            new Catalog()
+                .add(Service.named("Shop").tables(canary).build(), 1)
+                .serviceOrThrow("Shop"));
+    var asked = new AtomicInteger();
+    // The command asks first, and then its mirror.
+    schema = () -> List.of(runs == 2 || asked.incrementAndGet() <= 2 ? wrong : described("Shop"));
+    if (runs == 2) {
+      mirror();
+      schema = () -> List.of(described("Shop"));
+    }
+    test.as("ann").insert(THING, "tea", Map.of("Price", new BigDecimal("1.49")));
+
+    mirror();
+
+    assertThat(things()).singleElement().asString().contains("\"Price\": 1.49", "\"sold\": 0");
   }
 
   @Test
