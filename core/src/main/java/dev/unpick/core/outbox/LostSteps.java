@@ -34,6 +34,11 @@ record LostSteps(Kinds kinds, Reconciler reconciler, Operations operations, Hand
 
   /** A repair is about to change an effect, and must not drop its steps as never taken. */
   void beforeChange(Entry entry, long repair, long now) {
+    if (isAskedIfSent(entry)) {
+      entry.question = null;
+    } else if (!entry.isUnsure()) {
+      return;
+    }
     Kinds.Declared declared = entry.isRight() && entry.operation == null ? null : kinds.of(entry);
     if (declared != null && mayHaveActed(entry, declared)) {
       Entry carrier = reconciler.carrierOf(entry);
@@ -48,6 +53,23 @@ record LostSteps(Kinds kinds, Reconciler reconciler, Operations operations, Hand
       }
     }
     entry.unsureSinceMicros = 0;
+  }
+
+  /**
+   * A person says that the step of a {@link Cause#MAYBE_SENT} question was taken. It gets the key
+   * that it had then, which later steps have to name. A correction is named by nothing.
+   */
+  void recall(Entry entry, long now) {
+    if (isAskedIfSent(entry) && (entry.held == null || !reconciler.isCorrected(entry))) {
+      doubt(entry, UNSURE, now);
+    }
+  }
+
+  private boolean isAskedIfSent(Entry entry) {
+    return entry.question == Cause.MAYBE_SENT
+        && entry.operation == null
+        && entry.stage == Stage.PARKED
+        && reconciler.causeOf(entry) == Cause.MAYBE_SENT;
   }
 
   private static boolean mayHaveActed(Entry entry, Kinds.Declared declared) {

@@ -150,7 +150,15 @@ public final class Outbox {
     earlierCorrections = new EarlierCorrections(staging, book, kinds);
     resolver =
         new Resolver(
-            staging, book, news, reconciler, questions, handovers, kinds, earlierCorrections);
+            staging,
+            book,
+            news,
+            reconciler,
+            questions,
+            handovers,
+            lostSteps,
+            kinds,
+            earlierCorrections);
   }
 
   /**
@@ -249,15 +257,7 @@ public final class Outbox {
       entry.held = before;
       entry.implied = false;
     }
-    if (entry.stage == Stage.PARKED
-        && reconciler.causeOf(entry) == Cause.MAYBE_SENT
-        && entry.operation == null) {
-      entry.question = null;
-      lostSteps.ask(entry, "A resume or a restore has lost its record", clock.read(now));
-    }
-    if (entry.isUnsure()) {
-      lostSteps.beforeChange(entry, repair, clock.read(now));
-    }
+    lostSteps.beforeChange(entry, repair, clock.read(now));
     entry.key = action.key();
     entry.wanted = after;
     entry.epoch = epoch;

@@ -33,6 +33,7 @@ final class Resolver {
   private final Reconciler reconciler;
   private final Questions questions;
   private final Handovers handovers;
+  private final LostSteps lostSteps;
   private final Kinds kinds;
   private final EarlierCorrections earlierCorrections;
 
@@ -46,10 +47,12 @@ final class Resolver {
       Reconciler reconciler,
       Questions questions,
       Handovers handovers,
+      LostSteps lostSteps,
       Kinds kinds,
       EarlierCorrections earlierCorrections) {
     this.earlierCorrections = earlierCorrections;
     this.handovers = handovers;
+    this.lostSteps = lostSteps;
     this.kinds = kinds;
     orders =
         staging.shelf(
@@ -319,6 +322,7 @@ final class Resolver {
   }
 
   private void happened(Entry entry, String answer, long now) {
+    lostSteps.recall(entry, now);
     if (entry.operation != null) {
       reconciler.complete(entry, answer, now);
       return;
@@ -342,7 +346,9 @@ final class Resolver {
       if (told != null) {
         reconciler.corrections.makeUp(entry, told, now);
       }
-      entry.question = entry.question == Cause.LATE ? Cause.LATE : null;
+      // These are also about the send that may follow.
+      boolean staysOpen = entry.question == Cause.LATE || entry.question == Cause.MAYBE_SENT;
+      entry.question = staysOpen ? entry.question : null;
     }
     reconciler.reconcile(entry, now);
   }

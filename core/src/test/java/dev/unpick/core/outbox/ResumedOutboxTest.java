@@ -14,8 +14,9 @@ import dev.unpick.model.api.OutboxCommand.Resolution;
 import dev.unpick.model.api.Outcome;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What was open on the replica that a partition is resumed from may have left since. */
 class ResumedOutboxTest {
@@ -138,16 +139,46 @@ class ResumedOutboxTest {
     assertThat(rig.soon()).isEmpty();
   }
 
-  @Test
-  void aRebookingThatARepairFindsWrongIsVoidedUnderTheKeyThatItHad() {
-    Consumer<Rig> rebook =
-        it -> it.repair(it.delivered(effect(SMS, "ann", "9")), effect(SMS, "ann", "5"));
+  private static void rebook(Rig in) {
+    in.repair(in.delivered(effect(SMS, "ann", "9")), effect(SMS, "ann", "5"));
+  }
+
+  /** The rebooking that has left in the history that is lost. */
+  private static Attempt lostRebooking() {
     var lost = new Rig();
-    rebook.accept(lost);
+    rebook(lost);
     lost.answer(lost.next(), DONE);
-    Attempt rebooking = lost.next();
-    rebook.accept(rig);
-    resume();
+    return lost.next();
+  }
+
+  @Test
+  void happenedForTheVoidOfALostRepairSendsNoRebooking() {
+    Attempt rebooking = lostRebooking();
+    rig.outbox.mayHaveLeft(1);
+    rebook(rig);
+    rig.soon();
+
+    say(Resolution.HAPPENED);
+
+    assertThat(rig.soon()).isEmpty();
+    assertThat(rig.parked()).extracting(EffectView::cause).containsExactly(Cause.MAYBE_SENT);
+    say(Resolution.HAPPENED);
+    rig.repair(rebooking.effect(), null);
+    assertThat(rig.next().amends()).containsExactly(rebooking.key());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRebookingThatARepairFindsWrongIsVoidedUnderTheKeyThatItHad(boolean isItsRepairLost) {
+    Attempt rebooking = lostRebooking();
+    if (isItsRepairLost) {
+      rig.outbox.mayHaveLeft(1);
+      rebook(rig);
+      rig.soon();
+    } else {
+      rebook(rig);
+      resume();
+    }
 
     rig.repair(rebooking.effect(), null);
     assertThat(rig.soon()).isEmpty();
