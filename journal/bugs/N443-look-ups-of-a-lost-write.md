@@ -9,6 +9,5 @@
 **Fix.** Every setback does, and the redo asks again for each read since. See [going back in time](../going-back-in-time.md#what-others-have-built-on-lost-work).
 
 **Wrong guess.** To queue the readers was not enough. A redo distrusts local reads only, so each remote one has to be put in doubt too.
-And the first version took a loss from clock 0 for an empty store, which a new cluster's first leader also reported.
 
 **Test.** `LostWorkTest.whatLookedUpALostWriteIsRepaired`, and the one after it.

@@ -39,8 +39,7 @@ final class Realignment {
             parts.calls(),
             others(1, parts.catalog().partitionCount()),
             (peer, _, lostAfter) -> recovery.begin(peer, lostAfter));
-    long confirmed =
-        parts.clock().read() == 0 ? 0 : Math.max(1, calls.confirmed(parts.clock().beforeLease()));
+    long confirmed = calls.confirmed(parts.clock().beforeLease());
     alibi = new Alibi(parts.staging(), parts.post(), parts.clock(), confirmed, parts.term(), now);
     // The outbox's messages are about a repair's changes, and were lost together with those.
     outbox =

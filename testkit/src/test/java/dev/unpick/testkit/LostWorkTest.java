@@ -162,6 +162,18 @@ final class LostWorkTest {
   }
 
   @Test
+  void aPartitionThatStartsEmptyTakesNothingElseWithIt() {
+    call("clerk", SELL, 1);
+    call("clerk", BILL, 2);
+    call("clerk", CLAIM, 3);
+
+    resume(shop, new Group.Point(0, 0));
+
+    assertThat(balance()).isEqualTo(111);
+    assertThat(causes()).filteredOn(cause -> cause.startsWith("run-lost")).hasSize(2);
+  }
+
+  @Test
   void whatLookedUpALostWriteIsRepaired() {
     call("clerk", BILL, 1);
     Group.Point point = shop.point();

@@ -35,8 +35,8 @@ public final class Alibi {
   private final long confirmed;
 
   /**
-   * @param confirmed a clock value up to which this leader's store has lost nothing. It is 0 only
-   *     if the store is empty
+   * @param confirmed a clock value up to which this leader's store has lost nothing. It is 0 if the
+   *     store has begun empty
    */
   public Alibi(Staging staging, Post post, Clock clock, long confirmed, long term, long now) {
     this.confirmed = confirmed;
@@ -83,7 +83,7 @@ public final class Alibi {
       lineage.set(resume);
     }
     // A resume also founds groups. If one that is empty has lost anything, a witness says so.
-    if (!first || confirmed == 0) {
+    if (!first || clock.read() == 0) {
       return false;
     }
     noteSetback(now);

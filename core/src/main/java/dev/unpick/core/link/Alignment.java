@@ -119,7 +119,8 @@ public final class Alignment {
   private void confirm(int peer, Unconfirmed at) {
     unconfirmed.get().remove(peer);
     links.release(peer);
-    if (links.lastPacketTo(peer) > at.lastPacket) {
+    // A loss from clock 0 would be taken for the loss of everything.
+    if (links.lastPacketTo(peer) > at.lastPacket || at.clock == 0) {
       unconfirmed.set(unconfirmed.get());
     } else {
       unconfirmed.setLazily(unconfirmed.get());

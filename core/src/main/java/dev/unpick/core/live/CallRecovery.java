@@ -45,18 +45,24 @@ public final class CallRecovery {
 
   /**
    * @param from only the source's actions after this clock value are in question
-   * @param lostCallers whether the source has lost some of them
+   * @param lostCallers how many of them the source has lost
    * @param lostCalls whether this partition has lost calls that it had taken
    * @param checked how far this history has been checked for lost callers, or {@link #ALL}
    * @param fetched how far the source's history has been read
    */
   private record Search(
-      long from, boolean lostCallers, boolean lostCalls, long checked, long fetched) {
+      long from, Lost lostCallers, boolean lostCalls, long checked, long fetched) {
     static final long ALL = Long.MAX_VALUE;
 
     Search at(long otherChecked, long otherFetched) {
       return new Search(from, lostCallers, lostCalls, otherChecked, otherFetched);
     }
+  }
+
+  private enum Lost {
+    NONE,
+    SOME,
+    ALL
   }
 
   /** The source's calls among some of this partition's actions, and where the next ones begin. */
@@ -87,14 +93,20 @@ public final class CallRecovery {
                     Encoder::count,
                     (o, it) ->
                         o.number(it.from)
-                            .flag(it.lostCallers)
+                            .constant(it.lostCallers)
                             .flag(it.lostCalls)
                             .number(it.checked)
                             .number(it.fetched)),
             in ->
                 in.map(
                     Decoder::count,
-                    i -> new Search(i.number(), i.flag(), i.flag(), i.number(), i.number())));
+                    i ->
+                        new Search(
+                            i.number(),
+                            i.constant(List.of(Lost.values())),
+                            i.flag(),
+                            i.number(),
+                            i.number())));
     searches = parts.staging().register(Spaces.PACKETS, 'R', codec, new TreeMap<>());
     marks =
         parts
@@ -121,12 +133,14 @@ public final class CallRecovery {
   public void begin(int source, @Nullable Long lostAfter) {
     Search last = searches.get().get(source);
     long from = Math.min(markOf(source), Objects.requireNonNullElse(lostAfter, Long.MAX_VALUE));
-    if (last == null || (lostAfter != null && (!last.lostCallers || from < markOf(source)))) {
+    if (last == null
+        || (lostAfter != null && (last.lostCallers == Lost.NONE || from < markOf(source)))) {
       marks.put(source, from);
       from = Math.max(from, horizon.getAsLong());
       boolean callers = lostAfter != null;
       boolean calls = last == null ? !callers : last.lostCalls;
-      save(source, new Search(from, callers, calls, callers ? from : Search.ALL, from));
+      Lost lost = lostAfter == null ? Lost.NONE : lostAfter == 0 ? Lost.ALL : Lost.SOME;
+      save(source, new Search(from, lost, calls, callers ? from : Search.ALL, from));
       lastCalls.remove(source);
       parts.calls().forgetArrivals(source);
     }
@@ -170,7 +184,8 @@ public final class CallRecovery {
     Set<Long> lost = Set.copyOf(answer.clocks());
     for (Action call : page.calls) {
       if (lost.contains(callerOf(call))) {
-        followUps.accept(Ruling.Verdict.cancel(new ActionId(parts.id(), call.position())));
+        var orphan = new ActionId(parts.id(), call.position());
+        followUps.accept(Ruling.Verdict.orphaned(orphan, search.lostCallers == Lost.ALL));
       }
     }
     save(source, search.at(page.next, search.fetched));

@@ -19,7 +19,7 @@ public enum DecisionCause {
   CALL_FAILED("Is a call whose handler failed, so it has had no effect"),
   MAYBE_SLIPPED("May have been made after its principal was revoked"),
   CODE_UNKEPT("Ran with code that was not kept, and may have been edited since"),
-  RUN_LOST("Has run again, since a resume or a restore has lost its first run"),
+  RUN_LOST("A resume or a restore has lost its first run, or what sent it"),
   LATE("Should have gone out, but it is now late"),
   NO_COMPENSATION("Went out wrong, and cannot be taken back automatically"),
   COMPENSATION_THREW("Went out wrong, and the service failed to make the compensation"),

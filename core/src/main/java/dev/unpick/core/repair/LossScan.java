@@ -106,7 +106,7 @@ final class LossScan {
 
   private void check(Action action) {
     for (Reads.Remote read : action.run().reads().remotes()) {
-      if (mayBeLost(read.partition(), read.point()) && !isEmptied(read)) {
+      if (mayBeLost(read.partition(), read.point()) && !isEmptied(read.partition())) {
         notices.doubt(read);
         queue.add(action.key(), action.position(), Visit.PLAIN);
       }
@@ -120,8 +120,8 @@ final class LossScan {
   }
 
   /** To replay all its readers against no rows at all would only lose their work too. */
-  private boolean isEmptied(Reads.Remote read) {
-    return rulings.lostAfter().getOrDefault(read.partition(), Long.MAX_VALUE) == 0;
+  private boolean isEmptied(int partition) {
+    return rulings.lostAfter().getOrDefault(partition, Long.MAX_VALUE) == 0;
   }
 
   private boolean mayBeLost(int partition, Position position) {
@@ -129,10 +129,10 @@ final class LossScan {
     return position.clock() > lostAfter.getOrDefault(partition, Long.MAX_VALUE);
   }
 
-  /** No revocation could reach a posting whose sender is lost, and a retry would post it again. */
   void receive(int from, Message.Sender message) {
     if (message.isLost()) {
-      host.requestVerdict(Ruling.Verdict.cancel(new ActionId(parts.id(), message.position())));
+      var orphan = new ActionId(parts.id(), message.position());
+      host.requestVerdict(Ruling.Verdict.orphaned(orphan, isEmptied(from)));
     } else if (parts.history().live(message.sender()) == null) {
       messenger.send(from, new Message.Sender(message.position(), message.sender(), true));
     }

@@ -51,7 +51,7 @@ public record Doubt(
      * Its code was never kept, and nothing can prove that the version which is loaded is the same.
      */
     CODE_UNKEPT,
-    /** It has run again after a resume or a restore, and may differ from its lost run. */
+    /** A resume or a restore has lost its first run, or the whole partition that sent it. */
     RUN_LOST;
 
     /** Whether the action is replayed as if nothing were asked. */

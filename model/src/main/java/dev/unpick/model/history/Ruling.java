@@ -277,6 +277,18 @@ public sealed interface Ruling {
       return new Verdict(action, Choice.ASK, why, 0);
     }
 
+    /**
+     * For a call or a posting whose sender is lost. No revocation could reach it, and the client's
+     * retry would make it again.
+     *
+     * @param withAll its partition has lost everything, and to undo it all would only lose more
+     */
+    public static Verdict orphaned(ActionId action, boolean withAll) {
+      return withAll
+          ? ask(action, "The partition that sent it has started empty, so no revocation reaches it")
+          : cancel(action);
+    }
+
     public static Verdict retry(ActionId action) {
       return new Verdict(action, Choice.RETRY, "", 0);
     }
@@ -338,7 +350,7 @@ public sealed interface Ruling {
      * Goes with an answer, in a log only. Its input names an earlier one, which was revoked then.
      */
     OVERRULE,
-    /** Has a person asked about an action whose first run is lost. Its input says why. */
+    /** Has a person asked about an action that a loss has touched. Its input says why. */
     ASK
   }
 }
