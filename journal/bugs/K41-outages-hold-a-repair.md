@@ -24,11 +24,14 @@ We took the outside check's run for the case of busy keys, and it still failed. 
 
 ## An amended call that cannot run
 
-**Open.** `OutagesTest.aRepairEndsThoughAnAmendedCallWaitsToLookUpItsCallersRow` is expected to fail. We found it by trying to break the relay.
+We found it by trying to break the relay. A call that looks up its caller's row runs only while both are up, with or without a repair. Its amendment was kept until then, which kept the repair open.
 
-A call that looks up its caller's row runs only while both are up, with or without a repair. Its amendment is kept until then, which keeps the repair open. Other values are published meanwhile.
-Writing a final amendment into the waiting call would mend the plain case. It would not do for a fact, which must run as it was sent and be asked about, nor for a new call that must
-follow the waiting one. Both need the repair to be open when the call runs, so it was not built.
+**Fix.** Once the amendment is final, `StuckCalls` writes it into the waiting call, which would have run in that form anyway. It looks once a second, a slice at a time.
+
+**Test.** `OutagesTest.aRepairEndsThoughAnAmendedCallWaitsToLookUpItsCallersRow`, for a changed and a withdrawn call.
+
+**Still open** for a fact, and for a new call that must follow the waiting one (`alsoIfThatCallIsAFact` is expected to fail). The fact must run as it was sent and then be asked about, and the new call takes its position from where the
+waiting one runs. Until then the repair's result does not exist. Calling it done would send its outside effects, and leave that work to no repair. Other values are published meanwhile.
 
 ## A service that is down and was never touched
 

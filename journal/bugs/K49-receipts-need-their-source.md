@@ -17,4 +17,9 @@ The next two tests show it.
 **Cost.** Up to 256 KB for a leader that has had notices. The source is still asked after a change of either leader, since an older receipt may be from a history that a
 restore has forgotten, and for more and more rows as repairs fill the slots.
 
-The outside check's script kills two of the source's nodes one after the other, and failed in two of six runs. We take that for an election between the kills: it passed each time with both nodes stopped first.
+**Still open: an election, and then an outage.** The outside check's script kills two of the source's nodes one after the other, and failed in two of six runs. It passed each time with both stopped first.
+`OutagesTest.alsoIfItsSourceHadGotANewLeader`, which is expected to fail, shows that an election in between is enough.
+
+Take a receipt from the old leader's last second. In one history the new leader has all that the old one committed. In the other it was restored or resumed from a copy that lacks the write which the receipt shows.
+The reader has heard nothing of that write in either, and the receipt names no batch. So only the source can tell, and accepting the receipt unasked would bring [N15](N15-receipts-from-a-forgotten-history.md) back.
+A fix needs receipts that name their leader and batch, which is a new stored format, and each new leader's ancestry at every peer. It would still not cover a new leader of the citing partition. The write is refused retryably, and nothing is wrong, so it was not built.

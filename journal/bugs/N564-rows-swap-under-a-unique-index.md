@@ -8,4 +8,4 @@
 
 **Test.** `MirrorTest.rowsThatSwapValuesUnderAUniqueIndexArrive`.
 
-**Limit.** They stay refused, and named, if a constraint forbids the empty row, or while another row of their service is refused, for which the mirror is not current anyway. A first limit of 1,024 rows left a longer rotation refused for good, and is now one of 16 MiB (`overAThousandRowsThatPassTheirUniqueValuesRoundArrive`).
+**Limit.** They stay refused, and named, if a constraint forbids the empty row, or past [16 MiB of such rows](N432-mirror-refuses-a-permutation.md).

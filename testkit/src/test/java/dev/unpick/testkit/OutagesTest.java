@@ -25,6 +25,8 @@ import java.util.Map;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Repairs while services are down, and what others can do meanwhile. */
 final class OutagesTest {
@@ -42,6 +44,7 @@ final class OutagesTest {
     final Field<Long> price;
     final Field<Long> total;
     final Endpoint<Sale> sell;
+    final Endpoint<Sale> note;
     final Service service;
 
     Shop(String name, String partnersName, Supplier<Shop> partner) {
@@ -58,13 +61,20 @@ final class OutagesTest {
                 Row row = context.row(tab, in.key());
                 if (in.key().equals("checked") && !in.billed()) {
                   context.lookUp(partner.get().tab, "a").exists();
+                  row.set(price, in.price());
                 }
                 row.set(total, row.get(total) + row.get(price));
                 if (in.billed() && row.get(price) > 1) {
-                  context.call("it", bill, new Sale(in.key(), false, row.get(price)));
+                  context.call(
+                      "it",
+                      in.key().equals("noted") ? partner.get().note : bill,
+                      new Sale(in.key(), false, row.get(price)));
                 }
               });
-      service = Service.named(name).tables(tab).handler(handler).build();
+      note = new Endpoint<>(name, "note", Sale.class, "key");
+      Handler<Sale> fact =
+          Handler.of(note, 1, (context, _) -> context.lookUp(partner.get().tab, "a").exists());
+      service = Service.named(name).tables(tab).handler(handler).handler(fact.fact()).build();
     }
   }
 
@@ -131,23 +141,38 @@ final class OutagesTest {
     assertThat(unpick.get(shops.get(1).total, "a")).isEqualTo(sold[1]);
   }
 
-  @Test
-  void aRepairEndsThoughAnAmendedCallWaitsToLookUpItsCallersRow() {
+  /** West gets a call with the bot's price, and can run it only while east is up too. */
+  private RepairView takeTurnsWithAWaitingCall(String key, long rightPrice) {
     shops.forEach(
-        shop -> unpick.as("ann").insert(shop.tab, "checked", Map.of("price", 2, "total", 0)));
+        shop -> unpick.as("ann").insert(shop.tab, key, Map.of("price", rightPrice, "total", 0)));
     groups.get(1).stop(0);
     unpick.settleAfterEachWrite(false);
-    unpick.as("bot").set(east.price, "checked", 9L);
-    unpick.as("till").call(east.sell, new Sale("checked", true));
+    unpick.as("bot").set(east.price, key, 9L);
+    unpick.as("till").call(east.sell, new Sale(key, true));
+    return takeTurns(12);
+  }
 
-    RepairView repair = takeTurns(12);
+  @ParameterizedTest
+  @CsvSource({"2, 2", "1, 0"})
+  void aRepairEndsThoughAnAmendedCallWaitsToLookUpItsCallersRow(long rightPrice, long billed) {
+    RepairView repair = takeTurnsWithAWaitingCall("checked", rightPrice);
+
+    assertThat(repair.state()).isEqualTo(RepairView.State.DONE);
+    groups.getFirst().start();
+    unpick.settle();
+    assertThat(unpick.get(shop(1).total, "checked")).isEqualTo(billed);
+    unpick.reinstate("bot");
+    assertThat(unpick.get(shop(1).total, "checked")).isEqualTo(9);
+  }
+
+  @Test
+  void alsoIfThatCallIsAFact() {
+    RepairView repair = takeTurnsWithAWaitingCall("noted", 2);
 
     KnownBug.stillBreaks(() -> assertThat(repair.state()).isEqualTo(RepairView.State.DONE));
-    groups.get(1).stop(0);
     groups.getFirst().start();
-    assertThat(unpick.get(east.total, "checked")).isEqualTo(2);
-    groups.get(1).start();
     unpick.finish(repair);
+    assertThat(unpick.decisions()).hasSize(1);
   }
 
   @Test
@@ -175,6 +200,10 @@ final class OutagesTest {
     unpick.cluster().timeline().runFor(planned);
     unpick.as("ann").set(east.total, "a", 2L);
     unpick.apply(plan);
+    return citeWhileWestIsDown(receipt);
+  }
+
+  private Reply citeWhileWestIsDown(Receipt receipt) {
     groups.get(1).stop(0);
 
     var replies = new ArrayList<Reply>();
@@ -199,5 +228,18 @@ final class OutagesTest {
   @Test
   void alsoIfThatRepairsNoticeWasForgottenWhileItWasOpen() {
     assertThat(citeAfterRevoking("bot", Duration.ofSeconds(10))).isInstanceOf(Reply.Done.class);
+  }
+
+  @Test
+  void alsoIfItsSourceHadGotANewLeader() {
+    Actor ann = unpick.as("ann");
+    ann.cite(ann.readRow(shop(1).tab, "a").receipt()).set(east.total, "a", 1L);
+    Receipt receipt = ann.readRow(shop(1).tab, "a").receipt();
+    groups.get(1).restart();
+    unpick.settle();
+
+    Reply reply = citeWhileWestIsDown(receipt);
+
+    KnownBug.stillBreaks(() -> assertThat(reply).isInstanceOf(Reply.Done.class));
   }
 }

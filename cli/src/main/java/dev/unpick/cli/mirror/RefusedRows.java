@@ -16,6 +16,7 @@ final class RefusedRows {
 
   private static final Duration RETRY = Duration.ofSeconds(5);
   private static final int RETRIED_AT_ONCE = 64;
+  private static final int REASONS_RETRIED = 8;
   private static final int CHARS_TOGETHER = 16 << 20;
 
   /** Retries of many rows take at most one part in this many of the time. */
@@ -106,31 +107,58 @@ final class RefusedRows {
 
   /** What cannot be written by rows is tried as one, and then by the second writer. */
   void retryNow(Writer writer, Writer together) throws SQLException {
-    while (write(longestUntried(RETRIED_AT_ONCE), writer) > 0) {
+    while (write(longestUntried(RETRIED_AT_ONCE, null), writer) > 0) {
       // So may more.
     }
     long start = System.nanoTime();
-    List<FeedPage.Row> rest = longestUntried(Integer.MAX_VALUE);
-    if (rest.size() > 1
-        && (sql.refusalOf(() -> writer.write(rest)) == null
-            || sql.refusalOf(() -> together.write(rest)) == null)) {
-      forget(rest);
+    if (!writeAsOne(longestUntried(Integer.MAX_VALUE, null), writer, together)) {
+      // A row that another constraint refuses for good must not hold these.
+      for (String reason : commonReasons()) {
+        writeAsOne(longestUntried(Integer.MAX_VALUE, reason), writer, together);
+      }
     }
     long now = System.nanoTime();
     nextRetryNanos = now + Math.max(RETRY.toNanos(), RETRY_SHARE * (now - start));
   }
 
-  private List<FeedPage.Row> longestUntried(int most) throws SQLException {
+  private boolean writeAsOne(List<FeedPage.Row> rows, Writer writer, Writer together)
+      throws SQLException {
+    boolean taken =
+        rows.size() > 1
+            && (sql.refusalOf(() -> writer.write(rows)) == null
+                || sql.refusalOf(() -> together.write(rows)) == null);
+    if (taken) {
+      forget(rows);
+    }
+    return taken;
+  }
+
+  /** None if all have the same. */
+  private List<String> commonReasons() throws SQLException {
+    List<String> reasons =
+        sql.texts(
+            """
+            select reason from unpick_mirror.refused where service = ?
+            group by reason order by count(*) desc limit ?
+            """,
+            service,
+            REASONS_RETRIED);
+    return reasons.size() > 1 ? reasons : List.of();
+  }
+
+  /** With a reason, only those that were refused for it. */
+  private List<FeedPage.Row> longestUntried(int most, @Nullable String reason) throws SQLException {
     return sql
         .texts(
             """
             select change from (
               select change, sum(length(change)) over earlier - length(change) chars
-              from unpick_mirror.refused where service = ?
+              from unpick_mirror.refused where service = ? and reason = coalesce(?::text, reason)
               window earlier as (order by tried_at, name) order by tried_at, name limit ?) oldest
             where chars < ?
             """,
             service,
+            reason,
             most,
             CHARS_TOGETHER)
         .stream()

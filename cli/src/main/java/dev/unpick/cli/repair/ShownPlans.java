@@ -8,7 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 
-/** How many orders each plan had when a command last showed it to one principal. */
+/** How many orders and amendments each plan had when a command last showed it to one principal. */
 record ShownPlans(Path folder, Tokens.Claimant reader) {
   static ShownPlans of(String token) {
     return new ShownPlans(StateFolder.of("plans"), Tokens.claimant(token));
@@ -18,7 +18,8 @@ record ShownPlans(Path folder, Tokens.Claimant reader) {
     switch (repair.state()) {
       case DONE, DISCARDED, STOPPING, STOPPED -> Files.deleteIfExists(folder.resolve(name(repair)));
       case WAITING, DRAFTING, PLANNED, APPLYING, NEEDS_APPROVAL ->
-          StateFolder.write(folder, name(repair), Integer.toString(repair.orders().size()));
+          StateFolder.write(
+              folder, name(repair), repair.orders().size() + " " + repair.amendedActions());
     }
   }
 
@@ -30,7 +31,11 @@ record ShownPlans(Path folder, Tokens.Claimant reader) {
       return orders.size();
     }
     // A power cut can leave the file empty.
-    int seen = Integer.parseInt("0" + Files.readString(file));
+    String[] counts = ("0" + Files.readString(file) + " 0").split(" ", -1);
+    int seen = Integer.parseInt(counts[0]);
+    if (seen > 0 && seen == orders.size() && plan.amendedActions() > Integer.parseInt(counts[1])) {
+      seen--; // The pages of one file are one order.
+    }
     while (seen < orders.size() && orders.get(seen).principal().equals(reader.principal())) {
       seen++;
     }

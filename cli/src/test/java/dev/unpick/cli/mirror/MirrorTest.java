@@ -386,6 +386,22 @@ class MirrorTest extends MirrorFixture {
   }
 
   @Test
+  void soDoTheyBesideARowThatIsRefusedForGood() throws Exception {
+    test.as("ann").insert(THING, "a", Map.of("select", "one"));
+    test.as("ann").insert(THING, "b", Map.of("select", "two"));
+    mirror();
+    sql("alter table \"Shop\".order add unique (\"select\"), add check (sold < 10)");
+    test.as("ann").set(NOTE, "a", "two");
+    test.as("ann").set(NOTE, "b", "one");
+    test.as("ann").insert(THING, "c", Map.of("sold", 10));
+
+    assertThatThrownBy(this::mirror).hasMessageContaining("the row Shop.order c");
+
+    assertThat(ask(database, "select \"select\" from \"Shop\".order order by _key"))
+        .containsExactly("two", "one");
+  }
+
+  @Test
   void itOverwritesNeitherAnothersTableNorAnotherClustersRows() throws Exception {
     TestPostgres.run(database, "create schema \"Shop\"; create table \"Shop\".secret as select 7");
     assertThatThrownBy(this::mirror).hasMessageContaining("no mirror made it");

@@ -38,7 +38,7 @@ public record Delivery(Origin origin, String key, String handler, String input, 
     return new Delivery(origin, in.text(), in.text(), in.text(), tag == AGAIN);
   }
 
-  /** Only a call that is fetched again, and that a repair has withdrawn, has no input. */
+  /** Only a call that a repair withdrew before it ran, or was fetched again, has no input. */
   public @Nullable String inputUnlessWithdrawn() {
     return input.isEmpty() && origin instanceof Origin.Called ? null : input;
   }

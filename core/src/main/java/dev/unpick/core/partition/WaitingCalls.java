@@ -103,6 +103,25 @@ public final class WaitingCalls {
         : new Waiting(ends.first, Objects.requireNonNull(calls.read(ends.first)));
   }
 
+  /** The next of its lane, or the first if that one has left. */
+  public @Nullable Waiting after(Delivery.Lane lane, long number) {
+    Ends ends = endsOf(lane);
+    if (ends == null || number >= ends.last) {
+      return null;
+    }
+    long next = number < ends.first ? ends.first : Objects.requireNonNull(following.get(number));
+    return new Waiting(next, Objects.requireNonNull(calls.read(next)));
+  }
+
+  /** Gives a call another input, or with null withdraws it. */
+  public void correct(Waiting call, @Nullable String input) {
+    Delivery sent = call.delivery;
+    calls.put(
+        call.number,
+        new Delivery(
+            sent.origin(), sent.key(), sent.handler(), Objects.requireNonNullElse(input, "")));
+  }
+
   public void removeFirst(Delivery.Lane lane) {
     Ends ends = Objects.requireNonNull(endsOf(lane));
     boolean only = ends.first == ends.last;

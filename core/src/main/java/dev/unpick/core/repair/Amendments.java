@@ -17,9 +17,10 @@ import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Revised;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +53,7 @@ final class Amendments {
   /** New calls whose possible predecessors have not all arrived, in the order of arrival. */
   private final List<Kept> lagging = new ArrayList<>();
 
-  private final Map<Delivery.Lane, TreeSet<Kept>> lanes = new HashMap<>();
+  private final Map<Delivery.Lane, TreeSet<Kept>> lanes = new LinkedHashMap<>();
 
   private record Kept(long number, int source, Message.Amendment amendment) {
     Delivery.Lane lane() {
@@ -152,6 +153,11 @@ final class Amendments {
                     && each.amendment.call().wasSentLive()
                     && each.awaitedIndex() == call.index())
         .toList();
+  }
+
+  /** Those in which some wait for a call. */
+  Set<Delivery.Lane> lanes() {
+    return lanes.keySet();
   }
 
   boolean isEmpty() {

@@ -73,6 +73,7 @@ public final class Epoch {
   private final Notices notices;
   private final Fence fence;
   private final Amendments amendments;
+  private final StuckCalls stuckCalls;
   private final OrderTrail trail;
   private final LossScan losses;
   private final Recheck recheck;
@@ -141,6 +142,7 @@ public final class Epoch {
     var pace = new Pace(parts.settings().sliceSteps());
     var guesses = new Guesses(parts, space, queue, drafts, signs);
     amendments = new Amendments(parts, space, signs, guesses);
+    stuckCalls = new StuckCalls(parts, amendments);
     publisher =
         new Publisher(
             parts, number, keys, queue, contexts, outbox, tallies, forecasts, fence, frontier);
@@ -348,9 +350,9 @@ public final class Epoch {
     if (jobs.hasFinished()) {
       // A quiet partition's clock lags, and would make old notices look recent.
       parts.clock().advance(now);
-      long held = parts.staging().heldBytes();
+      long before = parts.staging().heldBytes();
       jobs.mergeOne(now);
-      growth.add(parts.staging().heldBytes() - held);
+      growth.add(parts.staging().heldBytes() - before);
       news = true;
     }
     if (scouting.hasWork()) {
@@ -362,6 +364,9 @@ public final class Epoch {
     takenBack.queueSome(parts.settings().sliceSteps());
     boolean paired = handFixes.work(parts.settings().sliceSteps(), visitedBefore());
     boolean scanned = patchScan.work() || (!isFull() && (recheck.work() || losses.work()));
+    long held = parts.staging().heldBytes();
+    scanned |= correctsCalls() && stuckCalls.work(frontier.get(), now);
+    growth.add(parts.staging().heldBytes() - held);
     news |= paired || scanned;
     for (Jobs.Job job; jobs.hasRoom() && (job = nextJob(now)) != null; ) {
       jobs.start(job);

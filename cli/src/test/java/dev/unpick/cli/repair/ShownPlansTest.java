@@ -1,0 +1,47 @@
+package dev.unpick.cli.repair;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.history.Ruling;
+import dev.unpick.node.auth.Tokens;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ShownPlansTest {
+  private static RepairView annsPlan(int amendments) {
+    return new RepairView(
+        1,
+        RepairView.State.DRAFTING,
+        List.of(new Ruling.Amend(amendments)),
+        List.of(new RepairView.Order("amend", "ann", "a file", 1)),
+        0,
+        null,
+        1,
+        0,
+        0,
+        0,
+        0,
+        List.of(),
+        List.of(),
+        0,
+        false,
+        List.of());
+  }
+
+  @Test
+  void anOrderThatHasGrownSinceItWasShownIsUnseen_butToItsAuthor(@TempDir Path folder)
+      throws IOException {
+    var bob = new ShownPlans(folder, new Tokens.Claimant(List.of("test"), "bob"));
+    var ann = new ShownPlans(folder, new Tokens.Claimant(List.of("test"), "ann"));
+    bob.remember(annsPlan(1));
+    ann.remember(annsPlan(1));
+
+    assertThat(bob.ordersSeen(annsPlan(1))).isEqualTo(1);
+    assertThat(bob.ordersSeen(annsPlan(20))).isZero();
+    assertThat(ann.ordersSeen(annsPlan(20))).isEqualTo(1);
+  }
+}
