@@ -11,6 +11,7 @@ import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.codec.Keys;
+import dev.unpick.model.history.Run;
 import dev.unpick.model.store.Spaces;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -117,6 +118,20 @@ final class Book {
   /** For an id from a peer. A leader that has been replaced also hears of its successor's. */
   Entry findOrDelivered(EffectId id) {
     return Objects.requireNonNullElseGet(find(id), () -> Entry.delivered(id));
+  }
+
+  /** An entry with all that history implies, given the effect as history has it. */
+  Entry spelledOut(EffectId id, Run.@Nullable Effect recorded) {
+    Entry entry = find(id);
+    if (entry == null) {
+      entry = recorded == null ? new Entry(id) : Entry.delivered(id);
+    }
+    if (entry.implied) {
+      entry.held = recorded;
+      entry.wanted = recorded;
+      entry.implied = false;
+    }
+    return entry;
   }
 
   Entry get(EffectId id) {

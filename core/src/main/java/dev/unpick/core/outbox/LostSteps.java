@@ -3,6 +3,7 @@ package dev.unpick.core.outbox;
 import dev.unpick.model.history.Run;
 import dev.unpick.sdk.Compensation;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks people about steps that have not left from here, but may have in a history that a resume or
@@ -11,6 +12,9 @@ import java.util.Objects;
  */
 record LostSteps(Kinds kinds, Reconciler reconciler, Operations operations, Handovers handovers) {
   static final String UNSURE = "It may have left in what a resume or a restore has lost";
+
+  /** Too long ago for any receiver to remember a key. */
+  static final long ANY_TIME = 1;
 
   /** Asks whether an effect's next step has been carried out. */
   void ask(Entry entry, String why, long now) {
@@ -39,20 +43,47 @@ record LostSteps(Kinds kinds, Reconciler reconciler, Operations operations, Hand
     } else if (!entry.isUnsure()) {
       return;
     }
-    Kinds.Declared declared = entry.isRight() && entry.operation == null ? null : kinds.of(entry);
-    if (declared != null && mayHaveActed(entry, declared)) {
-      Entry carrier = reconciler.carrierOf(entry);
-      if (!carrier.isUnderWay()) {
-        ask(entry, UNSURE, now);
-      }
-      Operation first = Objects.requireNonNull(entry.operation);
-      if (entry.wanted != null
-          && !entry.wanted.equals(first.target)
-          && !first.subject.equals(entry.wanted)) {
-        askAboutSend(entry, entry.wanted, repair, now);
+    boolean isCovered = askAboutSteps(entry, repair, now);
+    entry.unsureSinceMicros = isCovered ? 0 : entry.unsureSinceMicros;
+  }
+
+  /** Asks whether an effect that is right was made something else, and then right again. */
+  void askAboutDetour(Entry entry, Run.@Nullable Effect meanwhile, long repair, long now) {
+    Run.Effect right = entry.wanted;
+    int spares = entry.spares.size();
+    entry.wanted = meanwhile;
+    var _ = askAboutSteps(entry, repair, now);
+    for (Entry spare : reconciler.family.offshootsOf(entry)) {
+      if (entry.spares.indexOf(spare.id.name()) >= spares) {
+        // Its void had the next number, and the send of the right one the number after that.
+        entry.operations++;
+        spare.unsureSinceMicros = ANY_TIME;
+        reconciler.reconcile(spare, now);
       }
     }
-    entry.unsureSinceMicros = 0;
+    entry.wanted = right;
+    entry.unsureSinceMicros = ANY_TIME;
+    reconciler.reconcile(entry, now);
+  }
+
+  /** Returns whether the questions cover every step towards what is wanted. */
+  private boolean askAboutSteps(Entry entry, long repair, long now) {
+    Kinds.Declared declared = entry.isRight() && entry.operation == null ? null : kinds.of(entry);
+    if (declared == null || !mayHaveActed(entry, declared)) {
+      return true;
+    }
+    if (!reconciler.carrierOf(entry).isUnderWay()) {
+      ask(entry, UNSURE, now);
+    }
+    Operation first = Objects.requireNonNull(entry.operation);
+    if (Objects.equals(first.target, entry.wanted)) {
+      return true;
+    }
+    boolean isCorrectedAgain = first.step == Operation.Step.CORRECT && first.target != null;
+    if (entry.wanted != null && !isCorrectedAgain) {
+      askAboutSend(entry, entry.wanted, repair, now);
+    }
+    return first.target == null;
   }
 
   /**

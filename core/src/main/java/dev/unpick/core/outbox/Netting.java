@@ -168,7 +168,7 @@ final class Netting {
       book.save(entry);
     } else if (entry.stage != Stage.SETTLED && !entry.isUnsure()) {
       // Its open step or question comes first. What follows that may have left at any time.
-      entry.unsureSinceMicros = 1;
+      entry.unsureSinceMicros = LostSteps.ANY_TIME;
       book.save(entry);
     }
   }

@@ -248,15 +248,7 @@ public final class Outbox {
       long epoch,
       long now) {
     Run.Effect subject = Objects.requireNonNull(before == null ? after : before);
-    EffectId id = id(action.position(), subject.name());
-    Entry entry = book.find(id);
-    if (entry == null) {
-      entry = before == null ? new Entry(id) : Entry.delivered(id);
-    }
-    if (entry.implied) {
-      entry.held = before;
-      entry.implied = false;
-    }
+    Entry entry = book.spelledOut(id(action.position(), subject.name()), before);
     lostSteps.beforeChange(entry, repair, clock.read(now));
     entry.key = action.key();
     entry.wanted = after;
@@ -349,6 +341,25 @@ public final class Outbox {
   /** What an epoch changes may have left before, in a history that is lost. A person is asked. */
   public void mayHaveLeft(long epoch) {
     rounds.doubt(epoch);
+  }
+
+  /**
+   * Lost repairs had changed an effect and changed it back, so its receiver may be anywhere on that
+   * way. People are asked about each step, unless the effect is open anyway. It may be said again.
+   */
+  public void mayHaveChangedBack(
+      Action action,
+      Run.@Nullable Effect stands,
+      Run.@Nullable Effect meanwhile,
+      long repair,
+      long now) {
+    Run.Effect subject = Objects.requireNonNull(stands == null ? meanwhile : stands);
+    Entry entry = book.spelledOut(id(action.position(), subject.name()), stands);
+    if (entry.stage == Stage.SETTLED && !entry.isLeftAlone() && entry.listing(repair) == null) {
+      entry.key = action.key();
+      listings.open(entry, repair, subject);
+      lostSteps.askAboutDetour(entry, meanwhile, repair, clock.read(now));
+    }
   }
 
   /** A partition of the service may have lost its part of the netting of the epochs up to one. */
