@@ -1,5 +1,8 @@
 package dev.unpick.model;
 
+import java.util.ArrayDeque;
+import java.nio.BufferUnderflowException;
+import java.nio.CharBuffer;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Position(long clock, int partition, String suffix) implements Comparable<Position> {
   private static final int LAST_PARTITION = Character.MAX_VALUE;
+  private static final char NAME = 0;
   private static final char AFTER_PREDECESSOR = 1;
   private static final char AFTER_PARENT = 2;
   private static final char WIDE_INDEX = Character.MAX_VALUE;
@@ -60,6 +64,54 @@ public record Position(long clock, int partition, String suffix) implements Comp
     String path =
         isLive() ? "\1" + AFTER_PARENT : (char) (suffix.charAt(0) + 1) + suffix.substring(1);
     return new Position(clock, partition, path + step);
+  }
+
+  /**
+   * What all the places of one replay-only call have in common, whichever calls are made beside it:
+   * the live action that has led to it, and the identities on the way. It is no action's position.
+   */
+  public Position name() {
+    if (isLive() || isName()) {
+      return this;
+    }
+    var identities = new StringBuilder().append(NAME);
+    try {
+      Position root = trace(clock, partition, CharBuffer.wrap(suffix), identities);
+      return new Position(root.clock, root.partition, identities.toString());
+    } catch (BufferUnderflowException _) {
+      return this; // Somebody has made it up.
+    }
+  }
+
+  public boolean isName() {
+    return !isLive() && suffix.charAt(0) == NAME;
+  }
+
+  /** Reads a path, and returns the live action at its start. */
+  private static Position trace(long clock, int partition, CharBuffer path, StringBuilder steps) {
+    var depths = new ArrayDeque<Character>();
+    Position root = live(clock, partition);
+    for (char depth = path.get(); depth != 0; depth = path.get()) {
+      depths.push(depth);
+      if (path.get() != AFTER_PREDECESSOR) {
+        break;
+      }
+      long parentClock = 0;
+      for (int part = 0; part < 4; part++) {
+        parentClock = parentClock << 16 | path.get();
+      }
+      root = live(parentClock, path.get());
+    }
+    for (char depth : depths) {
+      for (int step = 0; step < depth; step++) {
+        if (path.get() == WIDE_INDEX) {
+          path.get();
+          path.get();
+        }
+        steps.append(path.get()).append(path.get());
+      }
+    }
+    return root;
   }
 
   /** The least position above this one: a bound, never an action's. */

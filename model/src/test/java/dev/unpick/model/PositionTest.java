@@ -54,4 +54,22 @@ class PositionTest {
     assertThat(ActionId.parse(new ActionId(4, deepest).toString()))
         .isEqualTo(new ActionId(4, deepest));
   }
+
+  @Test
+  void aReplayOnlyCallHasOneNameAtAllItsPlaces() {
+    Position root = Position.live(70_000, 1);
+    Position later = Position.live(80_000, 2);
+    Position latest = Position.live(90_000, 3);
+    Position name = root.child(15, 7, null).child(15, 8, null).child(0, 9, null).name();
+
+    assertThat(root.child(31, 7, later).child(70_000, 8, null).child(1, 9, latest).name())
+        .isEqualTo(name);
+    assertThat(root.child(15, 7, null).child(15, 8, later).child(0, 9, null).name())
+        .isEqualTo(name);
+    assertThat(name.name()).isEqualTo(name);
+    assertThat(root.child(15, 8, null).child(15, 7, null).child(0, 9, null).name())
+        .isNotEqualTo(name);
+    assertThat(later.child(15, 7, null).child(15, 8, null).child(0, 9, null).name())
+        .isNotEqualTo(name);
+  }
 }

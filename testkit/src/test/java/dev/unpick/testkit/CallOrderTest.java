@@ -1,5 +1,8 @@
 package dev.unpick.testkit;
 
+import dev.unpick.model.history.Ruling;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -276,5 +279,41 @@ final class CallOrderTest {
     unpick.apply(plan);
 
     assertThat(unpick.get(claims, "vase")).isEqualTo("a");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"claim, false", "claim, true", "invoice, false", "invoice, true"})
+  void andItsNewCallWhenThatGetsAnotherPlace(String handler, boolean draftedFirst) {
+    closeWith("a", "", "b", "");
+    RepairView plan = unpick.plan("bot1");
+    Inspection operator = unpick.cluster().inspector(Viewer.operator("operator"));
+    var all = new EffectFilter(null, null, null, null, false);
+    ActionId named =
+        Page.all(paging -> operator.effects(plan.id(), all, paging)).stream()
+            .map(AffectedAction::action)
+            .filter(each -> each.handler().equals(handler))
+            .findFirst()
+            .orElseThrow()
+            .id();
+    var undo = new AmendmentOrder(List.of(Amendment.undo(named)), "a test", plan.id(), null);
+
+    if (draftedFirst) {
+      unpick.revoke("bot0");
+      var verdicts = List.of(Ruling.Verdict.cancel(named));
+      unpick.order(new Control.Amend(unpick.author(), plan.id(), verdicts, false));
+    } else {
+      operator.amend(unpick.author(), undo);
+      unpick.revoke("bot0");
+    }
+    unpick.apply(plan);
+
+    assertThat(unpick.revised()).doesNotContainKey(named);
+    assertThat(unpick.get(claims, "vase")).isEqualTo(handler.equals("claim") ? "a" : "ab");
+    assertThat(stamps("b")).containsExactly("null");
+
+    operator.reopen(plan.id(), "a test");
+    unpick.settle();
+    assertThat(unpick.get(claims, "vase")).isEqualTo("ab");
+    assertThat(stamps("b")).doesNotContain("null");
   }
 }

@@ -131,7 +131,7 @@ public final class Postings {
    */
   public static long[] added(Action action, Run replay, Function<Reads.Guard, Value> counter) {
     Run first = action.run();
-    if (covers(first, replay) && !action.hasMoved()) {
+    if (action.position().isLive() && covers(first, replay)) {
       return NONE;
     }
     Postings all = of(replay, action.position());
@@ -148,6 +148,9 @@ public final class Postings {
     }
     if (action.hasMoved()) {
       added.add(Terms.moved(action.home().position()), Terms.PRESENT);
+    }
+    if (!action.position().isLive()) {
+      added.add(Terms.moved(action.position().name()), Terms.PRESENT);
     }
     return added.toPairs();
   }

@@ -106,6 +106,11 @@ final class Rulings {
         verdicts.put(home, new VerdictLog(given));
         sweeps.indexed(); // Jobs read the verdict from the store.
         placesOf(position).forEach(place -> sweeps.add(Sweep.at(place)));
+        if (home.isName()) {
+          // The first waits for the jobs that may be making the call, and holds up the second.
+          sweeps.add(Sweep.at(home));
+          sweeps.add(new Sweep(Terms.moved(home), Terms.PRESENT, home, Long.MAX_VALUE, null));
+        }
       }
     }
 
@@ -146,13 +151,18 @@ final class Rulings {
   /** A call may have moved since an order named it. */
   private Set<Position> placesOf(Position position) {
     var places = new TreeSet<>(history.placesOf(homeOf(position)));
+    for (Position place : homeOf(position).isName() ? List.copyOf(places) : List.<Position>of()) {
+      places.addAll(history.placesOf(homeOf(place)));
+    }
+    places.removeIf(Position::isName);
     places.add(position);
     return places;
   }
 
+  /** A call that only a draft has made goes by its name, since the next may put it elsewhere. */
   private Position homeOf(Position position) {
     Revised made = position.isLive() ? null : history.get(position);
-    return made == null ? position : made.action().home().position();
+    return made == null ? position.name() : made.action().home().position();
   }
 
   /** Only a repair that is done changes what is in force, and that ends every open epoch. */

@@ -1,5 +1,6 @@
 package dev.unpick.core.replay;
 
+import java.util.stream.Stream;
 import dev.unpick.core.revocation.Revocations;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.Position;
@@ -45,10 +46,12 @@ public record RulingSet(
    * a place that a draft has given the call.
    */
   List<VerdictLog.Entry> given(StoreReader store, long epoch, List<Position> places) {
-    if (!hasVerdicts || places.size() == 1) {
+    if (!hasVerdicts || (places.size() == 1 && places.getFirst().isLive())) {
       return given(store, epoch, places.getFirst());
     }
     return places.stream()
+        .flatMap(place -> Stream.of(place, place.name()))
+        .distinct()
         .flatMap(place -> given(store, epoch, place).stream())
         .sorted(Comparator.comparingInt(entry -> entry.repair() == repair ? entry.order() : -1))
         .toList();

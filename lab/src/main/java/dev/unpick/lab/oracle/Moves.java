@@ -50,6 +50,7 @@ final class Moves {
             var home = new ActionId(partition, first.action().position());
             homes.put(home, home);
             homes.put(new ActionId(partition, action.position()), home);
+            homes.put(new ActionId(partition, action.position().name()), home);
             records.computeIfAbsent(home, _ -> new ArrayList<>(List.of(first))).add(revised);
           }
         });
@@ -75,6 +76,15 @@ final class Moves {
   /** Where a call first ran. Any other action is its own home. */
   ActionId homeOf(ActionId action) {
     return homes.isEmpty() ? action : homes.getOrDefault(action, action);
+  }
+
+  /** The same for a place that only a draft had given it, where an order may have named it. */
+  ActionId nameOf(ActionId action) {
+    if (action.position().isLive()) {
+      return action;
+    }
+    ActionId home = homeOf(new ActionId(action.partition(), action.position().name()));
+    return new ActionId(action.partition(), home.position().name());
   }
 
   /** The call as it first ran, or null if it has never moved. */

@@ -245,7 +245,7 @@ final class Orders {
         (order, before) -> {
           if (before != stands(order)) {
             turned
-                .computeIfAbsent(moves.homeOf(order.verdict.action()), _ -> new HashMap<>())
+                .computeIfAbsent(moves.nameOf(order.verdict.action()), _ -> new HashMap<>())
                 .computeIfAbsent(repair.id(), _ -> new HashSet<>())
                 .add(order.repair);
           }
@@ -258,7 +258,7 @@ final class Orders {
       return;
     }
     List<Order> all =
-        given.computeIfAbsent(moves.homeOf(order.verdict.action()), _ -> new ArrayList<>());
+        given.computeIfAbsent(moves.nameOf(order.verdict.action()), _ -> new ArrayList<>());
     for (Order earlier : all) {
       if (earlier.revoked && earlier.answers() && order.answers()) {
         earlier.overruledBy.add(order);
@@ -279,7 +279,7 @@ final class Orders {
 
   /** The repairs whose orders about an action one has ended, or brought back. */
   Set<Long> turnedBy(long repair, ActionId action) {
-    return turned.getOrDefault(moves.homeOf(action), Map.of()).getOrDefault(repair, Set.of());
+    return turned.getOrDefault(moves.nameOf(action), Map.of()).getOrDefault(repair, Set.of());
   }
 
   /** The repairs that had nothing but orders which a repair revoked. */
@@ -324,12 +324,12 @@ final class Orders {
   }
 
   Standing about(ActionId action) {
-    List<Order> all = given.isEmpty() ? null : given.get(moves.homeOf(action));
+    List<Order> all = given.isEmpty() ? null : given.get(moves.nameOf(action));
     return all == null ? NONE : new Standing(all.stream().filter(this::stands).toList());
   }
 
   boolean names(ActionId action) {
-    return !given.isEmpty() && given.containsKey(moves.homeOf(action));
+    return !given.isEmpty() && given.containsKey(moves.nameOf(action));
   }
 
   /** Whether a repair gave an order about an action, or took one back, or brought one back. */
@@ -339,7 +339,7 @@ final class Orders {
       repairs.add(back.repair());
     }
     return !turnedBy(repair, action).isEmpty()
-        || given.getOrDefault(moves.homeOf(action), List.of()).stream()
+        || given.getOrDefault(moves.nameOf(action), List.of()).stream()
             .anyMatch(
                 order ->
                     order.repair == repair

@@ -1,5 +1,6 @@
 package dev.unpick.lab.simulate;
 
+import dev.unpick.model.Position;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Tally;
@@ -109,9 +110,8 @@ final class ReportsAreExact implements Checker {
   /** An order follows a call that has moved. */
   private ActionId homeOf(ActionId action) {
     Revised revised = revised(action);
-    return revised == null
-        ? action
-        : new ActionId(action.partition(), revised.action().home().position());
+    Position home = revised == null ? action.position() : revised.action().home().position();
+    return new ActionId(action.partition(), home.name());
   }
 
   private void check(long repair, List<ActionId> ids) {
