@@ -1,10 +1,10 @@
 package dev.unpick.model;
 
-import java.util.ArrayDeque;
-import java.nio.BufferUnderflowException;
-import java.nio.CharBuffer;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
+import java.nio.BufferUnderflowException;
+import java.nio.CharBuffer;
+import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /**

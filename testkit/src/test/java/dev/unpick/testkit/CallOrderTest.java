@@ -1,8 +1,5 @@
 package dev.unpick.testkit;
 
-import dev.unpick.model.history.Ruling;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -14,6 +11,7 @@ import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Doubt;
+import dev.unpick.model.history.Ruling;
 import dev.unpick.model.view.ActionLabel;
 import dev.unpick.model.view.AffectedAction;
 import dev.unpick.model.view.Amendment;
@@ -34,6 +32,8 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Replays that make their calls in another order, or with others in between. */
 final class CallOrderTest {

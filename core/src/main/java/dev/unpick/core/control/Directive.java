@@ -128,6 +128,14 @@ public record Directive(
       boolean mayHaveLeft,
       @Nullable Map<Integer, Long> lostAfter) {}
 
-  /** A repair, and the patches that it makes or ends. */
-  public record Redone(long repair, List<Ruling> patches) {}
+  /**
+   * A repair, and the patches that it makes or ends.
+   *
+   * @param asked the handlers about whose actions it asked in this partition; null if not known
+   */
+  public record Redone(long repair, List<Ruling> patches, @Nullable List<String> asked) {
+    public boolean mayHaveAsked(String handler) {
+      return asked == null || asked.contains(handler);
+    }
+  }
 }

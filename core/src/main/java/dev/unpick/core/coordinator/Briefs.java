@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Tells partitions of one repair's rulings, a bounded part at a time. */
 final class Briefs {
@@ -48,6 +49,15 @@ final class Briefs {
       latest.put(partition, last);
     }
     return last;
+  }
+
+  /** A redo's runs rest on all the repairs that it has done again. */
+  private List<Long> shaken() {
+    List<Long> shaken = withRedone().flatMap(Briefs::shakenBy).toList();
+    Stream<Long> redos =
+        Stream.concat(shaken.stream(), withRedone().flatMap(each -> each.voids.stream()))
+            .flatMap(id -> docket.findOrThrow(id).redoneBy.stream());
+    return Stream.concat(shaken.stream(), redos).distinct().toList();
   }
 
   /** The repairs of which one takes back some verdicts, while their other rulings stand. */
@@ -107,13 +117,18 @@ final class Briefs {
         own,
         patchesOf(repair),
         withRedone().flatMap(each -> each.voids.stream()).toList(),
-        withRedone().flatMap(Briefs::shakenBy).toList(),
+        shaken(),
         revokesToo() ? true : null,
         repair.redo == null
             ? null
             : new Directive.Redo(
                 repair.redo.fromEpoch(),
-                withRedone().map(each -> new Directive.Redone(each.id, patchesOf(each))).toList(),
+                withRedone()
+                    .map(
+                        each ->
+                            new Directive.Redone(
+                                each.id, patchesOf(each), askedBy(each, partition)))
+                    .toList(),
                 source.id,
                 withRedone().anyMatch(each -> !each.rulingsOf(Ruling.Reinstate.class).isEmpty()),
                 repair.redo.mayHaveLeft(),
@@ -122,6 +137,19 @@ final class Briefs {
 
   private Stream<Repair> withRedone() {
     return Stream.concat(redone.stream(), Stream.of(repair));
+  }
+
+  /** The counts of a repair that was interrupted leave out what it had published. */
+  private static @Nullable List<String> askedBy(Repair repair, int partition) {
+    if (repair.redo != null) {
+      return repair.rulings.isEmpty() ? List.of() : null;
+    }
+    return repair.shares.stream()
+        .filter(share -> share.partition() == partition)
+        .flatMap(share -> share.tally().actions().entrySet().stream())
+        .filter(each -> each.getValue().awaitingDecision() > 0)
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   private static List<Ruling> patchesOf(Repair repair) {

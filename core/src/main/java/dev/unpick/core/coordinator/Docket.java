@@ -282,6 +282,11 @@ final class Docket {
     if (changed.size() > 1) {
       books.changedEffects.put(repair.epoch, changed);
     }
+    for (long id : repair.redo == null ? List.<Long>of() : repair.redo.repairs()) {
+      Repair redone = findOrThrow(id);
+      redone.redoneBy.add(repair.id);
+      save(redone);
+    }
     repair.shares = shares;
     repair.doneMicros = now;
     close(repair);

@@ -57,6 +57,9 @@ final class Repair {
   /** Null unless it also does again what a resume or a restore may have lost. */
   Redos.@Nullable Redo redo;
 
+  /** The repairs that have done it again. */
+  List<Long> redoneBy = new ArrayList<>();
+
   /** The stopped repair that this one reverses, or 0. */
   long takesBack;
 

@@ -191,7 +191,7 @@ final class Rulings {
             ? given.redo().repairs()
             : List.of(
                 new Directive.Redone(
-                    repair(), Objects.requireNonNullElse(given.patches(), List.of())))) {
+                    repair(), Objects.requireNonNullElse(given.patches(), List.of()), null))) {
       List<Ruling.OnHandler> own =
           each.patches().stream()
               .map(Ruling.OnHandler.class::cast)
@@ -217,6 +217,7 @@ final class Rulings {
             takenBack,
             Set.copyOf(Objects.requireNonNullElse(given.shaken(), List.of())),
             recoders,
+            given.redo() == null ? List.of() : given.redo().repairs(),
             given.revokesToo() != null,
             ends || !takenBack.isEmpty() || (given.redo() != null && given.redo().reinstates()));
   }

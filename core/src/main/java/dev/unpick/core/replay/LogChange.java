@@ -58,8 +58,22 @@ record LogChange(List<VerdictLog.Entry> given, VerdictLog before, VerdictLog aft
 
   /** Whether this very repair gives it an input. One that only comes back was for other reads. */
   boolean givesInput() {
+    return !newInputs().isEmpty();
+  }
+
+  List<VerdictLog.Entry> newInputs() {
     return after.inForce().stream()
         .filter(entry -> entry.verdict().lasts() && !entry.verdict().input().isEmpty())
-        .anyMatch(given::contains);
+        .filter(given::contains)
+        .toList();
+  }
+
+  /** Whether another repair has since kept a question, which only a redo can give with an input. */
+  boolean isKeptAfter(VerdictLog.Entry input) {
+    return after.inForce().stream()
+        .dropWhile(entry -> !entry.equals(input))
+        .anyMatch(
+            entry ->
+                entry.repair() != input.repair() && entry.verdict().choice() == Ruling.Choice.KEEP);
   }
 }

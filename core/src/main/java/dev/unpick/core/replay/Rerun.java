@@ -18,6 +18,7 @@ import dev.unpick.model.history.Ruled;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Trigger;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Runs an action again whose input, reads or code have changed, or says why a person must decide.
@@ -100,7 +101,7 @@ final class Rerun {
     }
     if (program.isFact()
         && (last.isDone() || neverHappened(last, input))
-        && !orders.givesInput()
+        && !isGivenInput(last)
         && !isGivenCode(plain, input)) {
       if (last.isDone()) {
         return doubts.keepingLastRun(
@@ -200,9 +201,24 @@ final class Rerun {
         && orders.isNone();
   }
 
+  /** An input is for the values of its time. In a redo, a later repair may have changed those. */
+  private boolean isGivenInput(Run last) {
+    return orders.newInputs().stream()
+        .anyMatch(
+            order ->
+                !(setting.rulings().isOvertaken(order.repair(), action)
+                        || orders.isKeptAfter(order))
+                    || (last.isDone()
+                        && Objects.equals(hearing.offered, past.lastExecuted().offered())
+                        && source.firstChange(last.reads()) == null));
+  }
+
   /** A patch runs a fact again. One that was in doubt or cancelled runs only on what it saw. */
   private boolean isGivenCode(Run last, String input) {
-    return (past.voids().isEmpty() && hearing.isRecoded() && published.isExecuted())
+    return (past.voids().isEmpty()
+            && hearing.isRecoded()
+            && published.isExecuted()
+            && !setting.rulings().isOvertaken(patches.getLast().madeBy(), action))
         || (!patches.isEmpty()
             && last.input().equals(input)
             && source.firstChange(last.reads()) == null);

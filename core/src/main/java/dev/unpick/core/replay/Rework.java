@@ -34,7 +34,17 @@ final class Rework {
   }
 
   boolean isDue() {
-    return takesBack() || recodes();
+    return takesBack() || recodes() || !earlyInputs().isEmpty();
+  }
+
+  /** In a redo, the inputs with which it had run before a later repair put it in doubt. */
+  private List<VerdictLog.Entry> earlyInputs() {
+    RulingSet rulings = hearing.setting.rulings();
+    return rulings.redone().isEmpty() || !hearing.published.isExecuted()
+        ? List.of()
+        : hearing.orders.newInputs().stream()
+            .filter(each -> rulings.precedesDoubts(each.repair(), hearing.action))
+            .toList();
   }
 
   private boolean takesBack() {
@@ -73,7 +83,9 @@ final class Rework {
           revisions.subList(0, index + 1).stream()
               .anyMatch(each -> isTakenBack(each) || isShaken(each));
       var world = new EarlierWorld(hearing, last, index, follows || mayRestUnseen(last));
-      VerdictLog log = logOf(last, index);
+      VerdictLog log =
+          logOf(last, index)
+              .plus(earlyInputs(), hearing.setting.rulings().service(), hearing.action);
       Ruled ruled = log.sum();
       String offeredThen = world.offered(offered);
       String input = ruled.input(offeredThen);
@@ -88,10 +100,10 @@ final class Rework {
               && !((differs || !ruled.edits().equals(then.edits()))
                   && isFactWithoutLeave(past, last, log));
       boolean rests = differs || (takesBack() && !mayRun);
-      if (rests && index < 0) {
+      if (rests && index < 0 && input.equals(last.run().input())) {
         return start; // Its very first run rests on it, so there is nothing better to go back to.
       }
-      if (!rests && !recodes()) {
+      if (!rests && !recodes() && earlyInputs().isEmpty()) {
         return past;
       }
       Program program = hearing.load(input);
@@ -104,7 +116,7 @@ final class Rework {
             ? past.with(Revision.of(last.repair(), offeredThen, log, run))
             : past;
       }
-      if (!rests && !(run != null && index >= 0 && ranOnEndedPatch(follows))) {
+      if (index < 0 || !(rests || (run != null && ranOnEndedPatch(follows)))) {
         return past;
       }
       past = past.without(last);
@@ -176,7 +188,8 @@ final class Rework {
       return !ruled.isCancelled();
     }
     Ruled then = last.verdicts().sum();
-    boolean lostItsLeave = (then.isReplaced() || then.run() != null) && ruled.run() == null;
+    boolean lostItsLeave =
+        last.repair() != 0 && (then.isReplaced() || then.run() != null) && ruled.run() == null;
     return !(lostItsLeave && needsLeave(last))
         && world.shows(hearing.action.run().reads().citations());
   }

@@ -1,6 +1,6 @@
 package dev.unpick.core.replay;
 
-import java.util.stream.Stream;
+import dev.unpick.core.control.Directive;
 import dev.unpick.core.revocation.Revocations;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.Position;
@@ -13,6 +13,7 @@ import dev.unpick.model.store.StoreReader;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The rulings under which an epoch replays, at one moment.
@@ -20,6 +21,7 @@ import java.util.Set;
  * @param takenBack the repairs whose runs no longer count. It is only asked, and has no order
  * @param shaken those of which it takes back only some rulings, so that their runs may still count
  * @param recoders the repairs whose patches it makes or ends. It is only asked too
+ * @param redone in a redo, the repairs whose rulings it applies as one, in their order
  * @param revokesToo either is because it revokes an author, so it may change more than they did
  * @param bringsBack it ends a revocation or takes a repair back
  */
@@ -31,6 +33,7 @@ public record RulingSet(
     Set<Long> takenBack,
     Set<Long> shaken,
     Set<Long> recoders,
+    List<Directive.Redone> redone,
     boolean revokesToo,
     boolean bringsBack) {
   /** Their tag in the epoch's space. There may be a million, so they are not held in memory. */
@@ -38,6 +41,22 @@ public record RulingSet(
 
   boolean revokes(Action action) {
     return revocations.revokes(service, action);
+  }
+
+  /** Whether a redone repair after this one may have put an action in doubt. */
+  boolean isOvertaken(long other, Action action) {
+    return redone.stream()
+        .dropWhile(each -> each.repair() != other)
+        .skip(1)
+        .anyMatch(each -> each.mayHaveAsked(action.handler()));
+  }
+
+  /** Whether it came before every such repair. */
+  boolean precedesDoubts(long other, Action action) {
+    return isOvertaken(other, action)
+        && redone.stream()
+            .takeWhile(each -> !each.mayHaveAsked(action.handler()))
+            .anyMatch(each -> each.repair() == other);
   }
 
   /**

@@ -1,7 +1,7 @@
 package dev.unpick.lab.simulate;
 
-import dev.unpick.model.Position;
 import dev.unpick.model.ActionId;
+import dev.unpick.model.Position;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Tally;
 import dev.unpick.model.history.Revised;

@@ -385,7 +385,7 @@ final class VoidRunsTest {
   }
 
   @Test
-  void andWithThePatchThatIsStopped() {
+  void aLaterRepairsRunEndsWithThePatchThatHadLetItSucceed() {
     depot.price("bot", 113);
     depot.price("bot2", 213);
     depot.place();
@@ -399,5 +399,23 @@ final class VoidRunsTest {
 
     depot.assertOwed(0);
     assertThat(depot.asked()).containsExactly("call-failed");
+  }
+
+  @Test
+  void aPatchedFactWhoseAmendmentsAreReopenedIsAsItWasRecorded() {
+    depot.deploy(Depot.ledger(1).fact());
+    depot.price("bot", 999);
+    ActionId fact = depot.place();
+    depot.deploy(Depot.ledger(2).fact());
+    unpick.patch(Depot.CHARGE, 1, 2);
+    unpick.revoke("bot");
+    RepairView first = unpick.amend(Depot.change(fact, "note", "second"));
+    RepairView second = unpick.amend(Depot.change(fact, "note", "third"));
+
+    depot.reopen(first);
+    depot.reopen(second);
+
+    depot.assertOwed(999);
+    assertThat(depot.asked()).containsExactly("fact-changed");
   }
 }
