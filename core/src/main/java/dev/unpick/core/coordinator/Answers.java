@@ -72,9 +72,7 @@ final class Answers {
         } else {
           answered =
               docket.books().approved.contains(other.repair)
-                  || (command.plan() == null
-                      && placeIfDone(other.repair, places) > placeIfDone(asker, places)
-                      && !docket.books().open.contains(asker));
+                  || (command.plan() == null && isDoneAfter(other.repair, asker, places));
         }
         if (answered) {
           throw new Refusal(
@@ -85,6 +83,15 @@ final class Answers {
         }
       }
     }
+  }
+
+  /**
+   * An asker has no place while it is open, or if a resume or a restore has lost it. Then it is
+   * later than all that have one. A live action's question has no asker, and is earlier.
+   */
+  private boolean isDoneAfter(long repair, long asker, Map<Long, Long> places) {
+    long asked = placeIfDone(asker, places);
+    return (asker == 0 || asked != 0) && placeIfDone(repair, places) > asked;
   }
 
   private List<Given> of(ActionId action) {
