@@ -19,5 +19,17 @@ to survive a replay, and no repair can keep them dense: an undone invoice's numb
 | Hand it back only if it is the last one issued | Any live action in between leaves the gap all the same |
 | Issue a number only once the frontier has reached its action | One round of all partitions for each such action |
 
-A plan only previews numbers, so a repair that is applied once its plan is complete takes none for a passing draft.
+**A fix that was built, and not kept.** Drafts got only previews, also while applying. Partitions reported a second low mark that left those out, and numbers were issued in bulk below the frontier of those marks.
+That passed the test below, and 400 seeds. Then we tried 200 new orders that each take a number, and call a shipment under it, which takes one too. With live orders beside the repair, the previews differed from the issued numbers,
+so each shipment was withdrawn and made again under another key:
+
+| | Shipment numbers skipped | Handler runs |
+|---|---|---|
+| As it is | 0 | 400 |
+| With the fix | 200 | 1,009 |
+| As it is, planned first | 200 | 1,040 |
+
+So it made a commoner gap than it closed. Only one round for each action is exact. The last line is the same root, and was not known.
+
+Short of that, a repair that is applied once its plan is complete takes no number for a passing draft.
 `WhatRepairsLeaveTest.aRepairThatIsPlannedFirstLeavesNoGapInSerialNumbers` holds that. `norDoesOneThatIsAppliedAtOnce` is expected to fail.

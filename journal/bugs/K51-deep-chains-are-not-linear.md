@@ -12,4 +12,8 @@ through anything aimed at them, and those seven still fail. The limit on depth b
 costs bytes and is not in the closure. One has no chain of calls: a chain of look-ups takes 35 times the operations for 11 times the closure, where 33 are allowed.
 With each batch deflated in the meter, the first four pass. We did not compress the log: it would cost every write CPU, and would leave the square in memory and in the stores' keys.
 
+**A third look.** Seed 8003793 has retry loops too. For 10 times the closure it takes 13 times the operations and 32 times the log, where 30 are allowed. Three earlier seeds that were run again fail on the log alone, and a fourth passes.
+An action's id is its position, each table must name the actions that it holds, and an id at depth d has about 3d characters. So without compression no layout is linear in the depth. The check is right to see that, and was left as it is.
+Nobody is harmed beyond the bytes: past 32 calls a person is asked.
+
 **Test.** `WorkIsLinearTest`, which is expected to fail.
