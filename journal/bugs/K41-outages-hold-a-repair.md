@@ -47,5 +47,9 @@ Every group that is up has the same bytes in both, and the right price differs. 
 is neither the recorded nor the repaired one, and replay and compensate its readers twice. Nothing that east has seen rules this out, since the call was never made, and a handler
 declares no callees. Nor would a question help: no person can see into a service that is down.
 
+**How far that goes.** We checked the argument again. It holds for every revocation, since even a narrowed one undoes what a cut-off partition has taken after the order, and for a patch of the absent service.
+It does not hold for amendments and decisions that name nothing there: such a partition gets work only through a message, which holds the frontier by itself. They wait all the same. Skipping it would
+let a repair be done that a partition has never opened, which the checks for lost repairs after a resume would have to tell from a loss. That was not built.
+
 **What could be done in part.** Reports could carry a filter of all principals that have acted in the partition. The frontier could then go as far as the last report of one that the agent had
 never used. That is a new stored structure on the live path, which old stores lack. It would end no repair, and publish no key with an action after the outage began, so none that is in use. It was not built.
