@@ -96,9 +96,10 @@ final class EarlierWorld implements Source {
     return then(revision -> in.apply(revision.run().reads()), current);
   }
 
-  /** The input from its parent, given the one that it is offered now. */
-  String offered(String current) {
+  /** The input from its parent, given the one that it is offered now, if any. */
+  String offered(@Nullable String offer) {
     String text = Objects.requireNonNull(seen.offered());
+    String current = Objects.requireNonNullElse(offer, text);
     if (isAsSeen() || !(members(text) instanceof ObjectNode old)) {
       return text;
     }

@@ -65,16 +65,16 @@ final class Rework {
 
   /** Gives the hearing its past, once. Returns whether that has changed it. */
   boolean apply() {
-    if (applied || hearing.offered == null || !isDue()) {
+    if (applied || !isDue()) {
       return false;
     }
     applied = true;
     PastRuns before = hearing.past;
-    hearing.past = from(before, hearing.offered);
+    hearing.past = from(before);
     return !hearing.past.equals(before);
   }
 
-  private PastRuns from(PastRuns start, String offered) {
+  private PastRuns from(PastRuns start) {
     PastRuns past = start;
     while (past.last().isDone()) {
       Revision last = past.lastExecuted();
@@ -87,7 +87,7 @@ final class Rework {
           logOf(last, index)
               .plus(earlyInputs(), hearing.setting.rulings().service(), hearing.action);
       Ruled ruled = log.sum();
-      String offeredThen = world.offered(offered);
+      String offeredThen = world.offered(hearing.offered);
       String input = ruled.input(offeredThen);
       Ruled then = last.verdicts().sum();
       boolean differs =

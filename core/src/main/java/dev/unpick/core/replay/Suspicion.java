@@ -13,6 +13,7 @@ import dev.unpick.model.history.Write;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -33,6 +34,13 @@ final class Suspicion {
     }
   }
 
+  /**
+   * A question that hangs over it.
+   *
+   * @param standsForOthers unless a repair that is taken back was the first to ask it
+   */
+  private record Asked(@Nullable Debt debt, boolean standsForOthers) {}
+
   Suspicion(Hearing hearing) {
     this.hearing = hearing;
   }
@@ -50,9 +58,7 @@ final class Suspicion {
       return null;
     }
     List<Repeated> repeated = repeated(hearing.published.run());
-    return earlier().stream().anyMatch(doubt -> isOwed(doubt.debt(), repeated))
-        ? null
-        : trail(debt);
+    return earlier().stream().anyMatch(each -> isOwed(each, repeated)) ? null : trail(debt);
   }
 
   private boolean isBroughtBack(Debt debt) {
@@ -83,7 +89,7 @@ final class Suspicion {
    */
   @Nullable Revision weigh(@Nullable Revision replayed, @Nullable Debt paired) {
     Revision outcome = Objects.requireNonNullElse(replayed, hearing.published);
-    List<Doubt> earlier = earlier();
+    List<Asked> earlier = earlier();
     if (outcome.doubt() != null || (paired == null && earlier.isEmpty())) {
       return replayed;
     }
@@ -105,9 +111,9 @@ final class Suspicion {
     }
     // Once asked, it is not let off because still more is taken from the counter.
     boolean stays = isAskedIn(hearing.published) && !hearing.setting.rulings().bringsBack();
-    for (Doubt doubt : earlier) {
-      if (stays || isOwed(doubt.debt(), repeated)) {
-        return ask(outcome.run(), doubt.debt(), repeated);
+    for (Asked each : earlier) {
+      if (stays || isOwed(each, repeated)) {
+        return ask(outcome.run(), each.debt, repeated);
       }
     }
     return replayed;
@@ -118,18 +124,19 @@ final class Suspicion {
    * cancelled, added other amounts or was in another doubt. Only a revision that makes the add
    * again, and does not ask, ends them.
    */
-  private List<Doubt> earlier() {
+  private List<Asked> earlier() {
     List<Revision> revisions = hearing.stored.revisions();
     List<Add> adds = revisions.isEmpty() ? List.of() : Add.of(hearing.action.run());
     if (adds.isEmpty()) {
       return List.of();
     }
-    var asked = new ArrayList<Doubt>();
+    var asked = new LinkedHashMap<@Nullable Debt, Asked>();
     var ended = new HashSet<>(hearing.past.voids());
     for (Revision revision : revisions.reversed()) {
       boolean counts = !ended.contains(revision.repair());
       if (isAskedIn(revision)) {
-        asked.add(Objects.requireNonNull(revision.doubt()));
+        Debt debt = Objects.requireNonNull(revision.doubt()).debt();
+        asked.put(debt, new Asked(debt, counts));
       } else if (counts
           && revision.isExecuted()
           && !Collections.disjoint(new HashSet<>(adds), Add.withInserts(revision.run()))) {
@@ -139,7 +146,7 @@ final class Suspicion {
         ended.addAll(revision.voids());
       }
     }
-    return asked;
+    return List.copyOf(asked.values());
   }
 
   private List<Repeated> repeated(Run run) {
@@ -179,13 +186,15 @@ final class Suspicion {
   /**
    * Whether an earlier question's cause is still taken back, or another that it could stand for.
    */
-  private boolean isOwed(@Nullable Debt debt, List<Repeated> repeated) {
+  private boolean isOwed(Asked asked, List<Repeated> repeated) {
+    Debt debt = asked.debt;
     Repeated own = debt == null ? null : find(repeated, each -> each.isOf(debt));
     if (debt == null || own == null) {
       return hasMoved(repeated);
     }
     long amount = own.add.amount();
-    if (own.gap * Long.signum(amount) >= (debt.exact() ? Math.abs(amount) : 1)) {
+    if (asked.standsForOthers
+        && own.gap * Long.signum(amount) >= (debt.exact() ? Math.abs(amount) : 1)) {
       return true;
     }
     return isTakenBack(hearing.view.drafted(debt.at()), debt) && reaches(debt);

@@ -87,23 +87,25 @@ final class HandFixes {
     if (latest == null || (!isNew && !asks(latest))) {
       return false;
     }
-    List<Doubt> hanging = hanging(subject, isNew ? subject.earlier() : subject.recorded());
+    List<Revision> hanging = hanging(subject);
     // A question that nobody has answered ends only through a repair that brings work back.
     boolean stays =
         isNew
             ? asks(subject.earlier().latest()) && !rulings.bringsBack(latest.repair())
-            : hanging.stream().noneMatch(doubt -> isBack(subject, doubt.debt(), repeated));
-    return stays || hanging.stream().anyMatch(doubt -> isOwed(subject, doubt.debt(), repeated));
+            : hanging.stream().noneMatch(each -> isBack(subject, debtIn(each), repeated));
+    return stays || hanging.stream().anyMatch(each -> isOwed(subject, debtIn(each), repeated));
   }
 
   /** The questions since it last made the same add unasked. */
-  private List<Doubt> hanging(Subject subject, Revised past) {
+  private List<Revision> hanging(Subject subject) {
+    Revised past = subject.recorded();
+    past = rulings.isLast(past.revisions().getLast().repair()) ? subject.earlier() : past;
     List<Amount> first = Amount.addedBy(subject, subject.action().run());
     Set<Long> voided = new Fallback(subject, rulings).allVoid();
-    var hanging = new ArrayList<Doubt>();
+    var hanging = new ArrayList<Revision>();
     for (Revision revision : past.revisions()) {
       if (asks(revision)) {
-        hanging.add(Objects.requireNonNull(revision.doubt()));
+        hanging.add(revision);
       } else if (!voided.contains(revision.repair())
           && Fallback.ran(revision)
           && Amount.broughtBy(subject, revision.run()).stream().anyMatch(first::contains)) {
@@ -137,12 +139,26 @@ final class HandFixes {
       if (debt != null && add.isOn(debt)) {
         Cause cause = causeOf(subject, debt);
         long madeUp = gap(subject, add) * Long.signum(add.added());
-        return (debt.exact() ? madeUp >= Math.abs(add.added()) : madeUp > 0)
+        return (madeUp >= (debt.exact() ? Math.abs(add.added()) : 1) && !isMistaken(subject, debt))
             || ((cause == null || cause.cancelled || cause.shrunk.contains(add.counter()))
                 && reaches(subject, debt));
       }
     }
     return hasMoved(subject, repeated);
+  }
+
+  /** Whether a repair that is taken back raised the question, which then stands for no other. */
+  private boolean isMistaken(Subject subject, Debt debt) {
+    Revision first =
+        hanging(subject).stream()
+            .filter(each -> debt.equals(debtIn(each)))
+            .findFirst()
+            .orElseThrow();
+    return new Fallback(subject, rulings).allVoid().contains(first.repair());
+  }
+
+  private static @Nullable Debt debtIn(Revision asking) {
+    return Objects.requireNonNull(asking.doubt()).debt();
   }
 
   private @Nullable Cause causeOf(Subject subject, Debt debt) {

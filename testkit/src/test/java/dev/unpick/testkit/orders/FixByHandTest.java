@@ -417,4 +417,20 @@ final class FixByHandTest {
     unpick.reinstate("bot");
     assertAskedAbout();
   }
+
+  @Test
+  void aStopEndsItsQuestionThoughAnEarlierRepairHasMovedTheCounter() {
+    depot.charge("first", 50);
+    depot.charge("clerk", -5);
+    depot.charge("second", 30);
+    ActionId credit = depot.charge("clerk", -7);
+    unpick.revoke("first");
+    depot.decide("keep");
+    RepairView mistake = depot.withhold(() -> depot.revocation("second"));
+    assertAskedAbout(credit);
+
+    unpick.stop(mistake);
+
+    assertAskedAbout();
+  }
 }

@@ -418,4 +418,19 @@ final class VoidRunsTest {
     depot.assertOwed(999);
     assertThat(depot.asked()).containsExactly("fact-changed");
   }
+
+  @Test
+  void aCallThatIsWithdrawnDuringAReopeningComesBackWithoutItsRuns() {
+    ActionId strict = unpick.as("owner").set(Depot.CAP, "ann", 5L).action();
+    ActionId call = depot.place();
+    RepairView mistake = unpick.amend(Amendment.undo(strict));
+    unpick.amend(Depot.change(call, "amount", 80));
+    unpick.revoke("till");
+    depot.reopen(mistake);
+
+    unpick.reinstate("till");
+
+    depot.assertOwed(0);
+    assertThat(depot.asked()).isEmpty();
+  }
 }
