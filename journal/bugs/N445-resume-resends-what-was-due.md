@@ -10,9 +10,11 @@
 looked up or asked about, as after a lost answer. `lost` ends that, since no later step can have been taken either.
 
 - A new correction is always asked about. It may have been merged otherwise, under another key.
-- A repair that changes such an effect asks about its step, and about the send that was to follow it. Repeating would send what is known to be wrong, or is withheld.
+- A repair that changes such an effect keeps what was wanted as a detour, and a person is asked about each step towards that. Repeating would send what is known to be wrong, or is withheld.
 - The doubt begins only when a step is due, so what is held or withheld still waits.
 
-**Tests.** `ResumedOutboxTest`, and `LostWorkTest.aWireThatWasDueIsNotSentAgainUnasked`.
+**Tried first.** The send that was to follow a void became an entry of its own. That missed a void or a second correction that was to follow a step in doubt, as `RandomResumesTest` showed. Detours replaced it, and keep every key.
+
+**Tests.** `ResumedOutboxTest`, `RandomResumesTest`, and `LostWorkTest.aWireThatWasDueIsNotSentAgainUnasked`.
 
 **Cost.** After a resume, every open effect whose receiver cannot tell is a question, even if the replica had lost nothing. Nothing on record says that it had not.

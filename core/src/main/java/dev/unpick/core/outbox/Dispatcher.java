@@ -33,6 +33,7 @@ final class Dispatcher {
   private final Kinds kinds;
   private final Reconciler reconciler;
   private final Operations operations;
+  private final LostSteps lostSteps;
   private final LateNews lateNews;
   private final Offshoots offshoots;
   private final SteadyClock clock;
@@ -57,6 +58,7 @@ final class Dispatcher {
       LateNews lateNews,
       Offshoots offshoots,
       Operations operations,
+      LostSteps lostSteps,
       SteadyClock clock,
       Outbox.Host host) {
     this.clock = clock;
@@ -68,6 +70,7 @@ final class Dispatcher {
     this.lateNews = lateNews;
     this.offshoots = offshoots;
     this.operations = operations;
+    this.lostSteps = lostSteps;
     this.host = host;
     for (Stage stage :
         List.of(
@@ -174,7 +177,12 @@ final class Dispatcher {
   private boolean reconsider(EffectId id, long now) {
     Entry entry = take(id);
     if (entry.stage == Stage.BEHIND) {
-      offshoots.catchUp(entry, now);
+      if (entry.detours.isEmpty()) {
+        offshoots.catchUp(entry, now);
+      } else {
+        lostSteps.goOn(entry, now);
+        reconciler.reconcile(entry, now);
+      }
       return !growth.isFull();
     }
     if (entry.stage == Stage.WITHHELD

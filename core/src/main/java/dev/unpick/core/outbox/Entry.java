@@ -7,6 +7,7 @@ import dev.unpick.model.history.Status;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -163,6 +164,12 @@ final class Entry {
   /** Unless 0, the steps that it has yet to take may be in a history that was lost from then on. */
   long unsureSinceMicros;
 
+  /**
+   * What a lost history may have been heading for, in order, though it is no longer wanted. People
+   * are asked about each step towards it.
+   */
+  List<Optional<Run.Effect>> detours = List.of();
+
   long holder;
   long epoch;
   List<Listing> listings = List.of();
@@ -287,6 +294,10 @@ final class Entry {
 
   boolean isUnsure() {
     return unsureSinceMicros != 0;
+  }
+
+  void endDetour() {
+    detours = List.copyOf(detours.subList(1, detours.size()));
   }
 
   boolean isRight() {

@@ -11,6 +11,7 @@ import dev.unpick.model.history.Status;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -108,6 +109,7 @@ final class EntryCodec {
     }
     out.map(entry.moves, Encoder::text, MOVE.writer());
     out.count(entry.resumes).number(entry.unsureSinceMicros);
+    out.list(entry.detours, (o, goal) -> effect(o, goal.orElse(null)));
   }
 
   private Entry read(Decoder in) {
@@ -180,6 +182,7 @@ final class EntryCodec {
       entry.moves = in.map(Decoder::text, MOVE.reader());
       entry.resumes = in.count();
       entry.unsureSinceMicros = in.number();
+      entry.detours = in.list(i -> Optional.ofNullable(effect(i)));
     }
     return entry;
   }

@@ -47,6 +47,7 @@ final class Handovers {
     return round.repair != 0
         && parked.epoch < round.epoch
         && !parked.listings.isEmpty()
+        && !parked.isUnsure()
         && parked.question != Cause.FAILED_LATER;
   }
 
@@ -56,6 +57,8 @@ final class Handovers {
     // back.
     if ((!byPayload && entry.linkedTo != null && entry.question != null)
         || entry.question == Cause.MAYBE_FAILED
+        || !entry.detours.isEmpty()
+        || (entry.linkedTo != null && entry.isUnsure())
         || reconciler.family.isWithdrawn(entry)
         || reconciler.family.isOneMessage(reconciler.family.originOf(entry), entry)) {
       return null;
@@ -78,7 +81,10 @@ final class Handovers {
     Run.Effect wanted = wanted(entry, round);
     boolean takesNoTwin =
         entry.linkedTo != null && (entry.held != null || entry.question == Cause.TAKEN_BACK_TWICE);
-    return entry.left || takesNoTwin || fits(had(entry, byPayload), wanted, byPayload)
+    return entry.left
+            || takesNoTwin
+            || !entry.detours.isEmpty()
+            || fits(had(entry, byPayload), wanted, byPayload)
         ? null
         : wanted;
   }
@@ -296,11 +302,6 @@ final class Handovers {
     }
     spare.unsureSinceMicros = origin.unsureSinceMicros;
     reconciler.reconcile(spare, now);
-  }
-
-  /** The same for a send in doubt that a repair is about to find wrong. */
-  void setAside(Entry holding, Entry origin, String suffix, long repair, long now) {
-    reconciler.reconcile(spare(holding, origin, suffix, repair), now);
   }
 
   /**

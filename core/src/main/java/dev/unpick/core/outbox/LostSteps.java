@@ -3,6 +3,7 @@ package dev.unpick.core.outbox;
 import dev.unpick.model.history.Run;
 import dev.unpick.sdk.Compensation;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * a restore has lost. A step that is still wanted needs nobody if its receiver can tell: the {@link
  * Dispatcher} treats it like any attempt without an answer.
  */
-record LostSteps(Kinds kinds, Reconciler reconciler, Operations operations, Handovers handovers) {
+record LostSteps(Kinds kinds, Reconciler reconciler, Operations operations) {
   static final String UNSURE = "It may have left in what a resume or a restore has lost";
 
   /** Too long ago for any receiver to remember a key. */
@@ -37,53 +38,46 @@ record LostSteps(Kinds kinds, Reconciler reconciler, Operations operations, Hand
   }
 
   /** A repair is about to change an effect, and must not drop its steps as never taken. */
-  void beforeChange(Entry entry, long repair, long now) {
+  void beforeChange(Entry entry, long now) {
     if (isAskedIfSent(entry)) {
       entry.question = null;
     } else if (!entry.isUnsure()) {
       return;
     }
-    boolean isCovered = askAboutSteps(entry, repair, now);
-    entry.unsureSinceMicros = isCovered ? 0 : entry.unsureSinceMicros;
+    if (entry.operation != null && !reconciler.carrierOf(entry).isUnderWay()) {
+      ask(entry, UNSURE, now);
+    }
+    entry.unsureSinceMicros = 0;
+    addDetour(entry, entry.wanted, now);
   }
 
   /** Asks whether an effect that is right was made something else, and then right again. */
-  void askAboutDetour(Entry entry, Run.@Nullable Effect meanwhile, long repair, long now) {
-    Run.Effect right = entry.wanted;
-    int spares = entry.spares.size();
-    entry.wanted = meanwhile;
-    var _ = askAboutSteps(entry, repair, now);
-    for (Entry spare : reconciler.family.offshootsOf(entry)) {
-      if (entry.spares.indexOf(spare.id.name()) >= spares) {
-        // Its void had the next number, and the send of the right one the number after that.
-        entry.operations++;
-        spare.unsureSinceMicros = ANY_TIME;
-        reconciler.reconcile(spare, now);
-      }
-    }
-    entry.wanted = right;
+  void askAboutDetour(Entry entry, Run.@Nullable Effect meanwhile, long now) {
+    addDetour(entry, meanwhile, now);
     entry.unsureSinceMicros = ANY_TIME;
     reconciler.reconcile(entry, now);
   }
 
-  /** Returns whether the questions cover every step towards what is wanted. */
-  private boolean askAboutSteps(Entry entry, long repair, long now) {
-    Kinds.Declared declared = entry.isRight() && entry.operation == null ? null : kinds.of(entry);
-    if (declared == null || !mayHaveActed(entry, declared)) {
-      return true;
+  private void addDetour(Entry entry, Run.@Nullable Effect goal, long now) {
+    entry.detours = Entry.plus(entry.detours, Optional.ofNullable(goal));
+    goOn(entry, now);
+  }
+
+  /**
+   * Opens the next step of an entry's detours as a question, under the key that it would have had.
+   * The caller reconciles the entry.
+   */
+  void goOn(Entry entry, long now) {
+    Run.Effect wanted = entry.wanted;
+    while (entry.operation == null && !entry.detours.isEmpty()) {
+      entry.wanted = entry.detours.getFirst().orElse(null);
+      if (mayHaveActed(entry)) {
+        doubt(entry, UNSURE, now);
+      } else {
+        entry.endDetour();
+      }
     }
-    if (!reconciler.carrierOf(entry).isUnderWay()) {
-      ask(entry, UNSURE, now);
-    }
-    Operation first = Objects.requireNonNull(entry.operation);
-    if (Objects.equals(first.target, entry.wanted)) {
-      return true;
-    }
-    boolean isCorrectedAgain = first.step == Operation.Step.CORRECT && first.target != null;
-    if (entry.wanted != null && !isCorrectedAgain) {
-      askAboutSend(entry, entry.wanted, repair, now);
-    }
-    return first.target == null;
+    entry.wanted = wanted;
   }
 
   /**
@@ -96,6 +90,20 @@ record LostSteps(Kinds kinds, Reconciler reconciler, Operations operations, Hand
     }
   }
 
+  /** If a step that was needed was not taken, none after it was. */
+  void calledLost(Entry entry) {
+    Run.Effect wanted = entry.wanted;
+    boolean isDetour = !entry.detours.isEmpty();
+    entry.wanted = isDetour ? entry.detours.getFirst().orElse(null) : wanted;
+    boolean wasNeeded = !entry.hasOutgrown(Objects.requireNonNull(entry.operation));
+    entry.wanted = wanted;
+    if (wasNeeded && isDetour) {
+      entry.endDetour();
+    } else if (wasNeeded) {
+      entry.unsureSinceMicros = 0;
+    }
+  }
+
   private boolean isAskedIfSent(Entry entry) {
     return entry.question == Cause.MAYBE_SENT
         && entry.operation == null
@@ -103,21 +111,9 @@ record LostSteps(Kinds kinds, Reconciler reconciler, Operations operations, Hand
         && reconciler.causeOf(entry) == Cause.MAYBE_SENT;
   }
 
-  private static boolean mayHaveActed(Entry entry, Kinds.Declared declared) {
-    return entry.operation != null
-        || entry.held == null
-        || !(declared.compensation() instanceof Compensation.None);
-  }
-
-  /** The send that was to follow the open step becomes an effect of its own, under the same key. */
-  private void askAboutSend(Entry entry, Run.Effect sent, long repair, long now) {
-    var next = new Entry(entry.id);
-    next.wanted = sent;
-    next.listings = entry.listings;
-    next.operations = entry.operations++;
-    if (kinds.of(next) != null) {
-      doubt(next, UNSURE, now);
-      handovers.setAside(next, entry, "#unsure-" + next.operations, repair, now);
-    }
+  private boolean mayHaveActed(Entry entry) {
+    Kinds.Declared declared = entry.isRight() ? null : kinds.of(entry);
+    return declared != null
+        && (entry.held == null || !(declared.compensation() instanceof Compensation.None));
   }
 }

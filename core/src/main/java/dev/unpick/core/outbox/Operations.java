@@ -120,6 +120,7 @@ final class Operations {
           && new Kinds.Declared(release, kind).equals(kinds.of(member))
           && reconciler.mayBeCorrected(member)
           && host.holder(member.position(), member.holder) == 0
+          && carrier.detours.isEmpty()
           && member.isUnsure() == carrier.isUnsure()
           && messages.add(reconciler.heldKey(member))) {
         Operation share = new Operation(Step.CORRECT, number, member.subject(), member.corrected());

@@ -142,10 +142,20 @@ public final class Outbox {
             undos);
     clock = new SteadyClock(staging);
     var operations = new Operations(settings, book, kinds, reconciler, host);
-    lostSteps = new LostSteps(kinds, reconciler, operations, handovers);
+    lostSteps = new LostSteps(kinds, reconciler, operations);
     dispatcher =
         new Dispatcher(
-            settings, book, lanes, kinds, reconciler, news, offshoots, operations, clock, host);
+            settings,
+            book,
+            lanes,
+            kinds,
+            reconciler,
+            news,
+            offshoots,
+            operations,
+            lostSteps,
+            clock,
+            host);
     questions = new Questions(reconciler, kinds);
     earlierCorrections = new EarlierCorrections(staging, book, kinds);
     resolver =
@@ -249,7 +259,7 @@ public final class Outbox {
       long now) {
     Run.Effect subject = Objects.requireNonNull(before == null ? after : before);
     Entry entry = book.spelledOut(id(action.position(), subject.name()), before);
-    lostSteps.beforeChange(entry, repair, clock.read(now));
+    lostSteps.beforeChange(entry, clock.read(now));
     entry.key = action.key();
     entry.wanted = after;
     entry.epoch = epoch;
@@ -358,7 +368,7 @@ public final class Outbox {
     if (entry.stage == Stage.SETTLED && !entry.isLeftAlone() && entry.listing(repair) == null) {
       entry.key = action.key();
       listings.open(entry, repair, subject);
-      lostSteps.askAboutDetour(entry, meanwhile, repair, clock.read(now));
+      lostSteps.askAboutDetour(entry, meanwhile, clock.read(now));
     }
   }
 

@@ -255,6 +255,9 @@ final class Reconciler {
 
   private Stage stageOf(Entry entry, long now) {
     Operation operation = entry.operation;
+    if (operation == null && !entry.detours.isEmpty()) {
+      return Stage.BEHIND;
+    }
     // What is in doubt never waits: it has to be settled while its key is still known.
     boolean mayWait = operation == null || !operation.mayHaveArrived();
     // One that is right may have been wrong after an earlier repair, whose round is still open.
@@ -312,7 +315,8 @@ final class Reconciler {
 
   /** Whether an effect that needs a correction may be part of one now. */
   boolean mayBeCorrected(Entry entry) {
-    return !isGathering(entry)
+    return entry.detours.isEmpty()
+        && !isGathering(entry)
         && !rounds.isOpen(entry.epoch)
         && !isWithheld(entry)
         && !family.isBehind(entry);

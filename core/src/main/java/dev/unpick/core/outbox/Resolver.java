@@ -265,9 +265,10 @@ final class Resolver {
         kinds.stamp(member, receiver);
       }
       member.decisions = Entry.plus(member.decisions, decision);
-      // If this step was not taken, none after it was. Nor is a person asked the same twice.
-      if (word == LOST || member.question == Cause.MAYBE_SENT) {
-        member.unsureSinceMicros = 0;
+      if (word == LOST) {
+        lostSteps.calledLost(member);
+      } else if (member.question == Cause.MAYBE_SENT) {
+        member.unsureSinceMicros = 0; // Nobody is asked the same twice.
       }
       member.left = word == LEAVE && !asksNext;
       member.question =
@@ -318,7 +319,11 @@ final class Resolver {
     Operation operation = Objects.requireNonNull(carrier.operation);
     operation.doubt = Operation.NO_DOUBT;
     operation.pending = false;
-    send(carrier, now);
+    if (reconciler.groupOf(carrier).stream().anyMatch(member -> !member.detours.isEmpty())) {
+      reconciler.abandon(carrier, now);
+    } else {
+      send(carrier, now);
+    }
   }
 
   private void happened(Entry entry, String answer, long now) {

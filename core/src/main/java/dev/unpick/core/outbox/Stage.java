@@ -32,7 +32,10 @@ enum Stage {
   AWAITING_TWINS,
   /** An operator, who has stopped its repair or not yet approved so many effects. */
   WITHHELD,
-  /** Another of its {@link Family}, which stands for the same message. */
+  /**
+   * Another of its {@link Family}, which stands for the same message, or the next question of a
+   * detour.
+   */
   BEHIND;
 
   /** The queues of a lane, in the order in which they are served. */

@@ -14,7 +14,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,7 +58,9 @@ class LostDetourTest {
       rig.after(Duration.ofMinutes(30)).forEach(attempt -> rig.answer(attempt, receive(attempt)));
       rig.runResults();
       for (EffectView asked : rig.parked()) {
-        rig.resolve(hasHappened(rig, asked) ? Resolution.HAPPENED : Resolution.LOST, asked);
+        rig.resolve(
+            done.contains(rig.keyInDoubt(asked.id())) ? Resolution.HAPPENED : Resolution.LOST,
+            asked);
       }
       rig.restart();
     }
@@ -72,14 +73,6 @@ class LostDetourTest {
     rig.repair(id, null);
     deliver(rig, 1);
     assertThat(holds).isEmpty();
-  }
-
-  /** What was set aside is taken back under a key of its own, so a person goes by what stands. */
-  private boolean hasHappened(Rig rig, EffectView asked) {
-    boolean isSetAside = asked.linkedTo() != null && asked.note().startsWith("It arrived");
-    return isSetAside
-        ? !holds.containsValue(text(Objects.requireNonNull(asked.sent())))
-        : done.contains(rig.keyInDoubt(asked.id()));
   }
 
   /** Returns how many of the steps are left. */

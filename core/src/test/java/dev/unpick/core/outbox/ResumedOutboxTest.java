@@ -183,6 +183,7 @@ class ResumedOutboxTest {
     rig.repair(rebooking.effect(), null);
     assertThat(rig.soon()).isEmpty();
     say(Resolution.HAPPENED);
+    assertOnlyAsked();
     say(Resolution.HAPPENED);
 
     assertThat(rig.next().amends()).containsExactly(rebooking.key());
