@@ -55,7 +55,8 @@ final class Handovers {
   Run.@Nullable Effect surplus(Entry entry, Round round, boolean byPayload) {
     // What a person is asked about goes only to a twin that keeps it, not to one that takes it
     // back.
-    if ((!byPayload && entry.linkedTo != null && entry.question != null)
+    boolean isOnlyAsked = entry.question != null && !reconciler.family.isUnderWay(entry);
+    if ((!byPayload && entry.linkedTo != null && isOnlyAsked)
         || entry.question == Cause.MAYBE_FAILED
         || !entry.detours.isEmpty()
         || (entry.linkedTo != null && entry.isUnsure())

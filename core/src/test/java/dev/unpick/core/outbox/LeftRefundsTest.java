@@ -101,4 +101,22 @@ class LeftRefundsTest {
 
     assertRefundedOnlyOnAWord();
   }
+
+  @Test
+  void aPaymentThatComesBackWaitsForAResentRefundThatWasLeftInDoubt() {
+    repair(id, null);
+    rig.answer(rig.next(), Outcome.done(""));
+    rig.resolve(Resolution.FAILED, "", id);
+    rig.resolve(Resolution.SEND, rig.parked().getFirst());
+    rig.next();
+    rig.restart();
+    rig.after(Duration.ofMinutes(30));
+    leave();
+
+    repairQuietly(id, "99");
+
+    rig.resolve(Resolution.LOST, rig.parked().getFirst());
+    assertThat(rig.soon()).isEmpty();
+    assertThat(rig.parked()).isEmpty();
+  }
 }
