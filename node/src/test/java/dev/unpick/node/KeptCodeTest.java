@@ -198,6 +198,15 @@ class KeptCodeTest {
   }
 
   @Test
+  void aRottenNoteOfTheLastStartNamesNoRelease() throws IOException {
+    var kept = new KeptCode(folder.resolve("data"));
+    Path code = Files.createDirectories(folder.resolve("data/code"));
+    Files.write(code.resolve("last-started"), new byte[] {'a', (byte) 0xb1, 'c'});
+
+    assertThat(kept.lastStarted(1)).isEmpty();
+  }
+
+  @Test
   void aCopyThatTheDiskCouldNotUnpackIsTriedAgain() throws IOException {
     var jars = List.of(new Cluster.Jar(folder.resolve("classes"), Map.of("fee", "7")));
     long release = Fingerprint.of(jars);

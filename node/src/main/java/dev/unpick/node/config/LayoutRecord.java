@@ -1,5 +1,6 @@
 package dev.unpick.node.config;
 
+import java.nio.charset.CharacterCodingException;
 import static dev.unpick.node.config.ClusterFile.check;
 import static java.util.stream.Collectors.joining;
 
@@ -37,8 +38,7 @@ public record LayoutRecord(
   public static void verify(Cluster cluster, NodeSpec node) throws IOException {
     Path file = node.data().resolve(FILE);
     if (Files.exists(file)) {
-      String text = Files.readString(file);
-      checkFormat(file, text);
+      String text = read(file);
       try {
         Json.read(text, LayoutRecord.class).admit(cluster, node);
       } catch (IllegalArgumentException e) {
@@ -74,7 +74,7 @@ public record LayoutRecord(
   private static void checkNotStranded(Cluster cluster, Path folder) throws IOException {
     LayoutRecord layout;
     try {
-      layout = Json.read(Files.readString(folder.resolve(FILE)), LayoutRecord.class);
+      layout = Json.read(read(folder.resolve(FILE)), LayoutRecord.class);
     } catch (IllegalArgumentException _) {
       // Its own node says what is wrong with it.
       return;
@@ -135,21 +135,23 @@ public record LayoutRecord(
   }
 
   /** Comes first, since a later format may have any other members. */
-  private static void checkFormat(Path file, String text) {
+  /** The text, if it is JSON of this release's format. */
+  private static String read(Path file) throws IOException {
+    String text;
     JsonNode format;
     try {
+      text = Files.readString(file);
       format = Json.read(text, JsonNode.class).path("format");
-    } catch (IllegalArgumentException e) {
-      throw new IllegalArgumentException(
-          file + " is damaged. Check that its folder is this node's, and delete that one file", e);
+    } catch (IllegalArgumentException | CharacterCodingException e) {
+ throw new IllegalArgumentException( file + " is damaged. Check that its folder is this node's, and delete that one file", e);
     }
     check(
         format.asInt(FORMAT) == FORMAT,
         "%s has format %s, which this release cannot read. Run the release that wrote it, or a"
             + " later one",
-        file,
-        format);
-  }
+        file, format);
+ return text;
+}
 
   /** Only a replica of the group holds it to small steps. Others may have been down for some. */
   private void checkMove(Cluster next, GroupSpec now, List<String> before) {

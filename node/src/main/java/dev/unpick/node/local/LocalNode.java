@@ -1,5 +1,6 @@
 package dev.unpick.node.local;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.NodeSpec;
 import dev.unpick.node.replica.StopLimits;
@@ -65,7 +66,7 @@ public final class LocalNode {
       return Optional.of(own.toHandle());
     }
     try {
-      return ProcessHandle.of(Long.parseLong(Files.readString(pidFile).strip()))
+      return ProcessHandle.of(Long.parseLong(Files.readString(pidFile, ISO_8859_1).strip()))
           .filter(
               process -> {
                 String line = process.info().commandLine().orElse("");

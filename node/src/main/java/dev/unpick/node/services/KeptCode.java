@@ -1,5 +1,6 @@
 package dev.unpick.node.services;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.unpick.model.Catalog;
@@ -120,10 +121,10 @@ public final class KeptCode {
     Files.writeString(folder.resolve(LAST_STARTED), Catalog.releaseName(fingerprint));
   }
 
-  /** The services that this node was last started with, if that was with another release. */
+  /** The services that this node was last started with, if that was with another release. A damaged note names none. */
   public List<Service> lastStarted(long current) throws IOException {
     Path note = folder.resolve(LAST_STARTED);
-    String name = Files.exists(note) ? Files.readString(note) : "";
+    String name = Files.exists(note) ? Files.readString(note, ISO_8859_1) : "";
     for (long kept : list()) {
       if (kept != current && Catalog.releaseName(kept).equals(name)) {
         return Objects.requireNonNullElse(load(kept), List.of());

@@ -183,6 +183,19 @@ class ClusterFileTest {
   }
 
   @Test
+  void aLayoutThatHasRottedIntoNoTextIsNamed_andStopsNoNeighbour() throws IOException {
+    Cluster cluster = read(USUAL);
+    NodeSpec node = cluster.nodeOrThrow("n1");
+    LayoutRecord.save(cluster, node);
+    Files.write(node.data().resolve("layout.json"), new byte[] {'{', (byte) 0xb1, '}'});
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> LayoutRecord.verify(cluster, node))
+        .withMessageContaining("layout.json is damaged");
+    assertThatNoException().isThrownBy(() -> LayoutRecord.verify(cluster, cluster.nodeOrThrow("n2")));
+  }
+
+  @Test
   void aNodeThatNeverHeldAGroupMayHaveMissedItsMoves() throws IOException {
     String file =
         USUAL.replace("count: 3", "count: 7").replace("partitions: 2", "placement: [[n1, n2, n7]]");
