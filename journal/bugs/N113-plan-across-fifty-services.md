@@ -19,16 +19,24 @@ goes to its store sooner.
 their third, since each had at least 4 MiB. Queued visits held their recorded actions unweighed, and each leader had a dozen jobs whose
 amendments were weighed by their inputs alone. Those are now counted, and a leader has only as many jobs as its share allows.
 
-**Still open.** A million actions pass, in 106 s. With 2.5 million, a node exited soon after drafting began in all seven runs, on a machine with a load of over 100 on 32 cores.
-Four of those were paused every few seconds to count their heaps. About 220 to 350 of 512 MB were live before the plan, and up to 500 during it. No one pool had run away:
+**The second round.** With 2.5 million actions a node still exited, in eight runs of eight. Cutting the stores to a quarter of the heap, and the log's shares by half, had not saved them, and the leaders'
+inboxes were the next guess. Summing heap dumps by holder showed no one culprit, but several budgets that counted items, or did not shrink with the number of replicas:
 
-| In three heap dumps | MB |
-|---|---|
-| The stores' write-back caches | 59 to 84 |
-| Raft's kept and cached entries | 40 to 55 |
-| Frames that wait for a slow peer | 2 to 48 |
-| The machines' caches of decoded values, and the stores' of records | 20 to 40 |
+| MB of 512, while drafting | Before | After | Change |
+|---|---|---|---|
+| Stores' values | 103 | 59 | Each of three generations had passed its size by a batch. They are now weighed, and a small store has less slack |
+| Stores' readers for repairs | 32 | 28 | Their caches and open files follow the store's budget. The open files were bounded after that dump |
+| Leaders' decoded values | about 70 | about 20 | Each of some 70 shelves had a capacity, and now all of a leader's have one together. Their filters stop growing. Fewer bytes may be uncommitted |
+| The logs' rings | 30 | 5 | Each had places for 131,072 entries from its start. It now has those for four snapshots |
+| Inboxes | under 2 | 33 | The node's leaders share a sixteenth of the heap (`WaitingRoom`). That dump caught it full |
+| Everything | 400 to 430 | 291 | |
 
-The stores, the log and the repairs have shares of the heap that come to about two thirds. Links, leaders' inboxes and the machines' caches have fixed bounds each, on top of that.
-Cutting the stores to a quarter of the heap, and the log's two shares by half, did not save the nodes, and was not kept. `WaitingMessagesTest` is expected to fail. It shows the bound that is missing
-for the inboxes, and not the exit itself.
+Followers' queues and the links' backlog of messages now follow the heap too, and the log's two caches have a sixteenth each. The changes were not measured one by one.
+
+With all of them, two runs of two planned and applied all 2.5 million on default nodes, in about 300 s, on six to ten shared cores at a load of over 120. The most that a full collection left was 332 MB.
+A run without the bounds on the links and on open files also lived, at 387 MB.
+
+**Tests.** `WaitingMessagesTest`, `ShelfTest.allOfALeadersShelvesTogetherKeepWithinItsMemory` and `LargeBatchTest.soDoFullBatchesOfShortValuesInASmallStore`.
+
+**Its cost.** Speed was not compared. A node with over eight replicas serves a lagging follower from disk sooner, and takes snapshots twice as often under light traffic. One with dozens waits for its stores after batches of over 1.5 MB.
+Each share is a bound, but they can still add up to more than these runs used, and an action near its size limit comes on top.

@@ -33,7 +33,10 @@ import org.jspecify.annotations.Nullable;
 public final class DiskStore implements Store, AutoCloseable {
   private static final int MAX_CHECKPOINTS_IN_FLIGHT = 4;
 
-  /** More than a full batch of small actions, which must not wait for the disk. */
+  /**
+   * More than a full batch of small actions, which must not wait for the disk. A store that shares
+   * its heap with dozens gets no more slack than it has buffers.
+   */
   private static final long SLACK_BYTES = 6 << 20;
 
   /** A batch with more than this in long records and values gets no slack. */
@@ -43,6 +46,7 @@ public final class DiskStore implements Store, AutoCloseable {
 
   private final StoreFolder folder;
   private final boolean readOnly;
+  private final long slackBytes;
   private final Path workspace;
   private final Background background = new Background();
   private final Background.Lane checkpointing = background.lane("checkpoint", 1);
@@ -61,6 +65,7 @@ public final class DiskStore implements Store, AutoCloseable {
     this.folder = folder;
     this.workspace = workspace;
     this.readOnly = readOnly;
+    slackBytes = Math.min(SLACK_BYTES, options.values().cacheBytes() + options.history().bufferBytes());
     Path historyFolder = Folders.create(workspace.resolve("history"));
     Path valuesFolder = Folders.create(workspace.resolve("values"));
     Path latest = folder.latestCheckpoint();
@@ -244,7 +249,7 @@ public final class DiskStore implements Store, AutoCloseable {
     for (Batch.Put put : batch.puts()) {
       longBytes += lengthIfLong(put.value());
     }
-    long slack = longBytes > LARGE_BATCH_BYTES ? 0 : SLACK_BYTES;
+    long slack = longBytes > LARGE_BATCH_BYTES ? 0 : slackBytes;
     try {
       values.shedIfOver(slack);
       history.shedIfOver(slack);

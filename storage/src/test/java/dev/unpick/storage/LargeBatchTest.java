@@ -63,6 +63,31 @@ final class LargeBatchTest {
     }
   }
 
+  /** Each of fifty stores on a default node has about this share. */
+  @Test
+  void soDoFullBatchesOfShortValuesInASmallStore(@TempDir Path folder) {
+    int share = 2 << 20;
+    var stores = new ArrayList<DiskStore>();
+    try {
+      long before = liveBytes();
+      for (int number = 0; number < STORES; number++) {
+        stores.add(DiskStore.open(folder.resolve("s" + number), StoreOptions.ofMemory(share)));
+        for (int id = 1; id <= 3; id++) {
+          var puts = new ArrayList<Batch.Put>();
+          for (int key = 0; key < 100; key++) {
+            puts.add(new Batch.Put(1, new byte[] {(byte) id, (byte) key}, filled(key, 16_000)));
+          }
+          stores.getLast().apply(new Batch(id, id - 1, puts, List.of(), List.of(), 0));
+        }
+      }
+
+      assertThat(liveBytes() - before).isLessThan((long) STORES * share);
+      assertThat(stores.getFirst().get(1, new byte[] {2, 9})).isEqualTo(filled(9, 16_000));
+    } finally {
+      stores.forEach(DiskStore::close);
+    }
+  }
+
   private static void apply(DiskStore store, int id, int length) {
     var put = new Batch.Put(1, KEY, filled(id, length));
     var record = new Batch.Append(id, filled(id, length), new long[] {7, 1});

@@ -50,7 +50,7 @@ public record Parts(
   public static Parts open(
       int id, long term, Catalog catalog, Settings settings, Store store, Workers workers) {
     Deployment service = catalog.ofPartition(id);
-    var staging = new Staging(store, term, settings.cacheEntries());
+    var staging = new Staging(store, term, settings.cacheEntries(), workers::memory);
     var clock = new Clock(staging);
     var schema = new Schema(staging, catalog, id, clock);
     var rows = new Rows(staging, schema);

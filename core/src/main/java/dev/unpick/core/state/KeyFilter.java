@@ -1,5 +1,6 @@
 package dev.unpick.core.state;
 
+import java.util.function.LongSupplier;
 import dev.unpick.model.Hashes;
 import java.util.Arrays;
 
@@ -14,8 +15,14 @@ final class KeyFilter {
   private static final int KEYS_PER_WORD = 3;
   private static final int BITS_PER_KEY = 3;
 
+  private final LongSupplier mostLevelBytes;
   private long[][] levels = {};
   private int room;
+
+  /** It has its first level whatever the bound. */
+  KeyFilter(LongSupplier mostLevelBytes) {
+    this.mostLevelBytes = mostLevelBytes;
+  }
 
   boolean mayHold(Object key) {
     return mayHoldHash(hash(key));
@@ -48,6 +55,9 @@ final class KeyFilter {
 
   private void grow() {
     int words = levels.length == 0 ? FIRST_WORDS : GROWTH * levels[levels.length - 1].length;
+    if (levels.length > 0 && (long) words * Long.BYTES > mostLevelBytes.getAsLong()) {
+      return;
+    }
     levels = Arrays.copyOf(levels, levels.length + 1);
     levels[levels.length - 1] = new long[words];
     room = KEYS_PER_WORD * words;

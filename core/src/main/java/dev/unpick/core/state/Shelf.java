@@ -28,6 +28,9 @@ public final class Shelf<K, V> {
   private static final int AVERAGE_BYTES = 128;
   private static final int MOST_PAGE = 4096;
 
+  /** A shelf with less has nothing worth giving up for the others. */
+  private static final int LEAST_BYTES = 4096;
+
   private final Staging staging;
   private final int space;
   private final Function<K, byte[]> keyBytes;
@@ -43,6 +46,7 @@ public final class Shelf<K, V> {
   private Map<K, Slot<K, V>> young = new HashMap<>();
   private Map<K, Slot<K, V>> old = new HashMap<>();
   private long youngBytes;
+  private long oldBytes;
 
   /** The last batch that can hold a change to an entry of the old generation. */
   private long oldBatch;
@@ -101,7 +105,7 @@ public final class Shelf<K, V> {
     this.keyBytes = keyBytes;
     this.encoder = encoder;
     this.decoder = decoder;
-    everPut = staging.beganEmpty(space) ? new KeyFilter() : null;
+    everPut = staging.beganEmpty(space) ? new KeyFilter(staging::filterBytes) : null;
     capacityBytes = (long) entries * AVERAGE_BYTES;
   }
 
@@ -326,12 +330,19 @@ public final class Shelf<K, V> {
     open = new Changes<>();
   }
 
-  void trim() {
+  long youngBytes() {
+    return youngBytes;
+  }
+
+  /** The argument says that the leader's shelves together hold too much. */
+  void trim(boolean crowded) {
     passing = null;
+    boolean full = youngBytes > capacityBytes || (crowded && youngBytes + oldBytes > LEAST_BYTES);
     // The old generation stays until the store can answer for all of it.
-    if (youngBytes > capacityBytes && oldBatch <= staging.committedBatch()) {
+    if (full && oldBatch <= staging.committedBatch()) {
       recent = null;
       old = young;
+      oldBytes = youngBytes;
       oldBatch = staging.sealedBatch();
       young = HashMap.newHashMap(old.size());
       youngBytes = 0;

@@ -1,5 +1,6 @@
 package dev.unpick.core.state;
 
+import java.util.function.LongSupplier;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.store.Batch;
@@ -19,8 +20,14 @@ import org.jspecify.annotations.Nullable;
 public final class Staging {
   private static final int BATCH_BITS = 40;
 
+  /** Of a leader's memory. Decoded entries take two or three times what they are weighed at. */
+  private static final int CACHES_PART = 8;
+
+  private static final int FILTER_PART = 16;
+
   private final Store store;
   private final int cacheEntries;
+  private final LongSupplier memory;
   private final List<Shelf<?, ?>> shelves = new ArrayList<>();
   private final Set<Integer> begunEmpty = new HashSet<>();
   private final Set<Tag> tags = new HashSet<>();
@@ -40,7 +47,13 @@ public final class Staging {
   private record Tag(int space, char letter) {}
 
   public Staging(Store store, long term, int cacheEntries) {
+    this(store, term, cacheEntries, () -> Long.MAX_VALUE);
+  }
+
+  /** Its caches keep within parts of the leader's memory, which may change at any time. */
+  public Staging(Store store, long term, int cacheEntries, LongSupplier memory) {
     this.store = store;
+    this.memory = memory;
     this.cacheEntries = cacheEntries;
     sealed = store.lastBatch();
     committed = sealed;
@@ -226,9 +239,24 @@ public final class Staging {
       expireBefore = 0;
       changed = false;
     }
-    shelves.forEach(Shelf::trim);
+    trim();
     scratch.clear();
     return batch;
+  }
+
+  /** Each shelf has a capacity, and so have all of them together. They have two generations. */
+  private void trim() {
+    long young = 0;
+    for (Shelf<?, ?> shelf : shelves) {
+      young += shelf.youngBytes();
+    }
+    boolean crowded = young > memory.getAsLong() / CACHES_PART / 2;
+    shelves.forEach(shelf -> shelf.trim(crowded));
+  }
+
+  /** The most that one shelf's {@link KeyFilter} may grow by. */
+  long filterBytes() {
+    return memory.getAsLong() / FILTER_PART;
   }
 
   public void committed(long batch) {

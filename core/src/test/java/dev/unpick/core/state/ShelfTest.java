@@ -1,5 +1,9 @@
 package dev.unpick.core.state;
 
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -86,6 +90,47 @@ class ShelfTest {
 
     assertThatThrownBy(() -> shelf.get(7L)).isInstanceOf(StackOverflowError.class);
     assertThat(shelf.get(7L)).isEqualTo(1000);
+  }
+
+  @Example
+  void allOfALeadersShelvesTogetherKeepWithinItsMemory() {
+    var store = new MemoryStore();
+    var staging = new Staging(store, 1, 2048, () -> 4 << 20);
+    var loads = new AtomicInteger();
+    var counting =
+        new Codec<Long>(
+            (out, number) -> out.number(number),
+            in -> {
+              loads.incrementAndGet();
+              return in.number();
+            });
+    List<Shelf<Long, Long>> shelves =
+        IntStream.range(0, 20)
+            .mapToObj(
+                space -> staging.<Long, Long>shelf(SPACE + space, key -> Keys.of(key.longValue()), counting))
+            .toList();
+    for (long key = 0; key < 2000; key++) {
+      for (Shelf<Long, Long> shelf : shelves) {
+        shelf.put(key, key);
+      }
+      Batch batch = Objects.requireNonNull(staging.seal());
+      store.apply(batch);
+      staging.committed(batch.id());
+    }
+
+    for (Shelf<Long, Long> shelf : shelves) {
+      LongStream.range(0, 2000).forEach(key -> assertThat(shelf.get(key)).isEqualTo(key));
+    }
+    int measuredBytesPerEntry = 250;
+    assertThat((20 * 2000 - loads.get()) * measuredBytesPerEntry).isBetween(1, 2 << 20);
+  }
+
+  @Example
+  void aFilterThatMayNotGrowStillHasEveryKey() {
+    var filter = new KeyFilter(() -> 0);
+    IntStream.range(0, 50_000).forEach(filter::add);
+
+    assertThat(IntStream.range(0, 50_000).allMatch(filter::mayHold)).isTrue();
   }
 
   @Example

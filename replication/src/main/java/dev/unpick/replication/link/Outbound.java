@@ -21,6 +21,10 @@ final class Outbound {
   /** A frame is refused while more than this waits to be written. */
   private static final long MAX_BACKLOG_BYTES = 32 << 20;
 
+  /** Machines send again what is dropped, and mostly have by the time that this much waits. */
+  private static final long MAX_MESSAGES_BYTES =
+      Math.min(MAX_BACKLOG_BYTES, Runtime.getRuntime().maxMemory() / 64);
+
   private static final long REDIAL_NANOS = Duration.ofMillis(20).toNanos();
 
   // Silence is counted in sweeps, not in time, so that a pause of this process blames no peer.
@@ -112,7 +116,8 @@ final class Outbound {
       return lastFailure;
     }
     long waiting = backlogBytes + (connection == null ? 0 : connection.unwrittenBytes());
-    return waiting > MAX_BACKLOG_BYTES ? "too much is waiting to be sent" : null;
+    long most = lane == Lane.MESSAGES ? MAX_MESSAGES_BYTES : MAX_BACKLOG_BYTES;
+ return waiting > most ? "too much is waiting to be sent" : null;
   }
 
   private void write(ByteBuffer frame) {

@@ -12,7 +12,7 @@ record EntryCache(long bytes, IntSupplier groups) {
   private static final long MAX_SHARE_BYTES = 8 << 20;
 
   static EntryCache ofHeap(IntSupplier groups) {
-    return new EntryCache(Runtime.getRuntime().maxMemory() / 8, groups);
+    return new EntryCache(Runtime.getRuntime().maxMemory() / 16, groups);
   }
 
   long share() {

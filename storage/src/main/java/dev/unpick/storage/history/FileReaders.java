@@ -37,8 +37,8 @@ final class FileReaders {
     }
   }
 
-  FileReaders(Background.Lane warming, Consumer<HistoryFile> delete) {
-    factory = () -> new Lookups(CACHE_BYTES, warming);
+  FileReaders(long ownersCacheBytes, Background.Lane warming, Consumer<HistoryFile> delete) {
+    factory = () -> new Lookups(Math.min(CACHE_BYTES, ownersCacheBytes), warming);
     this.delete = delete;
   }
 

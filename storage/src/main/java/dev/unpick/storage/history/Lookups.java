@@ -25,12 +25,13 @@ final class Lookups {
   /** Takes a file at most once each time that it is opened. */
   private final Background.Lane warming;
 
-  final RecordFinder records = new RecordFinder(this);
+  final RecordFinder records;
   private final Map<IndexRun, RunReader> runs = new HashMap<>();
 
   Lookups(long cacheBytes, Background.Lane warming) {
     roots = new ReadCache<>((int) (cacheBytes / 2 / BYTES_PER_ROOT) + 1);
     nodes = new ReadCache<>((int) (cacheBytes / 2 / BYTES_PER_NODE) + 1);
+    records = new RecordFinder(this, cacheBytes);
     this.warming = warming;
   }
 

@@ -8,15 +8,24 @@ import org.jspecify.annotations.Nullable;
 /** Reads records from segments for one thread, with few of them open at a time. */
 final class RecordFinder {
   private static final int MAX_OPEN_SEGMENTS = 64;
+  private static final int MIN_OPEN_SEGMENTS = 4;
+
+  /** Mostly its dictionary. */
+  private static final int OPEN_SEGMENT_BYTES = 16 << 10;
+
   private static final int CACHED_BLOCKS = 512;
   private static final int MAX_CACHED_BLOCK_BYTES = 4 * HistoryBuffer.BLOCK_BYTES;
 
   private final Lookups lookups;
-  private final ReadCache<RecordBlock> blocks = new ReadCache<>(CACHED_BLOCKS);
+private final int mostOpen;
+  private final ReadCache<RecordBlock> blocks;
   private final LinkedHashMap<Segment, SegmentReader> open = new LinkedHashMap<>();
 
-  RecordFinder(Lookups lookups) {
+  /** Its open segments may take as much as the other caches, and its blocks half that. */
+  RecordFinder(Lookups lookups, long cacheBytes) {
     this.lookups = lookups;
+ mostOpen = Math.clamp(cacheBytes / OPEN_SEGMENT_BYTES, MIN_OPEN_SEGMENTS, MAX_OPEN_SEGMENTS);
+    blocks = new ReadCache<>(Math.clamp(cacheBytes / 2 / HistoryBuffer.BLOCK_BYTES, 1, CACHED_BLOCKS));
   }
 
   /** The clock value must be within the segment's. */
@@ -75,7 +84,7 @@ final class RecordFinder {
   private SegmentReader open(Segment segment) {
     SegmentReader reader = open.get(segment);
     if (reader == null) {
-      if (open.size() == MAX_OPEN_SEGMENTS) {
+      if (open.size() == mostOpen) {
         open.pollFirstEntry().getValue().close();
       }
       reader = new SegmentReader(lookups.open(segment.path));

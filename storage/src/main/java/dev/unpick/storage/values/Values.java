@@ -56,6 +56,16 @@ public final class Values implements AutoCloseable {
       freeze();
     }
     keep(GENERATIONS);
+    // Each has passed its size by up to a batch, which in a small store is most of it.
+    while (generations.size() > 1 && generations.getLast().isFlushed() && isOverBudget()) {
+      keep(generations.size() - 1);
+    }
+  }
+
+  /** With the room that the newest generation has yet to fill, and half a generation to spare. */
+  private boolean isOverBudget() {
+    long frozen = generations.stream().skip(1).mapToLong(Generation::bytes).sum();
+    return frozen > (GENERATIONS - 1) * bytesPerGeneration + bytesPerGeneration / 2;
   }
 
   /** Flushes the generations and frees them, if the newest is over its size by more than this. */
