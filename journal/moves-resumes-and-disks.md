@@ -21,7 +21,7 @@ Considered, and dropped before they were written:
 
 - Jumping the term, so that its high bits are the lineage. Terms are 32 bits in MicroRaft, a flapping group could cross the boundary by itself, and two resumes that know nothing of each other would tie.
 - Freezing all survivors first. It is not needed: a survivor that hears of the lineage before its order is superseded, and the order revives it.
-- An identity from the founding. Blank replicas cannot agree on one before they have a log. One that the first node draws by itself would, after a lost disk, supersede the true one. A group is [founded once](#founded-once) instead.
+- A lineage from the founding. Blank replicas cannot agree on one before they have a log. One that the first node draws by itself would, after a lost disk, supersede the true one. A group is [founded once](#founded-once), and gets its [identity](bugs/N508-a-folder-of-another-history.md) once that has committed.
 
 ## Founded once
 

@@ -740,7 +740,7 @@ paths:
     post:
       operationId: resume
       summary: Resume a group without replicas that are gone for good
-      description: With nobody in `gone`, it starts a group that is `lost` again, empty.
+      description: A group that has run, and whose data no node that is left has, starts again only with `startEmpty`. For one that is `lost`, `gone` may be empty.
       x-roles: [operator]
       parameters:
         - $ref: "#/components/parameters/group"

@@ -47,7 +47,10 @@ public record LogStatus(
     CURRENT,
     /** It is current, but a write has not ended for seconds. The replica does not lead. */
     HUNG,
-    /** The group was resumed without this log. The replica takes no part until it is emptied. */
+    /**
+     * The group was resumed without this log, or never had it. The replica takes no part until it
+     * is emptied.
+     */
     SUPERSEDED
   }
 }

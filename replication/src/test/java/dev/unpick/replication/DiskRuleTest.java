@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.unpick.knownbugs.KnownBug;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
@@ -187,6 +188,26 @@ class DiskRuleTest {
       for (int attempt = 0; attempt < 2; attempt++) {
         assertThatThrownBy(() -> group.start("a")).isInstanceOf(CorruptionException.class);
       }
+    }
+  }
+
+  /** The disk loses the sector, and the power goes before {@code written} has reached it. */
+  @Test
+  void soIsASyncedSectorThatIsLostJustBeforeAPowerCut() throws IOException {
+    try (var group = new TestGroup(root, "a").startAll()) {
+      group.write("early");
+      Path written = group.folder("a").resolve("written");
+      byte[] noteBefore = Files.readAllBytes(written);
+      byte[] sectorsBefore = Files.readAllBytes(segment(group, "a"));
+      group.write("acknowledged");
+      group.kill("a");
+      Files.write(written, noteBefore);
+      Files.write(segment(group, "a"), sectorsBefore);
+      group.loseMark("a");
+
+      Throwable reported = catchThrowable(() -> group.start("a"));
+
+      KnownBug.stillBreaks(() -> assertThat(reported).isInstanceOf(CorruptionException.class));
     }
   }
 

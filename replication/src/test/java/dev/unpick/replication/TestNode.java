@@ -36,7 +36,12 @@ final class TestNode implements LogListener, AutoCloseable {
     links = Links.open(config, InstantSource.system());
     replication =
         new RaftReplication(
-            links, marks, folder.resolveSibling(name + "-shared-log"), _ -> true, _ -> false);
+            links,
+            marks,
+            folder.resolveSibling(name + "-shared-log"),
+            _ -> true,
+            _ -> false,
+            Long.MAX_VALUE);
     try {
       log =
           replication.open("test", folder, new Whereabouts.Fixed(members, List.of(), false), this);

@@ -65,7 +65,8 @@ public final class DiskStore implements Store, AutoCloseable {
     this.folder = folder;
     this.workspace = workspace;
     this.readOnly = readOnly;
-    slackBytes = Math.min(SLACK_BYTES, options.values().cacheBytes() + options.history().bufferBytes());
+    slackBytes =
+        Math.min(SLACK_BYTES, options.values().cacheBytes() + options.history().bufferBytes());
     Path historyFolder = Folders.create(workspace.resolve("history"));
     Path valuesFolder = Folders.create(workspace.resolve("values"));
     Path latest = folder.latestCheckpoint();

@@ -139,7 +139,6 @@ public final class ReplicaCommand {
     static final class Loss {
       @Option(
           names = "--gone",
-          required = true,
           split = ",",
           paramLabel = "NODE",
           description = "The nodes that will never come back with their disks.")
@@ -147,12 +146,11 @@ public final class ReplicaCommand {
 
       @Option(
           names = "--start-empty",
-          required = true,
-          description = "Start each group that is lost again, with no data.")
+          description = "Let a group whose data no node that is left has start again, with none.")
       private boolean startEmpty;
     }
 
-    @ArgGroup(multiplicity = "1")
+    @ArgGroup(exclusive = false, multiplicity = "1")
     private Loss loss = new Loss();
 
     @Mixin private ReasonOption reason = new ReasonOption();
@@ -166,12 +164,17 @@ public final class ReplicaCommand {
         Thread.sleep(Duration.ofSeconds(1));
         replicas = Replicas.of(connection, group);
       }
-      return !(loss.startEmpty ? replicas.areLost() : replicas.isHaltedBy(loss.gone))
-          ? Optional.empty()
-          : Optional.of(
-              await(
-                  Replicas.order(
-                      connection, group, "resume", new Orders.Resume(loss.gone, reason.text()))));
+      if (!replicas.isHaltedBy(loss.gone) && !(loss.startEmpty && replicas.areLost())) {
+        return Optional.empty();
+      }
+      List<String> gone = replicas.isHaltedBy(loss.gone) ? loss.gone : List.of();
+      var order = new Orders.Resume(gone, reason.text(), loss.startEmpty);
+      try {
+        return Optional.of(await(Replicas.order(connection, group, "resume", order)));
+      } catch (RefusedException refused) {
+        throw new CommandFailure(
+            group.name() + " was not resumed: " + refused.getMessage(), refused);
+      }
     }
   }
 }

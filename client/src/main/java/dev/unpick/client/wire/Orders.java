@@ -73,8 +73,15 @@ public final class Orders {
   /** Moves a group to the nodes that the cluster file now gives it. */
   public record Move(String reason) {}
 
-  /** Resumes a group without replicas that are gone for good, and without what only they held. */
-  public record Resume(List<String> gone, String reason) {}
+  /**
+   * Resumes a group without replicas that are gone for good, and without what only they held. If
+   * that is all of its data, {@code startEmpty} must be true.
+   */
+  public record Resume(List<String> gone, String reason, @Nullable Boolean startEmpty) {
+    public Resume(List<String> gone, String reason) {
+      this(gone, reason, null);
+    }
+  }
 
   /** Puts a token that was made with the cluster's keys on record. */
   public record NoteToken(String token, String reason) {}

@@ -1,8 +1,8 @@
 package dev.unpick.core.state;
 
-import java.util.function.LongSupplier;
 import dev.unpick.model.Hashes;
 import java.util.Arrays;
+import java.util.function.LongSupplier;
 
 /**
  * In memory, the keys that have been put on a shelf that began empty. It grows by levels, so a

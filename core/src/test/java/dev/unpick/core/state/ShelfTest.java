@@ -1,9 +1,5 @@
 package dev.unpick.core.state;
 
-import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,11 +10,15 @@ import dev.unpick.model.codec.Keys;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.MemoryStore;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -107,7 +107,9 @@ class ShelfTest {
     List<Shelf<Long, Long>> shelves =
         IntStream.range(0, 20)
             .mapToObj(
-                space -> staging.<Long, Long>shelf(SPACE + space, key -> Keys.of(key.longValue()), counting))
+                space ->
+                    staging.<Long, Long>shelf(
+                        SPACE + space, key -> Keys.of(key.longValue()), counting))
             .toList();
     for (long key = 0; key < 2000; key++) {
       for (Shelf<Long, Long> shelf : shelves) {

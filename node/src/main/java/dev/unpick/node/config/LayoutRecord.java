@@ -1,6 +1,5 @@
 package dev.unpick.node.config;
 
-import java.nio.charset.CharacterCodingException;
 import static dev.unpick.node.config.ClusterFile.check;
 import static java.util.stream.Collectors.joining;
 
@@ -8,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.unpick.model.Json;
 import java.io.File;
 import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -134,8 +134,7 @@ public record LayoutRecord(
     Files.move(draft, node.data().resolve(FILE), StandardCopyOption.ATOMIC_MOVE);
   }
 
-  /** Comes first, since a later format may have any other members. */
-  /** The text, if it is JSON of this release's format. */
+  /** The text, if it is JSON of this release's format. A later one may have any other members. */
   private static String read(Path file) throws IOException {
     String text;
     JsonNode format;
@@ -143,15 +142,17 @@ public record LayoutRecord(
       text = Files.readString(file);
       format = Json.read(text, JsonNode.class).path("format");
     } catch (IllegalArgumentException | CharacterCodingException e) {
- throw new IllegalArgumentException( file + " is damaged. Check that its folder is this node's, and delete that one file", e);
+      throw new IllegalArgumentException(
+          file + " is damaged. Check that its folder is this node's, and delete that one file", e);
     }
     check(
         format.asInt(FORMAT) == FORMAT,
         "%s has format %s, which this release cannot read. Run the release that wrote it, or a"
             + " later one",
-        file, format);
- return text;
-}
+        file,
+        format);
+    return text;
+  }
 
   /** Only a replica of the group holds it to small steps. Others may have been down for some. */
   private void checkMove(Cluster next, GroupSpec now, List<String> before) {

@@ -66,13 +66,16 @@ final class AdminRoutes {
 
     order.gone().forEach(node -> Envelope.required("a node's name", node));
     String gone = String.join(", ", order.gone());
+    boolean startEmpty = Boolean.TRUE.equals(order.startEmpty());
     Admission.checkLength("gone", gone.length(), MAX_NAMES_CHARS);
     audit.admit(
         exchange,
         order.reason(),
         "resume",
-        group.name() + (gone.isEmpty() ? " empty" : " without " + gone));
-    await(groups.resumeWithout(group.number(), Set.copyOf(order.gone())));
+        group.name()
+            + (gone.isEmpty() ? "" : " without " + gone)
+            + (startEmpty ? ", empty if need be" : ""));
+    await(groups.resumeWithout(group.number(), Set.copyOf(order.gone()), startEmpty));
     return survey(group);
   }
 

@@ -1,6 +1,7 @@
 package dev.unpick.node.local;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.NodeSpec;
 import dev.unpick.node.replica.StopLimits;

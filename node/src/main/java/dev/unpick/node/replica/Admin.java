@@ -96,8 +96,8 @@ final class Admin implements Links.Service {
     return CompletableFuture.runAsync(() -> change(group, nodes), workers);
   }
 
-  CompletableFuture<?> resumeWithout(int group, Set<String> gone) {
-    return CompletableFuture.runAsync(() -> resume(group, gone), workers);
+  CompletableFuture<?> resumeWithout(int group, Set<String> gone, boolean startEmpty) {
+    return CompletableFuture.runAsync(() -> resume(group, gone, startEmpty), workers);
   }
 
   @Override
@@ -139,7 +139,7 @@ final class Admin implements Links.Service {
   }
 
   /** The best log is told first, so that an order which is cut short never passes it over. */
-  private void resume(int group, Set<String> gone) {
+  private void resume(int group, Set<String> gone, boolean startEmpty) {
     Survey survey = survey(group, gone, PATIENT_TIMEOUT);
     survey
         .leader()
@@ -155,6 +155,11 @@ final class Admin implements Links.Service {
         ? !survey.isLost()
         : census.logs().isEmpty() || nodes.stream().noneMatch(gone::contains)) {
       throw new IllegalArgumentException("Name some, but not all, of " + nodes);
+    }
+    if (census.isMissing() && !startEmpty) {
+      throw new IllegalStateException(
+          "No node that is left has any of its data. Bring back one that does, or add"
+              + " --start-empty");
     }
     var order = new Order(group, null, census.resumption(clock.millis()));
     for (String node : census.survivors()) {

@@ -18,10 +18,14 @@ final class EventQueue {
   private final Runnable wake;
   private final Queue<Runnable> events = new ConcurrentLinkedQueue<>();
   private final Queue<CompletableFuture<?>> calls = new ConcurrentLinkedQueue<>();
-  private final Semaphore room = new Semaphore(MAX_ENTRY_BYTES);
+  private final int roomBytes;
+  private final Semaphore room;
   private volatile boolean closed;
 
-  EventQueue(Runnable wake) {
+  /** It takes one entry of any size. */
+  EventQueue(long entryBytes, Runnable wake) {
+    roomBytes = Math.clamp(entryBytes, MIN_ENTRY_BYTES, MAX_ENTRY_BYTES);
+    room = new Semaphore(roomBytes);
     this.wake = wake;
   }
 
@@ -34,7 +38,7 @@ final class EventQueue {
 
   /** Waits while the replica's thread is too far behind. */
   void postEntry(int bytes, Runnable event) {
-    int weight = Math.clamp(bytes, MIN_ENTRY_BYTES, MAX_ENTRY_BYTES);
+    int weight = Math.clamp(bytes, MIN_ENTRY_BYTES, roomBytes);
     if (!closed) {
       room.acquireUninterruptibly(weight);
       post(
@@ -67,7 +71,7 @@ final class EventQueue {
   }
 
   boolean isBacklogged() {
-    return room.availablePermits() < MAX_ENTRY_BYTES * 3 / 4;
+    return room.availablePermits() < roomBytes * 3 / 4;
   }
 
   boolean isEmpty() {
@@ -77,7 +81,7 @@ final class EventQueue {
   /** Frees whoever waits, so that the log's threads can end. */
   void close() {
     closed = true;
-    room.release(2 * MAX_ENTRY_BYTES);
+    room.release(2 * roomBytes);
     cancelCalls();
   }
 

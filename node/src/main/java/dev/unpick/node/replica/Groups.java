@@ -74,8 +74,10 @@ public interface Groups extends AutoCloseable {
   /**
    * Has the group go on from its best log, without nodes that are gone for good. Whatever only
    * those held is lost. It fails if one of them still answers, or the group has a leader.
+   *
+   * @param startEmpty whether a group that has run may go on with no log at all
    */
-  CompletableFuture<?> resumeWithout(int group, Set<String> gone);
+  CompletableFuture<?> resumeWithout(int group, Set<String> gone, boolean startEmpty);
 
   /** By the latest word of any replica that can be reached, whether or not it has a leader. */
   CompletableFuture<Boolean> isKnownAsRevoked(Caller caller);

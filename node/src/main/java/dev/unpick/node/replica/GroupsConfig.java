@@ -73,9 +73,9 @@ public record GroupsConfig(
         Mark.defaultFolder());
   }
 
-  /** The logs of all replicas then take an eighth of the heap at most. */
+  /** The logs of all replicas then take a sixteenth of the heap at most. */
   static long snapshotEntriesFor(long heapBytes, int replicas) {
-    return Math.max(MIN_SNAPSHOT_ENTRIES, heapBytes / 8 / replicas / (2 * KEPT_ENTRY_BYTES));
+    return Math.max(MIN_SNAPSHOT_ENTRIES, heapBytes / 16 / replicas / (2 * KEPT_ENTRY_BYTES));
   }
 
   /** How crowded this machine is, counting the other nodes that have the same host. */

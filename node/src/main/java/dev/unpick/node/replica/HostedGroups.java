@@ -101,7 +101,8 @@ final class HostedGroups implements Groups {
                 config.marks(),
                 GroupsConfig.sharedLogFolder(config.data()),
                 name -> mayHold(RunningReplica.groupOf(name)),
-                name -> foundings.hasRun(RunningReplica.groupOf(name))),
+                name -> foundings.hasRun(RunningReplica.groupOf(name)),
+                config.snapshotEntries()),
             machines,
             clock,
             new FastestClock(links.self(), () -> System.nanoTime() / 1000),
@@ -116,6 +117,7 @@ final class HostedGroups implements Groups {
                 Runtime.getRuntime().availableProcessors(),
                 new HeapRoom(config.settings().actionBytes(), HeapRoom.USUAL_PATIENCE)),
             new Culprits(config.data()),
+            Inbox.Rooms.ofHeap(Runtime.getRuntime().maxMemory()),
             admin::survey);
     links.serve(Lane.COMMANDS, router);
     links.serve(Lane.MESSAGES, courier);
@@ -188,8 +190,10 @@ final class HostedGroups implements Groups {
   }
 
   @Override
-  public CompletableFuture<?> resumeWithout(int group, Set<String> gone) {
-    return admin.resumeWithout(group, gone).thenRunAsync(() -> eraseMarks(group, gone), WORKERS);
+  public CompletableFuture<?> resumeWithout(int group, Set<String> gone, boolean startEmpty) {
+    return admin
+        .resumeWithout(group, gone, startEmpty)
+        .thenRunAsync(() -> eraseMarks(group, gone), WORKERS);
   }
 
   /**

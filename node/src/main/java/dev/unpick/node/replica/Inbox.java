@@ -13,23 +13,29 @@ import org.jspecify.annotations.Nullable;
 
 /** What waits for a leader's thread. Any thread adds. It takes nothing unless it is open. */
 final class Inbox {
-  // Each bound lets in one more request or message of any size, so that a large one can be served.
   static final int MAX_COMMANDS = 16_384;
-  private static final long MAX_COMMAND_BYTES = 32 << 20;
-  private static final long MAX_MESSAGE_BYTES = 32 << 20;
+
+  /** What all of a node's inboxes share. */
+  record Rooms(WaitingRoom commands, WaitingRoom messages) {
+    static Rooms ofHeap(long heapBytes) {
+      return new Rooms(new WaitingRoom(heapBytes / 16), new WaitingRoom(heapBytes / 16));
+    }
+  }
 
   private final Runnable owner;
   private final Deque<Request> requests = new ArrayDeque<>();
   private final Deque<byte[]> messages = new ArrayDeque<>();
   private int commands;
-  private long commandBytes;
-  private long messageBytes;
+  private final WaitingRoom.Line commandBytes;
+  private final WaitingRoom.Line messageBytes;
   private boolean open;
   private boolean takesRequests;
   private boolean wakeOwner;
 
-  /** The argument wakes the owner. */
-  Inbox(Runnable owner) {
+  /** The second argument wakes the owner. */
+  Inbox(Rooms rooms, Runnable owner) {
+    commandBytes = rooms.commands.new Line();
+    messageBytes = rooms.messages.new Line();
     this.owner = owner;
   }
 
@@ -39,9 +45,8 @@ final class Inbox {
       if (!takesRequests) {
         return CompletableFuture.failedFuture(new LocalReplica.NotLeaderException());
       }
-      if (commands < MAX_COMMANDS && commandBytes < MAX_COMMAND_BYTES) {
+      if (commands < MAX_COMMANDS && commandBytes.admit(request.roughBytes)) {
         commands += request.size();
-        commandBytes += request.roughBytes;
         requests.add(request);
         wake();
         return request.result;
@@ -53,8 +58,7 @@ final class Inbox {
 
   /** Returns whether the inbox is open. A message that finds no room is dropped. */
   synchronized boolean offer(byte[] message) {
-    if (open && messageBytes < MAX_MESSAGE_BYTES) {
-      messageBytes += message.length;
+    if (open && messageBytes.admit(message.length)) {
       messages.add(message);
       wake();
     }
@@ -65,14 +69,16 @@ final class Inbox {
     Request request = requests.poll();
     if (request != null) {
       commands -= request.size();
-      commandBytes -= request.roughBytes;
+      commandBytes.release(request.roughBytes);
     }
     return request;
   }
 
   synchronized byte @Nullable [] pollMessage() {
     byte[] message = messages.poll();
-    messageBytes -= message == null ? 0 : message.length;
+    if (message != null) {
+      messageBytes.release(message.length);
+    }
     return message;
   }
 
@@ -98,8 +104,8 @@ final class Inbox {
   void close() {
     synchronized (this) {
       open = false;
+      messages.forEach(message -> messageBytes.release(message.length));
       messages.clear();
-      messageBytes = 0;
     }
     closeToRequests();
   }

@@ -22,6 +22,10 @@ import org.jspecify.annotations.Nullable;
 final class MachineDriver {
   private static final int MAX_UNSETTLED_DRAINS = 8;
   private static final long MAX_UNSETTLED_BYTES = 8 << 20;
+
+  /** Of a leader's memory. Until a batch commits, its changes are held decoded as well. */
+  private static final int UNSETTLED_PART = 8;
+
   private static final int MAX_INPUTS_PER_DRAIN = 2048;
   private static final long MAX_INPUT_BYTES_PER_DRAIN = 2 << 20;
 
@@ -120,7 +124,7 @@ final class MachineDriver {
     long nowNanos = System.nanoTime();
     tickets.expire(nowNanos);
     if (unsettled.size() >= MAX_UNSETTLED_DRAINS
-        || unsettledBytes >= Math.min(MAX_UNSETTLED_BYTES, host.memory() / 2)) {
+        || unsettledBytes >= Math.min(MAX_UNSETTLED_BYTES, host.memory() / UNSETTLED_PART)) {
       return BUSY_TICK_NANOS;
     }
     long gathering = gatheringNanos(nowNanos);

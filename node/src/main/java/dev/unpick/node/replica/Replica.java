@@ -80,7 +80,7 @@ final class Replica implements LocalReplica, Whereabouts {
     this.locator = locator;
     folder = new ReplicaFolder(GroupsConfig.replicaFolder(services.config().data(), group));
     thread = Thread.ofPlatform().daemon().name("group-" + group).unstarted(this::run);
-    inbox = new Inbox(slot::wake);
+    inbox = new Inbox(services.inboxRooms(), slot::wake);
     stall = new Stall(slot.thread());
   }
 
@@ -299,7 +299,7 @@ final class Replica implements LocalReplica, Whereabouts {
         superseded = false;
         recover(e);
       }
-      if (superseded && !putAside(folder::keep, "it was resumed without this replica")) {
+      if (superseded && !putAside(folder::keep, "it has gone on without this log")) {
         pause();
       }
     }

@@ -70,7 +70,7 @@ final class RunningReplica implements AutoCloseable {
   private long snapshotNotBeforeNanos = System.nanoTime();
 
   RunningReplica(int group, Services services, Inbox inbox, Runnable wake) {
-    events = new EventQueue(wake);
+    events = new EventQueue(services.config().storeMemoryBytes() / 4, wake);
     this.group = group;
     this.services = services;
     room = services.followersRoom().new Share();
@@ -229,7 +229,9 @@ final class RunningReplica implements AutoCloseable {
     } else if (raft.disk() == LogStatus.Disk.HUNG) {
       problem = "Its disk has not finished a write for seconds";
     } else if (raft.disk() == LogStatus.Disk.SUPERSEDED) {
-      problem = "Its group was resumed without it. It starts again empty once the group is sound";
+      problem =
+          "Its group was resumed without it, or has another history. It starts again empty once the"
+              + " group is sound";
     } else if (!raft.members().contains(raft.node())) {
       problem = "It is not a member of its group";
     } else if (fetching) {

@@ -33,6 +33,7 @@ record Services(
     HeapRoom followersRoom,
     RepairWorkers workers,
     Culprits culprits,
+    Inbox.Rooms inboxRooms,
     IntFunction<CompletableFuture<Survey>> survey) {
 
   /** {@link Machine#open}, or a test's stand-in. */

@@ -121,7 +121,10 @@ public final class KeptCode {
     Files.writeString(folder.resolve(LAST_STARTED), Catalog.releaseName(fingerprint));
   }
 
-  /** The services that this node was last started with, if that was with another release. A damaged note names none. */
+  /**
+   * The services that this node was last started with, if that was with another release. A damaged
+   * note names none.
+   */
   public List<Service> lastStarted(long current) throws IOException {
     Path note = folder.resolve(LAST_STARTED);
     String name = Files.exists(note) ? Files.readString(note, ISO_8859_1) : "";

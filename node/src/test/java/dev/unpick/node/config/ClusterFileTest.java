@@ -192,7 +192,8 @@ class ClusterFileTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> LayoutRecord.verify(cluster, node))
         .withMessageContaining("layout.json is damaged");
-    assertThatNoException().isThrownBy(() -> LayoutRecord.verify(cluster, cluster.nodeOrThrow("n2")));
+    assertThatNoException()
+        .isThrownBy(() -> LayoutRecord.verify(cluster, cluster.nodeOrThrow("n2")));
   }
 
   @Test

@@ -16,7 +16,7 @@ class KeptEntriesTest {
     int measuredBytesPerEntry = 56;
 
     assertThat(100 * 2 * GroupsConfig.snapshotEntriesFor(heap, 100) * measuredBytesPerEntry)
-        .isLessThan(heap / 8);
+        .isLessThan(heap / 16);
   }
 
   @Test

@@ -42,7 +42,7 @@ class LostCopiesTest {
       await("they may follow", () -> fresh.stream().allMatch(it -> isPastUnproven(cluster, it)));
 
       assertThat(cluster.add(0)).isEqualTo(2);
-      assertThatThrownBy(() -> cluster.node("d").resumeWithout(0, Set.of("a")).join())
+      assertThatThrownBy(() -> cluster.node("d").resumeWithout(0, Set.of("a"), false).join())
           .hasMessageContaining("leads the group");
       cluster.node("out").changeReplicas(0, fresh).join();
       THREE.forEach(cluster::kill);
@@ -64,7 +64,7 @@ class LostCopiesTest {
       cluster.start("d");
       await("they run", () -> cluster.status("c").running() && cluster.status("d").running());
 
-      cluster.node("out").resumeWithout(0, Set.of("a", "b")).join();
+      cluster.node("out").resumeWithout(0, Set.of("a", "b"), false).join();
       assertThat(cluster.add(0)).isEqualTo(2);
       assertThat(cluster.add(0)).isEqualTo(3);
 
@@ -100,7 +100,7 @@ class LostCopiesTest {
       Waiting.until(() -> cluster.status("a").state() != State.FAILED, Duration.ofMillis(1500));
 
       assertThat(cluster.status("a").problem()).contains("damaged");
-      assertThatThrownBy(() -> cluster.node("out").resumeWithout(0, Set.of("a")).join())
+      assertThatThrownBy(() -> cluster.node("out").resumeWithout(0, Set.of("a"), false).join())
           .hasMessageContaining("a is not gone");
       cluster.kill("a");
       Files.write(vote, sound);
@@ -137,7 +137,7 @@ class LostCopiesTest {
       THREE.forEach(cluster::kill);
       cluster.start("c");
       await("c runs", () -> cluster.status("c").running());
-      cluster.node("out").resumeWithout(0, Set.of("a", "b")).join();
+      cluster.node("out").resumeWithout(0, Set.of("a", "b"), false).join();
       cluster.kill("c");
 
       cluster.start("a");
@@ -157,7 +157,7 @@ class LostCopiesTest {
           "they wait",
           () -> THREE.stream().allMatch(it -> ("" + cluster.status(it).problem()).endsWith("[f]")));
 
-      cluster.node("out").resumeWithout(0, Set.of("f")).join();
+      cluster.node("out").resumeWithout(0, Set.of("f"), false).join();
       assertThat(cluster.add(0)).isEqualTo(1);
     }
   }
@@ -174,7 +174,27 @@ class LostCopiesTest {
       cluster.start("d");
 
       await("d says so", () -> cluster.status("d").state() == State.LOST);
-      cluster.node("out").resumeWithout(0, Set.of()).join();
+      cluster.node("out").resumeWithout(0, Set.of(), true).join();
+      assertThat(cluster.add(0)).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void namingAGoneNodeIsNotThatWord() throws IOException {
+    try (var cluster = new CounterCluster(root, List.of(List.of("a"))).startAll()) {
+      cluster.add(0);
+      await("out has noted it", () -> Files.exists(cluster.data("out").resolve("founded/0")));
+      List.of("a", "out").forEach(cluster::kill);
+      cluster.addresses.keySet().retainAll(List.of("d", "e", "f", "out"));
+      cluster.placement = new Placement(List.of(List.of("d", "e", "f")));
+      for (String name : List.of("out", "d", "e")) {
+        cluster.start(name);
+      }
+      await("they run", () -> cluster.status("d").running() && cluster.status("e").running());
+
+      assertThatThrownBy(() -> cluster.node("out").resumeWithout(0, Set.of("f"), false).join())
+          .hasMessageContaining("--start-empty");
+      cluster.node("out").resumeWithout(0, Set.of("f"), true).join();
       assertThat(cluster.add(0)).isEqualTo(1);
     }
   }
@@ -192,7 +212,7 @@ class LostCopiesTest {
           "they say so",
           () -> Stream.of("d", "e").allMatch(it -> cluster.status(it).state() == State.LOST));
 
-      cluster.node("out").resumeWithout(0, Set.of()).join();
+      cluster.node("out").resumeWithout(0, Set.of(), true).join();
       await("the other group is founded", () -> cluster.status("e").healthy());
     }
   }
@@ -209,7 +229,7 @@ class LostCopiesTest {
       cluster.start("c", blocked);
       await("c runs", () -> cluster.status("c").running());
 
-      assertThatThrownBy(() -> cluster.node("c").resumeWithout(0, Set.of("a", "b")).join())
+      assertThatThrownBy(() -> cluster.node("c").resumeWithout(0, Set.of("a", "b"), false).join())
           .hasMessageContaining("a is not gone: its process holds its data folder");
     }
   }

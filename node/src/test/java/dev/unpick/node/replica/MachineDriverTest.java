@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 final class MachineDriverTest {
-  private final Inbox inbox = new Inbox(() -> {});
+  private final Inbox inbox = new Inbox(Inbox.Rooms.ofHeap(512 << 20), () -> {});
   private final Recorder machine = new Recorder();
 
   @Test

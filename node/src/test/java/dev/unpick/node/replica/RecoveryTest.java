@@ -394,7 +394,7 @@ class RecoveryTest {
       cluster.add(0);
       cluster.awaitCaughtUp("a");
       Groups operator = cluster.node("out");
-      assertThatThrownBy(() -> operator.resumeWithout(0, Set.of("c")).join())
+      assertThatThrownBy(() -> operator.resumeWithout(0, Set.of("c"), false).join())
           .hasCauseInstanceOf(IllegalStateException.class);
       for (String name : THREE) {
         cluster.kill(name);
@@ -410,9 +410,9 @@ class RecoveryTest {
                       .count()
                   == 2);
 
-      assertThatThrownBy(() -> operator.resumeWithout(0, Set.of("b", "c")).join())
+      assertThatThrownBy(() -> operator.resumeWithout(0, Set.of("b", "c"), false).join())
           .hasMessageContaining("b is not gone");
-      operator.resumeWithout(0, Set.of("c")).join();
+      operator.resumeWithout(0, Set.of("c"), false).join();
       assertThat(cluster.add(0)).isEqualTo(2);
     }
   }

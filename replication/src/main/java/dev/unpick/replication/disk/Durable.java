@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 
 /** File operations that survive a power cut. */
 public final class Durable {
@@ -18,6 +19,13 @@ public final class Durable {
     try (FileChannel channel = FileChannel.open(path)) {
       channel.force(true);
     }
+  }
+
+  /** A power cut leaves the file's old contents, or the new. */
+  static void replace(Path file, byte[] contents) throws IOException {
+    Path draft = Files.write(file.resolveSibling(file.getFileName() + ".tmp"), contents);
+    sync(draft);
+    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
   }
 
   /** Also syncs the name of a directory that exists, since its maker may not have got that far. */

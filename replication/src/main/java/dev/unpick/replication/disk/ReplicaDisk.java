@@ -3,6 +3,7 @@ package dev.unpick.replication.disk;
 import dev.unpick.replication.CorruptionException;
 import dev.unpick.replication.LogRecord;
 import dev.unpick.replication.Position;
+import dev.unpick.replication.Reign;
 import dev.unpick.replication.upgrade.JraftFormats;
 import java.io.Closeable;
 import java.io.IOException;
@@ -30,6 +31,7 @@ public final class ReplicaDisk implements Closeable {
   private final Mark mark;
   private final VoteFile votes;
   private final SerialsFile serials;
+  private final ReignsFile reigns;
   private final WrittenFile written;
   private final SegmentLog log;
   private final SharedLog shared;
@@ -55,6 +57,7 @@ public final class ReplicaDisk implements Closeable {
     votes = new VoteFile(directory);
     serials = new SerialsFile(directory);
     storedSerials = serials.read();
+    reigns = new ReignsFile(directory);
     // Replicas append the same bytes, and should not all start a new file for the same entry.
     long segmentBytes = ThreadLocalRandom.current().nextLong(SEGMENT_BYTES * 7 / 8, SEGMENT_BYTES);
     written = new WrittenFile(directory);
@@ -106,6 +109,14 @@ public final class ReplicaDisk implements Closeable {
 
   public void saveSerials(Map<String, Long> latest) throws IOException {
     serials.save(latest);
+  }
+
+  public List<Reign> storedReigns() throws IOException {
+    return reigns.read();
+  }
+
+  public void saveReigns(List<Reign> latest) {
+    reigns.save(latest);
   }
 
   /** The entries after the snapshot, as they were at opening. Ask once. */

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.regex.Matcher;
@@ -45,9 +44,7 @@ final class SerialsFile {
   }
 
   void save(Map<String, Long> serials) throws IOException {
-    Path draft = Files.write(directory.resolve("serials.tmp"), encode(serials));
-    Durable.sync(draft);
-    Files.move(draft, directory.resolve("serials"), StandardCopyOption.ATOMIC_MOVE);
+    Durable.replace(directory.resolve("serials"), encode(serials));
     Durable.sync(directory);
   }
 }

@@ -117,7 +117,7 @@ final class Outbound {
     }
     long waiting = backlogBytes + (connection == null ? 0 : connection.unwrittenBytes());
     long most = lane == Lane.MESSAGES ? MAX_MESSAGES_BYTES : MAX_BACKLOG_BYTES;
- return waiting > most ? "too much is waiting to be sent" : null;
+    return waiting > most ? "too much is waiting to be sent" : null;
   }
 
   private void write(ByteBuffer frame) {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,12 +32,18 @@ final class DiskGate {
 
   private static final int MAX_NAMED = 20;
 
+  /** Before every lineage, so that no census or resume prefers such a log. It is never saved. */
+  private static final long DISOWNED = -1;
+
   record Floor(long lineage, long term, Position last) {}
 
   private final Whereabouts where;
 
   /** Nodes that have spoken as members of the group, whatever this replica knows of them. */
   private final Set<String> callers = new HashSet<>();
+
+  /** Nodes whose last answer contradicted this replica's {@link Pedigree}. */
+  private final Set<String> strangers = new HashSet<>();
 
   private Census heard = new Census();
   private List<String> waitingFor = List.of();
@@ -90,6 +97,7 @@ final class DiskGate {
 
   /** Notes an answer that came after this replica started, from one that knows its mark. */
   void heard(LogStatus status, boolean confirmedLeader) {
+    strangers.remove(status.node());
     heard.add(status);
     if (confirmedLeader && status.lineage() >= lineage) {
       confirmed = status;
@@ -97,7 +105,19 @@ final class DiskGate {
   }
 
   void heardAbsent(String node, boolean hasRun) {
+    strangers.remove(node);
     heard.addAbsent(node, hasRun);
+  }
+
+  /** Returns whether that is news. */
+  boolean heardStranger(String node) {
+    return strangers.add(node);
+  }
+
+  /** Whether most of its members, or of the nodes that it is placed with, have another history. */
+  boolean isStranger(LogStatus own) {
+    return Stream.of(own.members(), where.placed())
+        .anyMatch(nodes -> nodes.stream().filter(strangers::contains).count() > nodes.size() / 2);
   }
 
   /** A leader may be anywhere, so now and then it is worth asking everybody. */
@@ -134,7 +154,13 @@ final class DiskGate {
     heard.logs().stream()
         .filter(status -> status.lineage() > best.lineage())
         .forEach(status -> awaited.add(status.node()));
-    waitingFor = awaited.stream().limit(MAX_NAMED).toList();
+    waitingFor =
+        awaited.stream()
+            .limit(MAX_NAMED)
+            .map(
+                node ->
+                    strangers.contains(node) ? node + " (its folder has another history)" : node)
+            .toList();
     if (!waitingFor.isEmpty()) {
       return null;
     }
@@ -145,11 +171,13 @@ final class DiskGate {
     return new Floor(best.lineage(), heard.latestTerm(), heard.committedAtMost());
   }
 
-  /** An unproven replica may have forgotten a later mark, so its word does not count. */
+  /** An unproven or superseded replica may have missed a later mark, so its word does not count. */
   void checkMark(LogStatus own) {
     if (current && !vouched) {
       heard.add(own);
-      vouched = isMajority(heard.best(), log -> log.disk() != Disk.UNPROVEN);
+      vouched =
+          isMajority(
+              heard.best(), log -> log.disk() != Disk.UNPROVEN && log.disk() != Disk.SUPERSEDED);
     }
   }
 
@@ -190,6 +218,12 @@ final class DiskGate {
 
   void supersede() {
     superseded = true;
+  }
+
+  /** This replica's log is of another history than its group's. */
+  void disown() {
+    lineage = DISOWNED;
+    supersede();
   }
 
   private boolean isMajority(LogStatus of, Predicate<LogStatus> counts) {

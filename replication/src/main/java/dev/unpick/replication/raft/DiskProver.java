@@ -2,11 +2,13 @@ package dev.unpick.replication.raft;
 
 import dev.unpick.replication.LogStatus;
 import dev.unpick.replication.LogStatus.Disk;
+import dev.unpick.replication.Reign;
 import dev.unpick.replication.Resumption;
 import dev.unpick.replication.disk.ReplicaDisk;
 import io.microraft.impl.state.RaftState;
 import java.io.IOException;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -31,6 +33,8 @@ final class DiskProver {
   private final WriteQueue writes;
   private final ReplicaDisk disk;
   private final MarkSerials serials;
+  private final Pedigree pedigree;
+  private final Applier applier;
   private final Supplier<LogStatus> own;
   private final Set<String> asking = new HashSet<>();
   private DiskGate.@Nullable Floor adopting;
@@ -46,6 +50,8 @@ final class DiskProver {
       WriteQueue writes,
       ReplicaDisk disk,
       MarkSerials serials,
+      Pedigree pedigree,
+      Applier applier,
       Supplier<LogStatus> own) {
     this.group = group;
     this.lock = lock;
@@ -55,6 +61,8 @@ final class DiskProver {
     this.writes = writes;
     this.disk = disk;
     this.serials = serials;
+    this.pedigree = pedigree;
+    this.applier = applier;
     this.own = own;
   }
 
@@ -86,6 +94,14 @@ final class DiskProver {
     } else if (ticks % SECOND_TICKS == 0) {
       ask(true);
     }
+    String leader = consensus.leader();
+    if (leader != null && !consensus.leads() && lacksLeadersReign()) {
+      ask(leader);
+    }
+  }
+
+  private boolean lacksLeadersReign() {
+    return applier.applied().term() == consensus.term() && !pedigree.reaches(consensus.term());
   }
 
   /** After each step. */
@@ -181,10 +197,25 @@ final class DiskProver {
       sightedLeader = null;
     }
     if (answer
-        instanceof Message.Status(LogStatus theirs, boolean confirmed, Map<String, Long> known)) {
+        instanceof
+        Message.Status(
+            LogStatus theirs,
+            boolean confirmed,
+            Map<String, Long> known,
+            List<Reign> reigns)) {
       noteLineage(theirs.lineage());
-      if (!knowsThisMark(known)) {
+      if (theirs.lineage() == gate.lineage() && pedigree.contradicts(reigns)) {
+        noteOtherHistory(node);
         return;
+      }
+      // What a superseded replica knows of marks may be from another history too.
+      if (theirs.disk() != Disk.SUPERSEDED && !knowsThisMark(known)) {
+        return;
+      }
+      if (node.equals(consensus.leader())
+          && theirs.lineage() == gate.lineage()
+          && theirs.term() == consensus.term()) {
+        pedigree.learn(reigns, applier.applied());
       }
       // With five members, a candidate could still win on a vote that this replica has forgotten,
       // after a majority has confirmed the old leader. So wait until any such election is over.
@@ -195,6 +226,18 @@ final class DiskProver {
       }
     } else if (answer instanceof Message.Absent(boolean hasRun)) {
       gate.heardAbsent(node, hasRun);
+    }
+  }
+
+  /** Its word counts for nothing, unless it is the majority's. Then this replica's does not. */
+  private void noteOtherHistory(String node) throws IOException {
+    if (gate.heardStranger(node)) {
+      LOG.warn("{}: {} has another history of this group than this replica", group, node);
+    }
+    if (gate.isStranger(own.get())) {
+      LOG.warn("{}: so has a majority, and this replica takes no more part", group);
+      withdraw();
+      gate.disown();
     }
   }
 

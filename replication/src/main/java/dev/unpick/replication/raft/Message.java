@@ -2,6 +2,7 @@ package dev.unpick.replication.raft;
 
 import dev.unpick.replication.LogStatus;
 import dev.unpick.replication.Position;
+import dev.unpick.replication.Reign;
 import java.util.List;
 import java.util.Map;
 
@@ -52,7 +53,8 @@ sealed interface Message {
    */
   record AskStatus(boolean confirm, long serial) implements Message {}
 
-  record Status(LogStatus status, boolean confirmedLeader, Map<String, Long> serials)
+  record Status(
+      LogStatus status, boolean confirmedLeader, Map<String, Long> serials, List<Reign> reigns)
       implements Message {}
 
   record ReadFile(long snapshot, String name, long offset) implements Message {}

@@ -5,6 +5,7 @@ import dev.unpick.replication.LogRecord;
 import dev.unpick.replication.LogStatus;
 import dev.unpick.replication.Members;
 import dev.unpick.replication.Position;
+import dev.unpick.replication.Reign;
 import dev.unpick.replication.ReplicatedLog;
 import dev.unpick.replication.Resumption;
 import dev.unpick.replication.Whereabouts;
@@ -59,6 +60,7 @@ final class RaftGroup implements ReplicatedLog {
   private final Membership membership;
   private final Snapshotter snapshotter;
   private final MarkSerials serials;
+  private final Pedigree pedigree;
   private final DiskProver prover;
   private final Leading leading;
   private boolean mayBlock;
@@ -87,6 +89,7 @@ final class RaftGroup implements ReplicatedLog {
             seal == null ? first : seal.members());
     consensus = new Consensus(name, host.self(), first, host.logWindow(), writes, this::committed);
     serials = new MarkSerials(host, disk, writes);
+    pedigree = new Pedigree(host, disk, writes, found.last());
     elections = new Elections(host, lock, consensus, writes, gate, serials, applier);
     handover = new Handover(host.self(), lock, consensus, elections);
     membership = new Membership(host.self(), lock, consensus, handover);
@@ -108,7 +111,17 @@ final class RaftGroup implements ReplicatedLog {
 
     prover =
         new DiskProver(
-            name, lock, gate, consensus, elections, writes, disk, serials, this::describe);
+            name,
+            lock,
+            gate,
+            consensus,
+            elections,
+            writes,
+            disk,
+            serials,
+            pedigree,
+            applier,
+            this::describe);
     try {
       consensus.start(
           found.vote(host.self()),
@@ -382,9 +395,11 @@ final class RaftGroup implements ReplicatedLog {
   private void answerStatus(String peer, Message.AskStatus ask, Promises.Owed<Message> response) {
     prover.askedBy(peer, ask.serial());
     Map<String, Long> known = serials.all();
+    List<Reign> reigns = pedigree.all();
     LogStatus now = describe();
     var confirmed = new CompletableFuture<Boolean>();
-    var _ = confirmed.thenAccept(yes -> response.complete(new Message.Status(now, yes, known)));
+    var _ =
+        confirmed.thenAccept(yes -> response.complete(new Message.Status(now, yes, known, reigns)));
     if (ask.confirm()) {
       leading.confirm(now.term(), confirmed);
     } else {
@@ -412,6 +427,11 @@ final class RaftGroup implements ReplicatedLog {
 
   private void committed(LogEntry entry) {
     applier.add(entry);
+    if (Model.TERM_START.equals(entry.getOperation())
+        && consensus.leads()
+        && entry.getTerm() == consensus.term()) {
+      pedigree.begin(Model.position(entry));
+    }
     leading.committed(entry);
   }
 

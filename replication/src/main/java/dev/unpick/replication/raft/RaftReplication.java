@@ -28,7 +28,10 @@ public final class RaftReplication implements Replication {
   private static final Duration VOTE_LIFETIME = Duration.ofMillis(RaftGroup.VOTE_LIFETIME_MILLIS);
 
   /** About as many entries as a replica applies between snapshots, if they are all tiny. */
-  private static final int LOG_WINDOW = 1 << 17;
+  private static final int MAX_LOG_WINDOW = 1 << 17;
+
+  private static final int MIN_LOG_WINDOW = 1 << 13;
+  private static final int WINDOW_SNAPSHOTS = 4;
 
   /** A group has only a few tasks at a time, and an idle one has none. */
   private static final Executor WORKERS =
@@ -38,6 +41,7 @@ public final class RaftReplication implements Replication {
   private final @Nullable Path marks;
   private final Predicate<String> mayHold;
   private final Predicate<String> hasRun;
+  private final int logWindow;
   private final GroupCommit groupCommit;
   private final Host host = new ThisProcess();
   private final Map<String, RaftGroup> groups = new ConcurrentHashMap<>();
@@ -51,13 +55,22 @@ public final class RaftReplication implements Replication {
    * @param sharedLog a directory that stays and moves with the replicas' folders
    * @param mayHold whether this node may have files of a group that is not open. It must not block.
    * @param hasRun {@link Whereabouts#hasRun} of a group that is not open
+   * @param snapshotEntries the most that a replica applies between snapshots. Each log takes the
+   *     places for several times as many from its start.
    */
   public RaftReplication(
       Links links,
       @Nullable Path marks,
       Path sharedLog,
       Predicate<String> mayHold,
-      Predicate<String> hasRun) {
+      Predicate<String> hasRun,
+      long snapshotEntries) {
+    logWindow =
+        WINDOW_SNAPSHOTS
+            * Math.clamp(
+                snapshotEntries,
+                MIN_LOG_WINDOW / WINDOW_SNAPSHOTS,
+                MAX_LOG_WINDOW / WINDOW_SNAPSHOTS);
     this.hasRun = hasRun;
     this.mayHold = mayHold;
     groupCommit = new GroupCommit(new SharedLog(sharedLog), WORKERS);
@@ -211,7 +224,7 @@ public final class RaftReplication implements Replication {
 
     @Override
     public int logWindow() {
-      return LOG_WINDOW;
+      return logWindow;
     }
   }
 }

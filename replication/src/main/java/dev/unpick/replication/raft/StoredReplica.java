@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a replica finds in its folder: {@code vote}, {@code log/}, {@code written}, {@code serials},
- * {@code snapshots/}, {@code fetching/} for what has arrived of a leader's snapshot, and {@code
- * shared-log-token}.
+ * {@code reigns}, {@code snapshots/}, {@code fetching/} for what has arrived of a leader's
+ * snapshot, and {@code shared-log-token}.
  *
  * @param seal null if there is no snapshot
  * @param entries those after the snapshot, with their data left on disk

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.unpick.replication.LogStatus;
 import dev.unpick.replication.Position;
+import dev.unpick.replication.Reign;
 import dev.unpick.replication.raft.Message.Absent;
 import dev.unpick.replication.raft.Message.Append;
 import dev.unpick.replication.raft.Message.Appended;
@@ -75,8 +76,14 @@ final class Wire {
       case TakeOver(long term, Position last) -> position(out.put((byte) 4).putLong(term), last);
       case AskStatus(boolean confirm, long serial) ->
           flag(out.put((byte) 5), confirm).putLong(serial);
-      case Status(LogStatus status, boolean confirmed, Map<String, Long> serials) ->
-          serials(flag(status(out.put((byte) 6), status), confirmed), serials);
+      case Status(
+              LogStatus status,
+              boolean confirmed,
+              Map<String, Long> serials,
+              List<Reign> reigns) -> {
+        serials(flag(status(out.put((byte) 6), status), confirmed), serials);
+        Reign.write(out, reigns);
+      }
       case ReadFile(long snapshot, String name, long offset) ->
           text(out.put((byte) 7).putLong(snapshot), name).putLong(offset);
       case Chunk(byte[] bytes) -> out.put((byte) 8).putInt(bytes.length).put(bytes);
@@ -101,7 +108,7 @@ final class Wire {
       case 3 -> new Vote(in.getLong(), flag(in));
       case 4 -> new TakeOver(in.getLong(), position(in));
       case 5 -> new AskStatus(flag(in), in.getLong());
-      case 6 -> new Status(status(in), flag(in), serials(in));
+      case 6 -> new Status(status(in), flag(in), serials(in), Reign.read(in));
       case 7 -> new ReadFile(in.getLong(), text(in), in.getLong());
       case 8 -> new Chunk(bytes(in, in.getInt()));
       case 9 -> new CheckSnapshot();
@@ -127,9 +134,10 @@ final class Wire {
       case InLineage(_, Message request) -> 1 + Long.BYTES + varyingBytes(request);
       case Chunk chunk -> chunk.bytes().length;
 
-      case Status(LogStatus status, _, Map<String, Long> serials) ->
+      case Status(LogStatus status, _, Map<String, Long> serials, List<Reign> reigns) ->
           TEXT_BYTES * (3 + status.members().size() + status.waitingFor().size())
-              + SERIAL_BYTES * serials.size();
+              + SERIAL_BYTES * serials.size()
+              + Reign.encodedBytes(reigns);
       case ChangeMembers change -> TEXT_BYTES * change.wanted().size();
       case ReadFile _, Refusal _ -> TEXT_BYTES;
       default -> 0;

@@ -3,6 +3,7 @@ package dev.unpick.replication.raft;
 import static java.util.Objects.requireNonNull;
 
 import dev.unpick.replication.Position;
+import dev.unpick.replication.Reign;
 import dev.unpick.replication.disk.ReplicaDisk;
 import dev.unpick.replication.disk.SharedLog;
 import dev.unpick.replication.disk.VoteFile;
@@ -122,6 +123,10 @@ final class WriteQueue {
 
   void saveSerials(Map<String, Long> serials) {
     add(() -> disk.saveSerials(serials));
+  }
+
+  void saveReigns(List<Reign> reigns) {
+    add(() -> disk.saveReigns(reigns));
   }
 
   void saveLineage(long lineage) {

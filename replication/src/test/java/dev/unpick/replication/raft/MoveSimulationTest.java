@@ -326,6 +326,74 @@ class MoveSimulationTest {
     assertThat(leader().state).hasSize(3);
   }
 
+  /**
+   * Every folder is wiped, or restored from a backup, and the group runs on. Then c comes back with
+   * a folder from the forgotten history, which may be behind or ahead. Its machine may have stayed
+   * up.
+   */
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void aFolderOfAnEarlierFoundingOrOfAForgottenHistoryTakesNoPart(long seed) throws IOException {
+    found(seed);
+    boolean restores = seed % 2 == 0;
+    Path backup = Files.createDirectory(root.resolve("backup"));
+    for (String name : restores ? names("abc") : List.<String>of()) {
+      cluster.kill(name);
+      FileUtils.copyDirectory(cluster.folder(name).toFile(), backup.resolve(name).toFile());
+      Path shared = Files.createDirectories(root.resolve("shared-" + name));
+      FileUtils.copyDirectoryToDirectory(shared.toFile(), backup.toFile());
+    }
+    finishMove();
+    workThroughElections();
+    List<String> machine = List.of("c", "shared-c", "marks-c");
+    Path forgotten = Files.createDirectory(root.resolve("forgotten"));
+    names("abc").forEach(cluster::kill);
+    moveAll(machine, root, forgotten);
+    for (String name : List.of("a", "b", "c", "shared-a", "shared-b", "shared-c")) {
+      FileUtils.deleteDirectory(root.resolve(name).toFile());
+      moveAll(List.of(name), backup, root);
+    }
+    cluster.goBackTo(restores ? 1 : 0);
+    finishMove();
+    workThroughElections();
+
+    cluster.kill("c");
+    moveAll(machine.subList(0, 2 + network.random.nextInt(2)), forgotten, root);
+    if (seed % 3 == 0) {
+      cluster.cutPower("a");
+      cluster.cutPower("b");
+      start("ab", "abc");
+    }
+    start("c", "abc");
+    network.runFor(5000);
+    write(2);
+
+    assertThat(status("c").disk()).isEqualTo(Disk.SUPERSEDED);
+    assertThat(leader().state).isEqualTo(cluster.history);
+    wipe("c");
+    finishMove();
+  }
+
+  private void workThroughElections() throws IOException {
+    for (int terms = network.random.nextInt(4); terms >= 0; terms--) {
+      write(1 + network.random.nextInt(3));
+      if (terms > 0) {
+        leader().log.standAgain(leader().term);
+      }
+      network.runFor(500);
+      finishMove();
+    }
+  }
+
+  private static void moveAll(List<String> names, Path from, Path to) throws IOException {
+    for (String name : names) {
+      if (Files.exists(from.resolve(name))) {
+        FileUtils.deleteDirectory(to.resolve(name).toFile());
+        Files.move(from.resolve(name), to.resolve(name));
+      }
+    }
+  }
+
   @Test
   void aGoneMajorityThatReachesNoSurvivorElectsNobody() throws IOException {
     found(1);

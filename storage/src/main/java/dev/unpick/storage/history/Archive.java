@@ -42,7 +42,9 @@ final class Archive {
     sealing = background.lane("seal", 1);
     upkeep = background.lane("upkeep", 1);
     // Closing is quick while the file has a name. Freeing its blocks is what takes long.
-    others = new FileReaders(budget.cacheBytes(), warming, file -> upkeep.run(() -> Folders.delete(file.path)));
+    others =
+        new FileReaders(
+            budget.cacheBytes(), warming, file -> upkeep.run(() -> Folders.delete(file.path)));
     expireBefore = state.expireBefore();
     segments =
         new Shelf<>(

@@ -17,15 +17,16 @@ final class RecordFinder {
   private static final int MAX_CACHED_BLOCK_BYTES = 4 * HistoryBuffer.BLOCK_BYTES;
 
   private final Lookups lookups;
-private final int mostOpen;
+  private final int mostOpen;
   private final ReadCache<RecordBlock> blocks;
   private final LinkedHashMap<Segment, SegmentReader> open = new LinkedHashMap<>();
 
   /** Its open segments may take as much as the other caches, and its blocks half that. */
   RecordFinder(Lookups lookups, long cacheBytes) {
     this.lookups = lookups;
- mostOpen = Math.clamp(cacheBytes / OPEN_SEGMENT_BYTES, MIN_OPEN_SEGMENTS, MAX_OPEN_SEGMENTS);
-    blocks = new ReadCache<>(Math.clamp(cacheBytes / 2 / HistoryBuffer.BLOCK_BYTES, 1, CACHED_BLOCKS));
+    mostOpen = Math.clamp(cacheBytes / OPEN_SEGMENT_BYTES, MIN_OPEN_SEGMENTS, MAX_OPEN_SEGMENTS);
+    blocks =
+        new ReadCache<>(Math.clamp(cacheBytes / 2 / HistoryBuffer.BLOCK_BYTES, 1, CACHED_BLOCKS));
   }
 
   /** The clock value must be within the segment's. */

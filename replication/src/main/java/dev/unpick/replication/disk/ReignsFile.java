@@ -1,0 +1,53 @@
+package dev.unpick.replication.disk;
+
+import dev.unpick.replication.Reign;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.zip.CRC32C;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Some of the {@link Reign}s in a replica's history. It only ever shows that two histories differ,
+ * so one that is old, missing or damaged stops nothing.
+ *
+ * <pre>
+ * int CRC32C of the rest | int count | for each: long term, long index, long token
+ * </pre>
+ */
+final class ReignsFile {
+  private static final Logger LOG = LoggerFactory.getLogger(ReignsFile.class);
+
+  private final Path path;
+
+  ReignsFile(Path directory) {
+    path = directory.resolve("reigns");
+  }
+
+  List<Reign> read() throws IOException {
+    ByteBuffer in = ByteBuffer.wrap(Files.exists(path) ? Files.readAllBytes(path) : new byte[0]);
+    return in.remaining() >= 2 * Integer.BYTES && in.getInt() == checksum(in.array())
+        ? Reign.read(in)
+        : List.of();
+  }
+
+  /** A full disk must not stop a replica for this. */
+  void save(List<Reign> reigns) {
+    ByteBuffer out = ByteBuffer.allocate(Integer.BYTES + Reign.encodedBytes(reigns));
+    Reign.write(out.putInt(0), reigns).putInt(0, checksum(out.array()));
+    try {
+      Durable.replace(path, out.array());
+    } catch (IOException e) {
+      LOG.warn("{} could not be saved: {}", path, e.getMessage());
+    }
+  }
+
+  private static int checksum(byte[] bytes) {
+    var crc = new CRC32C();
+    crc.update(bytes, Integer.BYTES, bytes.length - Integer.BYTES);
+    return (int) crc.getValue();
+  }
+}
