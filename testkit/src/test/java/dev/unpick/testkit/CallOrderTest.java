@@ -27,6 +27,7 @@ import dev.unpick.sdk.Rejection;
 import dev.unpick.sdk.Row;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -315,5 +316,23 @@ final class CallOrderTest {
     unpick.settle();
     assertThat(unpick.get(claims, "vase")).isEqualTo("ab");
     assertThat(stamps("b")).doesNotContain("null");
+  }
+
+  @Test
+  void aCallStaysUndoneThoughItsCallerLosesThePlaceThatItGaveIt() {
+    closeWith("a", "", "b", "");
+    Group hall = unpick.cluster().partitionOf("hall", "vase");
+    Group.Point point = hall.point();
+    unpick.revoke("bot1");
+    unpick.amend(Amendment.undo(claimOf("b")));
+    unpick.revoke("bot0");
+    List<String> issued = stamps("ab");
+
+    hall.goBackTo(point);
+    hall.start();
+    unpick.advance(Duration.ofSeconds(4));
+
+    assertThat(unpick.get(claims, "vase")).isEqualTo("a");
+    assertThat(stamps("ab")).isEqualTo(issued);
   }
 }

@@ -1,5 +1,6 @@
 package dev.unpick.core.repair;
 
+import dev.unpick.core.history.History;
 import dev.unpick.core.history.Terms;
 import dev.unpick.core.link.Delivery;
 import dev.unpick.core.partition.Parts;
@@ -20,6 +21,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -198,18 +200,29 @@ final class Amendments {
             amendment.depth(),
             amendment.posted(),
             predecessor(kept.lane(), parent, call.after()));
-    Action former = former(kept.lane(), call);
+    Action former = call.former() == null ? namesake(created) : former(kept.lane(), call);
     offer(
         amendment, former == null ? parts.code().place(created) : created.movedFrom(former), true);
     return true;
   }
 
-  /** The action that a call was before it moved. Null if it has not moved, or that has expired. */
+  /** A caller that has lost a repair in a resume does not know where that had put its call. */
+  private @Nullable Action namesake(Action call) {
+    History history = parts.history();
+    return history.get(call.position()) != null
+        ? null
+        : history.placesOf(call.position().name()).stream()
+            .skip(1)
+            .map(history::get)
+            .filter(Objects::nonNull)
+            .map(Revised::action)
+            .findFirst()
+            .orElse(null);
+  }
+
+  /** The action that a call was before it moved. Null if that has expired. */
   private @Nullable Action former(Delivery.Lane lane, Call call) {
-    Call.Place place = call.former();
-    if (place == null) {
-      return null;
-    }
+    Call.Place place = Objects.requireNonNull(call.former());
     if (place.after() == Call.LIVE) {
       return parts.history().call(place.parent(), place.index(), 0);
     }
