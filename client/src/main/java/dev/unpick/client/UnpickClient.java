@@ -336,12 +336,6 @@ public final class UnpickClient implements AutoCloseable {
       done.join();
     }
     calls.close();
-    // It can wait for ever for a TLS connection that was given up while it was being made.
-    vertx
-        .close()
-        .toCompletionStage()
-        .toCompletableFuture()
-        .completeOnTimeout(null, 10, TimeUnit.SECONDS)
-        .join();
+    HttpClients.close(vertx);
   }
 }

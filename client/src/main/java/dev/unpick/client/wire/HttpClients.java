@@ -1,5 +1,6 @@
 package dev.unpick.client.wire;
 
+import io.vertx.core.internal.VertxInternal;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.dns.AddressResolverOptions;
@@ -30,6 +31,20 @@ public final class HttpClients {
             new AddressResolverOptions()
                 .setHostsRefreshPeriod(1)
                 .setHostsRefreshPeriodUnit(TimeUnit.SECONDS));
+  }
+
+  /**
+   * Vert.x never finishes closing while two connections to one node are being made, one of them for
+   * a request that has given up. Ending its threads closes their sockets too.
+   */
+  public static void close(Vertx vertx) {
+    var closed = vertx.close().map(true).toCompletionStage().toCompletableFuture();
+    if (!closed.completeOnTimeout(false, 2, TimeUnit.SECONDS).join()) {
+      var internal = (VertxInternal) vertx;
+      for (var threads : List.of(internal.acceptorEventLoopGroup(), internal.nettyEventLoopGroup())) {
+        threads.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly(8, TimeUnit.SECONDS);
+      }
+    }
   }
 
   /** Trusts the system's authorities unless one is given. */

@@ -145,7 +145,7 @@ public final class HttpApi implements AutoCloseable {
   @Override
   public void close() {
     audit.close();
-    vertx.close().await();
+    HttpClients.close(vertx);
   }
 
   public void watchDrill(BooleanSupplier running) {
