@@ -12,3 +12,5 @@ entry over 1 MiB.
 
 **Cost, and what is left.** On a node that leads many partitions, such actions run one at a time, and a request may get `overloaded`
 meanwhile.
+
+**Without the fix.** With the fixed bound of 4 MiB for the turn, the test fails. It does not cover the other bounds.

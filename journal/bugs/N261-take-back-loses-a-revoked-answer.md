@@ -5,3 +5,4 @@
 - **Cause:** The later answer marked the revoked one as taken back, and nothing reversed that. The fix of N190 had brought this in.
 - **Fix:** The later answer gets a companion entry that names the earlier one. That is overruled only while the companion holds.
 - **Test:** `RevokedDecidersTest.butNotIfThatIsTakenBack`.
+- **Without the fix:** With the earlier answer marked as taken back again, both cases of the test fail.

@@ -5,3 +5,4 @@
 - **Cause:** Under a patch the last run is not reused, since it may be of other code. Only a take-back then let the fact run on the same values.
 - **Fix:** Any repair does.
 - **Test:** `VoidRunsTest.aPatchedFactThatComesBackAsItWasIsNotAskedAbout`.
+- **Without the fix:** With the run limited to take-backs again, the test finds the question.

@@ -18,3 +18,4 @@ Such a repair is not void, since its other rulings stand. Reopening it had the s
 - **Still open:** The plan took a value from *a* to *b*, and the revocation takes it to *c*, on which the action fails. If *b* was the amendment's, the run on *a* is right. If *b* was a request of the same author, which the plan's other ruling had uncovered,
   the run on *b* is right, and the run on *a* would charge a revoked value again. The action's record is the same in both. So it is when a later repair has replaced *b* before the take-back. The run on *b* is kept, nothing is sent, and a person is asked
   (`aRunEndsAlsoIfTheRevocationChangedTheSameValue`, which is expected to fail). To tell them apart, every draft, notice and amendment would have to carry the ruling that it comes from.
+- **Without the fix:** With the repair not voided, the test finds 998 owed for 0.

@@ -7,3 +7,5 @@
 **Fix.** The action's page opens the editor that `replace` uses, and the line has only what was changed.
 
 **Test.** `ConsoleTest`, which reads the line.
+
+**Without the fix.** With the whole input put in the line, the test fails.

@@ -8,3 +8,4 @@
 - **Costs.** Each new file is read once more, from the system's cache. Rot that an earlier release has already checksummed is still found only when its block is read.
 - **A race in the fix.** The store also throws a failed checkpoint's error at its next use. If that came first, the rot was taken for damage, and a lone replica stayed down.
   `RecoveryTest.aFileThatRotsBeforeItsSnapshotIsMadeAgainFromTheLog` timed out so once. The error itself now says that the file was a working one.
+  `HarmTest` asks both errors, and fails without that.

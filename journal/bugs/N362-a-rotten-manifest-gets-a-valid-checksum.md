@@ -6,3 +6,4 @@
 - **Fix.** Each checkpoint is opened for reading, and its manifest must name exactly its tables. Otherwise the replica opens again from the last one.
 - **Test.** `DamageTest.norForAManifestOfRocksDbThatEndsEarly`.
 - **Costs.** One opening of RocksDB for each checkpoint.
+- **Without the fix.** Without the check of the manifest, the test fails.

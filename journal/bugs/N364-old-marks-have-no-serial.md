@@ -6,3 +6,4 @@
 - **Fix.** Marks have version 2, and earlier ones prove nothing.
 - **Test.** `DiskRuleTest.theMarkOfAnEarlierReleaseProvesNothing`.
 - **Costs.** The first start after the upgrade is like one after a reboot: it needs every replica, or a resume.
+- **Without the fix.** With marks of version 1 accepted, the test finds the disk current.

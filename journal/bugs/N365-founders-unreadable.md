@@ -5,3 +5,4 @@
 - **Cause.** The new file was private to the folder's owner, as secrets are, and the nodes ran as another user.
 - **Fix.** It holds no secret, so everybody may read it. The error says what the file is.
 - **Test.** `FoundersTest.upNotesThem_andTheyCountWhileTheirDataExists`.
+- **Without the fix.** Without the change of permissions, the test fails.

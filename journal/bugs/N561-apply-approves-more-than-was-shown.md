@@ -8,3 +8,5 @@ An option for the count was the other way, but the plain command would have stay
 **Test.** `CommandsTest.anApprovalIsRefusedIfAColleagueHasAddedToThePlanSinceItWasShown`.
 
 **Limit.** A plan that was read elsewhere is approved as it is when the command starts.
+
+**Without the fix.** With the noted count ignored, the test fails.

@@ -1,6 +1,5 @@
 package dev.unpick.client.wire;
 
-import io.vertx.core.internal.VertxInternal;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.dns.AddressResolverOptions;
@@ -8,6 +7,7 @@ import io.vertx.core.file.FileSystemOptions;
 import io.vertx.core.http.HttpClient;
 import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.PoolOptions;
+import io.vertx.core.internal.VertxInternal;
 import io.vertx.core.net.AddressResolver;
 import io.vertx.core.net.PemTrustOptions;
 import io.vertx.core.net.SocketAddress;
@@ -41,8 +41,11 @@ public final class HttpClients {
     var closed = vertx.close().map(true).toCompletionStage().toCompletableFuture();
     if (!closed.completeOnTimeout(false, 2, TimeUnit.SECONDS).join()) {
       var internal = (VertxInternal) vertx;
-      for (var threads : List.of(internal.acceptorEventLoopGroup(), internal.nettyEventLoopGroup())) {
-        threads.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly(8, TimeUnit.SECONDS);
+      for (var threads :
+          List.of(internal.acceptorEventLoopGroup(), internal.nettyEventLoopGroup())) {
+        threads
+            .shutdownGracefully(0, 0, TimeUnit.SECONDS)
+            .awaitUninterruptibly(8, TimeUnit.SECONDS);
       }
     }
   }

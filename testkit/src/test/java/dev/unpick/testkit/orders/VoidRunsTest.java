@@ -7,6 +7,9 @@ import dev.unpick.core.inspect.Viewer;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
+import dev.unpick.model.history.PastRuns;
+import dev.unpick.model.history.Revised;
+import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.Selector;
 import dev.unpick.model.store.Archive;
@@ -15,6 +18,7 @@ import dev.unpick.model.view.AmendmentOrder;
 import dev.unpick.model.view.PatchOrder;
 import dev.unpick.model.view.TimeRange;
 import dev.unpick.testkit.TestCluster;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -244,15 +248,25 @@ final class VoidRunsTest {
   @Test
   void aRevisionNamesEachVoidRepairOnce() {
     ActionId charge = depot.charge("till", 5);
-    for (int round = 0; round < 8; round++) {
+    var given = new ArrayList<RepairView>();
+    for (int round = 0; round < 4; round++) {
       RepairView first = unpick.amend(Depot.change(charge, "amount", 10 + round));
       depot.reopen(unpick.amend(Depot.change(charge, "amount", 20 + round)));
       depot.reopen(first);
+      given.add(unpick.amend(Amendment.undo(charge)));
+      given.add(unpick.amend(Depot.change(charge, "amount", 30 + round)));
     }
+    given.reversed().forEach(depot::reopen);
 
     var archive = new Archive(unpick.cluster().group(charge.partition()).store());
-    assertThat(requireNonNull(archive.revised(charge.position())).revisions())
+    Revised revised = requireNonNull(archive.revised(charge.position()));
+    assertThat(revised.revisions())
         .allSatisfy(revision -> assertThat(revision.voids()).doesNotHaveDuplicates());
+    PastRuns past = PastRuns.of(revised);
+    for (Revision passedOver : revised.revisions().reversed()) {
+      past = past.without(passedOver);
+    }
+    assertThat(past.voids()).hasSameSizeAs(revised.revisions());
     depot.assertOwed(5);
   }
 
