@@ -67,6 +67,10 @@ A partition may lack any part of the repairs after the last that it knows to be 
 Several repairs in one epoch give a serial replay under the same rulings, but not always the same questions: an action in question keeps its last run, and
 the runs in between never happened there.
 
+Nor does it see an effect that one lost repair changed and another changed back. So a **probe** follows it (`Probes`): a plan with the revocations, reinstatements and verdicts
+of those repairs that no longer hold. A partition that went back asks about each step of every effect that the plan would change, and the plan is discarded.
+Approved repairs wait for it. To deposit each repair's effects with the coordinator was the other option, but every ordinary repair would have paid for that.
+
 ## What others have built on lost work
 
 Each setback says from which clock value on the partition may have lost actions, and always leads to a redo. In it, every partition reads its own history from there (`LossScan`).
@@ -87,6 +91,8 @@ has found the partition's last stamp in its own (`Vetting`, `Tenures`). Each rep
 
 If either is unknown, the coordinator reads that partition's log, merges the changes that it lacks, and replaces every copy with the result. Where both
 histories changed one principal, the stricter state wins. Drafts whose epochs collide start again. Each lost repair gets a record that says so.
+
+A repair that is open here and has ended there gets the order `lost` too. If it was approved it is published again, but leaves the revocations as the log has them.
 
 Giving the lost orders again was the other option. The log does not have a plan's range, and an unblock would have covered the work since.
 

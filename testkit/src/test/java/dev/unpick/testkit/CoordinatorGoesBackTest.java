@@ -3,10 +3,12 @@ package dev.unpick.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import dev.unpick.model.ActionId;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Ruling;
+import dev.unpick.model.store.Archive;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -85,6 +87,26 @@ final class CoordinatorGoesBackTest {
 
     unpick.revoke("first");
     assertBothHold("a2b");
+  }
+
+  @Test
+  void aPlanWhoseApprovalWasLostIsNoPlanAnyMore() {
+    ActionId sale =
+        new ActionId(
+            shop.till.number(), new Archive(shop.till.store()).actions(0, 1).getFirst().position());
+    RepairView plan =
+        unpick.order(
+            new Control.Amend(unpick.author(), null, List.of(Ruling.Verdict.cancel(sale)), false));
+    unpick.await(plan, RepairView.State.PLANNED);
+    point = shop.coordinator.point();
+    unpick.apply(plan);
+    resume();
+    assertBothHold("12b");
+
+    assertThat(unpick.show(plan).state()).isEqualTo(RepairView.State.DONE);
+    assertThat(unpick.show(plan).orders().getLast().command()).isEqualTo("lost");
+    unpick.finish(unpick.order(new Control.Reopen(unpick.author(), plan.id())));
+    assertBothHold("a12b");
   }
 
   @Test

@@ -11,10 +11,14 @@ import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.codec.Codec;
+import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Ruling;
+import dev.unpick.model.store.Archive;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
+import dev.unpick.model.view.Decision;
 import dev.unpick.model.view.DecisionFilter;
+import dev.unpick.model.view.DecisionOrder;
 import dev.unpick.model.view.Page;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Field;
@@ -194,17 +198,76 @@ final class LostRepairTest {
   }
 
   @Test
-  void aVoidThatLeftBetweenTwoLostRepairsIsMadeUpForOrAskedAbout() {
+  void aVoidThatLeftBetweenTwoLostRepairsIsAskedAbout_andMadeUpFor() {
     Group.Point point = shop.ledger.point();
     unpick.revoke("bot");
     RepairView reinstatement = withhold(new Control.Reinstate(unpick.author(), "bot", false));
     resume(shop.ledger, point);
-
     unpick.apply(reinstatement);
+    assertBothHold("aPb");
+
+    answer("happened"); // The void.
+    answer("lost"); // The new payment.
+
+    assertThat(unpick.receivers().standing(TillAndLedger.PAYMENT)).hasSize(1);
+    assertThat(causes()).isEmpty();
+    assertThat(unpick.repairs().getLast().state()).isEqualTo(RepairView.State.DISCARDED);
+    shop.sell("bot", "c");
+    assertBothHold("aPbc");
+  }
+
+  @Test
+  void aLaterRevocationVoidsTheBookingThatALostReinstatementHadMade() {
+    Group.Point point = shop.ledger.point();
+    unpick.revoke("bot");
+    unpick.reinstate("bot");
+    resume(shop.ledger, point);
+    answer("happened");
+    answer("happened");
+
+    unpick.revoke("bot");
+
+    assertThat(unpick.receivers().standing(TillAndLedger.PAYMENT)).isEmpty();
+  }
+
+  @Test
+  void soIsOneBetweenAnUndoAndItsReopening() {
+    Group.Point point = shop.ledger.point();
+    unpick.finish(unpick.order(new Control.Reopen(unpick.author(), undoThePayment().id())));
+
+    resume(shop.ledger, point);
 
     assertBothHold("aPb");
-    int standing = unpick.receivers().standing(TillAndLedger.PAYMENT).size();
-    KnownBug.stillBreaks(() -> assertThat(standing + causes().size()).isOne());
+    assertThat(causes()).singleElement().asString().startsWith("outcome-unknown");
+  }
+
+  @Test
+  void andOneBetweenTwoAmendments() {
+    Group.Point point = shop.ledger.point();
+    unpick.decide(Ruling.Verdict.amend(payment(), "{\"item\":\"Q\"}"));
+    unpick.decide(Ruling.Verdict.amend(payment(), "{\"item\":\"P\"}"));
+
+    resume(shop.ledger, point);
+
+    assertBothHold("aPb");
+    KnownBug.stillBreaks(() -> assertThat(causes()).isNotEmpty());
+  }
+
+  private RepairView undoThePayment() {
+    return unpick.decide(Ruling.Verdict.cancel(payment()));
+  }
+
+  private ActionId payment() {
+    Action call = new Archive(shop.ledger.store()).actions(0, 2).getLast();
+    return new ActionId(shop.ledger.number(), call.position());
+  }
+
+  private void answer(String choice) {
+    unpick.advance(Duration.ofSeconds(2));
+    var inspector = unpick.cluster().inspector(Viewer.operator("operator"));
+    Decision open = Page.all(paging -> inspector.decisions(DecisionFilter.OPEN, paging)).getFirst();
+    inspector.decide(DecisionOrder.of(choice, "checked", List.of(open.id())).asSeen(open.seen()));
+    unpick.advance(Duration.ofSeconds(2));
   }
 
   @Test

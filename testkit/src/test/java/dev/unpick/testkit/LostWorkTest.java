@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.core.Settings;
 import dev.unpick.core.inspect.Viewer;
+import dev.unpick.knownbugs.KnownBug;
+import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Outcome;
+import dev.unpick.model.history.Ruling;
 import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.Page;
 import dev.unpick.sdk.Context;
@@ -34,6 +37,7 @@ final class LostWorkTest {
   private static final Endpoint<Sum> SELL = new Endpoint<>("shop", "sell", Sum.class, "account");
   private static final Endpoint<Sum> CLAIM = new Endpoint<>("shop", "claim", Sum.class, "account");
   private static final Endpoint<Sum> PAY = new Endpoint<>("shop", "pay", Sum.class, "account");
+  private static final Endpoint<Sum> SWIPE = new Endpoint<>("shop", "swipe", Sum.class, "account");
   private static final Endpoint<Sum> POST = new Endpoint<>("bank", "post", Sum.class, "account");
   private static final Endpoint<Sum> BILL = new Endpoint<>("bank", "bill", Sum.class, "account");
   private static final Endpoint<Sum> RELAY = new Endpoint<>("bank", "relay", Sum.class, "account");
@@ -41,6 +45,10 @@ final class LostWorkTest {
   private static final EffectKind<Sum> POSTING =
       EffectKind.into(POST, "posting").reversedBy(sum -> new Sum(sum.account, -sum.amount));
   private static final EffectKind<Sum> WIRE = EffectKind.through("wires", "wire", Sum.class);
+
+  private static final EffectKind<Sum> CHARGE =
+      EffectKind.through("cards", "charge", Sum.class)
+          .reversedBy(sum -> new Sum(sum.account, -sum.amount));
 
   private final TestCluster unpick =
       TestCluster.of(
@@ -50,6 +58,8 @@ final class LostWorkTest {
                       .tables(PRICES)
                       .effect(POSTING)
                       .effect(WIRE)
+                      .effect(CHARGE)
+                      .handler(Handler.of(SWIPE, 1, (c, sum) -> c.effect("c", CHARGE, "r", sum)))
                       .handler(Handler.of(SELL, 1, (c, sum) -> c.effect("p", POSTING, "r", sum)))
                       .handler(Handler.of(CLAIM, 1, (c, sum) -> c.call("relay", RELAY, sum)))
                       .handler(Handler.of(PAY, 1, (c, sum) -> c.effect("w", WIRE, "r", sum)))
@@ -250,6 +260,24 @@ final class LostWorkTest {
 
     assertThat(causes()).hasSize(1);
     assertThat(unpick.receivers().log()).hasSize(10);
+  }
+
+  @Test
+  void aLostOrderThatIsGivenAgainRefundsNobodyTwice() {
+    ActionId swipe = unpick.as("clerk").call(SWIPE, new Sum("ann", 50)).action();
+    unpick.advance(Duration.ofSeconds(1));
+    Group coordinator = unpick.cluster().coordinator();
+    Group.Point orders = coordinator.point();
+    Group.Point point = shop.point();
+    unpick.decide(Ruling.Verdict.cancel(swipe));
+    assertThat(unpick.receivers().log()).hasSize(2);
+    coordinator.resumeFrom(orders);
+    coordinator.start();
+    resume(shop, point);
+
+    unpick.decide(Ruling.Verdict.cancel(swipe));
+
+    KnownBug.stillBreaks(() -> assertThat(unpick.receivers().log()).hasSize(2));
   }
 
   private void call(String principal, Endpoint<Sum> endpoint, long amount) {

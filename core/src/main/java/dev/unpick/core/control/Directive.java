@@ -92,6 +92,7 @@ public record Directive(
    * @param shaken those of which it takes back only some rulings. Null for none
    * @param revokesToo set if either is because it revokes an author
    * @param redo null unless it also does earlier repairs again, whose rulings then come first
+   * @param probe null unless it only looks for the effects that lost repairs had changed back here
    */
   public record Brief(
       long repair,
@@ -105,11 +106,20 @@ public record Directive(
       @Nullable List<Long> takenBack,
       @Nullable List<Long> shaken,
       @Nullable Boolean revokesToo,
-      @Nullable Redo redo) {
+      @Nullable Redo redo,
+      @Nullable Probe probe) {
     public int first() {
       return from == null ? 0 : from;
     }
   }
+
+  /**
+   * Asks about the effects that its plan would change.
+   *
+   * @param redo the repair that has done the lost ones again
+   * @param lastClock the lost history had none of the later actions that are here
+   */
+  public record Probe(long redo, long lastClock) {}
 
   /**
    * Some partition may have lost what was published from an epoch on.

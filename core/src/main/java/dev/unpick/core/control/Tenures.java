@@ -13,8 +13,13 @@ import java.util.Objects;
 
 /** A group's leaders so far, and how much of each one's work is in this history. */
 public final class Tenures {
-  private record End(long batch, long lastEpoch) {
-    static final End UNKNOWN = new End(-1, 0);
+  /** How far the coordinator's numbers have got. A partition has none. */
+  public record Issued(long lastEpoch, long lastRepair) {
+    public static final Issued NONE = new Issued(0, 0);
+  }
+
+  private record End(long batch, Issued issued) {
+    static final End UNKNOWN = new End(-1, Issued.NONE);
   }
 
   private final Staging staging;
@@ -23,7 +28,7 @@ public final class Tenures {
   private final long own;
   private boolean stamped;
 
-  public Tenures(Staging staging, int space, long term, long lastEpoch, long now) {
+  public Tenures(Staging staging, int space, long term, Issued issued, long now) {
     this.staging = staging;
     ended =
         staging.shelf(
@@ -31,12 +36,16 @@ public final class Tenures {
             '<',
             tenure -> Keys.of(tenure.longValue()),
             new Codec<>(
-                (out, end) -> out.number(end.batch).number(end.lastEpoch),
-                in -> new End(in.number(), in.number())));
+                (out, end) ->
+                    out.number(end.batch)
+                        .number(end.issued.lastEpoch)
+                        .number(end.issued.lastRepair),
+                in ->
+                    new End(in.number(), new Issued(in.number(), in.hasMore() ? in.number() : 0))));
     latest =
         staging.register(
             space, '>', new Codec<>(Encoder::signed, Decoder::signed), Stamp.NONE.tenure());
-    ended.putLazily(latest.get(), new End(staging.store().lastBatch(), lastEpoch));
+    ended.putLazily(latest.get(), new End(staging.store().lastBatch(), issued));
     own = Hashes.of(Hashes.of(0, term), now);
     latest.setLazily(own);
   }
@@ -58,15 +67,15 @@ public final class Tenures {
     return stamp.tenure() == own || stamp.batch() <= endOf(stamp).batch;
   }
 
-  /** The epochs up to this are the same here as in the history of a stamp. */
-  public long sharedEpochs(Stamp stamp) {
-    return endOf(stamp).lastEpoch;
+  /** The epochs and repairs up to these are the same here as in the history of a stamp. */
+  public Issued shared(Stamp stamp) {
+    return endOf(stamp).issued;
   }
 
   /** All that is left of a lost stamp's history has been taken over. */
   public void adopt(Stamp stamp) {
     if (!includes(stamp)) {
-      ended.put(stamp.tenure(), new End(stamp.batch(), sharedEpochs(stamp)));
+      ended.put(stamp.tenure(), new End(stamp.batch(), shared(stamp)));
     }
   }
 

@@ -132,7 +132,15 @@ final class Briefs {
                 source.id,
                 withRedone().anyMatch(each -> !each.rulingsOf(Ruling.Reinstate.class).isEmpty()),
                 repair.redo.mayHaveLeft(),
-                repair.redo.lostAfter()));
+                repair.redo.lostAfter()),
+        probeOf(partition));
+  }
+
+  private Directive.@Nullable Probe probeOf(int partition) {
+    Repair after = repair.probesAfter == 0 ? null : docket.findOrThrow(repair.probesAfter);
+    return after == null || after.redo == null || !after.redo.losses().containsKey(partition)
+        ? null
+        : new Directive.Probe(after.id, after.redo.losses().get(partition));
   }
 
   private Stream<Repair> withRedone() {

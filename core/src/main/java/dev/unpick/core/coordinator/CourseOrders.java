@@ -49,6 +49,7 @@ final class CourseOrders {
   }
 
   Repair approve(Repair repair, @Nullable Long limit, Control.Author author, long now) {
+    require(repair.probesAfter == 0, Problem.CONFLICT, "Plan " + repair.id + " is only a probe");
     require(
         repair.cascades.isEmpty(),
         Problem.CONFLICT,

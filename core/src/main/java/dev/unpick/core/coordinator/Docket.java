@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The repairs, and whose turn it is: one publishes at a time, and plans are drafted in between. */
@@ -292,7 +293,7 @@ final class Docket {
     close(repair);
   }
 
-  private void close(Repair repair) {
+  void close(Repair repair) {
     amend().open.remove(repair.id);
     amend().approved.remove(repair.id);
     open.remove(repair.id);
@@ -355,12 +356,22 @@ final class Docket {
 
   private boolean isPlansTurn() {
     Repair next = applying();
-    return (next == null || next.order == 0) && plansTurn.get().precedes(books().lastOrder + 1);
+    return (next == null || next.order == 0)
+        && (plansTurn.get().precedes(books().lastOrder + 1) || !probes().isEmpty());
   }
 
   /** The unapproved repairs that are drafted whenever none is publishing. */
   private List<Repair> plans() {
-    return open.values().stream().filter(repair -> !isApproved(repair)).limit(MAX_PLANS).toList();
+    return Stream.concat(probes().stream(), open.values().stream())
+        .filter(repair -> !isApproved(repair))
+        .distinct()
+        .limit(MAX_PLANS)
+        .toList();
+  }
+
+  /** They go first, since a repair could hide what they look for, or send under a lost key. */
+  private List<Repair> probes() {
+    return open.values().stream().filter(repair -> repair.probesAfter != 0).toList();
   }
 
   private void keepDrafts(Predicate<Repair> kept) {

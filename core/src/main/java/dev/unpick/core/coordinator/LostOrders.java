@@ -3,6 +3,7 @@ package dev.unpick.core.coordinator;
 import dev.unpick.core.control.Directive;
 import dev.unpick.core.control.Lineage;
 import dev.unpick.core.control.Report;
+import dev.unpick.core.control.Tenures;
 import dev.unpick.core.revocation.PrincipalState;
 import dev.unpick.model.api.Control;
 import java.util.HashSet;
@@ -37,7 +38,7 @@ final class LostOrders {
    * No epoch above the shared ones means the same in both histories. Returns whether one that does
    * not go on here may have published something, which other partitions may lack.
    */
-  boolean takeOverNumbers(int partition, long sharedEpochs) {
+  boolean takeOverNumbers(int partition, Tenures.Issued common) {
     Directive.Standing theirs = footing.standing();
     var publishing = new HashSet<Long>();
     report.drafts().stream()
@@ -46,10 +47,16 @@ final class LostOrders {
     boolean published = theirs.lastDone() > docket.books().lastDone;
     report.withheld().forEach(this::keepWithheld);
     for (Repair repair : docket.open()) {
+      if (repair.id <= Math.min(common.lastRepair(), footing.obeyed().mark())
+          && !theirs.openRepairs().contains(repair.id)) {
+        noteEnd(repair, common);
+      }
+    }
+    for (Repair repair : docket.open()) {
       if (repair.epoch == 0 || repair.epoch > theirs.lastEpoch()) {
         continue;
       }
-      boolean shared = repair.epoch <= sharedEpochs;
+      boolean shared = repair.epoch <= common.lastEpoch();
       if (goesOn(repair, shared)) {
         publishing.remove(repair.epoch);
       } else if (repair.mayHavePublished() || (repair.order != 0 && shared)) {
@@ -67,6 +74,24 @@ final class LostOrders {
     books.followUpsTaken.merge(partition, report.firstFollowUp(), Math::max);
     recordUpTo(footing.obeyed().mark());
     return published || !publishing.isEmpty();
+  }
+
+  /** One that is open here has ended in the lost history, and later ones may have followed it. */
+  private void noteEnd(Repair repair, Tenures.Issued common) {
+    if (repair.endedBefore || report.withheld().contains(repair.id)) {
+      return;
+    }
+    repair.record("lost", AUTHOR, now);
+    if (docket.isApproved(repair)) {
+      repair.endedBefore = true;
+      docket.save(repair);
+    } else if (footing.standing().lastDone() < repair.epoch && repair.epoch <= common.lastEpoch()) {
+      docket.discard(repair);
+    } else {
+      repair.epoch = 0;
+      repair.doneMicros = now;
+      docket.close(repair);
+    }
   }
 
   /** Its limit may be lost, and its effects can no longer be counted, so a person must look. */

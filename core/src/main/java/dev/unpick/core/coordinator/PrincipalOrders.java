@@ -194,7 +194,7 @@ final class PrincipalOrders {
           other.rulingsOf(Ruling.Revoke.class).stream()
               .anyMatch(revocation -> revocation.principal().equals(principal));
       require(
-          !revokes || docket.isApproved(other),
+          !revokes || docket.isApproved(other) || other.isAutomatic(),
           Problem.CONFLICT,
           "Repair " + other.id + " plans to revoke " + principal + ". Apply or discard it first");
     }

@@ -60,6 +60,14 @@ final class Repair {
   /** The repairs that have done it again. */
   List<Long> redoneBy = new ArrayList<>();
 
+  /**
+   * It has ended once, in a lost history. The revocation log has what it did, and what followed.
+   */
+  boolean endedBefore;
+
+  /** For a {@linkplain Probes probe}, the redo that it follows. Otherwise 0. */
+  long probesAfter;
+
   /** The stopped repair that this one reverses, or 0. */
   long takesBack;
 

@@ -24,6 +24,9 @@ final class RevocationDelta {
   RevocationDelta(Repair repair, boolean withheld, Revocations before, Reinstated earlier) {
     this.repair = repair;
     this.withheld = withheld;
+    if (repair.endedBefore) {
+      return;
+    }
     for (Ruling.OnPrincipal ruling : repair.rulingsOf(Ruling.OnPrincipal.class)) {
       String name = ruling.principal();
       PrincipalState state = states.computeIfAbsent(name, before::of);

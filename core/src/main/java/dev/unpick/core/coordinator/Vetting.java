@@ -7,6 +7,7 @@ import dev.unpick.core.link.Frame;
 import dev.unpick.core.link.Post;
 import dev.unpick.core.link.Witness;
 import dev.unpick.core.revocation.PrincipalState;
+import dev.unpick.core.revocation.Revocations;
 import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.Catalog;
@@ -56,7 +57,8 @@ final class Vetting {
     witness = new Witness(staging, post);
     this.docket = docket;
     this.post = post;
-    tenures = new Tenures(staging, Spaces.CONTROL, term, docket.books().lastEpoch, now);
+    var issued = new Tenures.Issued(docket.books().lastEpoch, docket.books().lastRepair);
+    tenures = new Tenures(staging, Spaces.CONTROL, term, issued, now);
     setbacks = staging.shelf(Spaces.CONTROL, '^', id -> Keys.of(id.longValue()), Codec.NUMBER);
     lostRevocations = new LostRevocations(staging, docket.revocations());
   }
@@ -137,17 +139,21 @@ final class Vetting {
     long lastDone = docket.books().lastDone;
     boolean published = false;
     if (isAhead(survey.footing)) {
-      published = lost.takeOverNumbers(partition, tenures.sharedEpochs(survey.footing.obeyed()));
+      published = lost.takeOverNumbers(partition, tenures.shared(survey.footing.obeyed()));
       tenures.adopt(survey.footing.obeyed());
     }
+    Revocations before = docket.revocations().current();
     List<PrincipalState> changed = survey.log.merge(survey.footing.digest());
     lost.takeOverRevocations(changed);
-    Repair applying = docket.applying();
-    if (published || (!changed.isEmpty() && applying != null && applying.redo != null)) {
+    // Gossip may have brought this partition the revocations of repairs that it has not seen.
+    boolean revoked =
+        changed.stream()
+            .anyMatch(state -> !state.inForce().equals(before.of(state.principal()).inForce()));
+    if (published || revoked) {
       redos.begin(
           lastDone + 1,
           changed.stream().map(PrincipalState::principal).toList(),
-          lastDone < docket.books().lastDone,
+          revoked || lastDone < docket.books().lastDone,
           Map.of(),
           now);
     }

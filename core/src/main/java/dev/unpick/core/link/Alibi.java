@@ -45,7 +45,7 @@ public final class Alibi {
     heeded = staging.register(Spaces.PACKETS, 'D', Codec.NUMBER, 0L);
     this.post = post;
     this.clock = clock;
-    tenures = new Tenures(staging, Spaces.PACKETS, term, 0, now);
+    tenures = new Tenures(staging, Spaces.PACKETS, term, Tenures.Issued.NONE, now);
     setbacks = staging.register(Spaces.PACKETS, 'S', Codec.NUMBER, 0L);
     admitted = staging.shelf(Spaces.PACKETS, 'h', group -> Keys.of(group.longValue()), Stamp.CODEC);
   }

@@ -58,7 +58,8 @@ final class Rulings {
             'b',
             Codec.json(Directive.Brief.class),
             new Directive.Brief(
-                0, 0, 0, List.of(), List.of(), List.of(), List.of(), null, null, null, null, null));
+                0, 0, 0, List.of(), List.of(), List.of(), List.of(), null, null, null, null, null,
+                null));
     verdicts = staging.shelf(space, RulingSet.VERDICTS, Keys::of, HistoryCodec.VERDICTS);
     verdictCount = staging.register(space, 'V', Codec.NUMBER, 0L);
     index();
@@ -76,6 +77,10 @@ final class Rulings {
   Map<Integer, Long> lostAfter() {
     Directive.Redo redo = brief.get().redo();
     return redo == null || redo.lostAfter() == null ? Map.of() : redo.lostAfter();
+  }
+
+  Directive.@Nullable Probe probe() {
+    return brief.get().probe();
   }
 
   /** 0 until the coordinator's brief arrives. */
@@ -128,7 +133,8 @@ final class Rulings {
             next.takenBack(),
             next.shaken(),
             next.revokesToo(),
-            next.redo()));
+            next.redo(),
+            next.probe()));
     index();
   }
 

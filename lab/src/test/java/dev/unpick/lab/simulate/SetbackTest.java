@@ -23,6 +23,7 @@ import java.util.TreeSet;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Partitions lose any part of a few repairs, and end as they would have without that. */
 final class SetbackTest {
@@ -65,11 +66,32 @@ final class SetbackTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void rowsAndStatusesEndAsWithoutTheLoss(long seed) {
-    var lossless = new Story(seed);
-    var lossy = new Story(seed);
+    var lossless = new Story(seed, seed % 2 == 1, ALLOWED);
+    var lossy = new Story(seed, seed % 2 == 1, ALLOWED);
 
     lossy.goBack();
 
+    assertSameEnds(lossless, lossy);
+  }
+
+  /**
+   * Only who is revoked outlasts the coordinator's record, in a partition that has lost nothing.
+   */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  @ValueSource(longs = {32, 47, 73, 80, 181}) // Few seeds take over a lagging partition first.
+  void alsoIfTheCoordinatorGoesBackToo(long seed) {
+    Set<Feature> features = EnumSet.copyOf(ALLOWED);
+    features.removeAll(Set.of(Feature.DECISIONS, Feature.AMENDMENTS));
+    var lossless = new Story(seed, true, features);
+    var lossy = new Story(seed, true, features);
+
+    lossy.goBackWithTheCoordinator();
+
+    assertSameEnds(lossless, lossy);
+  }
+
+  private static void assertSameEnds(Story lossless, Story lossy) {
     Map<String, Object> right = lossless.end();
     Map<String, Object> found = lossy.end();
     var names = new TreeSet<>(right.keySet());
@@ -89,11 +111,10 @@ final class SetbackTest {
     private final Operator operator;
     private final Map<Integer, List<Group.Point>> points = new HashMap<>();
 
-    Story(long seed) {
+    Story(long seed, boolean manyRepairs, Set<Feature> allowed) {
       dice = new Dice(seed, "setback");
       Set<Feature> features = Feature.draw(new Dice(seed, "features"));
-      features.retainAll(ALLOWED);
-      boolean manyRepairs = seed % 2 == 1;
+      features.retainAll(allowed);
       if (manyRepairs) {
         features.removeAll(ASKING);
       }
@@ -125,7 +146,7 @@ final class SetbackTest {
       clients.stop();
       cluster.timeline().runFor(Duration.ofSeconds(2));
       cluster.settle();
-      cluster.partitions().forEach(group -> note(group.number()));
+      cluster.groups().forEach(group -> note(group.number()));
       cluster.onCommit(
           (group, batch) -> {
             note(group);
@@ -168,6 +189,23 @@ final class SetbackTest {
         cluster.timeline().runFor(Duration.ofMillis(dice.below(30)));
         dice.pick(cluster.groups()).restart();
       }
+    }
+
+    void goBackWithTheCoordinator() {
+      comeToRest();
+      var groups = new ArrayList<>(cluster.groups());
+      Group survivor = dice.pick(cluster.partitions());
+      for (Group group : groups) {
+        group.stop(0);
+        if (group == cluster.coordinator() || (group != survivor && dice.percent(70))) {
+          group.goBackTo(dice.pick(points.get(group.number())));
+        }
+      }
+      while (!groups.isEmpty()) {
+        cluster.timeline().runFor(Duration.ofMillis(dice.oneOf(0, 5, 300)));
+        groups.remove(dice.below(groups.size())).start();
+      }
+      cluster.timeline().runFor(Duration.ofSeconds(5));
     }
 
     private void comeToRest() {
