@@ -47,7 +47,9 @@ record Family(Book book, Reconciler reconciler) {
 
   /** The other entries that have yet to do something about an entry's message. */
   List<Entry> rivalsOf(Entry entry) {
-    return of(entry).stream().filter(it -> hasWork(it) && isOneMessage(entry, it)).toList();
+    return entry.held == null
+        ? List.of()
+        : of(entry).stream().filter(it -> hasWork(it) && isOneMessage(entry, it)).toList();
   }
 
   /** The entry whose correction of an entry's message is under way, or else itself. */

@@ -87,7 +87,7 @@ public final class Outbox {
   private final LostSteps lostSteps;
   private final Questions questions;
   private final Resolver resolver;
-  private final Offshoots offshoots;
+  private final Changes changes;
   private final EarlierCorrections earlierCorrections;
   private final SteadyClock clock;
   private final Rounds rounds;
@@ -121,7 +121,7 @@ public final class Outbox {
             releasedEpoch,
             awaitingResults);
     mailboxes = new Mailboxes(staging, post, partition);
-    offshoots = new Offshoots(book, listings, reconciler);
+    var offshoots = new Offshoots(book, listings, reconciler);
     var news = new LateNews(settings.cluster(), book, mailboxes, reconciler, offshoots, writeOffs);
     var handovers =
         new Handovers(settings.cluster(), kinds, book, listings, reconciler, offshoots, results);
@@ -143,6 +143,8 @@ public final class Outbox {
     clock = new SteadyClock(staging);
     var operations = new Operations(settings, book, kinds, reconciler, host);
     lostSteps = new LostSteps(kinds, reconciler, operations);
+    changes =
+        new Changes(partition, book, listings, kinds, reconciler, offshoots, lostSteps, clock);
     dispatcher =
         new Dispatcher(
             settings,
@@ -244,53 +246,16 @@ public final class Outbox {
     for (Run.Effect old : before) {
       Run.Effect right = fresh.remove(old.name());
       if (!old.equals(right)) {
-        revise(action, old, right, repair, epoch, now);
+        changes.revise(action, old, right, repair, epoch, now);
       }
     }
-    fresh.values().forEach(right -> revise(action, null, right, repair, epoch, now));
-  }
-
-  private void revise(
-      Action action,
-      Run.@Nullable Effect before,
-      Run.@Nullable Effect after,
-      long repair,
-      long epoch,
-      long now) {
-    Run.Effect subject = Objects.requireNonNull(before == null ? after : before);
-    Entry entry = book.spelledOut(id(action.position(), subject.name()), before);
-    lostSteps.beforeChange(entry, clock.read(now));
-    entry.key = action.key();
-    entry.wanted = after;
-    entry.epoch = epoch;
-    entry.holder = 0;
-    entry.askAgainIfLeft();
-    entry.moved = "";
-    if (before == null) {
-      entry.newAsOfMicros = action.wallMicros();
-      if (isLate(action, subject, now) && !entry.isLeftAlone()) {
-        entry.question = Cause.LATE;
-      }
-    }
-    listings.open(entry, repair, subject);
-    offshoots.reopen(entry, repair, clock.read(now));
-    reconciler.reconcile(entry, clock.read(now));
-  }
-
-  private boolean isLate(Action action, Run.Effect effect, long now) {
-    return kinds.isLate(action.position(), effect, now - action.wallMicros());
+    fresh.values().forEach(right -> changes.revise(action, null, right, repair, epoch, now));
   }
 
   /** What publishing one changed, new or vanished effect would mean now. Changes nothing. */
   public Tally.Outside forecast(
       Action action, Run.@Nullable Effect before, Run.@Nullable Effect after, long now) {
-    Run.Effect subject = Objects.requireNonNull(before == null ? after : before);
-    return new Forecast(book, kinds, reconciler)
-        .of(
-            id(action.position(), subject.name()),
-            before,
-            after,
-            before == null && isLate(action, subject, now));
+    return changes.forecast(action, before, after, now);
   }
 
   /**
@@ -363,13 +328,7 @@ public final class Outbox {
       Run.@Nullable Effect meanwhile,
       long repair,
       long now) {
-    Run.Effect subject = Objects.requireNonNull(stands == null ? meanwhile : stands);
-    Entry entry = book.spelledOut(id(action.position(), subject.name()), stands);
-    if (entry.stage == Stage.SETTLED && !entry.isLeftAlone() && entry.listing(repair) == null) {
-      entry.key = action.key();
-      listings.open(entry, repair, subject);
-      lostSteps.askAboutDetour(entry, meanwhile, clock.read(now));
-    }
+    changes.mayHaveChangedBack(action, stands, meanwhile, repair, now);
   }
 
   /** A partition of the service may have lost its part of the netting of the epochs up to one. */

@@ -1,0 +1,106 @@
+package dev.unpick.core.outbox;
+
+import dev.unpick.model.ActionId;
+import dev.unpick.model.api.EffectId;
+import dev.unpick.model.api.Tally;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Run;
+import dev.unpick.sdk.Compensation;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** What a repair's change to one effect does to its entry, or would do. It is given wall time. */
+record Changes(
+    int partition,
+    Book book,
+    Listings listings,
+    Kinds kinds,
+    Reconciler reconciler,
+    Offshoots offshoots,
+    LostSteps lostSteps,
+    SteadyClock clock) {
+  void revise(
+      Action action,
+      Run.@Nullable Effect before,
+      Run.@Nullable Effect after,
+      long repair,
+      long epoch,
+      long now) {
+    Run.Effect subject = Objects.requireNonNull(before == null ? after : before);
+    Entry entry = book.spelledOut(idOf(action, subject), before);
+    lostSteps.beforeChange(entry, clock.read(now));
+    entry.key = action.key();
+    entry.wanted = after;
+    entry.epoch = epoch;
+    entry.holder = 0;
+    entry.askAgainIfLeft();
+    entry.moved = "";
+    if (before == null) {
+      entry.newAsOfMicros = action.wallMicros();
+      if (isLate(action, subject, now) && !entry.isLeftAlone()) {
+        entry.question = Cause.LATE;
+      }
+    }
+    listings.open(entry, repair, subject);
+    offshoots.reopen(entry, repair, clock.read(now));
+    reconciler.reconcile(entry, clock.read(now));
+  }
+
+  private boolean isLate(Action action, Run.Effect effect, long now) {
+    return kinds.isLate(action.position(), effect, now - action.wallMicros());
+  }
+
+  /** See {@link Outbox#mayHaveChangedBack}. */
+  void mayHaveChangedBack(
+      Action action,
+      Run.@Nullable Effect stands,
+      Run.@Nullable Effect meanwhile,
+      long repair,
+      long now) {
+    Run.Effect subject = Objects.requireNonNull(stands == null ? meanwhile : stands);
+    Entry entry = book.spelledOut(idOf(action, subject), stands);
+    if (entry.stage == Stage.SETTLED && !entry.isLeftAlone() && entry.listing(repair) == null) {
+      entry.key = action.key();
+      listings.open(entry, repair, subject);
+      lostSteps.askAboutDetour(entry, meanwhile, clock.read(now));
+    }
+  }
+
+  /** Changes nothing. */
+  Tally.Outside forecast(
+      Action action, Run.@Nullable Effect before, Run.@Nullable Effect after, long now) {
+    Run.Effect subject = Objects.requireNonNull(before == null ? after : before);
+    EffectId id = idOf(action, subject);
+    Entry entry = book.find(id);
+    Run.Effect held = entry == null || entry.implied ? before : entry.held;
+    Operation operation = entry == null ? null : entry.operation;
+    if (entry != null && operation != null) {
+      Entry carrier = reconciler.carrierOf(entry);
+      boolean inDoubt = Objects.requireNonNull(carrier.operation).mayHaveArrived();
+      if (inDoubt && carrier.operation.cause != null) {
+        return new Tally.Outside(0, 0, 0, 1);
+      }
+      held = inDoubt || carrier.stage == Stage.IN_FLIGHT ? operation.target : held;
+    }
+    if (Objects.equals(held, after)) {
+      return new Tally.Outside(1, 0, 0, 0);
+    }
+    if (entry != null && (entry.isLeftAlone() || entry.isUnsure())) {
+      return new Tally.Outside(0, 0, 0, 1);
+    }
+    if (held == null) {
+      boolean late =
+          before == null ? isLate(action, subject, now) : entry != null && entry.question != null;
+      return late ? new Tally.Outside(0, 0, 0, 1) : new Tally.Outside(0, 1, 0, 0);
+    }
+    Entry holder = entry == null ? new Entry(id) : entry;
+    Compensation<?> compensation = kinds.compensationOf(holder.holding(held));
+    return compensation == null || compensation instanceof Compensation.None
+        ? new Tally.Outside(0, 0, 0, 1)
+        : new Tally.Outside(0, 0, 1, 0);
+  }
+
+  private EffectId idOf(Action action, Run.Effect effect) {
+    return new EffectId(new ActionId(partition, action.position()), effect.name());
+  }
+}
