@@ -20,6 +20,17 @@ record Intrusions(Sql sql, String service) {
   void watch(String table) throws SQLException {
     // In the service's schema, so that a dump of that alone is whole.
     String function = Sql.quote(service) + "._recopy";
+    // A role that may only write rows, as a second mirror's may, leaves this to the owner's.
+    String owned =
+        """
+        select 1 from pg_class where oid = to_regclass(?) and pg_has_role(relowner, 'usage')
+          and coalesce(
+            has_function_privilege(to_regprocedure(?), 'execute'),
+            has_schema_privilege(relnamespace, 'create'))
+        """;
+    if (sql.texts(owned, table, function + "()").isEmpty()) {
+      return;
+    }
     if (sql.texts("select 1 where to_regprocedure(?) is not null", function + "()").isEmpty()) {
       sql.run(
           """
