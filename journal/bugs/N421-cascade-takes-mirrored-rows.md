@@ -12,4 +12,4 @@ So the mirror also compares what the statement named with what PostgreSQL counts
 
 **Tests.** `MirrorTest.aRowThatMovesAwayFromADeletedParentKeepsItsOwnChildren`, `aDeletionWaitsWhileItWouldTakeAMirroredRowWithIt`.
 
-**Cost.** Two small queries for each page that has rows. The second check needs `track_counts`, which is on unless autovacuum has been given up.
+**Cost.** Three or four small queries for each page that has rows. The second check needs `track_counts`, which is on unless autovacuum has been given up.

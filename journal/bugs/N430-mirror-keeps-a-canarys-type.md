@@ -4,8 +4,7 @@
 
 **Cause.** A node describes its own jar. The mirror made a column from that, and later checked only its name.
 
-**Fix.** It compares types too, changes a column that has the wrong one, and copies again. A running mirror asks for the schema when a field first comes in a row, since its release is active by then.
-A type that no mirror makes is the user's choice, and stays.
+**Fix.** It notes types too, changes a column whose field has another, and copies again. A running mirror asks for the schema when a field first comes in a row, since its release is active by then.
 
 **Test.** `MirrorTest.aColumnFromAReleaseThatNeverBecameActiveGetsItsRightType`.
 

@@ -237,7 +237,12 @@ class ClientTest {
       await(session.get(get));
     }
     Request.Write payOut = Request.upsert("sales", "quotes", "paid", json("{'amount':3}"));
+    await(session.write(Request.upsert("shop", "items", "slip", json("{}"))));
     Saved paid = await(session.write(payOut));
+    var slip = Orders.Target.of("poller").only(null, null, "slip");
+    awaitDone(await(operator.revoke(new Orders.Revoke(List.of(slip), "a test", true))));
+    await(operator.unblock("poller", "a test"));
+    assertThat(questionsTo("poller")).isEmpty();
 
     repair("blip");
 

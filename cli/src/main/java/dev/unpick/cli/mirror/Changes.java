@@ -1,72 +1,115 @@
 package dev.unpick.cli.mirror;
 
+import static java.util.stream.Collectors.joining;
+
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
 
 /**
  * Changes to several tables, as one statement. PostgreSQL then checks foreign keys, and cascades,
  * only once all of them are made.
  */
 final class Changes {
-  /** Whether a foreign key can change the values of a table's rows. */
-  private static final String IS_DEPENDENT =
-      """
-      exists (select from pg_constraint where conrelid = %s
-        and (confdeltype in ('n', 'd') or confupdtype in ('c', 'n', 'd')))
-      """;
+  /**
+   * An upsert's text is given a condition to put in, which has it wait for its table's deletion.
+   */
+  private record Step(String table, UnaryOperator<String> text, List<Object> values) {}
 
-  /** Of all services. A trigger that keeps up a column of the user's own does not count. */
-  private static final String CHANGED_SO_FAR =
-      """
-      select coalesce(sum(pg_stat_get_xact_tuples_deleted(id) + case when %s
-        then pg_stat_get_xact_tuples_inserted(id) + pg_stat_get_xact_tuples_updated(id)
-        else 0 end), 0)
-      from (select distinct substring(name from '^#([0-9]+)$')::oid id
-        from unpick_mirror.services, unnest(layout) name) mirrored
-      """
-          .formatted(IS_DEPENDENT.formatted("id"));
+  private final List<Step> deletions = new ArrayList<>();
+  private final List<Step> upserts = new ArrayList<>();
 
-  private final List<String> steps = new ArrayList<>();
-  private final List<Object> parameters = new ArrayList<>();
-  private final List<String> counts = new ArrayList<>();
-
-  /** Returns a condition that always holds, and has its statement wait for this one. */
-  String delete(String statement, List<Object> values) {
-    String count = add(statement, values);
-    counts.add(count);
-    return count + " >= 0";
+  void delete(String table, String statement, List<Object> values) {
+    deletions.add(new Step(table, _ -> statement, values));
   }
 
-  void upsert(String table, String statement, List<Object> values) {
-    String count = add(statement, values);
-    counts.add(
-        "case when %s then %s else 0 end"
-            .formatted(IS_DEPENDENT.formatted("to_regclass(" + Sql.literal(table) + ")"), count));
-  }
-
-  private String add(String statement, List<Object> values) {
-    String name = "step" + steps.size();
-    steps.add("%s as (%s returning 1)".formatted(name, statement));
-    parameters.addAll(values);
-    return "(select count(*) from " + name + ")";
+  void upsert(String table, UnaryOperator<String> statement, List<Object> values) {
+    upserts.add(new Step(table, statement, values));
   }
 
   /** They count as refused if they take a mirrored row with them that the feed has not named. */
   void make(Sql sql) throws SQLException {
-    if (steps.isEmpty()) {
+    if (deletions.isEmpty() && upserts.isEmpty()) {
       return;
     }
-    long before = number(sql.texts(CHANGED_SO_FAR));
-    String statement = "with " + String.join(", ", steps) + " select " + String.join(" + ", counts);
-    long meant = number(sql.texts(statement, parameters.toArray()));
-    if (number(sql.texts(CHANGED_SO_FAR)) - before > meant) {
+    String dependents = dependents(sql);
+    long before = changedSoFar(sql, dependents);
+    if (run(sql, dependents) < changedSoFar(sql, dependents) - before) {
       throw new SQLException(
           "A foreign key or a trigger would delete or change other mirrored rows", "23503");
     }
   }
 
-  private static long number(List<String> texts) {
-    return Long.parseLong(texts.getFirst());
+  /** Returns how many rows it has deleted, or written in the dependent tables. */
+  private long run(Sql sql, String dependents) throws SQLException {
+    var steps = new ArrayList<String>();
+    var counts = new ArrayList<String>();
+    var values = new ArrayList<Object>();
+    var waits = new HashMap<String, String>();
+    long alone = 0;
+    for (Step deletion : deletions) {
+      // PostgreSQL takes no table with a rule among other statements.
+      String ruled = "select 1 from pg_rewrite where ev_class = to_regclass(?)";
+      if (sql.texts(ruled, deletion.table).isEmpty()) {
+        counts.add(add(deletion, Map.of(), steps, values));
+        waits.put(deletion.table, counts.getLast() + " >= 0");
+      } else {
+        alone += sql.run(deletion.text.apply(""), deletion.values.toArray());
+      }
+    }
+    for (Step upsert : upserts) {
+      counts.add(
+          "case when to_regclass(%s)::oid = any (%s) then %s else 0 end"
+              .formatted(Sql.literal(upsert.table), dependents, add(upsert, waits, steps, values)));
+    }
+    String statement = "with " + String.join(", ", steps) + " select " + String.join(" + ", counts);
+    return alone
+        + (steps.isEmpty() ? 0 : Long.parseLong(sql.texts(statement, values.toArray()).getFirst()));
+  }
+
+  /** Returns the step's count of rows. */
+  private static String add(
+      Step step, Map<String, String> waits, List<String> steps, List<Object> values) {
+    String name = "step" + steps.size();
+    String text = step.text.apply(waits.getOrDefault(step.table, "true"));
+    steps.add("%s as (%s returning 1)".formatted(name, text));
+    values.addAll(step.values);
+    return "(select count(*) from " + name + ")";
+  }
+
+  /**
+   * The tables whose values a foreign key can change for these steps, as an array in SQL. Other
+   * updates do not count: a trigger may keep up a column of the user's own.
+   */
+  private String dependents(Sql sql) throws SQLException {
+    return sql
+        .texts(
+            """
+            select conrelid::oid from pg_constraint
+            where confdeltype in ('n', 'd') and confrelid = any (?::text[]::regclass[])
+              or confupdtype in ('c', 'n', 'd') and confkey <> '{1}'
+                and confrelid = any (?::text[]::regclass[])
+            """,
+            deletions.stream().map(Step::table).toArray(String[]::new),
+            upserts.stream().map(Step::table).toArray(String[]::new))
+        .stream()
+        .collect(joining(",", "'{", "}'::oid[]"));
+  }
+
+  /** In this transaction, and in the tables of all services. */
+  private static long changedSoFar(Sql sql, String dependents) throws SQLException {
+    String query =
+        """
+        select coalesce(sum(pg_stat_get_xact_tuples_deleted(id) + case when id = any (%s)
+          then pg_stat_get_xact_tuples_inserted(id) + pg_stat_get_xact_tuples_updated(id)
+          else 0 end), 0)
+        from (select distinct substring(name from '^#([0-9]+)$')::oid id
+          from unpick_mirror.services, unnest(layout) name) mirrored
+        """
+            .formatted(dependents);
+    return Long.parseLong(sql.texts(query).getFirst());
   }
 }

@@ -20,10 +20,6 @@ import org.jspecify.annotations.Nullable;
 /** One table's form in PostgreSQL. A field's name starts with a letter, so none is {@code _key}. */
 final class MirroredTable {
   private static final String COMMENT = "Mirrored from Unpick";
-
-  /** Stands for the type of a column that the user has given one which no mirror makes. */
-  private static final String USERS_OWN = "other";
-
   private static final Set<String> SYSTEM_COLUMNS =
       Set.of("tableoid", "xmin", "cmin", "xmax", "cmax", "ctid");
 
@@ -59,6 +55,9 @@ final class MirroredTable {
   private final String table;
   private final String qualified;
   private final Map<String, Column> columns = new LinkedHashMap<>();
+
+  /** By column, its field's type, unless that is only guessed. */
+  private final Map<String, String> kinds = new LinkedHashMap<>();
 
   MirroredTable(Sql sql, String service, Schema.Table schema) {
     this.sql = sql;
@@ -145,13 +144,9 @@ final class MirroredTable {
           qualified + " exists, and no mirror made it. Rename it, or use another database");
     }
     sql.requireKey(qualified);
-    Map<String, String> kinds = kindsOf(kept);
-    // During a deployment, the node that gave the schema may lack a field that rows have had.
-    kinds.forEach(
-        (name, kind) -> {
-          String field = name.replaceFirst("^_", "");
-          columns.putIfAbsent(field, Column.of(field, kind.equals(USERS_OWN) ? "text" : kind));
-        });
+    Map<String, String> looks = apparentKinds(kept);
+    columns.values().forEach(column -> kinds.put(column.name, column.kind));
+    looks.forEach((name, look) -> adopt(name, look, kept));
     boolean whole =
         !comment.isEmpty()
             && kept.contains(table)
@@ -164,8 +159,7 @@ final class MirroredTable {
       whole &= present.contains(column.name) == kept.contains(layoutName(column));
       if (!present.contains(column.name)) {
         sql.run("alter table %s add %s %s".formatted(qualified, column.quoted(), column.type));
-      } else if (!List.of(USERS_OWN, column.kind)
-          .contains(kinds.getOrDefault(column.name, USERS_OWN))) {
+      } else if (hasOtherKind(column, looks.get(column.name), kept)) {
         retype(column);
         whole = false;
       }
@@ -175,8 +169,45 @@ final class MirroredTable {
             .containsAll(kept.stream().filter(it -> it.startsWith("#" + table + ".")).toList());
   }
 
-  /** For the layout. A column that is dropped and added again has another number, and no values. */
+  /** During a deployment, the node that gave the schema may lack a field that rows have had. */
+  private void adopt(String name, String look, Set<String> kept) {
+    String field = name.replaceFirst("^_", "");
+    String noted = notedKind(name, kept);
+    columns.putIfAbsent(field, Column.of(field, Objects.requireNonNullElse(noted, look)));
+    if (noted != null) {
+      kinds.putIfAbsent(name, noted);
+    }
+  }
+
+  /** With no note, only a column that would round is sure not to be as its user wants it. */
+  private boolean hasOtherKind(Column column, @Nullable String look, Set<String> kept) {
+    String noted = notedKind(column.name, kept);
+    return noted != null
+        ? !noted.equals(column.kind)
+        : column.kind.equals("decimal") && ("integer".equals(look) || "counter".equals(look));
+  }
+
+  private @Nullable String notedKind(String name, Set<String> kept) {
+    String prefix = kindPrefix(name);
+    return kept.stream()
+        .filter(entry -> entry.startsWith(prefix))
+        .map(entry -> entry.substring(prefix.length()))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private String kindPrefix(String name) {
+    return "#" + table + "." + name + " is ";
+  }
+
+  /** For the layout: each column's number, which one that is added again lacks, and its type. */
   List<String> columnIdentities() throws SQLException {
+    var identities = new ArrayList<>(columnNumbers());
+    kinds.forEach((name, kind) -> identities.add(kindPrefix(name) + kind));
+    return identities;
+  }
+
+  private List<String> columnNumbers() throws SQLException {
     return sql.texts(
         """
         select ? || attname || ' ' || attnum from pg_attribute
@@ -187,26 +218,25 @@ final class MirroredTable {
         columns.values().stream().map(Column::name).toArray(String[]::new));
   }
 
-  /** By name, the types in Unpick of the columns in a layout. */
-  private Map<String, String> kindsOf(Set<String> kept) throws SQLException {
-    var kinds = new LinkedHashMap<String, String>();
+  /** By name, the types in Unpick that the columns in a layout seem to be for. */
+  private Map<String, String> apparentKinds(Set<String> kept) throws SQLException {
+    var looks = new LinkedHashMap<String, String>();
     for (String found :
         sql.texts(
             """
             select attname || ' ' || case format_type(atttypid, null)
               when 'bigint' then case when attnotnull and atthasdef then 'counter' else 'integer' end
               when 'numeric' then 'decimal' when 'boolean' then 'flag' when 'bytea' then 'bytes'
-              when 'text' then 'text' else '%s' end
+              else 'text' end
             from pg_attribute where attrelid = to_regclass(?) and ? || attname = any (?::text[])
-            """
-                .formatted(USERS_OWN),
+            """,
             qualified,
             table + ".",
             kept.toArray(String[]::new))) {
       String[] nameAndKind = found.split(" ", 2);
-      kinds.put(nameAndKind[0], nameAndKind[1]);
+      looks.put(nameAndKind[0], nameAndKind[1]);
     }
-    return kinds;
+    return looks;
   }
 
   /** A node may have described a release that never became active, and the field came anew. */
@@ -240,7 +270,9 @@ final class MirroredTable {
   void write(List<FeedPage.Row> changes, int copy, Changes into) {
     List<FeedPage.Row> gone = changes.stream().filter(row -> row.fields() == null).toList();
     String deletion = "delete from " + qualified + " where _key = any (?::text[])";
-    String when = gone.isEmpty() ? "true" : into.delete(deletion, List.of((Object) keys(gone)));
+    if (!gone.isEmpty()) {
+      into.delete(qualified, deletion, List.of((Object) keys(gone)));
+    }
     List<FeedPage.Row> rows = changes.stream().filter(row -> row.fields() != null).toList();
     if (!rows.isEmpty()) {
       var parameters = new ArrayList<Object>(List.of(copy, keys(rows)));
@@ -252,7 +284,7 @@ final class MirroredTable {
         }
         parameters.add(values);
       }
-      into.upsert(qualified, upsert(when), parameters);
+      into.upsert(qualified, this::upsert, parameters);
     }
   }
 

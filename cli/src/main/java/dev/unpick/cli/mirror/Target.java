@@ -248,7 +248,9 @@ final class Target implements AutoCloseable {
   /** One statement satisfies the foreign keys among the tables. Failing that, it goes by rows. */
   private void deleteUncopied() throws SQLException {
     var changes = new Changes();
-    tables.values().forEach(table -> changes.delete(table.deletionUnless(copy), List.of()));
+    tables
+        .values()
+        .forEach(table -> changes.delete(table.qualified(), table.deletionUnless(copy), List.of()));
     if (sql.refusalOf(() -> changes.make(sql)) == null) {
       return;
     }

@@ -402,6 +402,38 @@ class MirrorTest extends MirrorFixture {
   }
 
   @Test
+  void theUsersOwnDefaultsTypesTriggersAndRulesStayAndHoldUpNothing() throws Exception {
+    test.as("ann").insert(THING, "tea", Map.of("xmin", 1));
+    test.as("bot").insert(SECRET, "bogus", Map.of());
+    mirror();
+    sql(
+        """
+        set search_path = "Shop";
+        alter table "order" alter _xmin set not null, alter _xmin set default 0,
+          alter sold type numeric, add secrets integer default 0,
+          add foreign key ("select") references secret on update cascade;
+        create view things as select * from "order";
+        create function tally() returns trigger language plpgsql as
+          $$ begin update "Shop".order set secrets = secrets + 1; return null; end $$;
+        create trigger tally after insert on secret for each row execute function tally();
+        create table gone (key text);
+        create rule note as on delete to secret do also insert into gone values (old._key)
+        """);
+    test.as("ann").insert(SECRET, "new", Map.of());
+    test.revoke("bot");
+
+    assertThat(mirror()).isEqualTo(2);
+
+    assertThat(keys("secret")).containsExactly("new");
+    assertThat(
+            ask(
+                database,
+                "select key || secrets from \"Shop\".gone, (select secrets from \"Shop\".things)"
+                    + " t"))
+        .containsExactly("bogus1");
+  }
+
+  @Test
   void itOverwritesNeitherAnothersTableNorAnotherClustersRows() throws Exception {
     TestPostgres.run(database, "create schema \"Shop\"; create table \"Shop\".secret as select 7");
     assertThatThrownBy(this::mirror).hasMessageContaining("no mirror made it");

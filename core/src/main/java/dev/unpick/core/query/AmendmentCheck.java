@@ -49,6 +49,10 @@ final class AmendmentCheck {
     if (stored.action().isPosted()) {
       throw GroupKey.notForPosting(id);
     }
+    if (stored.action().handler().equals(Action.CITE)) {
+      throw new IllegalArgumentException(
+          id + " only cites reads for other writes, and has nothing to amend. Leave it out");
+    }
     if (Boolean.TRUE.equals(amendment.undo())) {
       return Ruling.Verdict.cancel(id);
     }

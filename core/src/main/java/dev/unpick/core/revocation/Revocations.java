@@ -46,8 +46,10 @@ public final class Revocations {
     return any(action, revocation -> revocation.mayHaveSlipped(action));
   }
 
+  /** A bundle changes nothing, and writes that stand may rest on it. */
   private boolean any(Action action, Predicate<Ruling.Revoke> test) {
     return action.origin() instanceof Origin.Request request
+        && !action.handler().equals(Action.CITE)
         && (any(request.principal(), test)
             || (!request.via().isEmpty()
                 && request.via().stream().anyMatch(name -> any(name, test))));
