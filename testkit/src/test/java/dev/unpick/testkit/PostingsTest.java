@@ -45,9 +45,12 @@ import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A posting is taken back in one way only: its sender reverses it. */
 final class PostingsTest {
@@ -351,5 +354,51 @@ final class PostingsTest {
 
     List<String> choices = choicesIn(relay);
     KnownBug.stillBreaks(() -> assertThat(choices).containsExactly("keep"));
+  }
+
+  /** A fee of 8 is recorded by a fact, which a posting calls unless the fee is 0. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 3})
+  void aFactThatItCallsCanBeBroughtInLineWithIt(long wrong) {
+    var pass = new Endpoint<>("ledger", "pass", Entry.class, "key");
+    var passed = EffectKind.into(pass, "passed").reversedBy(it -> new Entry(it.key, -it.amount));
+    Handler<Entry> withFee =
+        Handler.of(
+            pass,
+            1,
+            (on, in) -> {
+              long fee = on.lookUp(account, "fee").get(balance) * in.amount;
+              if (fee != 0) {
+                on.call("it", post, new Entry(in.key, fee));
+              }
+            });
+    TestCluster fees =
+        TestCluster.of(
+            Service.named("shop")
+                .effect(passed)
+                .handler(Handler.of(charge, 1, (on, in) -> on.effect("it", passed, in.key, in)))
+                .build(),
+            Service.named("ledger")
+                .tables(account)
+                .handler(withFee)
+                .handler(Handler.of(post, 1, this::post).fact())
+                .build());
+    fees.as("ann").insert(account, "bob", Map.of("balance", 0));
+    fees.as("ann").insert(account, "fee", Map.of("balance", 8));
+    fees.as("bot").set(balance, "fee", wrong);
+    fees.as("till").call(charge, new Entry("bob", 1));
+    fees.revoke("bot");
+
+    List<String> ids = List.of(fees.decisions().getFirst().action().toString());
+    ObjectNode input = Json.MAPPER.createObjectNode().put("amount", 8);
+    fees.cluster()
+        .inspector(Viewer.operator("olga"))
+        .decide(
+            new DecisionOrder("replace", "It is right", null, null, ids, input, null, null, null));
+    fees.settle();
+
+    assertThat(fees.get(balance, "bob")).isEqualTo(8);
+    fees.revoke("till");
+    assertThat(fees.get(balance, "bob")).isZero();
   }
 }

@@ -198,8 +198,19 @@ final class OpenDecisions {
         service,
         touch.action().handler(),
         doubt.subject(),
-        // A call that has never succeeded has left nothing to take back, and may need mending.
-        touch.action().isPosted() && doubt.cause() != Doubt.Cause.CALL_FAILED);
+        touch.action().isPosted() && !isOutOfLine(touch));
+  }
+
+  /** Whether a call has not done what its caller asks by now, which only a person can mend. */
+  private static boolean isOutOfLine(Touch touch) {
+    Run first = touch.action().run();
+    return switch (doubt(touch).cause()) {
+      case CALL_FAILED -> true;
+      case FACT_CHANGED ->
+          !touch.action().isPosting()
+              && !(first.isDone() && first.input().equals(touch.revision().offered()));
+      default -> false;
+    };
   }
 
   private GroupKey groupOf(EffectView view) {
