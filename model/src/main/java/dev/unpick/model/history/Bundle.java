@@ -10,6 +10,6 @@ public record Bundle(String key) {
 
   /** It differs whenever their values do, and shows none of them: readers may lack the right. */
   public static String spoilt(long wrongReads, long repair) {
-    return "{\"wrongReads\":%d,\"repair\":%d}".formatted(wrongReads, repair);
+    return "{\"wrongReads\":" + wrongReads + ",\"repair\":" + repair + "}";
   }
 }
