@@ -73,15 +73,16 @@ Approved repairs wait for it. To deposit each repair's effects with the coordina
 
 ## What others have built on lost work
 
-Each setback says from which clock value on the partition may have lost actions, and always leads to a redo. In it, every partition reads its own history from there (`LossScan`).
+Each setback says from which clock value on the partition may have lost actions, and always leads to a redo. If that has rulings, a second one follows with none.
+In the one with none, every partition reads its own history from there (`LossScan`).
 
-- A look-up or a citation of that partition is asked for again. To ask a person about each reader was the other option, but the lost write's author is unknown, so they could not tell a revoked agent's price from a sound one.
+- A look-up or a citation of that partition is asked for again. If it differs, the reader keeps its results, and a person is asked. To repair it at once was [wrong](bugs/N465-honest-readers-are-repaired.md).
 - A posting from that partition is undone if its sender is gone, as a call is.
 - A posting to that partition is sent again. The outbox forgets what it has delivered, and a delivery can come any time after its action, so history cannot say which postings ran when. Each sender therefore keeps
   a copy under the position where it ran (`SentPostings`). The receiver queues them, and skips those whose key it has, at any age (`Reposts`).
 
 A call that may have run before carries a mark, and so do the calls that it makes (`Delivery.again`). Beside the fetched ones, those are the calls that waited in the survivor's log,
-and from each caller the first two seconds of those that were not acknowledged (`CallsInDoubt`). To mark all that piled up during the outage would ask about every one of their effects.
+and from each caller the first two seconds of those that were not acknowledged, or all from before the caller's own resume (`CallsInDoubt`). To mark all that piled up during the outage would ask about every one of their effects.
 
 ## The coordinator
 

@@ -6,8 +6,8 @@
 
 **Cause.** A setback led to a redo only if a repair was lost.
 
-**Fix.** Every setback does, and the redo asks again for each read since. See [going back in time](../going-back-in-time.md#what-others-have-built-on-lost-work).
+**Fix.** Every setback does, and the redo checks each read since. A reader whose value is gone goes to a person. See [going back in time](../going-back-in-time.md#what-others-have-built-on-lost-work).
 
 **Wrong guess.** To queue the readers was not enough. A redo distrusts local reads only, so each remote one has to be put in doubt too.
 
-**Test.** `LostWorkTest.whatLookedUpALostWriteIsRepaired`, and the one after it.
+**Test.** `LostWorkTest.whatLookedUpALostWriteIsAskedAbout_andCanRunWithoutIt`, and the two after it.

@@ -143,7 +143,8 @@ final class Partition implements Machine, Outbox.Host, Repairs.Host {
         OutboxCommand.Posted posted = report.posted();
         if (posted != null) {
           SentPostings.add(
-              parts.staging(), new Posting(posted.action().position(), posted.request()));
+              parts.staging(),
+              new Posting(posted.action().position(), posted.answer(), posted.request()));
         }
         parts.post().respond(ticket, outbox.submit(report, now));
       }
@@ -210,6 +211,7 @@ final class Partition implements Machine, Outbox.Host, Repairs.Host {
           }
           liaison.challenged();
         }
+        case Frame.Resumed it -> inbox.callerResumed(from, it.clock());
         case Frame.Vouch vouch -> realignment.witness().receive(from, vouch);
         case Frame.Relayed it ->
             realignment
@@ -330,6 +332,7 @@ final class Partition implements Machine, Outbox.Host, Repairs.Host {
     liaison.flush(now);
     parts.clock().secure(now);
     realignment.relay().flush();
+    inbox.markCalls();
     realignment.stampMessages();
     return parts.post().drain(changes.record(parts.staging().seal(), now));
   }

@@ -211,7 +211,10 @@ final class LostRepairTest {
 
     assertThat(unpick.receivers().standing(TillAndLedger.PAYMENT)).hasSize(1);
     assertThat(causes()).isEmpty();
-    assertThat(unpick.repairs().getLast().state()).isEqualTo(RepairView.State.DISCARDED);
+    assertThat(unpick.repairs())
+        .filteredOn(repair -> repair.orders().getFirst().command().equals("probe"))
+        .extracting(RepairView::state)
+        .containsExactly(RepairView.State.DISCARDED);
     shop.sell("bot", "c");
     assertBothHold("aPbc");
   }

@@ -10,6 +10,7 @@ import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Outcome;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.view.DecisionFilter;
+import dev.unpick.model.view.DecisionOrder;
 import dev.unpick.model.view.Page;
 import dev.unpick.sdk.Context;
 import dev.unpick.sdk.EffectKind;
@@ -68,7 +69,7 @@ final class LostWorkTest {
               .add(
                   Service.named("bank")
                       .tables(ACCOUNTS)
-                      .handler(Handler.of(POST, 1, LostWorkTest::post))
+                      .handler(Handler.answering(POST, 1, LostWorkTest::post))
                       .handler(Handler.of(BILL, 1, LostWorkTest::bill))
                       .handler(Handler.of(RELAY, 1, LostWorkTest::relay))
                       .build(),
@@ -77,12 +78,13 @@ final class LostWorkTest {
   private final Group shop = unpick.cluster().group(1);
   private final Group bank = unpick.cluster().group(2);
 
-  private static void post(Context context, Sum sum) {
+  private static Sum post(Context context, Sum sum) {
     var account = context.row(ACCOUNTS, sum.account);
     if (account.get(BALANCE) + sum.amount < 0) {
       throw new Rejection("Overdrawn");
     }
     account.set(BALANCE, account.get(BALANCE) + sum.amount);
+    return new Sum(sum.account, account.get(BALANCE));
   }
 
   private static void bill(Context context, Sum sum) {
@@ -158,6 +160,19 @@ final class LostWorkTest {
   }
 
   @Test
+  void soIsOneThatNowHasAnotherAnswer() {
+    Group.Point point = bank.point();
+    call("clerk", SELL, 1);
+    setBalance(500);
+    call("clerk", SELL, 1);
+
+    resume(bank, point);
+
+    assertThat(balance()).isEqualTo(102);
+    assertThat(causes()).singleElement().asString().startsWith("run-lost");
+  }
+
+  @Test
   void thePostingsOfALostSenderAreUndone_andNoOthers() {
     call("clerk", SELL, 1);
     Group.Point point = shop.point();
@@ -184,7 +199,7 @@ final class LostWorkTest {
   }
 
   @Test
-  void whatLookedUpALostWriteIsRepaired() {
+  void whatLookedUpALostWriteIsAskedAbout_andCanRunWithoutIt() {
     call("clerk", BILL, 1);
     Group.Point point = shop.point();
     setPrice("bot", 1000);
@@ -192,7 +207,28 @@ final class LostWorkTest {
 
     resume(shop, point);
 
+    assertThat(balance()).isEqualTo(2105);
+    assertThat(causes()).singleElement().asString().startsWith("read-lost");
+    answer("run");
     assertThat(balance()).isEqualTo(115);
+    assertThat(causes()).isEmpty();
+  }
+
+  @Test
+  void orBeKept_alsoIfARepairWasLostTooAndIsDoneAgain() {
+    unpick.as("bot").upsert(PRICES, "jam", Map.of("price", 1000));
+    call("clerk", BILL, 1);
+    Group.Point point = shop.point();
+    unpick.revoke("bot");
+    setPrice("clerk", 7);
+    call("clerk", BILL, 2);
+
+    resume(shop, point);
+    assertThat(causes()).singleElement().asString().startsWith("read-lost");
+    answer("keep");
+
+    assertThat(balance()).isEqualTo(119);
+    assertThat(causes()).isEmpty();
   }
 
   @Test
@@ -204,7 +240,7 @@ final class LostWorkTest {
     shop.goBackTo(point);
     shop.start();
 
-    assertThat(balance()).isEqualTo(110);
+    assertThat(causes()).singleElement().asString().startsWith("read-lost");
   }
 
   @Test
@@ -278,6 +314,31 @@ final class LostWorkTest {
     unpick.decide(Ruling.Verdict.cancel(swipe));
 
     KnownBug.stillBreaks(() -> assertThat(unpick.receivers().log()).hasSize(2));
+  }
+
+  @Test
+  void butAllOfABacklogIsIfTheCallerHasGoneBackToo() {
+    bank.stop(0);
+    for (int index = 0; index < 4; index++) {
+      unpick.as("clerk").call(CLAIM, new Sum("ann", index));
+      unpick.cluster().timeline().runFor(Duration.ofSeconds(5));
+    }
+    var points = List.of(shop.point(), bank.point());
+    bank.start();
+    unpick.advance(Duration.ofSeconds(1));
+
+    shop.resumeFrom(points.getFirst());
+    bank.resumeFrom(points.getLast());
+    shop.start();
+    bank.start();
+
+    assertThat(causes()).hasSize(4);
+    assertThat(unpick.receivers().log()).hasSize(4);
+  }
+
+  private void answer(String choice) {
+    var inspector = unpick.cluster().inspector(Viewer.operator("operator"));
+    inspector.decide(DecisionOrder.ofGroup(choice, "checked", causes().getFirst()));
   }
 
   private void call(String principal, Endpoint<Sum> endpoint, long amount) {

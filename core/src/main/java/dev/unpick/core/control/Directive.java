@@ -128,7 +128,8 @@ public record Directive(
    * @param givenBy the one whose verdicts the brief has
    * @param reinstates whether any of them does
    * @param mayHaveLeft whether the outside effects that it changes may have been sent before
-   * @param lostAfter by partition, the clock value after which it may have lost actions
+   * @param lostAfter by partition, the clock value after which it may have lost actions. Null
+   *     unless the redo has no rulings, and only checks what rests on those
    */
   public record Redo(
       long fromEpoch,

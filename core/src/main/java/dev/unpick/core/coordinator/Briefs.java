@@ -132,7 +132,7 @@ final class Briefs {
                 source.id,
                 withRedone().anyMatch(each -> !each.rulingsOf(Ruling.Reinstate.class).isEmpty()),
                 repair.redo.mayHaveLeft(),
-                repair.redo.lostAfter()),
+                Redos.checksLosses(repair) ? repair.redo.lostAfter() : null),
         probeOf(partition));
   }
 

@@ -311,7 +311,7 @@ public final class Coordinator implements Machine {
       docket.endRevocations(repair, reports.furthestClock());
       redos.noteDone(repair);
       reversals.finish(repair, course.shares(), now);
-      new Probes(docket).follow(repair, now);
+      redos.follow(repair, now);
     } else if (repair.probesAfter != 0 && course.hasCaughtUp()) {
       docket.discard(repair);
     }

@@ -26,9 +26,9 @@ final class Probes {
     this.docket = docket;
   }
 
-  /** Call it when a repair is done, with its revocations in force. */
+  /** Call it when a redo is done, with its revocations in force. */
   void follow(Repair done, long now) {
-    if (done.redo == null || !done.redo.mayHaveLeft() || done.redo.losses().isEmpty()) {
+    if (done.redo == null || !done.redo.mayHaveLeft()) {
       return;
     }
     List<Ruling> rulings =

@@ -61,6 +61,26 @@ final class Redos {
     doneByEpoch.put(repair.epoch, repair.id);
   }
 
+  /**
+   * Whether a redo is left with nothing but what others have built on lost actions. Only then is
+   * each difference that a reader finds due to the loss, and not to a ruling.
+   */
+  static boolean checksLosses(Repair repair) {
+    Redo redo = Objects.requireNonNull(repair.redo);
+    return repair.rulings.isEmpty()
+        && redo.repairs.isEmpty()
+        && redo.principals.isEmpty()
+        && !redo.mayHaveLeft;
+  }
+
+  /** Call it when a repair is done. */
+  void follow(Repair done, long now) {
+    if (done.redo != null && !done.redo.losses().isEmpty() && !checksLosses(done)) {
+      new Probes(docket).follow(done, now);
+      begin(done.epoch + 1, List.of(), false, done.redo.losses(), now);
+    }
+  }
+
   /** A partition has lost some of its history, and knows the epochs up to one to be done. */
   void partitionWentBack(int partition, long lostAfter, long lastDone, long now) {
     docket.open().stream().filter(repair -> !repair.mayHavePublished()).forEach(docket::redraft);

@@ -53,6 +53,7 @@ public record Envelope(int from, List<Frame> frames) {
               .number(f.acknowledged())
               .number(f.received())
               .optional(f.lostAfter(), Encoder::number);
+      case Frame.Resumed f -> out.number(19).number(f.clock());
       case Frame.Stamped f -> Stamp.CODEC.writer().accept(out.number(14), f.stamp());
       case Frame.Challenge f -> Stamp.CODEC.writer().accept(out.number(15), f.heard());
       case Frame.Vouch f -> {
@@ -110,6 +111,7 @@ public record Envelope(int from, List<Frame> frames) {
       case 16 -> new Frame.Vouch(Stamp.CODEC.reader().apply(in), Stamp.CODEC.reader().apply(in));
       case 17 -> new Frame.Callers(in.number(), in.list(Decoder::number));
       case 18 -> new Frame.LostCallers(in.number(), in.list(Decoder::number));
+      case 19 -> new Frame.Resumed(in.number());
       case 30 -> new Frame.Relayed(RelayMessage.read(in));
       default -> throw Decoder.unknown("frame", tag);
     };

@@ -35,6 +35,11 @@ public sealed interface Frame {
   /** Goes before repair messages, their acknowledgements and fetched rows. See {@link Witness}. */
   record Stamped(Stamp stamp) implements Frame {}
 
+  /**
+   * The calls in this message from up to a clock value may have been acknowledged, and that lost.
+   */
+  record Resumed(long clock) implements Frame {}
+
   /** Asks whether the receiver's history includes a stamp that came from its group. */
   record Challenge(Stamp heard) implements Frame {}
 

@@ -14,14 +14,16 @@ import java.util.Objects;
  * The request of an {@code into} effect, as its handler has carried it out.
  *
  * @param ran the position of its action, in the receiving partition
+ * @param answer the hash of what that answered
  */
-public record Posting(Position ran, Command.Invoke request) {
+public record Posting(Position ran, long answer, Command.Invoke request) {
   public static final Codec<Posting> CODEC = new Codec<>(Posting::write, Posting::read);
 
   private static void write(Encoder out, Posting posting) {
     Command.Invoke request = posting.request;
     Command.Posting about = Objects.requireNonNull(request.posting());
     out.position(posting.ran)
+        .fixed(posting.answer)
         .text(request.idempotencyKey())
         .text(request.handler())
         .text(request.input())
@@ -34,6 +36,7 @@ public record Posting(Position ran, Command.Invoke request) {
   private static Posting read(Decoder in) {
     return new Posting(
         in.position(),
+        in.fixed(),
         new Command.Invoke(
             Caller.EFFECTS,
             in.text(),

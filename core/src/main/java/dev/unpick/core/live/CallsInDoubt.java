@@ -1,6 +1,7 @@
 package dev.unpick.core.live;
 
 import dev.unpick.core.link.Delivery;
+import dev.unpick.core.link.Frame;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Shelf;
@@ -8,6 +9,8 @@ import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.store.Spaces;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * The calls that were on their way here when this partition was resumed. They may have run in the
@@ -28,6 +31,9 @@ final class CallsInDoubt {
    * By source, the clock value of the first caller whose packet has come since, and that resume.
    */
   private final Shelf<Integer, First> firsts;
+
+  /** By source, its clock at its own last resume. Each of its packets says so again. */
+  private final Map<Integer, Long> callersResumedAt = new HashMap<>();
 
   private record First(long resumedAt, long clock) {}
 
@@ -52,6 +58,21 @@ final class CallsInDoubt {
     lastWaiting.set(parts.waiting().lastNumber());
   }
 
+  void callerResumed(int source, long clock) {
+    callersResumedAt.put(source, clock);
+  }
+
+  /** A caller that has gone back too may have lost the acknowledgements of any backlog. */
+  void markCalls() {
+    if (resumedAt.get() != 0) {
+      parts
+          .post()
+          .precede(
+              frame -> frame instanceof Frame.Packet packet && packet.epoch() == 0,
+              () -> new Frame.Resumed(resumedAt.get()));
+    }
+  }
+
   /** Whether a waiting call was already waiting then. */
   boolean wasWaiting(long number) {
     return number <= lastWaiting.get();
@@ -66,6 +87,9 @@ final class CallsInDoubt {
   boolean mayHaveCome(Delivery call) {
     if (!isEarlier(call) || !(call.origin() instanceof Origin.Called origin)) {
       return false;
+    }
+    if (origin.parent().clock() <= callersResumedAt.getOrDefault(origin.source(), 0L)) {
+      return true;
     }
     First first = firsts.get(origin.source());
     if (first == null || first.resumedAt != resumedAt.get()) {

@@ -111,6 +111,15 @@ public final class Inbox {
     inDoubt.resumed(now);
   }
 
+  public void callerResumed(int source, long clock) {
+    inDoubt.callerResumed(source, clock);
+  }
+
+  /** Call it before each seal, once this partition's calls have been flushed. */
+  public void markCalls() {
+    inDoubt.markCalls();
+  }
+
   public void receive(int from, Frame.Packet packet, long now) {
     boolean behind = parts.waiting().count() >= MOST_BEHIND && !ready.isEmpty();
     if (!behind && !recovery.isUnderway(from)) {

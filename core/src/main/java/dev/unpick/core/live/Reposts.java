@@ -4,6 +4,8 @@ import dev.unpick.core.link.Posting;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Shelf;
+import dev.unpick.model.ActionId;
+import dev.unpick.model.Hashes;
 import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.codec.Codec;
@@ -75,14 +77,12 @@ public final class Reposts {
     running = false;
     if (!(reply instanceof Reply.Refused refusal)) {
       removeFirst();
+      if (reply instanceof Reply.Done done && Hashes.of(0, done.answer()) != posting.answer()) {
+        ask(done.action(), "Its sender has the first answer, and this one is another");
+      }
     } else if (refusal.action() != null) {
       removeFirst();
-      followUps.accept(
-          Ruling.Verdict.ask(
-              refusal.action(),
-              "This posting had been carried out, and its sender counts it as done. Now it is"
-                  + " refused: "
-                  + refusal.detail()));
+      ask(refusal.action(), "Its sender counts it as done. Now it is refused: " + refusal.detail());
     } else {
       refused = true;
       if (!refusal.problem().retryable()) {
@@ -91,6 +91,11 @@ public final class Reposts {
         add(posting);
       }
     }
+  }
+
+  private void ask(ActionId action, String why) {
+    followUps.accept(
+        Ruling.Verdict.ask(action, "This posting had been carried out before. " + why));
   }
 
   private void removeFirst() {

@@ -20,6 +20,7 @@ public enum DecisionCause {
   MAYBE_SLIPPED("May have been made after its principal was revoked"),
   CODE_UNKEPT("Ran with code that was not kept, and may have been edited since"),
   RUN_LOST("A resume or a restore has lost its first run, or what sent it"),
+  READ_LOST("Looked up %s, and a resume or a restore has lost that write"),
   LATE("Should have gone out, but it is now late"),
   NO_COMPENSATION("Went out wrong, and cannot be taken back automatically"),
   COMPENSATION_THREW("Went out wrong, and the service failed to make the compensation"),
@@ -73,6 +74,11 @@ public enum DecisionCause {
           "run",
           "That version has not been edited since. It runs again at its own time, and what depends"
               + " on it is repaired. This cannot be taken back.");
+  private static final Option RUN_ON_WHAT_IS_LEFT =
+      new Option(
+          "run",
+          "The write was wrong. It runs again at its own time without that, and what depends on it"
+              + " is repaired. This cannot be taken back.");
   private static final Option KEEP_UNRUN =
       new Option("keep", "The chain stays as it is, and this call is not run now.");
   private static final Option HAPPENED =
@@ -130,6 +136,7 @@ public enum DecisionCause {
       case HANDLER_MISSING -> List.of(KEEP, UNDO);
       case MAYBE_SLIPPED -> List.of(KEEP_AS_EARLIER, UNDO);
       case ROW_INCOMPLETE -> List.of(KEEP_AS_RESTORED);
+      case READ_LOST -> List.of(KEEP, RUN_ON_WHAT_IS_LEFT, UNDO, REPLACE);
       case CODE_UNKEPT -> List.of(RUN_AS_LOADED, KEEP, UNDO, REPLACE);
       case TOO_DEEP -> List.of(RUN, KEEP_UNRUN, UNDO);
       case ROW_MISSING -> List.of(KEEP_WITHOUT_ROW, UNDO);

@@ -129,7 +129,10 @@ final class OpenDecisions {
     Query.Open open = brief(touch);
     Doubt.Cause cause = doubt(touch).cause();
     boolean onActiveCode =
-        patch.isEmpty() && cause != Doubt.Cause.TOO_DEEP && cause != Doubt.Cause.CODE_UNKEPT;
+        patch.isEmpty()
+            && cause != Doubt.Cause.TOO_DEEP
+            && cause != Doubt.Cause.CODE_UNKEPT
+            && cause != Doubt.Cause.READ_LOST;
     long codeClock = onActiveCode ? evidence.parts.code().releases().active().clock() + 1 : 0;
     String changes = patch.isEmpty() ? null : Changes.withListsOf(touch.after().input(), patch);
     return new Query.Open(

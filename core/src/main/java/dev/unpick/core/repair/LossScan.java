@@ -21,8 +21,8 @@ import java.util.Map;
 
 /**
  * In a {@linkplain Directive.Redo redo}, finds what this partition still has of the histories that
- * others have lost. Its reads of them are made again, postings from them are undone, and postings
- * to them are sent again.
+ * others have lost. Its reads of them are checked, postings from them are undone, and postings to
+ * them are sent again.
  */
 final class LossScan {
   private final Parts parts;
@@ -119,7 +119,7 @@ final class LossScan {
     }
   }
 
-  /** To replay all its readers against no rows at all would only lose their work too. */
+  /** All its readers would be asked about, and none has any value to run on. */
   private boolean isEmptied(int partition) {
     return rulings.lostAfter().getOrDefault(partition, Long.MAX_VALUE) == 0;
   }

@@ -225,7 +225,8 @@ final class Rulings {
             recoders,
             given.redo() == null ? List.of() : given.redo().repairs(),
             given.revokesToo() != null,
-            ends || !takenBack.isEmpty() || (given.redo() != null && given.redo().reinstates()));
+            ends || !takenBack.isEmpty() || (given.redo() != null && given.redo().reinstates()),
+            !lostAfter().isEmpty());
   }
 
   /** The patches of this service that the repair makes or ends. */

@@ -99,6 +99,14 @@ final class Rerun {
     if (program instanceof Program.Missing(String reason)) {
       return doubts.keepingLastRun(Doubt.Cause.HANDLER_MISSING, reason, input, Reads.NONE);
     }
+    if (setting.rulings().checksLosses() && !program.isReadOnly()) {
+      // The write may have been sound, and may even be back, at a later position.
+      return doubts.keepingLastRun(
+          Doubt.Cause.READ_LOST,
+          "It had looked up " + hearing.subject() + ", and that write is no longer before it",
+          input,
+          Reads.NONE);
+    }
     if (program.isFact()
         && (last.isDone() || neverHappened(last, input))
         && !isGivenInput(last)

@@ -24,6 +24,8 @@ import java.util.stream.Stream;
  * @param redone in a redo, the repairs whose rulings it applies as one, in their order
  * @param revokesToo either is because it revokes an author, so it may change more than they did
  * @param bringsBack it ends a revocation or takes a repair back
+ * @param checksLosses it has no rulings, and checks the reads of what a resume or a restore has
+ *     lost
  */
 public record RulingSet(
     long repair,
@@ -35,7 +37,8 @@ public record RulingSet(
     Set<Long> recoders,
     List<Directive.Redone> redone,
     boolean revokesToo,
-    boolean bringsBack) {
+    boolean bringsBack,
+    boolean checksLosses) {
   /** Their tag in the epoch's space. There may be a million, so they are not held in memory. */
   public static final char VERDICTS = 'v';
 

@@ -1,6 +1,7 @@
 package dev.unpick.model.api;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.unpick.model.Hashes;
 import java.util.List;
 
 /**
@@ -71,7 +72,8 @@ public record Attempt(
   public OutboxCommand.Attempted answered(Inside inside, Reply reply) {
     OutboxCommand.Posted posted =
         reply instanceof Reply.Done done
-            ? new OutboxCommand.Posted(invocation(inside), done.action())
+            ? new OutboxCommand.Posted(
+                invocation(inside), done.action(), Hashes.of(0, done.answer()))
             : null;
     return new OutboxCommand.Attempted(effect, number, Outcome.of(reply), posted);
   }

@@ -15,8 +15,8 @@ public sealed interface OutboxCommand extends Command {
   record Attempted(EffectId effect, int number, Outcome outcome, @Nullable Posted posted)
       implements OutboxCommand {}
 
-  /** A request, and the action that it became. */
-  record Posted(Invoke request, ActionId action) {}
+  /** A request, the action that it became, and the hash of its answer. */
+  record Posted(Invoke request, ActionId action, long answer) {}
 
   /**
    * A person settles effects of one partition that await a decision: all of them, or none.

@@ -52,7 +52,9 @@ public record Doubt(
      */
     CODE_UNKEPT,
     /** A resume or a restore has lost its first run, or the whole partition that sent it. */
-    RUN_LOST;
+    RUN_LOST,
+    /** It looked up a write that a resume or a restore has lost. */
+    READ_LOST;
 
     /** Whether the action is replayed as if nothing were asked. */
     public boolean isAside() {
