@@ -132,7 +132,7 @@ final class Partition implements Machine, Outbox.Host, Repairs.Host {
 
   private void serve(long ticket, Command command, long now) {
     switch (command) {
-      case Command.Write write -> requests.submit(ticket, write, now);
+      case Command.Write write -> requests.submit(ticket, write, inbox.mayHaveRun(write), now);
       case Command.Get get -> respond(ticket, () -> read(get, now));
       case Query query -> ask(ticket, query, now);
       case OutboxCommand.Resolve order when liaison.isBlocked(order.author().principal()) ->
@@ -359,8 +359,9 @@ final class Partition implements Machine, Outbox.Host, Repairs.Host {
   }
 
   @Override
-  public void runResult(Origin.Result origin, String key, String handler, String input) {
-    inbox.add(new Delivery(origin, key, handler, input));
+  public void runResult(
+      Origin.Result origin, String key, String handler, String input, boolean again) {
+    inbox.add(new Delivery(origin, key, handler, input).againIf(again));
   }
 
   @Override

@@ -5,6 +5,7 @@ import dev.unpick.core.link.Frame;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Shelf;
+import dev.unpick.model.api.Command;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Origin;
@@ -19,6 +20,9 @@ import java.util.Map;
 final class CallsInDoubt {
   /** A caller that ran on for this long would have saved the acknowledgement of an earlier call. */
   private static final long UNACKNOWLEDGED_MICROS = 2_000_000;
+
+  /** Allows for a sender's clock that is ahead. Too much only leads to a needless question. */
+  private static final long CLOCKS_APART_MICROS = 60_000_000;
 
   private final Parts parts;
 
@@ -81,6 +85,15 @@ final class CallsInDoubt {
   /** Whether a call was made before then. */
   boolean isEarlier(Delivery call) {
     return call.cause().clock() <= resumedAt.get();
+  }
+
+  /** Whether a request is the repeat of a posting that may have come before then. */
+  boolean mayHaveCome(Command.Write write) {
+    Command.Posting posting = write instanceof Command.Invoke invoke ? invoke.posting() : null;
+    return posting != null
+        && posting.inDoubtSinceMicros() != 0
+        && resumedAt.get() != 0
+        && posting.inDoubtSinceMicros() <= resumedAt.get() + CLOCKS_APART_MICROS;
   }
 
   /** Whether a call that has come in a packet may have come before. */

@@ -9,6 +9,7 @@ import dev.unpick.core.partition.WaitingCalls;
 import dev.unpick.core.repair.Repairs;
 import dev.unpick.core.state.Growth;
 import dev.unpick.model.Limits;
+import dev.unpick.model.api.Command;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;
 import java.util.ArrayDeque;
@@ -109,6 +110,11 @@ public final class Inbox {
   /** This is the first leader after a resume. */
   public void resumed(long now) {
     inDoubt.resumed(now);
+  }
+
+  /** Whether a request may have run in what a resume has lost. */
+  public boolean mayHaveRun(Command.Write write) {
+    return inDoubt.mayHaveCome(write);
   }
 
   public void callerResumed(int source, long clock) {

@@ -88,8 +88,9 @@ public final class Requests {
     this.isBlocked = isBlocked;
   }
 
-  public void submit(long ticket, Command.Write write, long now) {
-    submit(write, false, reply -> parts.post().respond(ticket, reply), now);
+  /** It runs {@code again} if it may have run before, in a history that is lost. */
+  public void submit(long ticket, Command.Write write, boolean again, long now) {
+    submit(write, again, reply -> parts.post().respond(ticket, reply), now);
   }
 
   /** For one that has run before, in a history that is lost. */

@@ -271,6 +271,9 @@ final class Dispatcher {
   private void start(Entry entry, long chars, Lane lane, long now) {
     Operation operation = Objects.requireNonNull(entry.operation);
     EffectKind<?> kind = reconciler.kindOrThrow(entry);
+    long since =
+        Math.min(operation.firstSeenMicros, entry.isUnsure() ? entry.unsureSinceMicros : now);
+    long inDoubtSince = operation.mayHaveArrived() ? Math.max(1, clock.toWall(since)) : 0;
     long deadline = Retries.begin(kind, operation, now);
     Attempt.Verb verb =
         operation.step == Operation.Step.VOID ? Attempt.Verb.VOID : Attempt.Verb.SEND;
@@ -279,7 +282,7 @@ final class Dispatcher {
             entry.id,
             operation.latestAttempt(),
             operation.lookingUp ? Attempt.Verb.LOOK_UP : verb,
-            lanes.target(kind, operation.payload()),
+            lanes.target(kind, operation.payload(), inDoubtSince),
             kind.name(),
             entry.key(settings.cluster(), operation.number),
             operation.subject.reference(),

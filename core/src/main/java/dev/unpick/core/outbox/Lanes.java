@@ -79,7 +79,7 @@ final class Lanes {
 
   Lane of(EffectKind<?> kind, Run.Effect effect) {
     int partition =
-        target(kind, effect.payload()) instanceof Attempt.Inside inside ? inside.partition() : 0;
+        target(kind, effect.payload(), 0) instanceof Attempt.Inside inside ? inside.partition() : 0;
     var name = new Name(kind.name(), partition);
     Lane lane = byName.get(name);
     if (lane == null) {
@@ -89,7 +89,7 @@ final class Lanes {
     return lane;
   }
 
-  Attempt.Target target(EffectKind<?> kind, String payload) {
+  Attempt.Target target(EffectKind<?> kind, String payload, long inDoubtSinceMicros) {
     return switch (kind.route()) {
       case EffectKind.Outside<?> outside -> new Attempt.Outside(outside.connector());
       case EffectKind.Inside<?> inside -> {
@@ -98,7 +98,8 @@ final class Lanes {
             receiver.partitions() == 1
                 ? ""
                 : Results.parse(payload).path(inside.endpoint().keyField()).asText();
-        yield new Attempt.Inside(receiver.partitionOf(key), inside.endpoint().name());
+        yield new Attempt.Inside(
+            receiver.partitionOf(key), inside.endpoint().name(), inDoubtSinceMicros);
       }
     };
   }

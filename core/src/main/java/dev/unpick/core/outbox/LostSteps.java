@@ -20,6 +20,7 @@ record LostSteps(Kinds kinds, Reconciler reconciler, Operations operations) {
   /** Asks whether an effect's next step has been carried out. */
   void ask(Entry entry, String why, long now) {
     Entry carrier = reconciler.carrierOf(entry);
+    carrier.unsureSinceMicros = carrier.isUnsure() ? carrier.unsureSinceMicros : ANY_TIME;
     doubt(carrier, why, now);
     reconciler.reconcile(carrier, now);
   }
@@ -86,6 +87,7 @@ record LostSteps(Kinds kinds, Reconciler reconciler, Operations operations) {
    */
   void recall(Entry entry, long now) {
     if (isAskedIfSent(entry) && (entry.held == null || !reconciler.isCorrected(entry))) {
+      entry.unsureSinceMicros = ANY_TIME;
       doubt(entry, UNSURE, now);
     }
   }

@@ -19,7 +19,8 @@ record NoHost(Releases releases) implements Outbox.Host {
   }
 
   @Override
-  public void runResult(Origin.Result origin, String key, String handler, String input) {
+  public void runResult(
+      Origin.Result origin, String key, String handler, String input, boolean again) {
     throw readOnly();
   }
 

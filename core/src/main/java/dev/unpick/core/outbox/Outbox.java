@@ -63,8 +63,10 @@ public final class Outbox {
     /**
      * Runs a result's handler exactly once, soon but not within this call. {@link #resultRan} then
      * says where.
+     *
+     * @param again whether it may have run in a history that is lost
      */
-    void runResult(Origin.Result origin, String key, String handler, String input);
+    void runResult(Origin.Result origin, String key, String handler, String input, boolean again);
 
     /** The input that a result's action has now. */
     String inputOf(Position result);

@@ -379,7 +379,6 @@ final class Reconciler {
   private void file(Entry entry, Stage stage, int lane, Entry carrier) {
     Operation operation = carrier.operation;
     book.file(entry, stage, lane, operation == null ? 0 : operation.dueMicros);
-    entry.unsureSinceMicros = stage == Stage.SETTLED ? 0 : entry.unsureSinceMicros;
     boolean moving = stage != Stage.SETTLED && stage != Stage.PARKED;
     boolean needsCorrection = moving && operation == null && !entry.isRight() && isCorrected(entry);
     book.gather(entry, needsCorrection ? entry.addressee() : null);
@@ -408,6 +407,7 @@ final class Reconciler {
     if (!awaited && !results.keepsAnswer(entry)) {
       entry.answer = "";
     }
+    entry.unsureSinceMicros = stage == Stage.SETTLED ? 0 : entry.unsureSinceMicros;
     entry.implied =
         stage == Stage.SETTLED
             && entry.listings.isEmpty()

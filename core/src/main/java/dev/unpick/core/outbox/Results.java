@@ -143,7 +143,8 @@ final class Results {
           origin,
           entry.key,
           handler.name(),
-          input(kinds.asTakenAt(Position.END, handler), entry, held));
+          input(kinds.asTakenAt(Position.END, handler), entry, held),
+          entry.isUnsure() || !entry.detours.isEmpty());
     }
     return true;
   }

@@ -166,7 +166,8 @@ final class OutboxBenchmark implements Outbox.Host {
   }
 
   @Override
-  public void runResult(Origin.Result origin, String key, String handler, String input) {}
+  public void runResult(
+      Origin.Result origin, String key, String handler, String input, boolean again) {}
 
   @Override
   public String inputOf(Position result) {

@@ -332,7 +332,8 @@ final class Rig implements Outbox.Host {
   }
 
   @Override
-  public void runResult(Origin.Result origin, String key, String handler, String input) {
+  public void runResult(
+      Origin.Result origin, String key, String handler, String input, boolean again) {
     resultsToRun.add(origin);
     resultInputs.add(input);
   }

@@ -49,8 +49,12 @@ public record Attempt(
   /** A connector of the cluster file. */
   public record Outside(String connector) implements Target {}
 
-  /** A handler. Submit {@link #invocation} to the partition, and report {@link #answered}. */
-  public record Inside(int partition, String handler) implements Target {}
+  /**
+   * A handler. Submit {@link #invocation} to the partition, and report {@link #answered}.
+   *
+   * @param inDoubtSinceMicros see {@link Command.Posting}
+   */
+  public record Inside(int partition, String handler, long inDoubtSinceMicros) implements Target {}
 
   public boolean isRetry() {
     return number % (1 << COUNT_BITS) > 1;
@@ -60,7 +64,10 @@ public record Attempt(
     // What a reversal takes back may have been handed over by a much older action.
     var posting =
         new Command.Posting(
-            effect.action(), amends.isEmpty() ? effect.action().position().clock() : 0, amends);
+            effect.action(),
+            amends.isEmpty() ? effect.action().position().clock() : 0,
+            amends,
+            inside.inDoubtSinceMicros());
     return new Command.Invoke(
         Caller.EFFECTS, key, inside.handler(), payload, List.of(), false, posting);
   }

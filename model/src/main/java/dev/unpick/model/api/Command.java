@@ -72,8 +72,9 @@ public sealed interface Command
    *
    * @param clock the versions that have been active since this clock value may take it
    * @param amends the keys of the postings that it takes back
+   * @param inDoubtSinceMicros the wall time since which an earlier attempt may have run, or 0
    */
-  record Posting(ActionId sender, long clock, List<String> amends) {}
+  record Posting(ActionId sender, long clock, List<String> amends, long inDoubtSinceMicros) {}
 
   /**
    * A direct edit.
