@@ -145,7 +145,9 @@ record EffectsOutliveDeployments(
                 it ->
                     it.id().equals(booking.effect().toString())
                         || (mayHaveMoved
-                            && it.group().endsWith(":" + booking.kind())
+                            && it.group()
+                                .endsWith(
+                                    ":" + serviceOf(sender.partition()) + ":" + booking.kind())
                             && Objects.requireNonNull(it.effect())
                                 .reference()
                                 .equals(booking.reference())));

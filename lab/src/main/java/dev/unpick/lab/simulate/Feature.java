@@ -96,8 +96,7 @@ enum Feature {
     if (drawn.contains(PATCHES)) {
       drawn.add(DEPLOYMENTS);
     }
-    // Traffic that lasts through all turns can make one seed as long as a hundred others.
-    if (drawn.contains(OLD_DAMAGE) || drawn.contains(ENDLESS_TRAFFIC)) {
+    if (drawn.contains(OLD_DAMAGE)) {
       drawn.remove(TURNS);
     }
     return drawn;
