@@ -10,5 +10,3 @@
 A constraint against other sessions was dropped: it would also refuse updates of a user's own columns.
 
 **Test.** `MirrorRestoreTest.oldRowsThatAreLoadedIntoAStandingTableGoAgain`.
-
-**Limit.** `--disable-triggers` gets past it, as it is meant to.

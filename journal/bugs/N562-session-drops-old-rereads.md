@@ -10,7 +10,7 @@
 It does not if that action is replayed like a query: its answer says how many of its reads are wrong, and a changed answer already asks whoever cited it. Bundles can be bundled, so any number fits.
 Stale receipts, reinstatements and `why` needed nothing new.
 
-**Dropped.** A citation of a row over a range of time is a new kind of stored read, for the index, the notices and the judge. A digest of the right values in the answer would let a scoped token guess them, so it has the repair's number.
+**Dropped.** A citation of a row over a range of time is a new kind of stored read, for the index, the notices and the judge.
 
 **Tests.** `ClientTest.aSessionCitesEachOfManyValuesThatItHasReadOfOneRow`, `CitationsTest`, and Python's `test_a_session_cites_each_of_many_reads_of_a_changing_row`.
 

@@ -15,17 +15,24 @@ export function json(box) {
 
 const same = (one, other) => JSON.stringify(one) === JSON.stringify(other);
 
+/** A merge removes no member, so a list in which one has gone is set whole. */
+const loses = (before, after) =>
+  isObject(before) &&
+  isObject(after) &&
+  Object.keys(before).some((name) => !(name in after) || loses(before[name], after[name]));
+
 /** What to merge into a value. It names the places in a list, so that other items stay unpinned. */
 function difference(before, after) {
   const alike = Array.isArray(before)
-    ? Array.isArray(after) && before.length === after.length
+    ? Array.isArray(after) &&
+      before.length === after.length &&
+      !before.some((item, place) => loses(item, after[place]))
     : isObject(before) && isObject(after);
   if (!alike) return after;
-  const names = new Set([...Object.keys(before), ...Object.keys(after)]);
   return Object.fromEntries(
-    [...names]
+    Object.keys(after)
       .filter((name) => !same(before[name], after[name]))
-      .map((name) => [name, name in after ? difference(before[name], after[name]) : null]),
+      .map((name) => [name, difference(before[name], after[name])]),
   );
 }
 
@@ -57,7 +64,7 @@ export function inputEditor({ action, input }) {
         field(
           box.name,
           box,
-          Array.isArray(leaf) && "A list that you lengthen or shorten is set whole.",
+          Array.isArray(leaf) && "Adding or removing an item, or removing a member, sets it whole.",
         ),
       ),
     ),

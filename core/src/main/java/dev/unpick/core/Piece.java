@@ -16,8 +16,12 @@ public record Piece(Catalog release, Part part, String service, String name, Str
     COMPENSATION
   }
 
+  /** Whatever its input. */
+  public long codeHash() {
+    return Hashes.of(Hashes.of(Hashes.of(release.fingerprint(), part.name()), service), name);
+  }
+
   public long hash() {
-    long code = Hashes.of(release.fingerprint(), part.name());
-    return Hashes.of(Hashes.of(Hashes.of(code, service), name), input);
+    return Hashes.of(codeHash(), input);
   }
 }

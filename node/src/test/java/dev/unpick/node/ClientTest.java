@@ -230,7 +230,10 @@ class ClientTest {
     Session session = client.session(shop.token("poller", Role.STAFF));
     Request.Get get = Request.get("shop", "items", "polled");
     for (int price = 0; price < Limits.RECEIPTS + 10; price++) {
-      String author = price == 3 ? shop.token("blip", Role.AGENT) : staff;
+      String author =
+          price == 3 || price == 2
+              ? shop.token(price == 3 ? "blip" : "other-blip", Role.AGENT)
+              : staff;
       await(
           client.write(
               author, Request.upsert("shop", "items", "polled", json("{'price':" + price + "}"))));
@@ -253,8 +256,23 @@ class ClientTest {
     await(session.get(get));
     await(session.write(payOut));
 
+    String seen = bundleAsItStands();
+    repair("other-blip");
+    assertThat(bundleAsItStands()).isNotEqualTo(seen);
+    awaitDone(await(operator.reinstate("other-blip", "a test", true)));
+    assertThat(bundleAsItStands()).isEqualTo(seen);
+
     awaitDone(await(operator.reinstate("blip", "a test", true)));
     assertThat(questionsTo("poller")).isEmpty();
+  }
+
+  private static String bundleAsItStands() {
+    return Page.all(paging -> client.inspect().decisions(DecisionFilter.OPEN, paging)).stream()
+        .flatMap(decision -> decision.reads().stream())
+        .map(read -> String.valueOf(read.after()))
+        .filter(answer -> answer.contains("wrongReads"))
+        .findFirst()
+        .orElseThrow();
   }
 
   private static List<ActionId> questionsTo(String principal) {

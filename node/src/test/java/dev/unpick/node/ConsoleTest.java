@@ -241,6 +241,9 @@ class ConsoleTest {
       assertThat(order(browser, "Replace all 3…", "lines", lines))
           .contains("\"input\":{\"lines\":{\"0\":{\"price\":1.10}}}");
 
+      String shorter = "[{\"item\":\"tea\"},{\"item\":\"milk\",\"price\":2}]";
+      assertThat(order(browser, "Replace all 3…", "lines", shorter)).contains(shorter);
+
       browser.run(WITH_A_GROUP.formatted("receiver-unknown", "send", 2, effect));
       assertThat(order(browser, "Send all 2…", "receiver", "b"))
           .contains("\"group\"", "\"input\":{\"receiver\":\"b\"}");

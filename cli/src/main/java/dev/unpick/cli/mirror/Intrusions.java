@@ -50,8 +50,9 @@ record Intrusions(Sql sql, String service) {
     if (sql.texts(present, table).isEmpty()) {
       sql.run(
           """
-          create trigger _recopy after insert or truncate on %s for each statement
-          when (current_setting('unpick.mirror', true) is distinct from 'on') execute function %s()
+          create trigger _recopy after insert or truncate on %1$s for each statement
+          when (current_setting('unpick.mirror', true) is distinct from 'on') execute function %2$s();
+          alter table %1$s enable always trigger _recopy
           """
               .formatted(table, function));
     }

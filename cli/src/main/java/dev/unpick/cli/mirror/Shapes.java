@@ -12,22 +12,32 @@ record Shapes(List<String> names, List<String> identities, List<String> columns)
   static final Shapes NONE = new Shapes(List.of(), List.of(), List.of());
 
   static Shapes of(Sql sql, List<String> names) throws SQLException {
-    Object array = names.toArray(String[]::new);
-    return new Shapes(
-        names,
-        sql.texts("select '#' || to_regclass(name)::oid from unnest(?::text[]) name", array),
-        columns(sql, names));
+    String tables = "select '#' || to_regclass(name)::oid from unnest(?::text[]) name";
+    return new Shapes(names, withTriggers(sql, tables, names), columns(sql, names));
   }
 
   private static List<String> columns(Sql sql, List<String> names) throws SQLException {
-    Object array = names.toArray(String[]::new);
-    return sql.texts(
+    return withTriggers(
+        sql,
         """
         select concat_ws(' ', attrelid, attnum, attname)
         from unnest(?::text[]) name join pg_attribute on attrelid = to_regclass(name)
         where attnum > 0 and not attisdropped
         """,
-        array);
+        names);
+  }
+
+  /** With the version of each table's trigger. A restore may switch that off to load rows. */
+  private static List<String> withTriggers(Sql sql, String query, List<String> names)
+      throws SQLException {
+    Object array = names.toArray(String[]::new);
+    String triggers =
+        """
+        select concat_ws(' ', '#trigger', tgrelid::oid, pg_trigger.xmin)
+        from unnest(?::text[]) name join pg_trigger on tgrelid = to_regclass(name)
+        where tgname = '_recopy'
+        """;
+    return sql.texts(query + " union all " + triggers, array, array);
   }
 
   /** No write would notice the loss of a table whose rows do not change. */

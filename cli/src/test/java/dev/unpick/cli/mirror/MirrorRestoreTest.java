@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.Map;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The mirror when its database is emptied or restored. */
 class MirrorRestoreTest extends MirrorFixture {
@@ -40,15 +42,22 @@ class MirrorRestoreTest extends MirrorFixture {
     assertThat(keys("secret")).containsExactly("kept");
   }
 
-  @Test
-  void oldRowsThatAreLoadedIntoAStandingTableGoAgain() throws Exception {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "%s",
+        "set session_replication_role = replica; %s",
+        "alter table \"Shop\".secret disable trigger all; %s; alter table \"Shop\".secret enable"
+            + " trigger all"
+      })
+  void oldRowsThatAreLoadedIntoAStandingTableGoAgain(String way) throws Exception {
     test.as("bot").insert(SECRET, "ghost", Map.of());
     mirror();
     sql("create table dump as select * from \"Shop\".secret");
     test.revoke("bot");
     mirror();
 
-    sql("insert into \"Shop\".secret select * from dump");
+    sql(way.formatted("insert into \"Shop\".secret select * from dump"));
     mirror();
 
     assertThat(keys("secret")).isEmpty();

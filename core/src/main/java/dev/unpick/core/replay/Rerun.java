@@ -268,7 +268,7 @@ final class Rerun {
             .count();
     Reads reads = source.refresh(first.reads());
     source.pauseIfGuessed();
-    String answer = wrong == 0 ? Bundle.INTACT : Bundle.spoilt(wrong, setting.rulings().repair());
+    String answer = wrong == 0 ? Bundle.INTACT : Bundle.spoilt(wrong, reads.remotes());
     return hearing.revision(
         new Run(
             first.status(),

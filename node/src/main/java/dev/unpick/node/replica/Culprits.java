@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -31,17 +32,25 @@ final class Culprits implements Links.Service {
 
   private static final int FORMAT = 1;
 
-  /** By the hash of a piece, the line in which it was stuck. */
-  private record Heard(Map<Long, String> lines, long round) {}
+  /**
+   * A hang that a repaired value causes meets all its readers, and would take a thread for each.
+   */
+  private static final int MOST_STUCK_REPLAYS = 3;
+
+  /** The line in which a piece was stuck, and the hash of its code if that was in a replay. */
+  private record Note(String line, long replayed) {}
+
+  /** By the hash of a piece. */
+  private record Heard(Map<Long, Note> notes, long round) {}
 
   private final Path file;
-  private final Map<Long, String> beforeStart;
+  private final Map<Long, Note> beforeStart;
   private final Map<String, Heard> heard = new HashMap<>();
-  private Map<Long, String> own;
-  private Map<Long, String> saved;
+  private Map<Long, Note> own;
+  private Map<Long, Note> saved;
   private long round;
   private long lastOwnRound = -ROUNDS;
-  private volatile Map<Long, String> all;
+  private volatile Map<Long, Note> all;
 
   Culprits(Path data) {
     file = data.resolve("stuck");
@@ -53,11 +62,20 @@ final class Culprits implements Links.Service {
 
   /** This is a machine's {@code Settings.watch}. */
   void admit(Piece piece) {
-    Map<Long, String> known = all;
-    String line = known.isEmpty() ? null : known.get(piece.hash());
-    if (line != null) {
+    Map<Long, Note> known = all;
+    Note same = known.isEmpty() ? null : known.get(piece.hash());
+    if (same != null) {
       throw new IllegalArgumentException(
-          "It was not run, since the same code and input have stuck a node in " + line);
+          "It was not run, since the same code and input have stuck a node in " + same.line);
+    }
+    if (known.size() >= MOST_STUCK_REPLAYS && RepairWorkers.isOnWorker()) {
+      long code = piece.codeHash();
+      List<Note> others = known.values().stream().filter(it -> it.replayed == code).toList();
+      if (others.size() >= MOST_STUCK_REPLAYS) {
+        throw new IllegalArgumentException(
+            "It was not replayed, since other replays of its code are stuck in "
+                + others.getFirst().line);
+      }
     }
     Fuel.note(piece);
   }
@@ -66,20 +84,21 @@ final class Culprits implements Links.Service {
    * Once a second, from one thread, with what this node's threads are stuck in. Returns what to
    * tell the other nodes, if anything.
    */
-  byte @Nullable [] keepUp(Collection<Stall.Culprit> stuck) {
-    var lines = new HashMap<>(round < ROUNDS ? beforeStart : Map.<Long, String>of());
-    stuck.forEach(culprit -> lines.put(culprit.piece().hash(), culprit.line()));
+  byte @Nullable [] keepUp(Collection<Stall.Culprit> live, Collection<Stall.Culprit> replays) {
+    var notes = new HashMap<>(round < ROUNDS ? beforeStart : Map.<Long, Note>of());
+    live.forEach(it -> notes.put(it.piece().hash(), new Note(it.line(), 0)));
+    replays.forEach(it -> notes.put(it.piece().hash(), new Note(it.line(), it.piece().codeHash())));
     synchronized (this) {
       round++;
-      own = lines;
+      own = notes;
       heard.values().removeIf(news -> round - news.round > ROUNDS);
       gather();
     }
-    lastOwnRound = lines.isEmpty() ? lastOwnRound : round;
-    if (!lines.equals(saved)) {
-      save(lines);
+    lastOwnRound = notes.isEmpty() ? lastOwnRound : round;
+    if (!notes.equals(saved)) {
+      save(notes);
     }
-    return round - lastOwnRound < ROUNDS ? encode(lines) : null;
+    return round - lastOwnRound < ROUNDS ? encode(notes) : null;
   }
 
   @Override
@@ -89,29 +108,29 @@ final class Culprits implements Links.Service {
   }
 
   private void gather() {
-    var lines = new HashMap<>(own);
-    heard.values().forEach(news -> lines.putAll(news.lines));
-    all = lines;
+    var notes = new HashMap<>(own);
+    heard.values().forEach(news -> notes.putAll(news.notes));
+    all = notes;
   }
 
   /** What a full disk refuses is saved the next time. */
-  private void save(Map<Long, String> lines) {
+  private void save(Map<Long, Note> notes) {
     try {
-      if (lines.isEmpty()) {
+      if (notes.isEmpty()) {
         Files.deleteIfExists(file);
       } else {
-        Path draft = Files.write(Path.of(file + ".new"), encode(lines));
+        Path draft = Files.write(Path.of(file + ".new"), encode(notes));
         Durable.sync(draft);
         Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
       }
-      saved = lines;
+      saved = notes;
     } catch (IOException e) {
       LOG.debug("{} cannot be written", file, e);
     }
   }
 
   /** Losing the file costs only another hang. */
-  private static Map<Long, String> load(Path file) {
+  private static Map<Long, Note> load(Path file) {
     try {
       return Files.exists(file) ? decode(Files.readAllBytes(file)) : Map.of();
     } catch (IOException | RuntimeException e) {
@@ -120,11 +139,16 @@ final class Culprits implements Links.Service {
     }
   }
 
-  private static byte[] encode(Map<Long, String> lines) {
-    return new Encoder().number(FORMAT).map(lines, Encoder::fixed, Encoder::text).toBytes();
+  private static byte[] encode(Map<Long, Note> notes) {
+    return new Encoder()
+        .number(FORMAT)
+        .map(notes, Encoder::fixed, (out, note) -> out.text(note.line).fixed(note.replayed))
+        .toBytes();
   }
 
-  private static Map<Long, String> decode(byte[] bytes) {
-    return new Decoder(bytes).expectFormat("culprits", FORMAT).map(Decoder::fixed, Decoder::text);
+  private static Map<Long, Note> decode(byte[] bytes) {
+    return new Decoder(bytes)
+        .expectFormat("culprits", FORMAT)
+        .map(Decoder::fixed, in -> new Note(in.text(), in.fixed()));
   }
 }

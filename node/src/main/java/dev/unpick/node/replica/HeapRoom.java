@@ -59,6 +59,10 @@ final class HeapRoom {
       return new Claim(bytes);
     }
 
+    boolean isAbandoned() {
+      return abandoned;
+    }
+
     /** Its owner has gone, and will release nothing more. */
     void abandon() {
       abandoned = true;

@@ -352,9 +352,9 @@ final class HostedGroups implements Groups {
 
   /** A stuck leader hands over a round later at the earliest. */
   private void tellCulprits() {
-    var stuck = new ArrayList<>(services.workers().look());
+    var stuck = new ArrayList<Stall.Culprit>();
     replicas.values().stream().map(Replica::culprit).filter(Objects::nonNull).forEach(stuck::add);
-    byte[] news = services.culprits().keepUp(stuck);
+    byte[] news = services.culprits().keepUp(stuck, services.workers().look());
     if (news != null) {
       locator.nodes().stream()
           .filter(node -> !node.equals(links.self()))

@@ -36,19 +36,24 @@ final class RepairWorkers implements AutoCloseable {
   /** Nobody waits for a job as for a replica's thread, so a slow one is given longer. */
   private static final int PATIENCE_LOOKS = 10;
 
-  private record Job(int group, Runnable work) {}
+  private static final ThreadLocal<Boolean> IS_WORKER = ThreadLocal.withInitial(() -> false);
+
+  private record Job(int group, HeapRoom.Share owner, Runnable work) {}
 
   /** One thread. Another takes its place while it is stuck. */
   private final class Worker {
     final Thread thread = Fuel.thread("repair-" + workers.size(), this::run);
     final Stall stall = new Stall(thread, PATIENCE_LOOKS);
     volatile int group;
+    volatile HeapRoom.@Nullable Share owner;
     volatile boolean replaced;
 
     private void run() {
+      IS_WORKER.set(true);
       try {
         for (Job job; !replaced && (job = take()) != null; ) {
           group = job.group;
+          owner = job.owner;
           long start = System.nanoTime();
           WAITED_NANOS.set(0L);
           job.work.run();
@@ -113,12 +118,12 @@ final class RepairWorkers implements AutoCloseable {
 
       @Override
       public void start(Runnable job) {
-        add(ordinary, group, job, finished);
+        add(ordinary, group, share, job, finished);
       }
 
       @Override
       public void startUrgent(Runnable job) {
-        add(urgent, group, job, finished);
+        add(urgent, group, share, job, finished);
       }
 
       @Override
@@ -149,10 +154,18 @@ final class RepairWorkers implements AutoCloseable {
     return stuck;
   }
 
-  /** Null unless one of the group's jobs is stuck. */
+  static boolean isOnWorker() {
+    return IS_WORKER.get();
+  }
+
+  /** Null unless a job of the group's present leader is stuck. Its next leader starts afresh. */
   @Nullable String problemOf(int group) {
     for (Worker worker : workers) {
-      if (worker.group == group && worker.stall.culprit() != null) {
+      HeapRoom.Share owner = worker.owner;
+      if (worker.group == group
+          && worker.stall.culprit() != null
+          && owner != null
+          && !owner.isAbandoned()) {
         return worker.stall.problem();
       }
     }
@@ -165,7 +178,8 @@ final class RepairWorkers implements AutoCloseable {
     worker.thread.start();
   }
 
-  private void add(Queue<Job> queue, int group, Runnable job, Runnable finished) {
+  private void add(
+      Queue<Job> queue, int group, HeapRoom.Share owner, Runnable job, Runnable finished) {
     lock.lock();
     try {
       // Most nodes never repair anything.
@@ -176,6 +190,7 @@ final class RepairWorkers implements AutoCloseable {
       queue.add(
           new Job(
               group,
+              owner,
               () -> {
                 job.run();
                 finished.run();

@@ -111,11 +111,14 @@ final class Replica implements LocalReplica, Whereabouts {
       State state = stopping ? State.STOPPING : failure == null ? State.STARTING : State.FAILED;
       return ReplicaStatus.idle(group, services.self(), state, failure);
     }
-    String stuck = stall.problem() == null ? services.workers().problemOf(group) : stall.problem();
-    String fault = stuck == null ? misfit : stuck;
+    String fault = stall.problem() == null ? misfit : stall.problem();
     ReplicaStatus own = current.status();
     if (fault != null) {
       return own.failed(fault);
+    }
+    String stuckJob = services.workers().problemOf(group);
+    if (stuckJob != null) {
+      return own.as(own.state(), stuckJob);
     }
     if (lost && isBlank(own)) {
       return own.as(State.LOST, LOST);

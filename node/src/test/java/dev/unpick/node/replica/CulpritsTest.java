@@ -14,8 +14,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,14 +47,14 @@ class CulpritsTest {
   void othersRefuseOnlyThatCodeAndInput_andOnlyWhileItIsStuck(@TempDir Path a, @TempDir Path b) {
     var stuck = new Culprits(a);
     var other = new Culprits(b);
-    assertThat(stuck.keepUp(List.of())).isNull();
+    assertThat(stuck.keepUp(List.of(), List.of())).isNull();
 
-    other.handle("a", requireNonNull(stuck.keepUp(STUCK)), _ -> {});
+    other.handle("a", requireNonNull(stuck.keepUp(STUCK, List.of())), _ -> {});
     assertRefuses(other);
     assertAdmits(other, piece(1, "plain"));
     assertAdmits(other, piece(2, "endless"));
 
-    other.handle("a", requireNonNull(stuck.keepUp(List.of())), _ -> {});
+    other.handle("a", requireNonNull(stuck.keepUp(List.of(), List.of())), _ -> {});
     assertAdmits(other, ENDLESS);
     assertAdmits(new Culprits(a), ENDLESS);
   }
@@ -60,16 +63,31 @@ class CulpritsTest {
   void aNodeRemembersForAWhileAfterARestart_andSoDoThoseThatHeardOfIt(
       @TempDir Path a, @TempDir Path b) {
     var other = new Culprits(b);
-    other.handle("a", requireNonNull(new Culprits(a).keepUp(STUCK)), _ -> {});
+    other.handle("a", requireNonNull(new Culprits(a).keepUp(STUCK, List.of())), _ -> {});
 
     for (Culprits node : List.of(new Culprits(a), other)) {
       for (int round = 0; round <= Culprits.ROUNDS; round++) {
         assertRefuses(node);
-        var _ = node.keepUp(List.of());
+        var _ = node.keepUp(List.of(), List.of());
       }
       assertAdmits(node, ENDLESS);
     }
     assertAdmits(new Culprits(a), ENDLESS);
+  }
+
+  @Test
+  void codeThatHasStuckSeveralReplaysIsNotReplayed_butStillRunsLive(@TempDir Path data) {
+    var culprits = new Culprits(data);
+    var _ =
+        culprits.keepUp(
+            List.of(),
+            Stream.of("a", "b", "c").map(it -> new Stall.Culprit(piece(1, it), "line 7")).toList());
+
+    try (var workers = new RepairWorkers(1, new HeapRoom(1, HeapRoom.USUAL_PATIENCE))) {
+      Executor replays = workers.forMachine(1, workers.newShare(), () -> {})::startUrgent;
+      CompletableFuture.runAsync(() -> assertRefuses(culprits), replays).join();
+    }
+    assertAdmits(culprits, ENDLESS);
   }
 
   @Test
@@ -84,7 +102,8 @@ class CulpritsTest {
     var release = new Semaphore(0);
     Runnable hang = Hang.until(release);
     try (var workers = new RepairWorkers(1, new HeapRoom(1, HeapRoom.USUAL_PATIENCE))) {
-      Workers ofGroup = workers.forMachine(1, workers.newShare(), () -> {});
+      HeapRoom.Share leader = workers.newShare();
+      Workers ofGroup = workers.forMachine(1, leader, () -> {});
       for (int job = 0; job < 3; job++) {
         ofGroup.startUrgent(
             () -> {
@@ -103,6 +122,8 @@ class CulpritsTest {
       assertThat(workers.problemOf(1)).contains("stuck in shop.jar");
       assertThat(workers.problemOf(2)).isNull();
       ran.await();
+      leader.abandon();
+      assertThat(workers.problemOf(1)).isNull();
     } finally {
       release.release(3);
     }
