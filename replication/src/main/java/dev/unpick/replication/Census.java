@@ -70,6 +70,17 @@ public final class Census {
         .last();
   }
 
+  /**
+   * Whether entries may have committed that nobody has now: most voters are empty, and the best log
+   * is not a leader's.
+   */
+  public boolean mayLackEntries() {
+    LogStatus best = best();
+    return !best.blank()
+        && !best.leads()
+        && best.members().stream().filter(this::isEmpty).count() > best.members().size() / 2;
+  }
+
   public long latestLineage() {
     return logs.values().stream().mapToLong(LogStatus::lineage).max().orElse(0);
   }

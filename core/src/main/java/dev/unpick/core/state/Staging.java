@@ -212,9 +212,13 @@ public final class Staging {
     return changed ? open : sealed;
   }
 
+  public static long termOf(long batch) {
+    return batch >>> BATCH_BITS;
+  }
+
   /** Whether two batches were proposed in the same term, and so by the same leader. */
   public static boolean areOfOneTerm(long batch, long other) {
-    return batch >>> BATCH_BITS == other >>> BATCH_BITS;
+    return termOf(batch) == termOf(other);
   }
 
   long sealedBatch() {

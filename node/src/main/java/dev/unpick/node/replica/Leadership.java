@@ -1,5 +1,6 @@
 package dev.unpick.node.replica;
 
+import dev.unpick.core.state.Staging;
 import dev.unpick.core.Machine;
 import dev.unpick.core.Output;
 import dev.unpick.model.Catalog;
@@ -123,6 +124,15 @@ final class Leadership {
       this.term = term;
     }
 
+    /** Going on from a minority counts as a resume, until a later leader has saved a batch. */
+    private long resumedAtMillis() {
+      long lineage = replica.log().status().lineage();
+      long doubted = replica.log().doubtedTerm();
+      return doubted > 0 && Staging.termOf(replica.store().lastBatch()) <= doubted
+          ? Math.max(lineage + 1, services.clock().millis())
+          : lineage;
+    }
+
     void open() {
       Machine machine =
           services.openMachine(
@@ -136,7 +146,7 @@ final class Leadership {
                       replica.group(), room, () -> replica.post(() -> resume(this::jobFinished))),
               turn::claim,
               () -> driver != null && driver.isOvertime());
-      machine.resumed(replica.log().status().lineage(), services.clock().micros());
+      machine.resumed(resumedAtMillis(), services.clock().micros());
       var pacer =
           new Pacer(System.nanoTime(), Pacer.usualGapNanos(services.config().replicasPerCore()));
       driver =

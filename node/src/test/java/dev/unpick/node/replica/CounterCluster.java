@@ -32,6 +32,10 @@ final class CounterCluster implements AutoCloseable {
 
   final Map<String, Address> addresses = new HashMap<>();
   volatile Runnable onHold = () -> {};
+  
+  /** What the latest leader's machine was told. */
+  volatile long resumedAt;
+
   boolean sharesMarks;
   Placement placement;
   long snapshotBytes = 1 << 20;
@@ -99,7 +103,7 @@ final class CounterCluster implements AutoCloseable {
         name,
         new HostedGroups(
             config,
-            (_, _, _, store, term, _, _) -> new CounterMachine(store, term, () -> onHold.run()),
+            (_, _, _, store, term, _, _) -> new CounterMachine(store, term, () -> onHold.run(), lineage -> resumedAt = lineage),
             Clock.offset(Clock.systemUTC(), skews.getOrDefault(name, Duration.ZERO))));
   }
 

@@ -1,5 +1,6 @@
 package dev.unpick.node.replica;
 
+import java.util.function.LongConsumer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.unpick.core.Machine;
@@ -28,6 +29,7 @@ final class CounterMachine implements Machine {
   private static final ActionId ACTION = new ActionId(1, Position.live(1, 1));
 
   private final Runnable onHold;
+private final LongConsumer onResumed;
   private final List<Output> outputs = new ArrayList<>();
   private final List<Batch.Append> records = new ArrayList<>();
   private long count;
@@ -36,11 +38,17 @@ final class CounterMachine implements Machine {
   private long expireBefore;
   private boolean read;
 
-  CounterMachine(Store store, long term, Runnable onHold) {
-    this.onHold = onHold;
+  CounterMachine(Store store, long term, Runnable onHold, LongConsumer onResumed) {
+this.onHold = onHold;
+this.onResumed = onResumed;
     count = countIn(store);
     lastBatch = store.lastBatch();
     nextBatch = (term << 40) + 1;
+  }
+
+  @Override
+  public void resumed(long lineage, long now) {
+    onResumed.accept(lineage);
   }
 
   static long countIn(Store store) {

@@ -20,7 +20,7 @@ final class HarmTest {
   void aRottenWorkingFileIsNoDamage_whicheverErrorTellsOfIt(@TempDir Path folder)
       throws IOException {
     try (var store = DiskStore.open(folder, StoreOptions.ofMemory(8 << 20))) {
-      var machine = new CounterMachine(store, 0, () -> {});
+      var machine = new CounterMachine(store, 0, () -> {}, _ -> {});
       for (int ticket = 0; ticket < 40; ticket++) {
         machine.submit(ticket, CounterMachine.command("add", "x".repeat(100_000)), 0);
         store.apply(Objects.requireNonNull(machine.drain(0).batch()));

@@ -180,6 +180,28 @@ class LostCopiesTest {
   }
 
   @Test
+  void theFirstLeaderAfterAMajorityWasEmptyIsToldOfAResume_andNoLaterOne() throws IOException {
+    try (var cluster = new CounterCluster(root, List.of(THREE)).startAll()) {
+      cluster.add(0);
+      cluster.awaitCaughtUp("c");
+      THREE.forEach(cluster::kill);
+      Folders.delete(cluster.data("a"));
+      Folders.delete(cluster.data("b"));
+      for (String name : THREE) {
+        cluster.start(name);
+      }
+      cluster.awaitHealthy();
+      await("the count is back", () -> cluster.read(0) == 1);
+      assertThat(cluster.resumedAt).isPositive();
+
+      await("a batch is saved", () -> cluster.add(0) > 1);
+      cluster.kill(cluster.leader(0));
+      await("another leads", () -> cluster.add(0) > 1);
+      assertThat(cluster.resumedAt).isZero();
+    }
+  }
+
+  @Test
   void namingAGoneNodeIsNotThatWord() throws IOException {
     try (var cluster = new CounterCluster(root, List.of(List.of("a"))).startAll()) {
       cluster.add(0);

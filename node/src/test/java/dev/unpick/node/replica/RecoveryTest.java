@@ -342,7 +342,7 @@ class RecoveryTest {
   void aBulkLoadIsTheInitialStateEvenOfAWipedReplica() throws IOException {
     try (var cluster = new CounterCluster(root, List.of(THREE))) {
       try (var store = DiskStore.open(root.resolve("load"), StoreOptions.ofMemory(8 << 20))) {
-        var machine = new CounterMachine(store, 0, () -> {});
+        var machine = new CounterMachine(store, 0, () -> {}, _ -> {});
         machine.submit(1, command("add", "loaded"), 0);
         store.apply(Objects.requireNonNull(machine.drain(0).batch()));
         var checkpoint = store.checkpoint(0).join();

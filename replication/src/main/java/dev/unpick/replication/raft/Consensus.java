@@ -274,7 +274,7 @@ final class Consensus {
                 .build());
   }
 
-  Message.Vote vote(String peer, Message.AskVote ask) {
+  Message.Vote vote(String peer, Message.AskVote ask, long doubtedTerm) {
     var sender = new Model.Node(peer);
     int term = Math.toIntExact(ask.term());
     int lastTerm = Math.toIntExact(ask.last().term());
@@ -302,7 +302,7 @@ final class Consensus {
         term(),
         answer instanceof PreVoteResponse trial
             ? trial.isGranted()
-            : ((VoteResponse) answer).isGranted());
+            : ((VoteResponse) answer).isGranted(), doubtedTerm);
   }
 
   /** A peer has granted what this node asked for. */

@@ -48,6 +48,7 @@ final class DiskGate {
   private Census heard = new Census();
   private List<String> waitingFor = List.of();
   private long lineage;
+ private volatile long doubtedTerm;
   private @Nullable Floor floor;
   private @Nullable LogStatus confirmed;
   private boolean current;
@@ -72,6 +73,16 @@ final class DiskGate {
 
   long lineage() {
     return lineage;
+  }
+
+  /** See {@link dev.unpick.replication.ReplicatedLog#doubtedTerm}. Any thread may ask. */
+  long doubtedTerm() {
+    return doubtedTerm;
+  }
+
+  void doubt(long term) {
+    long before = doubtedTerm;
+    doubtedTerm = Math.max(before, term);
   }
 
   List<String> waitingFor() {
@@ -167,6 +178,9 @@ final class DiskGate {
     if (heard.isMissing()) {
       // Only an operator's word founds it again.
       return null;
+    }
+    if (heard.mayLackEntries()) {
+      doubt(best.last().term());
     }
     return new Floor(best.lineage(), heard.latestTerm(), heard.committedAtMost());
   }

@@ -39,7 +39,8 @@ sealed interface Message {
   /** A trial is a pre-vote, which changes nothing. The serial is that of the candidate's mark. */
   record AskVote(long term, boolean trial, Position last, long serial) implements Message {}
 
-  record Vote(long term, boolean granted) implements Message {}
+  /** With the voter's {@link DiskGate#doubtedTerm}. */
+ record Vote(long term, boolean granted, long doubtedTerm) implements Message {}
 
   /** Tells a follower that has the whole log to stand at once. */
   record TakeOver(long term, Position last) implements Message {}

@@ -254,6 +254,11 @@ final class RaftGroup implements ReplicatedLog {
   }
 
   @Override
+  public long doubtedTerm() {
+    return gate.doubtedTerm();
+  }
+
+  @Override
   public void readAfter(long index, Consumer<ByteBuffer> reader) {
     try {
       LogRecord record;

@@ -72,7 +72,7 @@ final class Wire {
           flag(out.put((byte) 1).putLong(term), matched).putLong(index);
       case AskVote(long term, boolean trial, Position last, long serial) ->
           position(flag(out.put((byte) 2).putLong(term), trial), last).putLong(serial);
-      case Vote(long term, boolean granted) -> flag(out.put((byte) 3).putLong(term), granted);
+      case Vote(long term, boolean granted, long doubtedTerm) -> flag(out.put((byte) 3).putLong(term), granted).putLong(doubtedTerm);
       case TakeOver(long term, Position last) -> position(out.put((byte) 4).putLong(term), last);
       case AskStatus(boolean confirm, long serial) ->
           flag(out.put((byte) 5), confirm).putLong(serial);
@@ -105,7 +105,7 @@ final class Wire {
       case 0 -> new Append(in.getLong(), position(in), in.getLong(), flag(in), records(in));
       case 1 -> new Appended(in.getLong(), flag(in), in.getLong());
       case 2 -> new AskVote(in.getLong(), flag(in), position(in), in.getLong());
-      case 3 -> new Vote(in.getLong(), flag(in));
+      case 3 -> new Vote(in.getLong(), flag(in), in.getLong());
       case 4 -> new TakeOver(in.getLong(), position(in));
       case 5 -> new AskStatus(flag(in), in.getLong());
       case 6 -> new Status(status(in), flag(in), serials(in), Reign.read(in));

@@ -394,6 +394,25 @@ class MoveSimulationTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"abc, a, false", "abc, ab, true", "abcde, ab, false", "abcde, abc, true"})
+  void theLeadersAfterAMajorityWasEmptyKnowThatEntriesMayBeLost(
+      String nodes, String wiped, boolean doubts) throws IOException {
+    found(1, nodes);
+    long term = leader().term;
+    for (String name : names(nodes)) {
+      cluster.kill(name);
+    }
+    for (String name : names(wiped)) {
+      FileUtils.deleteDirectory(cluster.folder(name).toFile());
+    }
+
+    finishMove();
+    assertThat(leader().log.doubtedTerm()).isEqualTo(doubts ? term : 0);
+    cluster.kill(leader().name);
+    assertThat(leader().log.doubtedTerm()).isEqualTo(doubts ? term : 0);
+  }
+
   @Test
   void aGoneMajorityThatReachesNoSurvivorElectsNobody() throws IOException {
     found(1);

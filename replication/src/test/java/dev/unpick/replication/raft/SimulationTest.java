@@ -121,11 +121,11 @@ class SimulationTest {
       placed.forEach(cluster::kill);
       startAndHaveMarkConfirmed("a");
       network.diskMillis.put("a", 300);
-      assertThat(askForVote("a", "b", new Position(9, 9))).isEqualTo(new Message.Vote(10, true));
+      assertThat(askForVote("a", "b", new Position(9, 9))).isEqualTo(new Message.Vote(10, true, 0));
       cluster.kill("a");
       startAndHaveMarkConfirmed("a");
 
-      assertThat(askForVote("a", "c", new Position(9, 9))).isEqualTo(new Message.Vote(10, false));
+      assertThat(askForVote("a", "c", new Position(9, 9))).isEqualTo(new Message.Vote(10, false, 0));
     }
   }
 
@@ -137,7 +137,7 @@ class SimulationTest {
       cluster.runUntil("it has written", cluster.leaders().getFirst().write()::isDone);
       List.of("a", "c").forEach(cluster::kill);
       startAndHaveMarkConfirmed("b");
-      assertThat(askForVote("b", "c", new Position(0, -1))).isEqualTo(new Message.Vote(10, false));
+      assertThat(askForVote("b", "c", new Position(0, -1))).isEqualTo(new Message.Vote(10, false, 0));
       cluster.start("a", placed);
 
       cluster.runUntil("one leads", () -> !cluster.leaders().isEmpty());
