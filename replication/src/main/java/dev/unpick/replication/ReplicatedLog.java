@@ -42,8 +42,8 @@ public interface ReplicatedLog extends AutoCloseable {
 
   /**
    * Zero, unless the group has gone on from a minority's log since most voters were empty. Then it
-   * is the last term of that log, after whose end committed entries may be lost. Each leader is told
-   * by its voters, for as long as one of them has run since. It never blocks.
+   * is the last term of that log, after whose end committed entries may be lost. Each leader is
+   * told by its voters, for as long as one of them has run since. It never blocks.
    */
   long doubtedTerm();
 

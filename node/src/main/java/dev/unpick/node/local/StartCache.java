@@ -1,5 +1,6 @@
 package dev.unpick.node.local;
 
+import dev.unpick.replication.disk.Durable;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.channels.FileChannel;
@@ -87,6 +88,7 @@ public final class StartCache {
           || !Files.exists(draft)) {
         return false;
       }
+      Durable.sync(draft);
       Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
       return true;
     } finally {

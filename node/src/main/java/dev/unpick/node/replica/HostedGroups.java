@@ -38,6 +38,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -379,11 +380,20 @@ final class HostedGroups implements Groups {
         .reach()
         .keepUp(localStatus().stream().flatMap(status -> status.members().stream()).toList());
     codeExchange.keepUp(
-        replicas.keySet().stream()
-            .flatMap(group -> placedOn(group).stream())
+        replicas.entrySet().stream()
+            .flatMap(it -> fellows(it.getKey(), it.getValue()))
             .filter(node -> !node.equals(links.self()))
             .distinct()
             .toList());
+  }
+
+  /** During a move, every placed node may be new or dead. */
+  private Stream<String> fellows(int group, Replica replica) {
+    return Stream.of(
+            placedOn(group).stream(),
+            replica.status().members().stream(),
+            Stream.ofNullable(replica.leader()))
+        .flatMap(nodes -> nodes);
   }
 
   private CompletableFuture<?> retire(int group, Replica replica) {

@@ -1,8 +1,8 @@
 package dev.unpick.node.replica;
 
-import dev.unpick.core.state.Staging;
 import dev.unpick.core.Machine;
 import dev.unpick.core.Output;
+import dev.unpick.core.state.Staging;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Attempt;
 import dev.unpick.model.store.Batch;

@@ -42,6 +42,24 @@ class CodeExchangeTest {
     }
   }
 
+  @Test
+  void aNewcomerGetsThemThoughTheNodeThatItsMoveKeepsIsDead(@TempDir Path root) throws IOException {
+    var jars =
+        List.of(new Cluster.Jar(Files.write(root.resolve("old.jar"), new byte[4000]), Map.of()));
+    long release = Fingerprint.of(jars);
+    try (var cluster = new CounterCluster(root, List.of(THREE))) {
+      for (String name : THREE) {
+        new KeptCode(cluster.data(name)).keep(release, jars);
+      }
+      cluster.startAll().add(0);
+      cluster.kill("c");
+      cluster.reconfigure(List.of("c", "d", "e"));
+      cluster.start("d");
+
+      await("d has a copy", () -> Files.exists(new KeptCode(cluster.data("d")).fileOf(release)));
+    }
+  }
+
   private static boolean areSame(Path one, Path other) {
     try {
       return Files.mismatch(one, other) < 0;

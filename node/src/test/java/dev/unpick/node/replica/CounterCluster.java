@@ -32,7 +32,7 @@ final class CounterCluster implements AutoCloseable {
 
   final Map<String, Address> addresses = new HashMap<>();
   volatile Runnable onHold = () -> {};
-  
+
   /** What the latest leader's machine was told. */
   volatile long resumedAt;
 
@@ -103,7 +103,8 @@ final class CounterCluster implements AutoCloseable {
         name,
         new HostedGroups(
             config,
-            (_, _, _, store, term, _, _) -> new CounterMachine(store, term, () -> onHold.run(), lineage -> resumedAt = lineage),
+            (_, _, _, store, term, _, _) ->
+                new CounterMachine(store, term, () -> onHold.run(), lineage -> resumedAt = lineage),
             Clock.offset(Clock.systemUTC(), skews.getOrDefault(name, Duration.ZERO))));
   }
 

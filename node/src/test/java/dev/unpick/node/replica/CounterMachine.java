@@ -1,6 +1,5 @@
 package dev.unpick.node.replica;
 
-import java.util.function.LongConsumer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.unpick.core.Machine;
@@ -21,6 +20,7 @@ import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.Store;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One counter, executed ahead of its commits. It isolates the host from the real machines. */
@@ -29,7 +29,7 @@ final class CounterMachine implements Machine {
   private static final ActionId ACTION = new ActionId(1, Position.live(1, 1));
 
   private final Runnable onHold;
-private final LongConsumer onResumed;
+  private final LongConsumer onResumed;
   private final List<Output> outputs = new ArrayList<>();
   private final List<Batch.Append> records = new ArrayList<>();
   private long count;
@@ -39,8 +39,8 @@ private final LongConsumer onResumed;
   private boolean read;
 
   CounterMachine(Store store, long term, Runnable onHold, LongConsumer onResumed) {
-this.onHold = onHold;
-this.onResumed = onResumed;
+    this.onHold = onHold;
+    this.onResumed = onResumed;
     count = countIn(store);
     lastBatch = store.lastBatch();
     nextBatch = (term << 40) + 1;

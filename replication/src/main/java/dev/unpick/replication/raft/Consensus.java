@@ -302,7 +302,8 @@ final class Consensus {
         term(),
         answer instanceof PreVoteResponse trial
             ? trial.isGranted()
-            : ((VoteResponse) answer).isGranted(), doubtedTerm);
+            : ((VoteResponse) answer).isGranted(),
+        doubtedTerm);
   }
 
   /** A peer has granted what this node asked for. */

@@ -48,7 +48,7 @@ final class DiskGate {
   private Census heard = new Census();
   private List<String> waitingFor = List.of();
   private long lineage;
- private volatile long doubtedTerm;
+  private volatile long doubtedTerm;
   private @Nullable Floor floor;
   private @Nullable LogStatus confirmed;
   private boolean current;

@@ -176,8 +176,8 @@ final class Elections {
       return;
     }
     gate.doubt(vote.doubtedTerm());
- if (!vote.granted()) {
- // MicroRaft learns nothing from a refused pre-vote, so the best log could stay in an old
+    if (!vote.granted()) {
+      // MicroRaft learns nothing from a refused pre-vote, so the best log could stay in an old
       // term.
       consensus.learnTerm(vote.term());
     } else if (!ask.trial() || (eager && mayStand() && ask.term() == consensus.term() + 1)) {

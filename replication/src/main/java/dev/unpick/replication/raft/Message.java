@@ -40,7 +40,7 @@ sealed interface Message {
   record AskVote(long term, boolean trial, Position last, long serial) implements Message {}
 
   /** With the voter's {@link DiskGate#doubtedTerm}. */
- record Vote(long term, boolean granted, long doubtedTerm) implements Message {}
+  record Vote(long term, boolean granted, long doubtedTerm) implements Message {}
 
   /** Tells a follower that has the whole log to stand at once. */
   record TakeOver(long term, Position last) implements Message {}

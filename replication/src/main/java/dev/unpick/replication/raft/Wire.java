@@ -72,7 +72,8 @@ final class Wire {
           flag(out.put((byte) 1).putLong(term), matched).putLong(index);
       case AskVote(long term, boolean trial, Position last, long serial) ->
           position(flag(out.put((byte) 2).putLong(term), trial), last).putLong(serial);
-      case Vote(long term, boolean granted, long doubtedTerm) -> flag(out.put((byte) 3).putLong(term), granted).putLong(doubtedTerm);
+      case Vote(long term, boolean granted, long doubtedTerm) ->
+          flag(out.put((byte) 3).putLong(term), granted).putLong(doubtedTerm);
       case TakeOver(long term, Position last) -> position(out.put((byte) 4).putLong(term), last);
       case AskStatus(boolean confirm, long serial) ->
           flag(out.put((byte) 5), confirm).putLong(serial);

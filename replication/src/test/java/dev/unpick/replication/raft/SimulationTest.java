@@ -125,7 +125,8 @@ class SimulationTest {
       cluster.kill("a");
       startAndHaveMarkConfirmed("a");
 
-      assertThat(askForVote("a", "c", new Position(9, 9))).isEqualTo(new Message.Vote(10, false, 0));
+      assertThat(askForVote("a", "c", new Position(9, 9)))
+          .isEqualTo(new Message.Vote(10, false, 0));
     }
   }
 
@@ -137,7 +138,8 @@ class SimulationTest {
       cluster.runUntil("it has written", cluster.leaders().getFirst().write()::isDone);
       List.of("a", "c").forEach(cluster::kill);
       startAndHaveMarkConfirmed("b");
-      assertThat(askForVote("b", "c", new Position(0, -1))).isEqualTo(new Message.Vote(10, false, 0));
+      assertThat(askForVote("b", "c", new Position(0, -1)))
+          .isEqualTo(new Message.Vote(10, false, 0));
       cluster.start("a", placed);
 
       cluster.runUntil("one leads", () -> !cluster.leaders().isEmpty());
