@@ -61,7 +61,13 @@ All on one machine that other work kept busy, at times with six runnable threads
 | 0aea8621 | 3 | 52935912297966 | 6 | Right |
 | 0aea8621 | 3 | 272502746271157 | 17 | Right, once the machine was less busy. A seed does not repeat the timing, so this does not prove that load was the cause |
 
-`MoveSimulationTest` caught `blank-replicas-ask-nobody`, `resume-takes-any-log` and `old-machine-is-trusted`. `GoingBackTest` caught `lost-packets-unnoticed`,
+The wrong run was short of CPU, by its logs. Both stalls were in the busiest partition, which had one leader throughout each: from 1.3 s after the kill, and from 0.8 s after a handover.
+Restarts took 35 to 41 s, and the load had 57 s of backlog before the first fault. A probe gives each try 3 s, and then queues again, so behind a longer queue it never sees an answer.
+The same seed on three crowded cores, with one kill, came close: a p99 of 73 s before the fault, and a probe that waited 14 s. Writes were acknowledged in every two seconds of its first 55, at about 270 a second of the 500 offered,
+and that partition's inbox was seen with 2,536 commands. So nothing hung. The 20 s were not met again, and the check is unchanged. A leader refuses commands only once 16,384 wait, which on a starved machine is a long time.
+Refusing by the time waited would end such stalls, but would turn every slow moment into `overloaded`, and was not tried.
+
+`MoveSimulationTest` caught `blank-replicas-ask-nobody`, `resume-takes-any-log`, `histories-are-not-compared` and `old-machine-is-trusted`. `GoingBackTest` caught `lost-packets-unnoticed`,
 `lost-calls-unnoticed` and `lost-orders-unnoticed`. A fault run caught `three-are-everyone`, with 492 `lost_writes`.
 
 ## What cannot be mended

@@ -87,7 +87,7 @@ public final class ReplicaBenchmark {
             Map.of());
     return new HostedGroups(
         config,
-        (_, _, _, store, term, _, _) -> new CounterMachine(store, term, () -> {}),
+        (_, _, _, store, term, _, _) -> new CounterMachine(store, term, () -> {}, _ -> {}),
         InstantSource.system());
   }
 
