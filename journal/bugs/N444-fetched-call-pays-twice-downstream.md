@@ -9,4 +9,6 @@ The same mistake missed the calls that waited in the survivor's log, and those w
 
 **Fix.** The doubt travels with the call. See [going back in time](../going-back-in-time.md#what-others-have-built-on-lost-work).
 
+A later change, which amends a waiting call in place, dropped the mark. A reader of the code saw that (`WaitingCallsTest.aCorrectedCallMayStillHaveRunBefore`).
+
 **Test.** `LostWorkTest.aCallThatIsFetchedAgainSendsNothingTwiceThroughItsOwnCalls` and `noWireLeavesTwice_fromWhicheverPointsBothAreResumed`.

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.core.Settings;
 import dev.unpick.core.inspect.Viewer;
+import dev.unpick.core.state.Staging;
 import dev.unpick.knownbugs.KnownBug;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Outcome;
 import dev.unpick.model.history.Ruling;
+import dev.unpick.model.store.Spaces;
 import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.DecisionOrder;
 import dev.unpick.model.view.Page;
@@ -145,6 +147,23 @@ final class LostWorkTest {
 
     assertThat(causes()).containsExactly("outcome-unknown:shop:wire");
     assertThat(unpick.receivers().log()).hasSize(1);
+  }
+
+  @Test
+  void alsoThoseThatAnEarlierReleaseHadSent() {
+    Group.Point point = bank.point();
+    call("clerk", SELL, 10);
+    shop.stop(0);
+    // It kept no copies.
+    var older = new Staging(shop.store(), 1, 16);
+    older.drop(Spaces.SENT_POSTINGS);
+    shop.store().apply(older.seal());
+    shop.start();
+
+    resume(bank, point);
+
+    boolean isRightOrAsked = balance() == 110 || !causes().isEmpty();
+    KnownBug.stillBreaks(() -> assertThat(isRightOrAsked).isTrue());
   }
 
   @Test

@@ -119,7 +119,11 @@ public final class WaitingCalls {
     calls.put(
         call.number,
         new Delivery(
-            sent.origin(), sent.key(), sent.handler(), Objects.requireNonNullElse(input, "")));
+            sent.origin(),
+            sent.key(),
+            sent.handler(),
+            Objects.requireNonNullElse(input, ""),
+            sent.again()));
   }
 
   public void removeFirst(Delivery.Lane lane) {

@@ -42,6 +42,18 @@ final class WaitingCallsTest {
     assertThat(waiting.count()).isZero();
   }
 
+  @Test
+  void aCorrectedCallMayStillHaveRunBefore() {
+    var waiting = new WaitingCalls(new Staging(new MemoryStore(), 1, 16));
+    Delivery call = call("a", "1").againIf(true);
+    waiting.add(call);
+
+    waiting.correct(waiting.first(call.lane()), "2");
+
+    assertThat(waiting.first(call.lane()).delivery())
+        .isEqualTo(new Delivery(call.origin(), "a", "post", "2", true));
+  }
+
   private static Delivery call(String key, String input) {
     return new Delivery(
         new Origin.Called(1, Position.live(1, 1), input, 0, 0, 0, null), key, "post", input);
