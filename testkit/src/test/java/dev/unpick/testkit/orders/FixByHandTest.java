@@ -433,4 +433,30 @@ final class FixByHandTest {
 
     assertAskedAbout();
   }
+
+  @Test
+  void soDoesAReopeningOfAnAmendmentThatMadeAnAddLarger() {
+    ActionId fee = depot.charge("till", 10);
+    ActionId next = depot.charge("till", 3);
+    RepairView typo = unpick.amend(Depot.change(fee, "amount", 100));
+    assertAskedAbout(next);
+
+    depot.reopen(typo);
+
+    assertAskedAbout();
+  }
+
+  @Test
+  void orOfAnUndoThatHadPassedTheQuestionOn() {
+    depot.charge("bot", 50);
+    ActionId first = depot.charge("clerk", -5);
+    ActionId second = depot.charge("clerk", -7);
+    unpick.revoke("bot");
+    RepairView undo = depot.decide("undo");
+    assertAskedAbout(second);
+
+    depot.reopen(undo);
+
+    assertAskedAbout(first);
+  }
 }

@@ -1,5 +1,7 @@
 package dev.unpick.testkit.orders;
 
+import dev.unpick.model.api.Refusal;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.model.ActionId;
@@ -14,7 +16,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 /**
- * Two laws, over random sequences of orders about one call. {@code -Dorders.seeds} and {@code
+ * The laws of orders, over random sequences of orders about one call. {@code -Dorders.seeds} and {@code
  * -Dorders.seed} run more of them.
  */
 final class OrderLawsTest {
@@ -36,21 +38,48 @@ final class OrderLawsTest {
     final Depot depot = new Depot();
     final ActionId call;
 
+    final List<ActionId> prices = new ArrayList<>();
+    final List<ActionId> limits = new ArrayList<>();
+
     Story(List<Integer> caps) {
+      this(caps, false);
+    }
+
+    Story(List<Integer> caps, boolean isFact) {
+      if (isFact) {
+        depot.deploy(Depot.ledger(2).fact());
+      }
       for (int bot = 0; bot < 3; bot++) {
-        depot.price("pricer" + bot, 100L * (bot + 1));
-        depot.cap("capper" + bot, caps.get(bot));
+        prices.add(depot.price("pricer" + bot, 100L * (bot + 1)));
+        limits.add(depot.cap("capper" + bot, caps.get(bot)));
       }
       call = depot.place();
     }
 
     RepairView plan(Step step) {
       return switch (step.kind) {
-        case AMOUNT -> depot.plan(null, Depot.change(call, "amount", 50 * (step.value + 1)));
-        case NOTE -> depot.plan(null, Depot.change(call, "note", "note " + step.value));
-        case UNDO -> depot.plan(null, Amendment.undo(call));
         case REVOKE_PRICE -> depot.revocation("pricer" + step.value);
         case REVOKE_CAP -> depot.revocation("capper" + step.value);
+        default -> depot.plan(null, amendment(step));
+      };
+    }
+
+    Amendment amendment(Step step) {
+      return switch (step.kind) {
+        case AMOUNT -> Depot.change(call, "amount", 50 * (step.value + 1));
+        case NOTE -> Depot.change(call, "note", "note " + step.value);
+        default -> Amendment.undo(call);
+      };
+    }
+
+    /** Of the call, or of a price or a cap behind it. */
+    Amendment anyAmendment(Random random) {
+      int bot = random.nextInt(3);
+      int value = 50 * random.nextInt(1, 10);
+      return switch (random.nextInt(3)) {
+        case 0 -> Depot.change(prices.get(bot), "fields", Map.of("price", value));
+        case 1 -> Depot.change(limits.get(bot), "fields", Map.of("cap", value));
+        default -> amendment(new Step(Kind.values()[bot], value / 50));
       };
     }
 
@@ -171,5 +200,39 @@ final class OrderLawsTest {
       }
     }
     assertThat(compared).isGreaterThan((int) SEEDS / 3);
+  }
+
+  @Test
+  void soDoesAnAmendmentThatHadJoinedARevocationsPlan() {
+    int compared = 0;
+    for (long seed = FIRST_SEED; seed < FIRST_SEED + SEEDS; seed++) {
+      var random = new Random(Hashes.of(seed, "joined"));
+      List<Integer> caps = random.ints(3, 0, 500).boxed().toList();
+      boolean isFact = random.nextInt(3) == 0;
+      List<Step> steps = steps(random, 1 + random.nextInt(3));
+      var with = new Story(caps, isFact);
+      var without = new Story(caps, isFact);
+      Amendment mistake = with.anyAmendment(random);
+      if (!isRevocation(steps.getLast().kind)) {
+        continue;
+      }
+      without.apply(steps);
+      with.apply(steps.subList(0, steps.size() - 1));
+      RepairView plan = with.plan(steps.getLast());
+      try {
+        with.depot.plan(plan, mistake);
+      } catch (Refusal _) {
+        continue; // A revoked action takes no input.
+      }
+
+      with.depot.reopen(with.depot.unpick.apply(plan));
+
+      compared++;
+      // A fact may be asked about for another cause.
+      String story = "seed %d: caps %s, %s with %s".formatted(seed, caps, steps, mistake);
+      assertThat(with.outcome().subList(0, 3)).as(story).isEqualTo(without.outcome().subList(0, 3));
+      assertThat(with.depot.asked()).as(story).hasSameSizeAs(without.depot.asked());
+    }
+    assertThat(compared).isGreaterThan((int) SEEDS / 10);
   }
 }
