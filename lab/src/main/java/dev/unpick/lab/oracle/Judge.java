@@ -22,7 +22,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The rules that say what becomes of one action, given the world just before it. */
@@ -32,6 +31,7 @@ final class Judge {
   private final Deployed deployed;
   private final boolean thorough;
   private final HandFixes handFixes;
+  private final RestoredRows restoredRows;
 
   /** By partition and key, where a thorough replay has met a revised action. */
   private final Set<List<Object>> revisedKeys = new HashSet<>();
@@ -41,6 +41,7 @@ final class Judge {
     this.rulings = rulings;
     this.deployed = deployed;
     this.thorough = thorough;
+    restoredRows = new RestoredRows(world, rulings, deployed);
     handFixes = new HandFixes(world, rulings, deployed);
   }
 
@@ -90,7 +91,7 @@ final class Judge {
       return new Judgement(
           amendedToo ? replayed.run() : shown.run(), Cause.FIXED_BY_HAND, true, false, false);
     }
-    return replayed.cause() == null ? withQuestionAboutRows(subject, replayed) : replayed;
+    return replayed.cause() == null ? restoredRows.weigh(subject, replayed) : replayed;
   }
 
   private Patches.Naming patches(Subject subject) {
@@ -118,61 +119,6 @@ final class Judge {
   private boolean isRecoded(Subject subject) {
     Revision latest = subject.recorded().latest();
     return patches(subject).lastOrder() >= (latest == null ? 1 : rulings.order(latest.repair()));
-  }
-
-  /** A question needs a row that has come back. One from before a field needs a question. */
-  private Judgement withQuestionAboutRows(Subject subject, Judgement replayed) {
-    Revision latest = subject.recorded().latest();
-    Doubt claimed = latest != null && latest.restoresIncompleteRow() ? latest.doubt() : null;
-    if (claimed == null
-        && latest != null
-        && !rulings.verdicts.names(subject.id())
-        && restoresOlderRow(subject, replayed.run())) {
-      return new Judgement(
-          replayed.run(),
-          Cause.ROW_INCOMPLETE,
-          false,
-          replayed.wouldSucceed(),
-          replayed.executed());
-    }
-    if (claimed == null || !bringsRowBack(subject, replayed.run())) {
-      return replayed;
-    }
-    Orders.Standing orders = orders(subject);
-    boolean kept = orders.keeps(claimed.seen());
-    return new Judgement(
-        replayed.run(), claimed.cause(), kept, replayed.wouldSucceed(), replayed.executed());
-  }
-
-  /** Whether it no longer deletes a row, or newly creates one, of a table that has grown since. */
-  private boolean restoresOlderRow(Subject subject, Run run) {
-    Run before = subject.earlier().standing().run();
-    Rows rows = world.rows(subject.partition());
-    return Stream.concat(before.writes().stream(), run.writes().stream())
-        .map(Write::row)
-        .filter(row -> deployed.hasGrownSince(subject, row.table()))
-        .anyMatch(
-            row -> {
-              Write was = before.write(row);
-              Write is = run.write(row);
-              boolean there = rows.get(row).exists();
-              return there
-                  ? was != null
-                      && was.isWholeRow()
-                      && !was.values().exists()
-                      && (is == null || !is.isWholeRow())
-                  : was == null
-                      && is != null
-                      && is.values().exists()
-                      && !Value.Flag.TRUE.equals(before.reads().cell(row, 0));
-            });
-  }
-
-  private static boolean bringsRowBack(Subject subject, Run run) {
-    var earlier = new ArrayList<>(subject.action().run().writes());
-    subject.earlier().revisions().forEach(revision -> earlier.addAll(revision.run().writes()));
-    return run.writes().stream().anyMatch(write -> write.values().exists())
-        || earlier.stream().anyMatch(write -> write.isWholeRow() && !write.values().exists());
   }
 
   private Judgement replay(Subject subject) {

@@ -1,23 +1,23 @@
 package dev.unpick.testkit.orders;
 
-import dev.unpick.model.api.Refusal;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Hashes;
+import dev.unpick.model.api.Refusal;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.view.Amendment;
 import dev.unpick.testkit.TestCluster;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 /**
- * The laws of orders, over random sequences of orders about one call. {@code -Dorders.seeds} and {@code
- * -Dorders.seed} run more of them.
+ * The laws of orders, over random sequences of orders about one call. {@code -Dorders.seeds} and
+ * {@code -Dorders.seed} run more of them.
  */
 final class OrderLawsTest {
   private static final long FIRST_SEED = Long.getLong("orders.seed", 0);
