@@ -1,5 +1,6 @@
 package dev.unpick.testkit;
 
+import dev.unpick.knownbugs.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -334,5 +335,30 @@ final class CallOrderTest {
 
     assertThat(unpick.get(claims, "vase")).isEqualTo("a");
     assertThat(stamps("ab")).isEqualTo(issued);
+  }
+
+  @Test
+  void anOrderOnAPlanAlsoFollowsANewCallWhoseParentMoves() {
+    clerk.insert(desk, "vase", Map.of("claims", "", "barred", ""));
+    unpick.as("strict").set(barred, "vase", "ab");
+    clerk.insert(lot, "vase/0", Map.of("bidders", "ab"));
+    unpick.as("bot").set(bidders, "vase/0", "ba");
+    clerk.call(close, new Item("vase", ""));
+    RepairView plan = unpick.plan("strict");
+    Inspection operator = unpick.cluster().inspector(Viewer.operator("operator"));
+    var all = new EffectFilter(null, null, null, null, false);
+    List<Amendment> undos =
+        Page.all(paging -> operator.effects(plan.id(), all, paging)).stream()
+            .map(AffectedAction::action)
+            .filter(each -> each.handler().equals("invoice"))
+            .map(each -> Amendment.undo(each.id()))
+            .toList();
+    operator.amend(unpick.author(), new AmendmentOrder(undos, "a test", plan.id(), null));
+
+    unpick.revoke("bot");
+    unpick.apply(plan);
+
+    assertThat(unpick.get(claims, "vase")).isEqualTo("ab");
+    KnownBug.stillBreaks(() -> assertThat(stamps("ab")).containsOnly("null"));
   }
 }

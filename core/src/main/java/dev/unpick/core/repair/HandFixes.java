@@ -52,6 +52,7 @@ final class HandFixes implements Totals.Debts {
 
   private final Parts parts;
   private final History history;
+  private final Drafts drafts;
   private final OpenKeys keys;
   private final RepairQueue queue;
   private final EarlierAdds earlier;
@@ -72,6 +73,7 @@ final class HandFixes implements Totals.Debts {
 
   HandFixes(Parts parts, int space, OpenKeys keys, RepairQueue queue, Drafts drafts) {
     this.parts = parts;
+    this.drafts = drafts;
     this.keys = keys;
     this.queue = queue;
     history = parts.history();
@@ -104,6 +106,7 @@ final class HandFixes implements Totals.Debts {
   void take(Finding.Adjusted found) {
     noteDebts();
     owe(found.fix().add(), found.fix().way().mask(), found.position(), found.owed());
+    outdateIfPaired(found.position());
   }
 
   void take(Finding.Recounted found) {
@@ -112,6 +115,14 @@ final class HandFixes implements Totals.Debts {
     }
     if (hasDebts.get()) {
       unmatched.take(found);
+      outdateIfPaired(found.position());
+    }
+  }
+
+  /** Whether it uses up its debt depends on its draft. */
+  private void outdateIfPaired(Position position) {
+    if (pairings.containsKey(position)) {
+      payers.put(true, position, OUTDATED | PAIRED, true);
     }
   }
 
@@ -224,8 +235,18 @@ final class HandFixes implements Totals.Debts {
   private boolean pay(Action payer) {
     Set<Add> before = matched(payer);
     Revised stored = history.get(payer.position());
-    boolean counts = stored != null && !stored.current().isCancelled();
-    Fix.of(payer).forEach(fix -> pay(fix, payer.position(), counts));
+    Run now =
+        stored == null || stored.current().isCancelled()
+            ? null
+            : Objects.requireNonNullElse(drafts.get(payer.position()), stored).current();
+    for (Fix fix : Fix.of(payer)) {
+      Add add = fix.add();
+      boolean counts =
+          now != null
+              && (now.isCancelled()
+                  || Add.amountOf(now.write(add.row()), add.cell()) == add.amount());
+      pay(fix, payer.position(), counts);
+    }
     return !matched(payer).equals(before);
   }
 
@@ -256,7 +277,7 @@ final class HandFixes implements Totals.Debts {
     return !Objects.equals(old, cause);
   }
 
-  /** One that an earlier repair has cancelled is paired, and leaves the debt for the next. */
+  /** One that an earlier repair has cancelled, or that now adds another amount, is paired, and leaves the debt for the next. */
   private void pay(Fix fix, Position position, boolean counts) {
     long open = openBefore(fix, position);
     long left = Math.max(0, counts ? open - 1 : open);

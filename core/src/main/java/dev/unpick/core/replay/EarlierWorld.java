@@ -159,7 +159,23 @@ final class EarlierWorld implements Source {
 
   @Override
   public boolean atLeast(RowRef row, int cell, long floor) {
-    return read(reads -> atLeast(reads, row, cell, floor), () -> now.atLeast(row, cell, floor));
+    return published != null
+            && published.run().isCancelled()
+            && steps.stream().anyMatch(step -> hides(step, row, cell, floor))
+        ? now.atLeast(row, cell, floor)
+        : read(reads -> atLeast(reads, row, cell, floor), () -> now.atLeast(row, cell, floor));
+  }
+
+  /** Whether it flipped a guard of a counter, which does not say how this one was before. */
+  private static boolean hides(Step step, RowRef row, int cell, long floor) {
+    Reads before = step.before.run().reads();
+    return atLeast(before, row, cell, floor) == null
+        && before.guards().stream()
+            .filter(guard -> guard.row().equals(row) && guard.cell() == cell)
+            .anyMatch(
+                guard ->
+                    Boolean.valueOf(!guard.held())
+                        .equals(atLeast(step.after.run().reads(), row, cell, guard.floor())));
   }
 
   private static @Nullable Boolean atLeast(Reads reads, RowRef row, int cell, long floor) {

@@ -1,5 +1,6 @@
 package dev.unpick.core.replay;
 
+import java.util.LinkedHashSet;
 import dev.unpick.core.history.Add;
 import dev.unpick.core.history.Fix;
 import dev.unpick.core.history.Heading;
@@ -26,10 +27,11 @@ import org.jspecify.annotations.Nullable;
  * amount go.
  *
  * @param fates of its adds
+ * @param made the adds that it makes now
  * @param debts what would make up for the parts that are newly taken back, by hand
  * @param answered where it stood for later adds, and has itself made up for all that came before
  */
-public record Recount(Map<Add, Fate> fates, List<Add> debts, List<Heading> answered) {
+public record Recount(Map<Add, Fate> fates, List<Add> made, List<Add> debts, List<Heading> answered) {
   /** What has become of an add. */
   public enum Fate {
     STANDS,
@@ -44,7 +46,7 @@ public record Recount(Map<Add, Fate> fates, List<Add> debts, List<Heading> answe
   static Recount of(Revised stored, @Nullable Revision draft, Schema schema) {
     Revision now = Objects.requireNonNullElse(draft, stored.standing());
     Map<Add, Fate> fates = fates(stored.action(), now);
-    var recount = new Recount(fates, new ArrayList<>(0), new ArrayList<>(0));
+    var recount = new Recount(fates, Add.withInserts(now.run()), new ArrayList<>(0), new ArrayList<>(0));
     if (draft != null) {
       recount.book(stored, draft, schema);
     }
@@ -117,17 +119,25 @@ public record Recount(Map<Add, Fate> fates, List<Add> debts, List<Heading> answe
    * that an earlier repair gave, since most of the later adds never saw that.
    */
   static List<Fix> adjustments(Revised stored, @Nullable Revision draft) {
-    if (draft == null || draft.run().isCancelled()) {
+    Run published = stored.current();
+    boolean returns = published.isCancelled() && !stored.revisions().isEmpty();
+    if (draft == null || draft.run().isCancelled() || returns) {
       return List.of();
     }
+    var counters = new LinkedHashSet<Add>(0);
+    for (Run run : List.of(published, draft.run())) {
+      Add.withInserts(run).forEach(add -> counters.add(new Add(add.row(), add.cell(), 0)));
+    }
     var fixes = new ArrayList<Fix>(0);
-    for (Add had : Add.withInserts(stored.current())) {
-      long by = Add.amountOf(draft.run().write(had.row()), had.cell()) - had.amount();
+    for (Add counter : counters) {
+      long had = Add.amountOf(published.write(counter.row()), counter.cell());
+      long by = Add.amountOf(draft.run().write(counter.row()), counter.cell()) - had;
       if (by != 0
           && !isDecided(stored, draft)
-          && (had.amount() != Add.amountOf(stored.action().run().write(had.row()), had.cell())
-              || (Long.signum(by) == Long.signum(had.amount()) && !isAmended(stored, draft)))) {
-        fixes.add(new Fix(new Add(had.row(), had.cell(), by), Fix.Way.REQUEST));
+          && (had == 0
+              || had != Add.amountOf(stored.action().run().write(counter.row()), counter.cell())
+              || (Long.signum(by) == Long.signum(had) && !isAmended(stored, draft)))) {
+        fixes.add(new Fix(new Add(counter.row(), counter.cell(), by), Fix.Way.REQUEST));
       }
     }
     return fixes;

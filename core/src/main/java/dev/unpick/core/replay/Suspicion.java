@@ -67,13 +67,24 @@ final class Suspicion {
   }
 
   /** One that has expired can never come back. */
-  private static boolean isTakenBack(@Nullable Revised cause, Debt debt) {
-    if (cause == null || cause.current().isCancelled()) {
+  private boolean isTakenBack(@Nullable Revised cause, Debt debt) {
+    if (cause == null) {
       return true;
     }
-    long first = Add.amountOf(cause.action().run().write(debt.row()), debt.cell());
-    long now = Add.amountOf(cause.current().write(debt.row()), debt.cell());
-    return Long.signum(first) * now < Math.abs(first);
+    int fix = Long.signum(amountOf(hearing.action.run(), debt));
+    if (cause.current().isCancelled()) {
+      // A top-up's cause may be a call that only a replay made.
+      return !debt.exact()
+          || !cause.action().run().isCancelled()
+          || cause.revisions().stream().anyMatch(each -> fix * amountOf(each.run(), debt) < 0);
+    }
+    long first = amountOf(cause.action().run(), debt);
+    long now = amountOf(cause.current(), debt);
+    return Long.signum(first) * now < Math.abs(first) || (debt.exact() && fix * (now - first) > 0);
+  }
+
+  private static long amountOf(Run run, Debt debt) {
+    return Add.amountOf(run.write(debt.row()), debt.cell());
   }
 
   private Trigger.Read trail(Debt debt) {
@@ -106,7 +117,7 @@ final class Suspicion {
     if (repeated.isEmpty()) {
       return replayed;
     }
-    if (paired != null && (hasMoved(repeated) || hasSeen(paired))) {
+    if (paired != null && !hasGrown(outcome.run(), paired) && (hasMoved(repeated) || hasSeen(paired))) {
       return ask(outcome.run(), paired, repeated);
     }
     // Once asked, it is not let off because still more is taken from the counter.
@@ -161,6 +172,12 @@ final class Suspicion {
       }
     }
     return repeated;
+  }
+
+  /** An add that was too small itself is no top-up of the one before. */
+  private boolean hasGrown(Run run, Debt debt) {
+    long first = amountOf(hearing.action.run(), debt);
+    return debt.exact() && Long.signum(first) * amountOf(run, debt) > Math.abs(first);
   }
 
   private static boolean hasMoved(List<Repeated> repeated) {

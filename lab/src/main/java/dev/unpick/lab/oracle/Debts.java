@@ -88,7 +88,11 @@ final class Debts {
         isMeant(subject.action())
             ? Amount.addedBy(subject, subject.action().run())
             : List.<Amount>of()) {
-      Debt matched = match(subject, amount, !before.run().isCancelled());
+      Run now = subject.recorded().current();
+      boolean counted =
+          !before.run().isCancelled()
+              && (now.isCancelled() || addedTo(subject, amount, now) == amount.added());
+      Debt matched = match(subject, amount, counted);
       Debt suspected = suspect(subject, amount, before, matched != null);
       exact = exact == null ? matched : exact;
       other = other == null ? suspected : other;
@@ -107,7 +111,7 @@ final class Debts {
     boolean revised = !subject.recorded().revisions().isEmpty();
     Run first = subject.action().run();
     if (revised) {
-      for (Run run : List.of(first, subject.earlier().current())) {
+      for (Run run : List.of(first, subject.earlier().current(), subject.recorded().current())) {
         given(subject, run).forEach(amount -> sets.putIfAbsent(amount.counter(), Position.START));
         changes(subject, run).forEach(amount -> sets.putIfAbsent(amount.counter(), Position.START));
       }
@@ -148,8 +152,13 @@ final class Debts {
     }
     boolean amended = !before.verdicts().entries().equals(now.verdicts().entries());
     boolean decided = undone || (before.awaitsDecision() && amended);
-    if (!decided && !now.run().isCancelled()) {
-      Amount.broughtBy(subject, before.run()).forEach(had -> adjust(subject, had, now, amended));
+    boolean returns = before.run().isCancelled() && subject.recorded().revisions().size() > 1;
+    if (!decided && !now.run().isCancelled() && !returns) {
+      Stream.of(before, now)
+          .flatMap(each -> Amount.broughtBy(subject, each.run()).stream())
+          .map(each -> each.of(addedTo(subject, each, before.run())))
+          .distinct()
+          .forEach(had -> adjust(subject, had, now, amended));
     }
     if (!decided) {
       given(subject, subject.action().run())
@@ -220,7 +229,7 @@ final class Debts {
     long is = addedTo(subject, had, now.run());
     boolean grows = had.added() > 0 ? is > had.added() : had.added() < 0 && is < had.added();
     if (is != had.added()
-        && ((grows && !amended) || had.added() != addedTo(subject, had, subject.action().run()))) {
+        && (had.added() == 0 || (grows && !amended) || had.added() != addedTo(subject, had, subject.action().run()))) {
       claim(subject, new Claim(had.of(is - had.added()), Way.OTHER_REQUEST));
     }
   }
@@ -288,7 +297,7 @@ final class Debts {
         .collect(Collectors.toUnmodifiableSet());
   }
 
-  private static long addedTo(Subject subject, Amount counter, Run run) {
+  static long addedTo(Subject subject, Amount counter, Run run) {
     return Amount.broughtBy(subject, run).stream()
         .filter(each -> each.counter().equals(counter.counter()))
         .mapToLong(Amount::added)

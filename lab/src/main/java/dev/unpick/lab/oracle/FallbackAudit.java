@@ -114,6 +114,13 @@ final class FallbackAudit {
     for (Revision each : all.subList(0, all.indexOf(run))) {
       if (takenBack().contains(each.repair())) {
         suspect.addAll(valuesIn(each.offered(), each.run().reads()));
+        // The same counter may be behind a guard with another floor.
+        for (Reads.Guard guard : published.run().isCancelled() ? each.run().reads().guards() : List.<Reads.Guard>of()) {
+          if (run.run().reads().guards().stream()
+              .anyMatch(it -> it.row().equals(guard.row()) && it.cell() == guard.cell())) {
+            return true;
+          }
+        }
       }
     }
     return !Collections.disjoint(suspect, valuesIn(run.offered(), run.run().reads()))

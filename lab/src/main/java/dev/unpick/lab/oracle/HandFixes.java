@@ -30,10 +30,12 @@ final class HandFixes {
 
   /**
    * @param shrunk the counters to which it adds less than it first did
+   * @param owed the directions in which repairs have moved counters through it
    * @param fresh no repair before the last has touched it
    * @param broughtBack by the last repair
    */
-  private record Cause(boolean cancelled, Set<Amount> shrunk, boolean fresh, boolean broughtBack) {}
+  private record Cause(
+      boolean cancelled, boolean isNewCall, Set<Amount> shrunk, Set<Amount> owed, boolean fresh, boolean broughtBack) {}
 
   HandFixes(World world, Rulings rulings, Deployed deployed) {
     this.world = world;
@@ -57,7 +59,9 @@ final class HandFixes {
           here.id(),
           new Cause(
               cancelled,
+              here.action().run().isCancelled(),
               cancelled ? Set.of() : Debts.shrunk(here),
+              directionsOwed(here),
               isNew && here.recorded().revisions().size() == 1,
               isNew
                   && !cancelled
@@ -81,7 +85,7 @@ final class HandFixes {
     if (repeated.isEmpty()) {
       return false;
     }
-    if (paired != null && (hasMoved(subject, repeated) || hasSeen(subject, paired))) {
+    if (paired != null && !(paired.exact() && hasGrown(subject, run, paired)) && (hasMoved(subject, repeated) || hasSeen(subject, paired))) {
       return true;
     }
     if (latest == null || (!isNew && !asks(latest))) {
@@ -94,6 +98,15 @@ final class HandFixes {
             ? asks(subject.earlier().latest()) && !rulings.bringsBack(latest.repair())
             : hanging.stream().noneMatch(each -> isBack(subject, debtIn(each), repeated));
     return stays || hanging.stream().anyMatch(each -> isOwed(subject, debtIn(each), repeated));
+  }
+
+  private static boolean hasGrown(Subject subject, Run run, Debt debt) {
+    return Amount.addedBy(subject, subject.action().run()).stream()
+        .filter(first -> first.isOn(debt))
+        .anyMatch(
+            first ->
+                Long.signum(Debts.addedTo(subject, first, run) - first.added())
+                    == Long.signum(first.added()));
   }
 
   /** The questions since it last made the same add unasked. */
@@ -140,11 +153,35 @@ final class HandFixes {
         Cause cause = causeOf(subject, debt);
         long madeUp = gap(subject, add) * Long.signum(add.added());
         return (madeUp >= (debt.exact() ? Math.abs(add.added()) : 1) && !isMistaken(subject, debt))
-            || ((cause == null || cause.cancelled || cause.shrunk.contains(add.counter()))
-                && reaches(subject, debt));
+            || ((cause == null || isStillOwed(cause, debt, add)) && reaches(subject, debt));
       }
     }
     return hasMoved(subject, repeated);
+  }
+
+  private static boolean isStillOwed(Cause cause, Debt debt, Amount fix) {
+    return (cause.cancelled && !(debt.exact() && cause.isNewCall))
+        || cause.shrunk.contains(fix.counter())
+        || (debt.exact() && cause.owed.contains(fix.direction()));
+  }
+
+  /** From its first run to now, or if it is cancelled, from any run that it has had. */
+  private static Set<Amount> directionsOwed(Subject subject) {
+    Run now = subject.recorded().current();
+    List<Run> before =
+        now.isCancelled()
+            ? subject.recorded().revisions().stream().map(Revision::run).toList()
+            : List.of(subject.action().run());
+    var directions = new HashSet<Amount>();
+    for (Run run : before) {
+      for (Run either : List.of(run, now)) {
+        for (Amount each : Amount.broughtBy(subject, either)) {
+          long by = Debts.addedTo(subject, each, now) - Debts.addedTo(subject, each, run);
+          directions.add(each.of(by).direction());
+        }
+      }
+    }
+    return directions;
   }
 
   /** Whether a repair that is taken back raised the question, which then stands for no other. */

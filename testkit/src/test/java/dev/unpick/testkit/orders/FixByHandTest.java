@@ -459,4 +459,47 @@ final class FixByHandTest {
 
     assertAskedAbout(first);
   }
+
+  @Test
+  void theTopUpOfASaleThatWasFreeIsAskedAbout_untilThatRepairIsStopped() {
+    depot.price("bot", 0);
+    unpick.as("till").call(Depot.PLACE, new Depot.Order("ann"));
+    ActionId topUp = depot.charge("clerk", 70);
+
+    RepairView repair = depot.withhold(() -> depot.revocation("bot"));
+    assertAskedAbout(topUp);
+
+    unpick.stop(repair);
+    assertAskedAbout();
+  }
+
+  @Test
+  void aTopUpsQuestionStaysWhileOtherAgentsComeAndGo() {
+    depot.price("bot", 7);
+    depot.place();
+    depot.charge("x", 300);
+    depot.charge("y", 4);
+    ActionId topUp = depot.charge("clerk", 63);
+    unpick.revoke("bot");
+    unpick.revoke("x", "y");
+
+    unpick.reinstate("y");
+
+    assertAskedAbout(topUp);
+  }
+
+  @Test
+  void salesAtHalfPriceDoNotUseUpEachOthersDebts() {
+    depot.price("bot", 35);
+    for (int sale = 0; sale < 3; sale++) {
+      unpick.as("till").call(Depot.BUY, new Depot.Purchase("ann", 1));
+    }
+    ActionId[] topUps = {
+      depot.charge("clerk", 35), depot.charge("clerk", 35), depot.charge("clerk", 35)
+    };
+
+    unpick.revoke("bot");
+
+    assertAskedAbout(topUps);
+  }
 }

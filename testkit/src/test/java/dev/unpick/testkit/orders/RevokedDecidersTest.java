@@ -102,4 +102,16 @@ final class RevokedDecidersTest {
 
     KnownBug.stillBreaks(() -> depot.assertOwed(5));
   }
+
+  @Test
+  void alsoTheReopeningOfAColleaguesAmendment() {
+    RepairView amendment = unpick.amend(Depot.change(depot.charge("till", 4500), "amount", 45));
+    var rogue = unpick.cluster().inspector(Viewer.operator("rogue"));
+    depot.finish(rogue.reopen(amendment.id(), "a test"));
+    depot.assertOwed(4505);
+
+    unpick.revoke("rogue");
+
+    KnownBug.stillBreaks(() -> depot.assertOwed(50));
+  }
 }

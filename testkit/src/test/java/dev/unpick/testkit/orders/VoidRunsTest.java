@@ -447,4 +447,20 @@ final class VoidRunsTest {
     depot.assertOwed(0);
     assertThat(depot.asked()).isEmpty();
   }
+
+  @Test
+  void alsoIfALaterRunHadCheckedTheCounterAgainstAnotherFloor() {
+    unpick.as("till").call(Depot.BUY, new Depot.Purchase("ann", 4));
+    ActionId first = unpick.as("till").call(Depot.COLLECT, new Depot.Purchase("ann", 3)).action();
+    ActionId second = unpick.as("bot").call(Depot.COLLECT, new Depot.Purchase("ann", 3)).action();
+    RepairView mistake = unpick.amend(Amendment.undo(first));
+    unpick.amend(Depot.change(second, "count", 2));
+    unpick.revoke("bot");
+    depot.reopen(mistake);
+
+    unpick.reinstate("bot");
+
+    assertThat(unpick.get(Depot.BOUGHT, "ann")).isEqualTo(1);
+    assertThat(depot.asked()).isEmpty();
+  }
 }
