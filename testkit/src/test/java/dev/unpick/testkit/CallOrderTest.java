@@ -1,11 +1,11 @@
 package dev.unpick.testkit;
 
-import dev.unpick.knownbugs.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.core.inspect.Inspection;
 import dev.unpick.core.inspect.Viewer;
+import dev.unpick.knownbugs.KnownBug;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Control;

@@ -277,7 +277,10 @@ final class HandFixes implements Totals.Debts {
     return !Objects.equals(old, cause);
   }
 
-  /** One that an earlier repair has cancelled, or that now adds another amount, is paired, and leaves the debt for the next. */
+  /**
+   * One that an earlier repair has cancelled, or that now adds another amount, is paired, and
+   * leaves the debt for the next.
+   */
   private void pay(Fix fix, Position position, boolean counts) {
     long open = openBefore(fix, position);
     long left = Math.max(0, counts ? open - 1 : open);

@@ -159,9 +159,11 @@ final class EarlierWorld implements Source {
 
   @Override
   public boolean atLeast(RowRef row, int cell, long floor) {
-    return published != null
+    boolean unknown =
+        published != null
             && published.run().isCancelled()
-            && steps.stream().anyMatch(step -> hides(step, row, cell, floor))
+            && steps.stream().anyMatch(step -> hides(step, row, cell, floor));
+    return unknown
         ? now.atLeast(row, cell, floor)
         : read(reads -> atLeast(reads, row, cell, floor), () -> now.atLeast(row, cell, floor));
   }

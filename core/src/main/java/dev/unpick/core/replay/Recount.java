@@ -1,6 +1,5 @@
 package dev.unpick.core.replay;
 
-import java.util.LinkedHashSet;
 import dev.unpick.core.history.Add;
 import dev.unpick.core.history.Fix;
 import dev.unpick.core.history.Heading;
@@ -17,6 +16,7 @@ import dev.unpick.model.history.Write;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  * @param debts what would make up for the parts that are newly taken back, by hand
  * @param answered where it stood for later adds, and has itself made up for all that came before
  */
-public record Recount(Map<Add, Fate> fates, List<Add> made, List<Add> debts, List<Heading> answered) {
+public record Recount(
+    Map<Add, Fate> fates, List<Add> made, List<Add> debts, List<Heading> answered) {
   /** What has become of an add. */
   public enum Fate {
     STANDS,
@@ -46,7 +47,8 @@ public record Recount(Map<Add, Fate> fates, List<Add> made, List<Add> debts, Lis
   static Recount of(Revised stored, @Nullable Revision draft, Schema schema) {
     Revision now = Objects.requireNonNullElse(draft, stored.standing());
     Map<Add, Fate> fates = fates(stored.action(), now);
-    var recount = new Recount(fates, Add.withInserts(now.run()), new ArrayList<>(0), new ArrayList<>(0));
+    var recount =
+        new Recount(fates, Add.withInserts(now.run()), new ArrayList<>(0), new ArrayList<>(0));
     if (draft != null) {
       recount.book(stored, draft, schema);
     }
@@ -134,13 +136,23 @@ public record Recount(Map<Add, Fate> fates, List<Add> made, List<Add> debts, Lis
       long by = Add.amountOf(draft.run().write(counter.row()), counter.cell()) - had;
       if (by != 0
           && !isDecided(stored, draft)
-          && (had == 0
+          && ((had == 0 && !addsElsewhere(published, counter))
               || had != Add.amountOf(stored.action().run().write(counter.row()), counter.cell())
               || (Long.signum(by) == Long.signum(had) && !isAmended(stored, draft)))) {
         fixes.add(new Fix(new Add(counter.row(), counter.cell(), by), Fix.Way.REQUEST));
       }
     }
     return fixes;
+  }
+
+  /** An add that only goes to another row was not missing. */
+  private static boolean addsElsewhere(Run run, Add counter) {
+    return Add.withInserts(run).stream()
+        .anyMatch(
+            add ->
+                add.amount() != 0
+                    && add.row().table() == counter.row().table()
+                    && add.cell() == counter.cell());
   }
 
   private static boolean isAmended(Revised stored, Revision draft) {

@@ -117,7 +117,9 @@ final class Suspicion {
     if (repeated.isEmpty()) {
       return replayed;
     }
-    if (paired != null && !hasGrown(outcome.run(), paired) && (hasMoved(repeated) || hasSeen(paired))) {
+    if (paired != null
+        && !hasGrown(outcome.run(), paired)
+        && (hasMoved(repeated) || hasSeen(paired))) {
       return ask(outcome.run(), paired, repeated);
     }
     // Once asked, it is not let off because still more is taken from the counter.
@@ -194,8 +196,9 @@ final class Suspicion {
     Revised cause = hearing.view.published(debt.at());
     long repair = hearing.setting.rulings().repair();
     // One that stands for later adds is asked about even if its cause was away when it ran.
-    return cause != null
+    return (cause != null || !debt.at().isLive())
         && (!debt.exact()
+            || cause == null
             || cause.revisions().stream().allMatch(revision -> revision.repair() == repair))
         && reaches(debt);
   }

@@ -158,7 +158,7 @@ final class Debts {
           .flatMap(each -> Amount.broughtBy(subject, each.run()).stream())
           .map(each -> each.of(addedTo(subject, each, before.run())))
           .distinct()
-          .forEach(had -> adjust(subject, had, now, amended));
+          .forEach(had -> adjust(subject, had, before.run(), now, amended));
     }
     if (!decided) {
       given(subject, subject.action().run())
@@ -225,11 +225,20 @@ final class Debts {
   }
 
   /** A top-up, or a fix of an amount that a repair gave, is a request of just the difference. */
-  private void adjust(Subject subject, Amount had, Revision now, boolean amended) {
+  private void adjust(Subject subject, Amount had, Run before, Revision now, boolean amended) {
     long is = addedTo(subject, had, now.run());
     boolean grows = had.added() > 0 ? is > had.added() : had.added() < 0 && is < had.added();
+    boolean wasMissing =
+        Amount.broughtBy(subject, before).stream()
+            .noneMatch(
+                it ->
+                    it.added() != 0
+                        && it.row().table() == had.row().table()
+                        && it.cell() == had.cell());
     if (is != had.added()
-        && (had.added() == 0 || (grows && !amended) || had.added() != addedTo(subject, had, subject.action().run()))) {
+        && (wasMissing
+            || (grows && !amended)
+            || had.added() != addedTo(subject, had, subject.action().run()))) {
       claim(subject, new Claim(had.of(is - had.added()), Way.OTHER_REQUEST));
     }
   }

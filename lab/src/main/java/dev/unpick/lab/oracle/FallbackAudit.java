@@ -115,7 +115,8 @@ final class FallbackAudit {
       if (takenBack().contains(each.repair())) {
         suspect.addAll(valuesIn(each.offered(), each.run().reads()));
         // The same counter may be behind a guard with another floor.
-        for (Reads.Guard guard : published.run().isCancelled() ? each.run().reads().guards() : List.<Reads.Guard>of()) {
+        for (Reads.Guard guard :
+            published.run().isCancelled() ? each.run().reads().guards() : List.<Reads.Guard>of()) {
           if (run.run().reads().guards().stream()
               .anyMatch(it -> it.row().equals(guard.row()) && it.cell() == guard.cell())) {
             return true;

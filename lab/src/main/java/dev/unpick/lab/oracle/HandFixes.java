@@ -35,7 +35,12 @@ final class HandFixes {
    * @param broughtBack by the last repair
    */
   private record Cause(
-      boolean cancelled, boolean isNewCall, Set<Amount> shrunk, Set<Amount> owed, boolean fresh, boolean broughtBack) {}
+      boolean cancelled,
+      boolean isNewCall,
+      Set<Amount> shrunk,
+      Set<Amount> owed,
+      boolean fresh,
+      boolean broughtBack) {}
 
   HandFixes(World world, Rulings rulings, Deployed deployed) {
     this.world = world;
@@ -85,7 +90,9 @@ final class HandFixes {
     if (repeated.isEmpty()) {
       return false;
     }
-    if (paired != null && !(paired.exact() && hasGrown(subject, run, paired)) && (hasMoved(subject, repeated) || hasSeen(subject, paired))) {
+    if (paired != null
+        && !(paired.exact() && hasGrown(subject, run, paired))
+        && (hasMoved(subject, repeated) || hasSeen(subject, paired))) {
       return true;
     }
     if (latest == null || (!isNew && !asks(latest))) {

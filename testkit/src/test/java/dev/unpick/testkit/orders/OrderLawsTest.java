@@ -79,7 +79,8 @@ final class OrderLawsTest {
       return switch (random.nextInt(3)) {
         case 0 -> Depot.change(prices.get(bot), "fields", Map.of("price", value));
         case 1 -> Depot.change(limits.get(bot), "fields", Map.of("cap", value));
-        default -> amendment(new Step(List.of(Kind.AMOUNT, Kind.NOTE, Kind.UNDO).get(bot), value / 50));
+        default ->
+            amendment(new Step(List.of(Kind.AMOUNT, Kind.NOTE, Kind.UNDO).get(bot), value / 50));
       };
     }
 
