@@ -14,4 +14,4 @@
 - **Who is not accused.** A thread that waits inside the engine, as for a disk, or that could run and gets no core. Its leader hands over as before.
 - **Tests.** `StuckCallTest`, `CulpritsTest`, `StallTest`.
 - **Options dropped.** Running handlers on a thread that can be left behind costs a switch for each action. Marking a call in the log before it runs costs a commit. Naming the action and not the input would let a client's next key stick the next leader.
-- **Costs, and what is left.** One small object for each run. A stuck thread cannot be ended, so its node needs a restart, and three different inputs that hang stop three replicas until then. Each restart gets past one for good. A harmless run of the same input fails too meanwhile, even if the hang came from the data.
+- **Costs, and what is left.** One small object for each run. A stuck thread cannot be ended, so its node needs a restart. A harmless run of the same input fails too meanwhile, even if the hang came from the data. Such a hang meets other inputs too, so a handler that has stuck two nodes fails for all of them. One node is not enough for that: a handler that logs to a hung disk would fail everywhere. A group with two stuck replicas of three stops once their queues are full, until one is restarted.

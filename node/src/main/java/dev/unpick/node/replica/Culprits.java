@@ -12,9 +12,11 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,8 +39,8 @@ final class Culprits implements Links.Service {
    */
   private static final int MOST_STUCK_REPLAYS = 3;
 
-  /** The line in which a piece was stuck, and the hash of its code if that was in a replay. */
-  private record Note(String line, long replayed) {}
+  /** The line in which a piece was stuck, and the hash of its code. */
+  private record Note(String line, long code, boolean replayed) {}
 
   /** By the hash of a piece. */
   private record Heard(Map<Long, Note> notes, long round) {}
@@ -51,6 +53,9 @@ final class Culprits implements Links.Service {
   private long round;
   private long lastOwnRound = -ROUNDS;
   private volatile Map<Long, Note> all;
+
+  /** By its hash, the code that has stuck leaders on two nodes. One node's may be its own fault. */
+  private volatile Map<Long, Note> repeaters = Map.of();
 
   Culprits(Path data) {
     file = data.resolve("stuck");
@@ -68,9 +73,15 @@ final class Culprits implements Links.Service {
       throw new IllegalArgumentException(
           "It was not run, since the same code and input have stuck a node in " + same.line);
     }
+    Note repeated = repeaters.isEmpty() ? null : repeaters.get(piece.codeHash());
+    if (repeated != null) {
+      throw new IllegalArgumentException(
+          "It was not run, since its code has stuck two nodes in " + repeated.line);
+    }
     if (known.size() >= MOST_STUCK_REPLAYS && RepairWorkers.isOnWorker()) {
       long code = piece.codeHash();
-      List<Note> others = known.values().stream().filter(it -> it.replayed == code).toList();
+      List<Note> others =
+          known.values().stream().filter(it -> it.replayed && it.code == code).toList();
       if (others.size() >= MOST_STUCK_REPLAYS) {
         throw new IllegalArgumentException(
             "It was not replayed, since other replays of its code are stuck in "
@@ -86,8 +97,10 @@ final class Culprits implements Links.Service {
    */
   byte @Nullable [] keepUp(Collection<Stall.Culprit> live, Collection<Stall.Culprit> replays) {
     var notes = new HashMap<>(round < ROUNDS ? beforeStart : Map.<Long, Note>of());
-    live.forEach(it -> notes.put(it.piece().hash(), new Note(it.line(), 0)));
-    replays.forEach(it -> notes.put(it.piece().hash(), new Note(it.line(), it.piece().codeHash())));
+    live.forEach(
+        it -> notes.put(it.piece().hash(), new Note(it.line(), it.piece().codeHash(), false)));
+    replays.forEach(
+        it -> notes.put(it.piece().hash(), new Note(it.line(), it.piece().codeHash(), true)));
     synchronized (this) {
       round++;
       own = notes;
@@ -111,6 +124,15 @@ final class Culprits implements Links.Service {
     var notes = new HashMap<>(own);
     heard.values().forEach(news -> notes.putAll(news.notes));
     all = notes;
+    var once = new HashSet<Long>();
+    var twice = new HashMap<Long, Note>();
+    for (Map<Long, Note> ofNode :
+        Stream.concat(Stream.of(own), heard.values().stream().map(Heard::notes)).toList()) {
+      List<Note> live = ofNode.values().stream().filter(it -> !it.replayed).toList();
+      live.stream().filter(it -> once.contains(it.code)).forEach(it -> twice.put(it.code, it));
+      live.forEach(it -> once.add(it.code));
+    }
+    repeaters = twice;
   }
 
   /** What a full disk refuses is saved the next time. */
@@ -142,13 +164,16 @@ final class Culprits implements Links.Service {
   private static byte[] encode(Map<Long, Note> notes) {
     return new Encoder()
         .number(FORMAT)
-        .map(notes, Encoder::fixed, (out, note) -> out.text(note.line).fixed(note.replayed))
+        .map(
+            notes,
+            Encoder::fixed,
+            (out, note) -> out.text(note.line).fixed(note.code).flag(note.replayed))
         .toBytes();
   }
 
   private static Map<Long, Note> decode(byte[] bytes) {
     return new Decoder(bytes)
         .expectFormat("culprits", FORMAT)
-        .map(Decoder::fixed, in -> new Note(in.text(), in.fixed()));
+        .map(Decoder::fixed, in -> new Note(in.text(), in.fixed(), in.flag()));
   }
 }

@@ -91,6 +91,20 @@ class CulpritsTest {
   }
 
   @Test
+  void codeThatHasStuckTwoNodesOnOtherInputsDoesNotStickTheLast(@TempDir Path a, @TempDir Path b) {
+    var last = new Culprits(b);
+    var stuck = Stream.of("x", "y").map(it -> new Stall.Culprit(piece(1, it), "line 7")).toList();
+    byte[] news = requireNonNull(new Culprits(a).keepUp(stuck, List.of()));
+
+    last.handle("first", news, _ -> {});
+    assertAdmits(last, ENDLESS);
+    last.handle("second", news, _ -> {});
+
+    assertRefuses(last);
+    assertAdmits(last, piece(2, "endless"));
+  }
+
+  @Test
   void aDamagedFileStopsNoNode(@TempDir Path data) throws IOException {
     Files.writeString(data.resolve("stuck"), "rot");
 
