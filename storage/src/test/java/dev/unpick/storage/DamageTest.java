@@ -2,14 +2,17 @@ package dev.unpick.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.unpick.model.store.MemoryStore;
 import dev.unpick.storage.error.CorruptStoreException;
 import dev.unpick.storage.file.Folders;
+import dev.unpick.storage.values.RocksTables;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -92,12 +95,7 @@ class DamageTest {
     try (var store = DiskStore.open(fresh, RandomWork.SMALL)) {
       work.play(store, BATCHES);
       store.settle();
-      List<Path> working;
-      try (Stream<Path> files = Files.walk(fresh)) {
-        working = files.filter(file -> file.toString().endsWith(kind)).toList();
-      }
-      assertThat(working).isNotEmpty();
-      for (Path file : working) {
+      for (Path file : awaitFinished(fresh, kind)) {
         try (var bytes = new RandomAccessFile(file.toFile(), "rw")) {
           int first = bytes.read();
           bytes.seek(0);
@@ -108,6 +106,27 @@ class DamageTest {
       assertThatThrownBy(() -> store.checkpoint(BATCHES).join())
           .hasCauseInstanceOf(CorruptStoreException.class);
       assertThat(store.latestCheckpoint()).isNull();
+    }
+  }
+
+  /** RocksDB writes its tables in the background, and settling does not wait for that. */
+  private static List<Path> awaitFinished(Path store, String kind) throws IOException {
+    long deadline = System.nanoTime() + Duration.ofMinutes(1).toNanos();
+    while (true) {
+      try (Stream<Path> files = Files.walk(store)) {
+        List<Path> finished =
+            files
+                .filter(file -> file.toString().endsWith(kind))
+                .filter(
+                    file ->
+                        !kind.equals(".sst")
+                            || catchThrowable(() -> RocksTables.verify(file)) == null)
+                .toList();
+        if (!finished.isEmpty()) {
+          return finished;
+        }
+      }
+      assertThat(deadline - System.nanoTime()).as("time left for a %s file", kind).isPositive();
     }
   }
 
