@@ -7,4 +7,4 @@
   that run is the one which the doubt keeps (`Rework.earlyInputs`), so the old `keep` holds again.
 - **Test:** `RedoneOrdersTest`.
 - **Not taken:** To give leave only to the last lost repair. Then every `replace` that anything had followed would be asked again, and its correction might be sent twice.
-- **Cost:** A `replace` is asked again if a later lost repair asked about any action of its handler in that partition, or was interrupted.
+- **What failed:** At first any later question about the handler took an input's leave away. See [N488](N488-redo-drops-a-replace.md).

@@ -123,7 +123,13 @@ public record Recount(
   static List<Fix> adjustments(Revised stored, @Nullable Revision draft) {
     Run published = stored.current();
     boolean returns = published.isCancelled() && !stored.revisions().isEmpty();
-    if (draft == null || draft.run().isCancelled() || returns) {
+    if (draft == null || returns) {
+      return List.of();
+    }
+    if (isDecided(stored, draft)) {
+      return decidedAway(stored, draft);
+    }
+    if (draft.run().isCancelled()) {
       return List.of();
     }
     var counters = new LinkedHashSet<Add>(0);
@@ -135,11 +141,27 @@ public record Recount(
       long had = Add.amountOf(published.write(counter.row()), counter.cell());
       long by = Add.amountOf(draft.run().write(counter.row()), counter.cell()) - had;
       if (by != 0
-          && !isDecided(stored, draft)
           && ((had == 0 && !addsElsewhere(published, counter))
               || had != Add.amountOf(stored.action().run().write(counter.row()), counter.cell())
               || (Long.signum(by) == Long.signum(had) && !isAmended(stored, draft)))) {
         fixes.add(new Fix(new Add(counter.row(), counter.cell(), by), Fix.Way.REQUEST));
+      }
+    }
+    return fixes;
+  }
+
+  /** A decider has seen what the action did, but not who has made up for it since. */
+  private static List<Fix> decidedAway(Revised stored, Revision draft) {
+    Revision published = stored.standing();
+    boolean takenBack = draft.run().isCancelled() && !draft.verdicts().sum().isCancelledKnowingly();
+    if (takenBack || !published.awaitsDecision() || Suspicion.isAskedIn(published)) {
+      return List.of();
+    }
+    var fixes = new ArrayList<Fix>(0);
+    for (Add had : Add.withInserts(published.run())) {
+      long by = Add.amountOf(draft.run().write(had.row()), had.cell()) - had.amount();
+      if (by != 0) {
+        fixes.add(new Fix(new Add(had.row(), had.cell(), by), Fix.Way.REQUEST));
       }
     }
     return fixes;

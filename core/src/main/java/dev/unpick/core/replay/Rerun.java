@@ -109,7 +109,7 @@ final class Rerun {
     }
     if (program.isFact()
         && (last.isDone() || neverHappened(last, input))
-        && !isGivenInput(last)
+        && !isGivenInput()
         && !isGivenCode(plain, input)) {
       if (last.isDone()) {
         return doubts.keepingLastRun(
@@ -210,15 +210,14 @@ final class Rerun {
   }
 
   /** An input is for the values of its time. In a redo, a later repair may have changed those. */
-  private boolean isGivenInput(Run last) {
+  private boolean isGivenInput() {
     return orders.newInputs().stream()
         .anyMatch(
             order ->
-                !(setting.rulings().isOvertaken(order.repair(), action)
+                !(setting.rulings().precedesDoubts(order.repair(), action)
                         || orders.isKeptAfter(order))
-                    || (last.isDone()
-                        && Objects.equals(hearing.offered, past.lastExecuted().offered())
-                        && source.firstChange(last.reads()) == null));
+                    || (Objects.equals(hearing.offered, published.offered())
+                        && source.firstChange(published.run().reads()) == null));
   }
 
   /** A patch runs a fact again. One that was in doubt or cancelled runs only on what it saw. */

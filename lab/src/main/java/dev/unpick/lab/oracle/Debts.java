@@ -6,6 +6,7 @@ import dev.unpick.model.Position;
 import dev.unpick.model.api.Caller;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Debt;
+import dev.unpick.model.history.Doubt;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Run;
@@ -152,6 +153,18 @@ final class Debts {
     }
     boolean amended = !before.verdicts().entries().equals(now.verdicts().entries());
     boolean decided = undone || (before.awaitsDecision() && amended);
+    // A decision does not show who has made up for its action, unless it is about just that.
+    if (decided
+        && (undone || !now.run().isCancelled())
+        && before.awaitsDecision()
+        && Objects.requireNonNull(before.doubt()).cause() != Doubt.Cause.FIXED_BY_HAND) {
+      for (Amount had : Amount.broughtBy(subject, before.run())) {
+        long by = addedTo(subject, had, now.run()) - had.added();
+        if (by != 0) {
+          claim(subject, new Claim(had.of(by), Way.OTHER_REQUEST));
+        }
+      }
+    }
     boolean returns = before.run().isCancelled() && subject.recorded().revisions().size() > 1;
     if (!decided && !now.run().isCancelled() && !returns) {
       Stream.of(before, now)

@@ -502,4 +502,32 @@ final class FixByHandTest {
 
     assertAskedAbout(topUps);
   }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theRefundOfAnOverchargeIsAskedAboutOnceADecisionMendsThat(boolean undone) {
+    depot.price("bot", 99);
+    depot.citingCharge("till", 99);
+    ActionId refund = depot.charge("clerk", undone ? -99 : -89);
+    unpick.revoke("bot");
+
+    RepairView decision = undone ? depot.decide("undo") : depot.replace("amount", 10);
+
+    assertAskedAbout(refund);
+    if (undone) {
+      depot.reopen(decision);
+      assertThat(depot.asked()).containsExactly("cited-read-changed");
+    }
+  }
+
+  @Test
+  void anAddThatWasEnteredAgainIsAskedAboutWhenTheFirstComesBack() {
+    depot.charge("agent", 30);
+    unpick.revoke("agent");
+    depot.charge("clerk", 30);
+
+    unpick.reinstate("agent");
+
+    KnownBug.stillBreaks(this::assertAsked);
+  }
 }

@@ -71,15 +71,17 @@ final class RedoneOrdersTest {
   @Test
   void anAnswerRunsItOnTheValuesThatWereShown() {
     recordAFact();
+    depot.price("other", 5);
+    depot.place();
     Group.Point point = ledger.point();
     unpick.revoke("bot");
     depot.replace("note", "second");
-    unpick.revoke("idle");
+    unpick.revoke("other");
 
     resume(point);
 
-    assertThat(depot.owed()).isEqualTo(70);
-    assertThat(askedAboutActions()).isEmpty();
+    assertThat(depot.owed()).isEqualTo(70 + 5);
+    assertThat(askedAboutActions()).containsExactly("fact-changed");
   }
 
   @Test

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.core.inspect.Viewer;
+import dev.unpick.knownbugs.KnownBug;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
@@ -462,5 +463,34 @@ final class VoidRunsTest {
 
     assertThat(unpick.get(Depot.BOUGHT, "ann")).isEqualTo(1);
     assertThat(depot.asked()).isEmpty();
+  }
+
+  @Test
+  void aFactThatAReopenedAmendmentHadWithdrawnIsBack_thoughNoValueChanges() {
+    depot.deploy(Depot.ledger(2).fact());
+    ActionId price = depot.price("clerk", 10);
+    depot.place();
+    RepairView mistake = unpick.amend(Depot.change(price, "fields", Map.of("price", 0)));
+    unpick.amend(Depot.change(price, "fields", Map.of("price", 600)));
+
+    depot.reopen(mistake);
+
+    depot.assertOwed(10);
+    assertThat(depot.asked()).containsExactly("fact-changed");
+  }
+
+  @Test
+  void aRunOnAReopenedAmendmentsValueEnds_thoughThatWasHiddenBeforeAndIsNow() {
+    ActionId price = depot.price("clerk", 10);
+    depot.price("bot", Depot.UNLUCKY);
+    depot.place();
+    RepairView mistake = unpick.amend(Depot.change(price, "fields", Map.of("price", 998)));
+    unpick.revoke("bot");
+    unpick.reinstate("bot");
+
+    depot.reopen(mistake);
+
+    assertThat(depot.asked()).containsExactly("now-throws");
+    KnownBug.stillBreaks(() -> depot.assertOwed(10));
   }
 }
