@@ -62,7 +62,7 @@ class PatienceTest {
     rig.repair(id, null);
     rig.next();
 
-    rig.deploy(Rig.catalog(Rig.SMS.deduplicatedFor(Duration.ofDays(1))));
+    rig.deploy(Rig.catalog(Rig.sms().deduplicatedFor(Duration.ofDays(1))));
 
     assertThat(rig.soon()).isEmpty();
     assertThat(rig.soon()).isEmpty();

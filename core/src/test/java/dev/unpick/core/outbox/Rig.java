@@ -75,7 +75,7 @@ final class Rig implements Outbox.Host {
   static final EffectKind<Note> POSTING =
       EffectKind.into(POST, "posting").reversedBy(Rig::opposite).sentEvenIfLate();
   static final EffectKind<Note> FAX = kind("fax").searchable();
-  static final EffectKind<Note> SMS = kind("sms").limitedTo(2).voidable();
+  static final EffectKind<Note> SMS = sms();
 
   final MemoryStore store = new MemoryStore();
   final Set<Position> underRepair = new HashSet<>();
@@ -96,6 +96,11 @@ final class Rig implements Outbox.Host {
 
   Rig() {
     restart();
+  }
+
+  /** A kind's methods change it, so a test that wants it otherwise takes its own. */
+  static EffectKind<Note> sms() {
+    return kind("sms").limitedTo(2).voidable();
   }
 
   private static EffectKind<Note> kind(String name) {
