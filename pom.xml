@@ -93,7 +93,8 @@
         </compilerArgs></configuration></execution>
       </executions></plugin>
     <plugin><artifactId>maven-surefire-plugin</artifactId><version>3.6.1</version>
-      <configuration><argLine>--enable-native-access=ALL-UNNAMED</argLine></configuration></plugin>
+      <!-- The default order is the file system's, which differs from one checkout to the next. -->
+      <configuration><argLine>--enable-native-access=ALL-UNNAMED</argLine><runOrder>alphabetical</runOrder></configuration></plugin>
     <!-- Formatter runs on the toolchain JDK; fix with: mvn -N validate -Dformat=fix -->
     <plugin><groupId>org.codehaus.mojo</groupId><artifactId>exec-maven-plugin</artifactId><version>3.6.4</version><inherited>false</inherited>
       <executions><execution><id>format</id><phase>validate</phase><goals><goal>exec</goal></goals><configuration>
