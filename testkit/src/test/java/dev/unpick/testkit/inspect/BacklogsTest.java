@@ -63,7 +63,7 @@ class BacklogsTest {
   @Test
   void aReceiverThatHasAcceptedAnEffectMayTakeItsTime() {
     Service books = test.cluster().catalog().serviceOrThrow("books").service();
-    List<EffectKind<?>> kinds = List.of(Teashop.INVOICE.searchable());
+    List<EffectKind<?>> kinds = List.of(Teashop.invoice().searchable());
     test.deploy(
         test.cluster().catalog().serviceOrThrow("shop").service(),
         new Service("books", books.tables(), books.handlers(), kinds, books.independent()));

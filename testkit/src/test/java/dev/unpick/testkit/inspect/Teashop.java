@@ -51,11 +51,15 @@ final class Teashop {
       new Endpoint<>("books", "charge", Charge.class, "customer");
   static final Endpoint<Review> REVIEW =
       new Endpoint<>("books", "review", Review.class, "customer");
-  static final EffectKind<Letter> INVOICE =
-      EffectKind.through("post", "invoice", Letter.class).voidable();
+  static final EffectKind<Letter> INVOICE = invoice();
   static final EffectKind<Letter> WARNING = EffectKind.through("post", "warning", Letter.class);
 
   private Teashop() {}
+
+  /** A kind's methods change it, so a test that wants it otherwise takes its own. */
+  static EffectKind<Letter> invoice() {
+    return EffectKind.through("post", "invoice", Letter.class).voidable();
+  }
 
   /** Tea costs 1.10, and ann has an account. */
   static TestCluster open() {
