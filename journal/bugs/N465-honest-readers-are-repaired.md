@@ -7,6 +7,7 @@
 **Cause.** The first fix of [N443](N443-look-ups-of-a-lost-write.md) repaired every reader of a lost write. A call that is fetched again runs after its readers, and a lost request may have been sound too.
 
 **Fix.** Such a reader keeps its results, and a person is asked (`read-lost`). The check has a redo of its own, with no rulings, since a reader cannot tell a loss from a repair.
-A reader of a row that a lost repair had changed too is still replayed unasked, on the values that are left, as any repair of that row would replay it.
 
-**Test.** `LostWorkTest.whatLookedUpALostWriteIsAskedAbout_andCanRunWithoutIt`, and the one after it.
+**What is left.** If a lost repair had changed the same row, the first redo's notices reach the reader, and it is replayed unasked. To ask in that redo would also ask about the readers that only the repair changes.
+
+**Test.** `LostWorkTest.whatLookedUpALostWriteIsAskedAbout_andCanRunWithoutIt`, and the one after it. `alsoIfThatRepairHadChangedTheSameRow` is expected to fail.

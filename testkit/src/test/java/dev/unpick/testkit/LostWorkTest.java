@@ -251,6 +251,40 @@ final class LostWorkTest {
   }
 
   @Test
+  void alsoIfThatRepairHadChangedTheSameRow() {
+    setPrice("bot", 1000);
+    Group.Point point = shop.point();
+    call("clerk", BILL, 1);
+    unpick.revoke("bot");
+    setPrice("clerk", 7);
+    call("clerk", BILL, 2);
+
+    resume(shop, point);
+
+    long balance = balance();
+    KnownBug.stillBreaks(() -> assertThat(balance).isEqualTo(119));
+  }
+
+  @Test
+  void aLaterRepairAsksAgain_andDoesNotReplayIt() {
+    setPrice("bot", 6);
+    Group.Point point = shop.point();
+    setPrice("clerk", 7);
+    call("till", BILL, 1);
+    resume(shop, point);
+    answer("keep");
+
+    unpick.revoke("till");
+    unpick.reinstate("till");
+    assertThat(balance()).isEqualTo(107);
+    assertThat(causes()).isEmpty();
+
+    unpick.revoke("bot");
+    assertThat(balance()).isEqualTo(107);
+    assertThat(causes()).singleElement().asString().startsWith("read-lost");
+  }
+
+  @Test
   void soItIsWhenOnlyItsPeersCanTellThatThePartitionWentBack() {
     Group.Point point = shop.point();
     setPrice("bot", 1000);

@@ -30,10 +30,7 @@ final class Arrivals {
   private final Links<Message> links;
   private final Amendments amendments;
   private final Notices notices;
-  private final Recheck recheck;
-  private final OrderTrail trail;
-  private final LossScan losses;
-  private final OrphanedOrders orphans;
+  private final Redoing redoing;
 
   /** The latest notice that the frontier has not passed, or the start. */
   private final Register<Position> latestNotice;
@@ -55,14 +52,8 @@ final class Arrivals {
       Links<Message> links,
       Amendments amendments,
       Notices notices,
-      Recheck recheck,
-      OrderTrail trail,
-      OrphanedOrders orphans,
-      LossScan losses) {
-    this.losses = losses;
-    this.trail = trail;
-    this.orphans = orphans;
-    this.recheck = recheck;
+      Redoing redoing) {
+    this.redoing = redoing;
     this.parts = parts;
     this.epoch = epoch;
     this.links = links;
@@ -178,11 +169,7 @@ final class Arrivals {
           notices.receive(from, notice, read.lookedUp, read.cited, through);
           latestNotice.set(Position.max(latestNotice.get(), notice.position()));
         }
-        case Message.Resend question -> recheck.receive(from, question);
-        case Message.Ordered ordered -> trail.receive(ordered);
-        case Message.Reminder reminder -> orphans.remindedOf(reminder.call());
-        case Message.Sender sender -> losses.receive(from, sender);
-        case Message.Repost repost -> losses.receive(repost);
+        case Message.AboutLoss message -> redoing.receive(from, message);
         case Message.Ask ask -> notices.receive(from, ask);
         case Message.Answer answer -> notices.receive(from, answer);
       }

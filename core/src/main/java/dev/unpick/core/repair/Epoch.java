@@ -74,9 +74,7 @@ public final class Epoch {
   private final Fence fence;
   private final Amendments amendments;
   private final StuckCalls stuckCalls;
-  private final OrderTrail trail;
-  private final LossScan losses;
-  private final Recheck recheck;
+  private final Redoing redoing;
   private final Arrivals arrivals;
   private final Scouting scouting;
   private final Surveys surveys;
@@ -153,23 +151,13 @@ public final class Epoch {
         new Findings(
             parts, queue, sweeps, drafts, tallies, forecasts, notices, messenger, scouting, serials,
             handFixes, trickle);
-    losses = new LossScan(parts, space, rulings, queue, messenger, notices, host);
-    trail = new OrderTrail(parts, number, drafts, messenger);
-    recheck =
+    var losses = new LossScan(parts, space, rulings, queue, messenger, notices, host);
+    var trail = new OrderTrail(parts, number, drafts, messenger);
+    var recheck =
         new Recheck(
             parts, space, drafts, queue, messenger, notices, findings, guesses, trail, horizon);
-    arrivals =
-        new Arrivals(
-            parts,
-            space,
-            number,
-            messenger.links(),
-            amendments,
-            notices,
-            recheck,
-            trail,
-            orphans,
-            losses);
+    redoing = new Redoing(recheck, losses, trail, orphans);
+    arrivals = new Arrivals(parts, space, number, messenger.links(), amendments, notices, redoing);
     drafter = new Drafter(parts, number, keys, queue, contexts, findings, publisher);
     slimming = new Slimming(keys, contexts, OpenKeys.pageSteps(parts.settings()), this::review);
     List.copyOf(keys.all()).forEach(queue::review);
@@ -260,10 +248,9 @@ public final class Epoch {
     Position requeued =
         Position.min(
             previews.lowMark(), Position.min(beforeNewFields.lowMark(), takenBack.lowMark()));
-    Position sought =
-        Position.min(sweeps.lowMark(), Position.min(patchScan.lowMark(), losses.lowMark()));
+    Position sought = Position.min(sweeps.lowMark(), patchScan.lowMark());
     return Position.min(
-        Position.min(queue.lowMark(), recheck.lowMark()), Position.min(sought, requeued));
+        Position.min(queue.lowMark(), redoing.lowMark()), Position.min(sought, requeued));
   }
 
   void drive(Directive.Drive drive, Set<Integer> silent, long horizon, long now) {
@@ -276,8 +263,7 @@ public final class Epoch {
         takenBack.begin();
         Directive.Redo redo = drive.brief().redo();
         if (redo != null) {
-          recheck.begin(redo.fromEpoch());
-          losses.begin(horizon);
+          redoing.begin(redo, horizon);
         }
       }
       news = true;
@@ -370,7 +356,7 @@ public final class Epoch {
     beforeNewFields.queueSome(parts.settings().sliceSteps());
     takenBack.queueSome(parts.settings().sliceSteps());
     boolean paired = handFixes.work(parts.settings().sliceSteps(), visitedBefore());
-    boolean scanned = patchScan.work() || (!isFull() && (recheck.work() || losses.work()));
+    boolean scanned = patchScan.work() || (!isFull() && redoing.work());
     long held = parts.staging().heldBytes();
     scanned |= correctsCalls() && stuckCalls.work(frontier.get(), now);
     growth.add(parts.staging().heldBytes() - held);
@@ -487,7 +473,7 @@ public final class Epoch {
   void close() {
     jobs.close();
     parts.staging().drop(Spaces.ofEpoch(number));
-    if (publisher.hasPublished() || (applying.get() && trail.hasNotes())) {
+    if (publisher.hasPublished() || (applying.get() && redoing.trail().hasNotes())) {
       parts.history().revisions().keep(number, repair(), parts.clock().read());
     } else {
       parts.history().revisions().drop(number);

@@ -70,8 +70,11 @@ public sealed interface Message {
       Position position, RowRef row, long cells, Position point, Position until, Cells values)
       implements Message {}
 
+  /** One that only a redo sends, or needs. */
+  sealed interface AboutLoss extends Message {}
+
   /** Asks for an amendment of each call of an index that the action makes there, or has made. */
-  record Resend(Position position, int index) implements Message {}
+  record Resend(Position position, int index) implements AboutLoss {}
 
   /**
    * Tells a caller that an order is about one of its calls. It causes no redrafting.
@@ -79,7 +82,7 @@ public sealed interface Message {
    * @param position that of the action which the order names
    * @param callers how many have been told, this one included
    */
-  record Ordered(Position position, OrderedCall call, int callers) implements Message {
+  record Ordered(Position position, OrderedCall call, int callers) implements AboutLoss {
     public static Ordered of(Action action, Origin.Called call, VerdictLog.Entry order) {
       var ordered = OrderedCall.of(action, call, order.verdict().action(), order.repair());
       return new Ordered(action.position(), ordered, 1);
@@ -87,7 +90,7 @@ public sealed interface Message {
   }
 
   /** In a redo, tells that back to the callee, which may have lost the call. */
-  record Reminder(OrderedCall call) implements Message {
+  record Reminder(OrderedCall call) implements AboutLoss {
     @Override
     public Position position() {
       return call.parent();
@@ -95,10 +98,10 @@ public sealed interface Message {
   }
 
   /** Asks whether the sender of the posting at the position is lost, or answers that it is. */
-  record Sender(Position position, Position sender, boolean isLost) implements Message {}
+  record Sender(Position position, Position sender, boolean isLost) implements AboutLoss {}
 
   /** Gives a partition a posting that it may have lost. */
-  record Repost(Posting posting) implements Message {
+  record Repost(Posting posting) implements AboutLoss {
     @Override
     public Position position() {
       return posting.ran();

@@ -99,7 +99,7 @@ final class Rerun {
     if (program instanceof Program.Missing(String reason)) {
       return doubts.keepingLastRun(Doubt.Cause.HANDLER_MISSING, reason, input, Reads.NONE);
     }
-    if (setting.rulings().checksLosses() && !program.isReadOnly()) {
+    if (restsOnALostWrite() && !program.isReadOnly()) {
       // The write may have been sound, and may even be back, at a later position.
       return doubts.keepingLastRun(
           Doubt.Cause.READ_LOST,
@@ -300,5 +300,17 @@ final class Rerun {
     from.pauseIfGuessed();
     hearing.view.bench.executions++;
     return run;
+  }
+
+  /** Once that is found, only a person's new input, or their word to run it, replays the action. */
+  private boolean restsOnALostWrite() {
+    for (Revision revision : stored.revisions().reversed()) {
+      if (revision.doubt() != null && revision.doubt().cause() == Doubt.Cause.READ_LOST) {
+        Ruled then = revision.verdicts().sum();
+        return setting.rulings().checksLosses()
+            || (then.edits().containsAll(ruled.edits()) && Objects.equals(then.run(), ruled.run()));
+      }
+    }
+    return setting.rulings().checksLosses();
   }
 }

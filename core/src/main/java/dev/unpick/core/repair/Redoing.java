@@ -1,0 +1,32 @@
+package dev.unpick.core.repair;
+
+import dev.unpick.core.control.Directive;
+import dev.unpick.core.replay.Message;
+import dev.unpick.model.Position;
+
+/** One epoch's part in putting right what a resume or a restore loses, now or later. */
+record Redoing(Recheck recheck, LossScan losses, OrderTrail trail, OrphanedOrders orphans) {
+  void begin(Directive.Redo redo, long horizon) {
+    recheck.begin(redo.fromEpoch());
+    losses.begin(horizon);
+  }
+
+  Position lowMark() {
+    return Position.min(recheck.lowMark(), losses.lowMark());
+  }
+
+  /** Does a slice, and returns whether there was one. */
+  boolean work() {
+    return recheck.work() || losses.work();
+  }
+
+  void receive(int from, Message.AboutLoss message) {
+    switch (message) {
+      case Message.Resend question -> recheck.receive(from, question);
+      case Message.Ordered ordered -> trail.receive(ordered);
+      case Message.Reminder reminder -> orphans.remindedOf(reminder.call());
+      case Message.Sender sender -> losses.receive(from, sender);
+      case Message.Repost repost -> losses.receive(repost);
+    }
+  }
+}
