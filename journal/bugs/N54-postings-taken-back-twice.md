@@ -17,4 +17,4 @@ That costs one look-up in the index for each reversal.
 So after the upgrade each ledger reads its revised actions once, and tells the sender of each posting that was changed by hand (`EarlierUndos`). If that has reversed it, a person is asked, as `taken-back-twice`.
 The test is `PostingsTest.oneThatAnEarlierReleaseHasBothReversedAndUndoneIsAskedAbout`. The pass takes 256 actions at a time, and was not measured.
 
-The posting's key names its first sender, so the pass misses one that had moved to another action before it was reversed. It also misses a reversal that had run, and was not yet confirmed, at the upgrade. Both follow from the code, and were not run.
+The posting's key names its first sender, so the pass misses one that had moved to another action before it was reversed (`soIsOneThatHadMovedToAnotherSenderBefore`, which is expected to fail). The first sender would have to pass the word on, and an old record names the taker only in a note that the next repair clears. It also misses a reversal that had run, and was not yet confirmed, at the upgrade. That follows from the code, and was not run.

@@ -184,7 +184,7 @@ final class PostingsTest {
 
     assertThat(question().id()).isEqualTo("refused:shop:posting");
     olga.decide(DecisionOrder.ofGroup("happened", "It is undone", question().id()));
-    upgrade();
+    upgrade(unpick);
     assertThat(unpick.get(balance, "bob")).isIn(null, 0L);
     assertThat(open()).isEmpty();
   }
@@ -199,7 +199,7 @@ final class PostingsTest {
     unpick.decide(unpick.decisions().getFirst().undo());
 
     assertThat(unpick.get(balance, "bob")).isEqualTo(99);
-    upgrade();
+    upgrade(unpick);
 
     assertThat(question().id()).isEqualTo("taken-back-twice:shop:posting");
     olga.decide(DecisionOrder.ofGroup("send", "Nobody has made up for it", question().id()));
@@ -208,10 +208,47 @@ final class PostingsTest {
     assertThat(open()).isEmpty();
   }
 
+  @Test
+  void soIsOneThatHadMovedToAnotherSenderBefore() {
+    var once = new Endpoint<>("shop", "once", Entry.class, "key");
+    Table billed = Table.of("shop", "billed");
+    Handler<Entry> first =
+        Handler.of(
+            once,
+            1,
+            (on, in) -> {
+              if (!on.row(billed, in.key).exists()) {
+                on.row(billed, in.key).insert();
+                on.effect("it", posting, in.key, in);
+              }
+            });
+    TestCluster moved =
+        TestCluster.of(
+            Service.named("shop").tables(billed).effect(posting).handler(first).build(),
+            Service.named("ledger")
+                .tables(account)
+                .handler(Handler.of(post, 1, this::post))
+                .build());
+    moved.as("vandal").call(post, new Entry("bob", 100));
+    moved.as("bot").call(once, new Entry("bob", -99));
+    moved.as("till").call(once, new Entry("bob", -99));
+    moved.revoke("bot");
+    moved.revoke("till");
+    moved.revoke("vandal");
+    moved.decide(moved.decisions().getFirst().undo());
+    assertThat(moved.get(balance, "bob")).isEqualTo(99);
+
+    upgrade(moved);
+
+    List<DecisionGroup> asked =
+        moved.cluster().inspector(Viewer.operator("olga")).decisionGroups(DecisionFilter.OPEN);
+    KnownBug.stillBreaks(() -> assertThat(asked).isNotEmpty());
+  }
+
   /** As if an earlier release had stored everything so far. */
-  private void upgrade() {
-    unpick.cluster().partitions().forEach(group -> rewrite(group, Outbox::upgraded));
-    unpick.cluster().timeline().runFor(Duration.ofSeconds(3));
+  private static void upgrade(TestCluster old) {
+    old.cluster().partitions().forEach(group -> rewrite(group, Outbox::upgraded));
+    old.cluster().timeline().runFor(Duration.ofSeconds(3));
   }
 
   private static void rewrite(Group group, Consumer<Staging> change) {

@@ -8,10 +8,12 @@ import static dev.unpick.core.outbox.Rig.effect;
 import static dev.unpick.core.outbox.Rig.text;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.unpick.knownbugs.KnownBug;
 import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.OutboxCommand.Resolution;
 import dev.unpick.model.api.Outcome;
+import dev.unpick.model.history.Run;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -188,5 +190,28 @@ class ResumedOutboxTest {
 
     assertThat(rig.next().amends()).containsExactly(rebooking.key());
     assertThat(rig.parked()).isEmpty();
+  }
+
+  @Test
+  void aRebookingIsVoidedUnderItsKeyThoughTheLostRepairsHadSkippedAStep() {
+    Run.Effect stands = effect(SMS, "ann", "9");
+    Run.Effect meanwhile = effect(SMS, "ann", "5");
+    var lost = new Rig();
+    EffectId id = lost.delivered(stands);
+    lost.repair(id, meanwhile);
+    lost.answer(lost.next(), DONE);
+    lost.repair(id, stands);
+    Attempt rebooking = lost.next();
+    rig.delivered(stands);
+    rig.outbox.mayHaveChangedBack(rig.action(id), stands, meanwhile, ++rig.repair, rig.now);
+    for (Resolution word : List.of(Resolution.HAPPENED, Resolution.LOST, Resolution.HAPPENED)) {
+      assertOnlyAsked();
+      say(word);
+    }
+
+    rig.repair(id, null);
+
+    List<String> voided = rig.next().amends();
+    KnownBug.stillBreaks(() -> assertThat(voided).containsExactly(rebooking.key()));
   }
 }
