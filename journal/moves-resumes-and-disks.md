@@ -44,7 +44,7 @@ A limit on a mark's age was dropped. It would halt a majority that restarts late
 
 ## What the simulation found
 
-`MoveSimulationTest` loses a disk, or resumes, at a random step of a move. One seed in 1,200 hung: the leader's last entry had reached only
+`MoveSimulationTest`, with `ResumeSimulationTest`, loses a disk, or resumes, at a random step of a move. One seed in 1,200 hung: the leader's last entry had reached only
 the learner when the leader lost its disk. The floor came from that log, which no voter could reach. A learner's log now gives the floor only if half of the voters are empty.
 Another seed failed by the test's own fault: it expected a survivor to keep an entry that it had applied, but not yet synced, when its power went.
 
@@ -67,7 +67,7 @@ The same seed on three crowded cores, with one kill, came close: a p99 of 73 s b
 and that partition's inbox was seen with 2,536 commands. So nothing hung. The 20 s were not met again, and the check is unchanged. A leader refuses commands only once 16,384 wait, which on a starved machine is a long time.
 Refusing by the time waited would end such stalls, but would turn every slow moment into `overloaded`, and was not tried.
 
-`MoveSimulationTest` caught `blank-replicas-ask-nobody`, `resume-takes-any-log`, `histories-are-not-compared` and `old-machine-is-trusted`. `GoingBackTest` caught `lost-packets-unnoticed`,
+`MoveSimulationTest`, with `ResumeSimulationTest`, caught `blank-replicas-ask-nobody`, `resume-takes-any-log`, `histories-are-not-compared` and `old-machine-is-trusted`. `GoingBackTest` caught `lost-packets-unnoticed`,
 `lost-calls-unnoticed` and `lost-orders-unnoticed`. A fault run caught `three-are-everyone`, with 492 `lost_writes`.
 
 ## What cannot be mended

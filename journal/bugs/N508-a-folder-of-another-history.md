@@ -9,12 +9,12 @@
 - **Fix.** When the first entry of a term commits, its leader draws a random token. The term, that index and the token are a `Reign`, and the first reign is the group's identity.
   Followers ask for their leader's once in each term, and keep the first four and the latest 124 in `raft/reigns`. Every answer about a replica's state carries them, and no replica takes part after
   its start without such answers. Two reigns contradict each other if they share a term or an index but not the rest, or if the later term starts earlier. Replicas that contradict each other
-  ignore each other's word, and one that a majority contradicts is superseded, as after a resume. Nothing is learnt about marks from a superseded replica.
+  ignore each other's word, and one that most of its members contradict is superseded, as after a resume. Nothing is learnt about marks from a superseded replica.
 - **Why it cannot reject a true replica.** A replica keeps only reigns that have committed in its own log, and each is drawn once. So the file may be late, lost or damaged, which only hides a difference.
   That is why it needs no place in the log or the snapshot, and no sync before anything.
-- **Test.** `MoveSimulationTest.aFolderOfAnEarlierFoundingOrOfAForgottenHistoryTakesNoPart`, and the planted fault `histories-are-not-compared`.
+- **Test.** `ResumeSimulationTest.aFolderOfAnEarlierFoundingOrOfAForgottenHistoryTakesNoPart`, and the planted fault `histories-are-not-compared`.
 - **Considered.** One number from the founding would miss restores. Comparing the entries themselves takes two rounds, and fails once either side has dropped them. A random jump in the term
   does not fit the 23 bits that a batch's id has for it.
 - **Cost.** One question and one synced file of up to 3 KB for each replica and election. The entries that follow wait for that write.
-- **Not covered.** A folder that has never run under 0.4.0 has no reigns. Two histories that part at a restore look alike once each has had over 124 leaders since, unless their reigns still cross.
+- **Not covered.** [A forgotten history that had a resume](N822-a-forgotten-resume-wins.md). A folder that has never run under 0.4.0 has no reigns. Two histories that part at a restore look alike once each has had over 124 leaders since, unless their reigns still cross.
   A resume that is ordered before either side has been superseded chooses by term.

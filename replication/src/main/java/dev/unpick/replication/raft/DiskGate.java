@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -125,10 +124,13 @@ final class DiskGate {
     return strangers.add(node);
   }
 
-  /** Whether most of its members, or of the nodes that it is placed with, have another history. */
+  boolean knowsAsStranger(String node) {
+    return strangers.contains(node);
+  }
+
+  /** Whether most of its members have another history. A placement is only a wish. */
   boolean isStranger(LogStatus own) {
-    return Stream.of(own.members(), where.placed())
-        .anyMatch(nodes -> nodes.stream().filter(strangers::contains).count() > nodes.size() / 2);
+    return own.members().stream().filter(strangers::contains).count() > own.members().size() / 2;
   }
 
   /** A leader may be anywhere, so now and then it is worth asking everybody. */
@@ -219,6 +221,10 @@ final class DiskGate {
   /** Those who could know that the group has gone on without this replica have been asked. */
   void greeted() {
     greeted = true;
+  }
+
+  boolean hasGreeted() {
+    return greeted;
   }
 
   /** Forgets the floor, since it may have come from a log that no longer exists. */

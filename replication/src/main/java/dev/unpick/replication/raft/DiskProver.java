@@ -125,6 +125,15 @@ final class DiskProver {
     }
   }
 
+  /** If so, the node is asked again, since its folder may have been replaced. */
+  boolean isStranger(String node) {
+    boolean stranger = gate.knowsAsStranger(node);
+    if (stranger) {
+      ask(node);
+    }
+    return stranger;
+  }
+
   /** A leader that this replica has found, but does not follow yet. Any thread may ask. */
   @Nullable String sightedLeader() {
     return sightedLeader;
@@ -189,6 +198,7 @@ final class DiskProver {
   }
 
   private void answered(String node, Message answer, boolean late) throws IOException {
+    boolean starting = !gate.hasGreeted();
     asking.remove(node);
     if (asking.isEmpty()) {
       gate.greeted();
@@ -205,7 +215,7 @@ final class DiskProver {
             List<Reign> reigns)) {
       noteLineage(theirs.lineage());
       if (theirs.lineage() == gate.lineage() && pedigree.contradicts(reigns)) {
-        noteOtherHistory(node);
+        noteOtherHistory(theirs, starting);
         return;
       }
       // What a superseded replica knows of marks may be from another history too.
@@ -229,8 +239,13 @@ final class DiskProver {
     }
   }
 
-  /** Its word counts for nothing, unless it is the majority's. Then this replica's does not. */
-  private void noteOtherHistory(String node) throws IOException {
+  /**
+   * Its word counts for nothing, unless it is the majority's. Then this replica's does not. A
+   * replica that starts beside a member which is at work in another history must not help to elect
+   * a rival.
+   */
+  private void noteOtherHistory(LogStatus theirs, boolean starting) throws IOException {
+    String node = theirs.node();
     if (gate.heardStranger(node)) {
       LOG.warn("{}: {} has another history of this group than this replica", group, node);
     }
@@ -238,6 +253,8 @@ final class DiskProver {
       LOG.warn("{}: so has a majority, and this replica takes no more part", group);
       withdraw();
       gate.disown();
+    } else if (starting && theirs.leader() != null && own.get().members().contains(node)) {
+      withdraw();
     }
   }
 

@@ -365,6 +365,10 @@ final class RaftGroup implements ReplicatedLog {
         || request instanceof Message.CheckSnapshot) {
       return true;
     }
+    if (lineage == gate.lineage() && prover.isStranger(peer)) {
+      whenDurable(response, new Message.Refusal("That replica has another history"));
+      return false;
+    }
     gate.calledBy(peer);
     prover.noteLineage(lineage);
     if (lineage != gate.lineage()) {

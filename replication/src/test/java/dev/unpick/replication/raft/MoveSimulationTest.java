@@ -2,53 +2,27 @@ package dev.unpick.replication.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.unpick.knownbugs.KnownBug;
-import dev.unpick.replication.LogStatus;
 import dev.unpick.replication.LogStatus.Disk;
 import dev.unpick.replication.raft.SimulatedCluster.Replica;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.LongStream;
 import org.apache.commons.io.FileUtils;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Groups that are not where their cluster file says, and resumes. More seeds:
+ * Groups that are not where their cluster file says. More seeds:
  *
  * <pre>mvn -pl replication test -Dtest=MoveSimulationTest -Dfirst=1 -Dseeds=1000</pre>
  */
-class MoveSimulationTest {
-  private static final String NODES = "abcdef";
-
-  @TempDir Path root;
-
-  private SimulatedCluster cluster;
-  private SimulatedNetwork network;
-  private List<String> placed;
-
-  static LongStream seeds() {
-    return LongStream.range(0, Long.getLong("seeds", 12))
-        .map(seed -> seed + Long.getLong("first", 1));
-  }
-
-  @AfterEach
-  void check() {
-    cluster.close();
-    assertThat(cluster.violations).isEmpty();
-  }
-
+class MoveSimulationTest extends SimulatedGroup {
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")
   void aWipedOldOrDeadNodeAtAnyStepOfAMoveLosesNothing(long seed) throws IOException {
@@ -88,91 +62,6 @@ class MoveSimulationTest {
       }
     }
     finishMove();
-  }
-
-  @ParameterizedTest(name = "seed {0}")
-  @MethodSource("seeds")
-  void aResumeAtAnyStepOfAMoveKeepsAllThatASurvivorHas(long seed) throws IOException {
-    found(seed);
-    beginRandomMove();
-    workOnTheMove();
-    List<String> gone = shuffled("abc").subList(0, 1 + network.random.nextInt(2));
-    List<String> running = List.copyOf(cluster.replicas.keySet());
-    for (String name : gone) {
-      cluster.cutPower(name);
-    }
-    // A follower may apply an entry just before its own disk has it.
-    network.runFor(100);
-    int held = 0;
-    for (Replica survivor : List.copyOf(cluster.replicas.values())) {
-      held = Math.max(held, survivor.state.size());
-      cluster.cutPower(survivor.name);
-    }
-    List<String> before = List.copyOf(cluster.history.subList(0, held));
-    for (String name : running) {
-      if (!gone.contains(name)) {
-        cluster.start(name, placed);
-      }
-    }
-    network.runFor(3000);
-    if (cluster.leaders().isEmpty()) {
-      cluster.resume(held);
-    }
-    write(2);
-    assertThat(leader().state).startsWith(before.toArray(String[]::new));
-
-    for (String name : gone) {
-      cluster.start(name, placed);
-    }
-    network.runFor(3000);
-    for (String name : gone) {
-      if (status(name).disk() == Disk.SUPERSEDED) {
-        wipe(name);
-        cluster.start(name, placed);
-      }
-    }
-    finishMove();
-  }
-
-  /** Every folder is replaced, with its copy or, for one node, with nothing. */
-  @ParameterizedTest(name = "seed {0}")
-  @MethodSource("seeds")
-  void aBackupFromAnyStepOfAMoveRestoresAllThatItHad(long seed) throws IOException {
-    found(seed);
-    beginRandomMove();
-    workOnTheMove();
-    List<String> before = List.copyOf(cluster.history);
-    List<String> running = List.copyOf(cluster.replicas.keySet());
-    for (String name : running) {
-      cluster.kill(name);
-      FileUtils.copyDirectory(cluster.folder(name).toFile(), root.resolve("old-" + name).toFile());
-    }
-    for (String name : running) {
-      cluster.start(name, placed);
-    }
-    finishMove();
-    write(3);
-
-    String lacking = shuffled(NODES).getFirst();
-    for (String name : List.copyOf(cluster.replicas.keySet())) {
-      stop(name);
-      FileUtils.deleteDirectory(cluster.folder(name).toFile());
-      if (running.contains(name) && !name.equals(lacking)) {
-        Files.move(root.resolve("old-" + name), cluster.folder(name));
-      }
-    }
-    cluster.goBackTo(before.size());
-    for (String name : shuffled(NODES)) {
-      if (placed.contains(name) || running.contains(name)) {
-        cluster.start(name, placed);
-        network.runFor(network.random.nextInt(3000));
-        for (Replica leader : cluster.leaders()) {
-          var _ = leader.write();
-        }
-      }
-    }
-    finishMove();
-    assertThat(leader().state).startsWith(before.toArray(String[]::new));
   }
 
   @Test
@@ -275,157 +164,6 @@ class MoveSimulationTest {
     start("de", "dbe");
     write(1);
     cluster.runUntil("d knows", () -> leader().name.equals(cluster.replicas.get("d").log.leader()));
-  }
-
-  @Test
-  void aStaleSurvivorDoesNotOutvoteTheRest() throws IOException {
-    found(1);
-    cluster.kill("c");
-    start("de", "abcde");
-    cluster.runUntil("they may follow", () -> status("d").disk() == Disk.CATCHING_UP);
-    CompletableFuture<?> grown = leader().log.changeMembers(placed);
-    cluster.runUntil("it has grown", grown::isDone);
-    write(3);
-    network.runFor(500);
-    for (String name : names("abde")) {
-      cluster.cutPower(name);
-    }
-    start("cde", "abcde");
-    cluster.resume(cluster.history.size());
-    write(1);
-    assertThat(leader().state).hasSize(5);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void nodesThatWereDeclaredGoneTakeNoPartWhenTheyReturn(boolean rebooted) throws IOException {
-    found(1);
-    cluster.kill("c");
-    for (int terms = 0; terms < 4; terms++) {
-      write(1);
-      leader().log.standAgain(leader().term);
-      network.runFor(500);
-    }
-    for (String name : names("ab")) {
-      if (rebooted) {
-        cluster.cutPower(name);
-      } else {
-        cluster.kill(name);
-      }
-    }
-    start("c", "abc");
-    cluster.resume(1);
-    write(2);
-
-    start("ab", "abc");
-    for (int millis = 0; millis < 3000; millis++) {
-      network.runFor(1);
-      assertThat(cluster.leaders()).extracting(it -> it.name).containsExactly("c");
-    }
-    assertThat(names("ab")).allMatch(name -> status(name).disk() == Disk.SUPERSEDED);
-    assertThat(leader().state).hasSize(3);
-  }
-
-  /**
-   * Every folder is wiped, or restored from a backup, and the group runs on. Then c comes back with
-   * a folder from the forgotten history, which may be behind or ahead. Its machine may have stayed
-   * up.
-   */
-  @ParameterizedTest(name = "seed {0}")
-  @MethodSource("seeds")
-  void aFolderOfAnEarlierFoundingOrOfAForgottenHistoryTakesNoPart(long seed) throws IOException {
-    found(seed);
-    boolean restores = seed % 2 == 0;
-    Path backup = Files.createDirectory(root.resolve("backup"));
-    for (String name : restores ? names("abc") : List.<String>of()) {
-      cluster.kill(name);
-      FileUtils.copyDirectory(cluster.folder(name).toFile(), backup.resolve(name).toFile());
-      Path shared = Files.createDirectories(root.resolve("shared-" + name));
-      FileUtils.copyDirectoryToDirectory(shared.toFile(), backup.toFile());
-    }
-    finishMove();
-    workThroughElections();
-    List<String> machine = List.of("c", "shared-c", "marks-c");
-    Path forgotten = Files.createDirectory(root.resolve("forgotten"));
-    names("abc").forEach(cluster::kill);
-    moveAll(machine, root, forgotten);
-    for (String name : List.of("a", "b", "c", "shared-a", "shared-b", "shared-c")) {
-      FileUtils.deleteDirectory(root.resolve(name).toFile());
-      moveAll(List.of(name), backup, root);
-    }
-    cluster.goBackTo(restores ? 1 : 0);
-    finishMove();
-    workThroughElections();
-
-    cluster.kill("c");
-    moveAll(machine.subList(0, 2 + network.random.nextInt(2)), forgotten, root);
-    if (seed % 3 == 0) {
-      cluster.cutPower("a");
-      cluster.cutPower("b");
-      start("ab", "abc");
-    }
-    start("c", "abc");
-    network.runFor(5000);
-    write(2);
-
-    assertThat(status("c").disk()).isEqualTo(Disk.SUPERSEDED);
-    assertThat(leader().state).isEqualTo(cluster.history);
-    wipe("c");
-    finishMove();
-  }
-
-  private void workThroughElections() throws IOException {
-    for (int terms = network.random.nextInt(4); terms >= 0; terms--) {
-      write(1 + network.random.nextInt(3));
-      if (terms > 0) {
-        leader().log.standAgain(leader().term);
-      }
-      network.runFor(500);
-      finishMove();
-    }
-  }
-
-  private static void moveAll(List<String> names, Path from, Path to) throws IOException {
-    for (String name : names) {
-      if (Files.exists(from.resolve(name))) {
-        FileUtils.deleteDirectory(to.resolve(name).toFile());
-        Files.move(from.resolve(name), to.resolve(name));
-      }
-    }
-  }
-
-  @ParameterizedTest
-  @CsvSource({"abc, a, false", "abc, ab, true", "abcde, ab, false", "abcde, abc, true"})
-  void theLeadersAfterAMajorityWasEmptyKnowThatEntriesMayBeLost(
-      String nodes, String wiped, boolean doubts) throws IOException {
-    found(1, nodes);
-    long term = leader().term;
-    for (String name : names(nodes)) {
-      cluster.kill(name);
-    }
-    for (String name : names(wiped)) {
-      FileUtils.deleteDirectory(cluster.folder(name).toFile());
-    }
-
-    finishMove();
-    assertThat(leader().log.doubtedTerm()).isEqualTo(doubts ? term : 0);
-    cluster.kill(leader().name);
-    assertThat(leader().log.doubtedTerm()).isEqualTo(doubts ? term : 0);
-  }
-
-  @Test
-  void aGoneMajorityThatReachesNoSurvivorElectsNobody() throws IOException {
-    found(1);
-    names("ab").forEach(cluster::kill);
-    cluster.resume(1);
-    leader();
-    cluster.kill("c");
-    cluster.forgetTerms();
-
-    start("ab", "abc");
-    network.runFor(5000);
-
-    KnownBug.stillBreaks(() -> assertThat(cluster.leaders()).isEmpty());
   }
 
   @ParameterizedTest
@@ -551,117 +289,5 @@ class MoveSimulationTest {
     cluster.runUntil(
         "another leads", () -> cluster.leaders().stream().anyMatch(it -> !it.name.equals(hung)));
     assertThat(status(hung).disk()).isEqualTo(Disk.HUNG);
-  }
-
-  /** On a, b and c, with one entry that all of them have. */
-  private void found(long seed) throws IOException {
-    found(seed, "abc");
-  }
-
-  private void found(long seed, String nodes) throws IOException {
-    cluster = new SimulatedCluster(root, seed, 10_000);
-    cluster.nodes.addAll(names(NODES));
-    network = cluster.network;
-    start(nodes, nodes);
-    write(1);
-    finishMove();
-  }
-
-  private void beginRandomMove() throws IOException {
-    int kept = 1 + network.random.nextInt(3);
-    List<String> fresh = shuffled("def").subList(0, kept == 3 ? 2 : 3 - kept);
-    var next = new ArrayList<>(shuffled("abc").subList(0, kept));
-    next.addAll(fresh);
-    placed = next;
-    for (String name : fresh) {
-      if (network.random.nextInt(4) > 0) {
-        cluster.start(name, placed);
-      }
-    }
-  }
-
-  /** Stops at a random point, which may be before the order or after its end. */
-  private void workOnTheMove() {
-    network.runFor(network.random.nextInt(3000));
-    for (int steps = network.random.nextInt(40); steps > 0; steps--) {
-      for (Replica leader : cluster.leaders()) {
-        var _ = leader.write();
-        var _ = leader.log.changeMembers(placed);
-      }
-      network.runFor(network.random.nextInt(8));
-    }
-  }
-
-  private void finishMove() throws IOException {
-    for (String name : placed) {
-      if (!cluster.replicas.containsKey(name)) {
-        cluster.start(name, placed);
-      }
-    }
-    cluster.runUntil(
-        "the group is whole on " + placed,
-        () -> {
-          for (Replica leader : cluster.leaders()) {
-            var _ = leader.log.changeMembers(placed);
-          }
-          return cluster.leaders().size() == 1 && placed.stream().allMatch(this::isWhole);
-        });
-  }
-
-  private boolean isWhole(String name) {
-    LogStatus status = status(name);
-    return status.disk() == Disk.CURRENT
-        && status.members().size() == placed.size()
-        && status.members().containsAll(placed)
-        && cluster.replicas.get(name).state.equals(cluster.history);
-  }
-
-  private void write(int entries) {
-    for (int i = 0; i < entries; i++) {
-      CompletableFuture<Boolean> committed = leader().write();
-      cluster.runUntil("it is decided", committed::isDone);
-      assertThat(committed.join()).isTrue();
-    }
-  }
-
-  private Replica leader() {
-    if (cluster.leaders().size() != 1) {
-      cluster.runUntil("one leads", () -> cluster.leaders().size() == 1);
-    }
-    return cluster.leaders().getFirst();
-  }
-
-  private void start(String nodes, String placement) throws IOException {
-    placed = names(placement);
-    for (String name : names(nodes)) {
-      cluster.start(name, placed);
-    }
-  }
-
-  private void stop(String name) throws IOException {
-    if (network.random.nextBoolean()) {
-      cluster.kill(name);
-    } else {
-      cluster.cutPower(name);
-    }
-  }
-
-  private void wipe(String name) throws IOException {
-    cluster.kill(name);
-    FileUtils.deleteDirectory(cluster.folder(name).toFile());
-  }
-
-  private LogStatus status(String name) {
-    return cluster.replicas.get(name).log.status();
-  }
-
-  private List<String> shuffled(String nodes) {
-    var names = new ArrayList<>(names(nodes));
-    Collections.shuffle(names, network.random);
-    return names;
-  }
-
-  private static List<String> names(String nodes) {
-    return List.of(nodes.split(""));
   }
 }

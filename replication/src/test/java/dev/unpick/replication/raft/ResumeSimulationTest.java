@@ -1,0 +1,332 @@
+package dev.unpick.replication.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.unpick.knownbugs.KnownBug;
+import dev.unpick.replication.LogStatus.Disk;
+import dev.unpick.replication.raft.SimulatedCluster.Replica;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.commons.io.FileUtils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Groups that go back in time: resumes, restores, and folders of other histories. More seeds:
+ *
+ * <pre>mvn -pl replication test -Dtest=ResumeSimulationTest -Dfirst=1 -Dseeds=1000</pre>
+ */
+class ResumeSimulationTest extends SimulatedGroup {
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void aResumeAtAnyStepOfAMoveKeepsAllThatASurvivorHas(long seed) throws IOException {
+    found(seed);
+    beginRandomMove();
+    workOnTheMove();
+    List<String> gone = shuffled("abc").subList(0, 1 + network.random.nextInt(2));
+    List<String> running = List.copyOf(cluster.replicas.keySet());
+    for (String name : gone) {
+      cluster.cutPower(name);
+    }
+    // A follower may apply an entry just before its own disk has it.
+    network.runFor(100);
+    int held = 0;
+    for (Replica survivor : List.copyOf(cluster.replicas.values())) {
+      held = Math.max(held, survivor.state.size());
+      cluster.cutPower(survivor.name);
+    }
+    List<String> before = List.copyOf(cluster.history.subList(0, held));
+    for (String name : running) {
+      if (!gone.contains(name)) {
+        cluster.start(name, placed);
+      }
+    }
+    network.runFor(3000);
+    if (cluster.leaders().isEmpty()) {
+      cluster.resume(held);
+    }
+    write(2);
+    assertThat(leader().state).startsWith(before.toArray(String[]::new));
+
+    for (String name : gone) {
+      cluster.start(name, placed);
+    }
+    network.runFor(3000);
+    for (String name : gone) {
+      if (status(name).disk() == Disk.SUPERSEDED) {
+        wipe(name);
+        cluster.start(name, placed);
+      }
+    }
+    finishMove();
+  }
+
+  /** Every folder is replaced, with its copy or, for one node, with nothing. */
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void aBackupFromAnyStepOfAMoveRestoresAllThatItHad(long seed) throws IOException {
+    found(seed);
+    beginRandomMove();
+    workOnTheMove();
+    List<String> before = List.copyOf(cluster.history);
+    List<String> running = List.copyOf(cluster.replicas.keySet());
+    for (String name : running) {
+      cluster.kill(name);
+      FileUtils.copyDirectory(cluster.folder(name).toFile(), root.resolve("old-" + name).toFile());
+    }
+    for (String name : running) {
+      cluster.start(name, placed);
+    }
+    finishMove();
+    write(3);
+
+    String lacking = shuffled(NODES).getFirst();
+    for (String name : List.copyOf(cluster.replicas.keySet())) {
+      stop(name);
+      FileUtils.deleteDirectory(cluster.folder(name).toFile());
+      if (running.contains(name) && !name.equals(lacking)) {
+        Files.move(root.resolve("old-" + name), cluster.folder(name));
+      }
+    }
+    cluster.goBackTo(before.size());
+    for (String name : shuffled(NODES)) {
+      if (placed.contains(name) || running.contains(name)) {
+        cluster.start(name, placed);
+        network.runFor(network.random.nextInt(3000));
+        for (Replica leader : cluster.leaders()) {
+          var _ = leader.write();
+        }
+      }
+    }
+    finishMove();
+    assertThat(leader().state).startsWith(before.toArray(String[]::new));
+  }
+
+  @Test
+  void aStaleSurvivorDoesNotOutvoteTheRest() throws IOException {
+    found(1);
+    cluster.kill("c");
+    start("de", "abcde");
+    cluster.runUntil("they may follow", () -> status("d").disk() == Disk.CATCHING_UP);
+    CompletableFuture<?> grown = leader().log.changeMembers(placed);
+    cluster.runUntil("it has grown", grown::isDone);
+    write(3);
+    network.runFor(500);
+    for (String name : names("abde")) {
+      cluster.cutPower(name);
+    }
+    start("cde", "abcde");
+    cluster.resume(cluster.history.size());
+    write(1);
+    assertThat(leader().state).hasSize(5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void nodesThatWereDeclaredGoneTakeNoPartWhenTheyReturn(boolean rebooted) throws IOException {
+    found(1);
+    cluster.kill("c");
+    for (int terms = 0; terms < 4; terms++) {
+      write(1);
+      leader().log.standAgain(leader().term);
+      network.runFor(500);
+    }
+    for (String name : names("ab")) {
+      if (rebooted) {
+        cluster.cutPower(name);
+      } else {
+        cluster.kill(name);
+      }
+    }
+    start("c", "abc");
+    cluster.resume(1);
+    write(2);
+
+    start("ab", "abc");
+    for (int millis = 0; millis < 3000; millis++) {
+      network.runFor(1);
+      assertThat(cluster.leaders()).extracting(it -> it.name).containsExactly("c");
+    }
+    assertThat(names("ab")).allMatch(name -> status(name).disk() == Disk.SUPERSEDED);
+    assertThat(leader().state).hasSize(3);
+  }
+
+  /**
+   * Every folder is wiped, or restored from a backup, and the group runs on. Then c comes back with
+   * a folder from the forgotten history, which may be behind or ahead. Its machine may have stayed
+   * up.
+   */
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void aFolderOfAnEarlierFoundingOrOfAForgottenHistoryTakesNoPart(long seed) throws IOException {
+    found(seed);
+    boolean restores = seed % 2 == 0;
+    Path backup = backUp(restores ? "abc" : "");
+    finishMove();
+    workThroughElections();
+    List<String> machine = List.of("c", "shared-c", "marks-c");
+    Path forgotten = Files.createDirectory(root.resolve("forgotten"));
+    names("abc").forEach(cluster::kill);
+    moveAll(machine, root, forgotten);
+    restore(backup, "abc");
+    cluster.goBackTo(restores ? 1 : 0);
+    finishMove();
+    workThroughElections();
+
+    cluster.kill("c");
+    moveAll(machine.subList(0, 2 + network.random.nextInt(2)), forgotten, root);
+    if (seed % 3 == 0) {
+      cluster.cutPower("a");
+      cluster.cutPower("b");
+      start("ab", "abc");
+    }
+    start("c", "abc");
+    network.runFor(5000);
+    write(2);
+
+    assertThat(status("c").disk()).isEqualTo(Disk.SUPERSEDED);
+    assertThat(leader().state).isEqualTo(cluster.history);
+    wipe("c");
+    finishMove();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"abc, a, false", "abc, ab, true", "abcde, ab, false", "abcde, abc, true"})
+  void theLeadersAfterAMajorityWasEmptyKnowThatEntriesMayBeLost(
+      String nodes, String wiped, boolean doubts) throws IOException {
+    found(1, nodes);
+    long term = leader().term;
+    for (String name : names(nodes)) {
+      cluster.kill(name);
+    }
+    for (String name : names(wiped)) {
+      FileUtils.deleteDirectory(cluster.folder(name).toFile());
+    }
+
+    finishMove();
+    assertThat(leader().log.doubtedTerm()).isEqualTo(doubts ? term : 0);
+    cluster.kill(leader().name);
+    assertThat(leader().log.doubtedTerm()).isEqualTo(doubts ? term : 0);
+  }
+
+  @Test
+  void aGoneMajorityThatReachesNoSurvivorElectsNobody() throws IOException {
+    found(1);
+    names("ab").forEach(cluster::kill);
+    cluster.resume(1);
+    leader();
+    cluster.kill("c");
+    cluster.forgetTerms();
+
+    start("ab", "abc");
+    network.runFor(5000);
+
+    KnownBug.stillBreaks(() -> assertThat(cluster.leaders()).isEmpty());
+  }
+
+  /** The move to a, d and e was made once before, in the history that a restore has forgotten. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void twoFoldersOfAForgottenHistoryDeposeNobodyWhenAMovePlacesThem(long seed) throws IOException {
+    found(seed);
+    Path backup = backUp("abc");
+    start("abcde", "ade");
+    finishMove();
+    workThroughElections();
+    List.copyOf(cluster.replicas.keySet()).forEach(cluster::kill);
+    restore(backup, "abc");
+    cluster.goBackTo(1);
+    start("abc", "abc");
+    finishMove();
+    write(3);
+    network.runFor(500);
+    cluster.kill("a");
+    start("a", "ade");
+    network.runFor(1000);
+
+    start("de", "ade");
+    network.runFor(5000);
+
+    assertThat(status("a").disk()).isEqualTo(Disk.CURRENT);
+    assertThat(cluster.leaders()).extracting(it -> it.name).isSubsetOf(names("abc"));
+    assertThat(status("d").waitingFor()).contains("a (its folder has another history)");
+    wipe("d");
+    wipe("e");
+    finishMove();
+  }
+
+  /** To a and b this looks like the return of a survivor to nodes that were named as gone. */
+  @Test
+  void norDoesOneWhoseForgottenHistoryHadAResume() throws IOException {
+    found(1);
+    Path backup = backUp("abc");
+    start("c", "abc");
+    network.runFor(1000);
+    cluster.resume(1);
+    leader();
+    network.runFor(500);
+    cluster.kill("c");
+    Path forgotten = Files.createDirectory(root.resolve("forgotten"));
+    moveAll(List.of("c", "shared-c"), root, forgotten);
+    restore(backup, "abc");
+    cluster.goBackTo(1);
+    finishMove();
+    write(2);
+    cluster.kill("c");
+    moveAll(List.of("c", "shared-c"), forgotten, root);
+    cluster.forgetTerms();
+
+    start("c", "abc");
+    network.runFor(5000);
+
+    KnownBug.stillBreaks(() -> assertThat(status("a").disk()).isEqualTo(Disk.CURRENT));
+  }
+
+  /** It leaves them stopped. */
+  private Path backUp(String nodes) throws IOException {
+    Path backup = Files.createDirectory(root.resolve("backup"));
+    for (String name : nodes.isEmpty() ? List.<String>of() : names(nodes)) {
+      cluster.kill(name);
+      FileUtils.copyDirectory(cluster.folder(name).toFile(), backup.resolve(name).toFile());
+      Path shared = Files.createDirectories(root.resolve("shared-" + name));
+      FileUtils.copyDirectoryToDirectory(shared.toFile(), backup.toFile());
+    }
+    return backup;
+  }
+
+  /** With nothing, where the backup has no copy. */
+  private void restore(Path backup, String nodes) throws IOException {
+    for (String name : names(nodes)) {
+      for (String folder : List.of(name, "shared-" + name)) {
+        FileUtils.deleteDirectory(root.resolve(folder).toFile());
+        moveAll(List.of(folder), backup, root);
+      }
+    }
+  }
+
+  private void workThroughElections() throws IOException {
+    for (int terms = network.random.nextInt(4); terms >= 0; terms--) {
+      write(1 + network.random.nextInt(3));
+      if (terms > 0) {
+        leader().log.standAgain(leader().term);
+      }
+      network.runFor(500);
+      finishMove();
+    }
+  }
+
+  private static void moveAll(List<String> names, Path from, Path to) throws IOException {
+    for (String name : names) {
+      if (Files.exists(from.resolve(name))) {
+        FileUtils.deleteDirectory(to.resolve(name).toFile());
+        Files.move(from.resolve(name), to.resolve(name));
+      }
+    }
+  }
+}

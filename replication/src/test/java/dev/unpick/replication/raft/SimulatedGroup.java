@@ -1,0 +1,151 @@
+package dev.unpick.replication.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.unpick.replication.LogStatus;
+import dev.unpick.replication.LogStatus.Disk;
+import dev.unpick.replication.raft.SimulatedCluster.Replica;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.apache.commons.io.FileUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The steps that simulations of one group share. */
+abstract class SimulatedGroup {
+  static final String NODES = "abcdef";
+
+  @TempDir Path root;
+
+  SimulatedCluster cluster;
+  SimulatedNetwork network;
+  List<String> placed;
+
+  static LongStream seeds() {
+    return LongStream.range(0, Long.getLong("seeds", 12))
+        .map(seed -> seed + Long.getLong("first", 1));
+  }
+
+  @AfterEach
+  void check() {
+    cluster.close();
+    assertThat(cluster.violations).isEmpty();
+  }
+
+  /** On a, b and c, with one entry that all of them have. */
+  void found(long seed) throws IOException {
+    found(seed, "abc");
+  }
+
+  void found(long seed, String nodes) throws IOException {
+    cluster = new SimulatedCluster(root, seed, 10_000);
+    cluster.nodes.addAll(names(NODES));
+    network = cluster.network;
+    start(nodes, nodes);
+    write(1);
+    finishMove();
+  }
+
+  void beginRandomMove() throws IOException {
+    int kept = 1 + network.random.nextInt(3);
+    List<String> fresh = shuffled("def").subList(0, kept == 3 ? 2 : 3 - kept);
+    var next = new ArrayList<>(shuffled("abc").subList(0, kept));
+    next.addAll(fresh);
+    placed = next;
+    for (String name : fresh) {
+      if (network.random.nextInt(4) > 0) {
+        cluster.start(name, placed);
+      }
+    }
+  }
+
+  /** Stops at a random point, which may be before the order or after its end. */
+  void workOnTheMove() {
+    network.runFor(network.random.nextInt(3000));
+    for (int steps = network.random.nextInt(40); steps > 0; steps--) {
+      for (Replica leader : cluster.leaders()) {
+        var _ = leader.write();
+        var _ = leader.log.changeMembers(placed);
+      }
+      network.runFor(network.random.nextInt(8));
+    }
+  }
+
+  void finishMove() throws IOException {
+    for (String name : placed) {
+      if (!cluster.replicas.containsKey(name)) {
+        cluster.start(name, placed);
+      }
+    }
+    cluster.runUntil(
+        "the group is whole on " + placed,
+        () -> {
+          for (Replica leader : cluster.leaders()) {
+            var _ = leader.log.changeMembers(placed);
+          }
+          return cluster.leaders().size() == 1 && placed.stream().allMatch(this::isWhole);
+        });
+  }
+
+  boolean isWhole(String name) {
+    LogStatus status = status(name);
+    return status.disk() == Disk.CURRENT
+        && status.members().size() == placed.size()
+        && status.members().containsAll(placed)
+        && cluster.replicas.get(name).state.equals(cluster.history);
+  }
+
+  void write(int entries) {
+    for (int i = 0; i < entries; i++) {
+      CompletableFuture<Boolean> committed = leader().write();
+      cluster.runUntil("it is decided", committed::isDone);
+      assertThat(committed.join()).isTrue();
+    }
+  }
+
+  Replica leader() {
+    if (cluster.leaders().size() != 1) {
+      cluster.runUntil("one leads", () -> cluster.leaders().size() == 1);
+    }
+    return cluster.leaders().getFirst();
+  }
+
+  void start(String nodes, String placement) throws IOException {
+    placed = names(placement);
+    for (String name : names(nodes)) {
+      cluster.start(name, placed);
+    }
+  }
+
+  void stop(String name) throws IOException {
+    if (network.random.nextBoolean()) {
+      cluster.kill(name);
+    } else {
+      cluster.cutPower(name);
+    }
+  }
+
+  void wipe(String name) throws IOException {
+    cluster.kill(name);
+    FileUtils.deleteDirectory(cluster.folder(name).toFile());
+  }
+
+  LogStatus status(String name) {
+    return cluster.replicas.get(name).log.status();
+  }
+
+  List<String> shuffled(String nodes) {
+    var names = new ArrayList<>(names(nodes));
+    Collections.shuffle(names, network.random);
+    return names;
+  }
+
+  static List<String> names(String nodes) {
+    return List.of(nodes.split(""));
+  }
+}
