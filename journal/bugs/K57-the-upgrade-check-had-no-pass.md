@@ -11,3 +11,12 @@
 | c61fad5d | 1492516122 | 1 planned, 1 drafting, 3 compensating | 1,275,438 | Wrong, with the wrong jar |
 | c61fad5d | 764129685 | 1 planned, 2 drafting, 13 compensating | 1,304,460 | Right |
 | 54952cf | 187022027 | A plan, and 6,954 of 12,640 actions published | 1,345,744 | Right |
+| 54952cf | 1302411906 | A plan, and 1,892 of 7,977 actions published | 1,295,713 | Right |
+| c61fad5d | 739121273 | 1 planned, 5 compensating | 1,301,165 | Wrong: 4 `wrong_records`, and nothing else |
+| c61fad5d | 1648422240 | 1 planned, 3 drafting, 6 compensating | | No result: the restart outlasted the minute of load |
+
+The first three rows are of an earlier state of this release. The next two are of 42e32703, and those after them of 97a65c3d.
+
+- **The wrong run.** Its four errors are two actions. The earlier release had asked whether each was a fix by hand, and had dropped the question when its next repair brought the counter back to what the action had found.
+  The logbook has that repair published before the kill. This is [K9](K9-hand-fix-question-vanishes.md), and the check sees it because it replays one earlier repair by today's rules.
+  No value was wrong. The check was left as it is, so a run from c61fad5d can end so again. An upgrade does not ask such a question again.
