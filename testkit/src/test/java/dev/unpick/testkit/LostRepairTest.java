@@ -245,6 +245,24 @@ final class LostRepairTest {
   }
 
   @Test
+  void soIsOneThatALostReinstatementChangedBackFromAnotherRepairsValue() {
+    shop.setSpecial("clerk", "Q");
+    shop.setSpecial("pricer", "R");
+    shop.setSpecial("alice", "R");
+    Action alices = new Archive(shop.till.store()).actions(0, 100).getLast();
+    shop.sell("clerk", "*");
+    unpick.revoke("pricer");
+    Group.Point point = shop.ledger.point();
+    unpick.decide(Ruling.Verdict.cancel(new ActionId(shop.till.number(), alices.position())));
+    unpick.reinstate("pricer");
+
+    resume(shop.ledger, point);
+
+    assertBothHold("aPbR");
+    assertThat(causes()).isNotEmpty().allMatch(cause -> cause.startsWith("outcome-unknown"));
+  }
+
+  @Test
   void andOneBetweenTwoAmendments() {
     Group.Point point = shop.ledger.point();
     unpick.decide(Ruling.Verdict.amend(payment(), "{\"item\":\"Q\"}"));

@@ -41,6 +41,10 @@ final class LostWorkTest {
   private static final Endpoint<Sum> CLAIM = new Endpoint<>("shop", "claim", Sum.class, "account");
   private static final Endpoint<Sum> PAY = new Endpoint<>("shop", "pay", Sum.class, "account");
   private static final Endpoint<Sum> SWIPE = new Endpoint<>("shop", "swipe", Sum.class, "account");
+  private static final Endpoint<Sum> REPRICE =
+      new Endpoint<>("shop", "reprice", Sum.class, "account");
+  private static final Endpoint<Sum> ORDER_PRICE =
+      new Endpoint<>("bank", "order-price", Sum.class, "account");
   private static final Endpoint<Sum> POST = new Endpoint<>("bank", "post", Sum.class, "account");
   private static final Endpoint<Sum> BILL = new Endpoint<>("bank", "bill", Sum.class, "account");
   private static final Endpoint<Sum> RELAY = new Endpoint<>("bank", "relay", Sum.class, "account");
@@ -62,6 +66,9 @@ final class LostWorkTest {
                       .effect(POSTING)
                       .effect(WIRE)
                       .effect(CHARGE)
+                      .handler(
+                          Handler.of(
+                              REPRICE, 1, (c, sum) -> c.row(PRICES, "tea").set(PRICE, sum.amount)))
                       .handler(Handler.of(SWIPE, 1, (c, sum) -> c.effect("c", CHARGE, "r", sum)))
                       .handler(Handler.of(SELL, 1, (c, sum) -> c.effect("p", POSTING, "r", sum)))
                       .handler(Handler.of(CLAIM, 1, (c, sum) -> c.call("relay", RELAY, sum)))
@@ -71,6 +78,11 @@ final class LostWorkTest {
               .add(
                   Service.named("bank")
                       .tables(ACCOUNTS)
+                      .handler(
+                          Handler.of(
+                              ORDER_PRICE,
+                              1,
+                              (c, sum) -> c.call("set", REPRICE, new Sum("tea", sum.amount))))
                       .handler(Handler.answering(POST, 1, LostWorkTest::post))
                       .handler(Handler.of(BILL, 1, LostWorkTest::bill))
                       .handler(Handler.of(RELAY, 1, LostWorkTest::relay))
@@ -282,6 +294,21 @@ final class LostWorkTest {
     unpick.revoke("bot");
     assertThat(balance()).isEqualTo(107);
     assertThat(causes()).singleElement().asString().startsWith("read-lost");
+  }
+
+  @Test
+  void alsoOneThatRevokesTheWriteAfterItHasRunAgain() {
+    Group.Point point = shop.point();
+    call("bot", ORDER_PRICE, 7);
+    call("till", BILL, 1);
+    resume(shop, point);
+    answer("keep");
+
+    unpick.revoke("bot");
+
+    assertThat(unpick.get(PRICE, "tea")).isEqualTo(5);
+    boolean isRightOrAsked = balance() == 105 || !causes().isEmpty();
+    KnownBug.stillBreaks(() -> assertThat(isRightOrAsked).isTrue());
   }
 
   @Test

@@ -31,19 +31,37 @@ final class Probes {
     if (done.redo == null || !done.redo.mayHaveLeft()) {
       return;
     }
-    List<Ruling> rulings =
-        done.redo.repairs().stream()
-            .map(docket::findOrThrow)
-            // The effects of these have never been let go.
-            .filter(each -> !each.stopped && !docket.isWithheld(each))
-            .flatMap(each -> endedOf(each).stream())
-            .toList();
+    var rulings = new ArrayList<Ruling>();
+    boolean hasSent = false;
+    for (long id : done.redo.repairs()) {
+      Repair repair = docket.findOrThrow(id);
+      if (hasSent && !repair.stopped) {
+        reviveRevocations(repair, rulings);
+      }
+      // The effects of the others have never been let go.
+      if (!repair.stopped && !docket.isWithheld(repair)) {
+        rulings.addAll(endedOf(repair));
+        hasSent = true;
+      }
+    }
     if (!rulings.isEmpty()) {
       // It gets them only now, so that it blocks nobody.
       Repair probe = docket.create(List.of(), "probe", AUTHOR, now);
       probe.add(rulings, 0);
       probe.probesAfter = done.id;
       docket.save(probe);
+    }
+  }
+
+  /** What a reinstatement has ended is not on record if it is older, so all of it is assumed. */
+  private void reviveRevocations(Repair repair, List<Ruling> rulings) {
+    for (Ruling.Reinstate ruling : repair.rulingsOf(Ruling.Reinstate.class)) {
+      String name = ruling.principal();
+      if (docket.stateOf(name).inForce().isEmpty()
+          && rulings.stream()
+              .noneMatch(each -> each instanceof Ruling.Revoke it && it.principal().equals(name))) {
+        rulings.add(new Ruling.Revoke(name, 0, Long.MAX_VALUE));
+      }
     }
   }
 
