@@ -49,7 +49,7 @@ The oracle voids the runs of every repair that is taken back by itself. Which la
 holds that to the promise: nothing earlier is touched, and no taken-back order or value is in the kept run. It runs a reworked run again with its own interpreter.
 
 It has its own fold (`oracle.Orders`), and takes from a stop or a reopening only which repair it names. `OrderLawsTest` compares random sequences with a model
-written from the manual, and a cluster in which a repair is taken back with one in which it was never ordered. Both fail on the old rules.
+written from the manual, and a cluster in which a repair is taken back with one in which it was never ordered. Both fail on the old rules. A third property does the latter for an amendment that had joined a plan.
 
 ## What the first version got wrong
 
