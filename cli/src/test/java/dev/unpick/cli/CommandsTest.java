@@ -195,7 +195,7 @@ class CommandsTest {
   @Test
   void anApprovalIsRefusedIfAColleagueHasAddedToThePlanSinceItWasShown() throws IOException {
     var files = new ArrayList<String>();
-    for (String item : List.of("scone", "tart")) {
+    for (String item : List.of("muffin", "tart")) {
       Ran made = ok("edit", "cafe.menu", item, "price=1", "--insert", "--as=cook", "--json");
       String undo = "action,undo\n%s,yes\n".formatted(made.json().get("action").asText());
       files.add(Files.writeString(folder.resolve(item + ".csv"), undo).toString());
