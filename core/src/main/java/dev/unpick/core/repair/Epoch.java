@@ -171,14 +171,7 @@ public final class Epoch {
   private @Nullable Position nextTakenBack(Position after) {
     Position from = Position.max(after, Position.before(horizon.get()));
     return rulings.snapshot().takenBack().stream()
-        .map(
-            repair ->
-                parts
-                    .listings()
-                    .next(
-                        repair,
-                        from,
-                        Listings.bit(Status.RE_EXECUTED) | Listings.bit(Status.UNDONE)))
+        .map(repair -> parts.listings().next(repair, from, Listings.bit(Status.RE_EXECUTED)))
         .filter(Objects::nonNull)
         .min(Comparator.naturalOrder())
         .orElse(null);
