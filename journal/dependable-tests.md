@@ -6,7 +6,7 @@ One such test is enough to refuse a change, so a model ran the suite over and ov
 |---|---|---|
 | Each of about 105 classes with threads, ports or processes, by itself | 5 or 6 each | `LogsTest`, once |
 | The whole Maven build, on four successive commits | 4 | The other three in the table below, and an expected failure that had been fixed |
-| `lab faults`, as CI runs it | 8 | None |
+| `lab faults`, as CI runs it | 11 | None |
 | The demo, and the tutorial | 1 each | None |
 
 | Test | Cause | Change |
@@ -15,6 +15,8 @@ One such test is enough to refuse a change, so a model ran the suite over and ov
 | `DamageTest` | It looked for RocksDB's table file at once, but that is written in the background. | It waits for a whole one. |
 | `RandomResumesTest` | `PatienceTest` changed a shared kind of effect, whose methods alter it in place. Each passed by itself. | Such tests take their own kind. Classes run in alphabetical order, where the order had been the file system's. |
 | `LocaleLintTest` | New code in another module formatted a number by the default locale. It failed every time. | The code was mended. |
+
+The alphabetical order also applies to methods. A fifth build, in that order, failed one test: two of `CommandsTest` inserted the same row. Each now has its own.
 
 **Ports.** Tests found a port free, and bound it later or again after a restart. Another module's test or an outgoing connection could take it meanwhile. No run showed that, but `Ports` now holds each one with a socket that never listens.
 

@@ -14,9 +14,13 @@
 | 54952cf | 1302411906 | A plan, and 1,892 of 7,977 actions published | 1,295,713 | Right |
 | c61fad5d | 739121273 | 1 planned, 5 compensating | 1,301,165 | Wrong: 4 `wrong_records`, and nothing else |
 | c61fad5d | 1648422240 | 1 planned, 3 drafting, 6 compensating | | No result: the restart outlasted the minute of load |
+| c61fad5d | 180422296 | 1 planned, 15 compensating | 1,356,072 | Wrong: 32 `wrong_records`, and nothing else. Two minutes of load |
 
 The first three rows are of an earlier state of this release. The next two are of 42e32703, and those after them of 97a65c3d.
 
-- **The wrong run.** Its four errors are two actions. The earlier release had asked whether each was a fix by hand, and had dropped the question when its next repair brought the counter back to what the action had found.
+- **Seed 739121273.** Its four errors are two actions. The earlier release had asked whether each was a fix by hand, and had dropped the question when its next repair brought the counter back to what the action had found.
   The logbook has that repair published before the kill. This is [K9](K9-hand-fix-question-vanishes.md), and the check sees it because it replays one earlier repair by today's rules.
   No value was wrong. The check was left as it is, so a run from c61fad5d can end so again. An upgrade does not ask such a question again.
+- **Seed 180422296 is not fully explained.** The check printed 12 of its errors. Nine are the same dropped question, of a repair that was published before the kill.
+  Three are one result action, which the earlier release had amended and a repair of this release withdrew. That voided the amendment's run, and the oracle says "it voids a run from before what is taken back".
+  The engine ends an earlier release's whole verdict when an answer changes, and the oracle probably does not know that. That was not tested, and the other 20 errors were not seen.
