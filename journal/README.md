@@ -44,6 +44,7 @@ their day. The current ones are in [performance](../docs/performance.md).
 | [Empty and rolled-back disks](disk-rule.md) | Keeping a replica that has forgotten from voting |
 | [Moves, resumes and disks](moves-resumes-and-disks.md) | Founding a group once, choosing one survivor, and never destroying the only copy |
 | [Going back in time](going-back-in-time.md) | Numbers that are issued again after a resume or a restore, calls that only one side remembers, and repairs that are done again |
+| [News of moved effects](news-of-moved-effects.md) | How a bounce or a late report follows an effect to another action |
 | [Elections](elections.md) | Telling a dead leader from a slow one |
 | [Catching up](catching-up.md) | Why skipping files by name copied the whole store, and the scrub |
 | [The cost of an entry](cheap-entries.md) | Cold caches, links without Vert.x, the shared log, fixed threads, and what is left |
@@ -74,6 +75,7 @@ their day. The current ones are in [performance](../docs/performance.md).
 | [The oracle](oracle.md) | One serial replay that judges any number of repairs |
 | [The simulator](simulator.md) | The bugs that it found, its own bugs, and the planted faults |
 | [Fault checks](fault-checks.md) | Each promise, the check that holds it, every run, and the bugs found |
+| [Dependable tests](dependable-tests.md) | The tests that failed now and then, and why |
 | [A full heap](full-heap.md) | Why a node stayed up without leaders, and how it tells a full heap from one huge allocation |
 | [The promises, checked from outside](outside-check.md) | Checkers on the HTTP API, the faults that only load, cold starts and separate clocks showed, and the last runs before the release |
 | [One wrong fault run](wrong-fault-run.md) | 250 runs in search of it: a race that the simulator cannot see, a question that a new leader kept, and stalls |

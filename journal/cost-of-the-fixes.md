@@ -3,17 +3,18 @@
 `./unpick lab bench night --history 1000000 --no-references --json` ran three times on each commit, alternately, on a machine with 32 AMD EPYC cores
 that ran nothing else. Each run had a seed of its own, and all were right.
 
-| | c61fad5d | ef8e25da |
+| | c61fad5d | 0aa3d957 |
 |---|---|---|
-| `repair_s` | 16.08†, 3.56, 3.19† | 4.44, 9.49†, 4.18 |
-| `extra_cpu_us` | 347†, 226, 233† | 253, 294†, 256 |
-| `log_bytes_per_action` | 829†, 792, 806† | 898, 916†, 897 |
-| Live p99 before the repair, ms | 100.9†, 25.3, 34.0† | 20.4, 43.0†, 23.7 |
-| Live p99 during it, ms | 782.3†, 55.8, 66.6† | 58.6, 317.4†, 56.6 |
-| Decisions | 2,674, 2,391, 2,417 | 2,452, 2,411, 2,405 |
+| `repair_s` | 4.78, 4.05, 3.71 | 4.43, 4.63, 4.91 |
+| `extra_cpu_us` | 255, 236, 228 | 277, 283, 283 |
+| `log_bytes_per_action` | 808, 795, 793 | 921, 933, 930 |
+| Live p99 before the repair, ms | 21.0, 18.2, 19.7 | 21.1, 23.6, 23.7 |
+| Live p99 during it, ms | 62.7, 55.6, 55.3 | 66.6, 73.2, 62.2 |
+| Decisions | 2,571, 2,502, 2,366 | 2,453, 2,507, 2,452 |
+| The whole run's CPU, with loading and checking, s | 1,210, 778, 814 | 1,101, 984, 1,013 |
 
-† The machine's cores waited for their host's during some part of the run: 1,955 s, 204 s and 441 s in all. In the other runs that was 2 s or less.
+By the medians, a repair takes 14% longer, with 20% more CPU and 17% more log for each action. The ranges of `repair_s` overlap, and those of CPU and log do not.
 
-The two quickest runs of each suggest that a repair takes about a quarter longer, with a tenth more CPU and a tenth more log for each action.
-Three runs do not prove that. An earlier series, of c61fad5d against 156c87a0, gave `repair_s` 5.05, 4.05 and 5.34 against 4.46, 4.84 and 4.12.
+Two earlier series had less of the fixes. Against 156c87a0, `repair_s` was 5.05, 4.05 and 5.34 at c61fad5d, and 4.46, 4.84 and 4.12. Against ef8e25da, on a host that often kept
+the cores waiting, it was 16.08, 3.56 and 3.19 at c61fad5d, and 4.44, 9.49 and 4.18.
 No other scenario was timed. What each fix costs in availability and formats is in [its own file](bugs/README.md).

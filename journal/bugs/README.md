@@ -239,9 +239,12 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N343: The change to an item that had gone landed on its neighbour](N343-a-gone-item-passes-its-change.md)
 - [N344: An amendment on a plan counted places in the old list](N344-an-amendment-on-a-plan-hits-another-line.md)
 - [N345: A patch rewrote the facts that were in doubt](N345-patch-rewrites-a-fact.md)
+- [N346: A fact that was withdrawn while it waited came back with the repaired input](N346-withdrawn-fact-is-rewritten.md)
+- [N347: A suspect that was not asked about hid the later fixes by hand](N347-silent-suspect-hides-fixes.md)
 - [N348: Reopening an amendment lost a patch that had been applied meanwhile](N348-take-back-loses-a-patch.md)
 - [N349: A fix by hand of an amended set counted twice](N349-fix-of-an-amended-set.md)
 - [N350: An order about a withdrawn fact made a later reopening lose it](N350-two-reopenings-lose-a-fact.md)
+- [N351: A fact that had waited 15 minutes for its handler was rewritten](N351-missing-fact-is-rewritten.md)
 - [N361: After every machine had rebooted, a node's old machine was trusted again](N361-serials-restart-after-a-power-cut.md)
 - [N362: One rotten bit in RocksDB's manifest lost rows on every replica](N362-a-rotten-manifest-gets-a-valid-checksum.md)
 - [N363: A cluster that `up` had made was still founded twice](N363-founded-twice-without-founders.md)
@@ -255,25 +258,95 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N386: The bounce of an old correction hides a later one that arrived](N386-old-bounce-hides-a-correction.md)
 - [N387: A late report is dropped if its effect has moved](N387-late-report-after-a-move.md)
 - [N388: The bounce of a merged correction skipped a member whose next send was open](N388-bounce-skips-an-open-member.md)
+- [N401: A redo of two repairs rewrote a fact, and overruled a `keep`](N401-redo-rewrites-a-fact.md)
+- [N402: A redo of two revocations brings the revoked price back](N402-redo-brings-a-revoked-price-back.md)
+- [N403: A plan that was drafted again lost some of its orders about new calls](N403-order-misses-a-call-being-drafted.md)
+- [N404: A stopped patch kept what it had let succeed](N404-stopped-patch-keeps-a-run.md)
+- [N405: A fix by hand counted twice if the revoked add had created the row](N405-fix-on-a-new-row.md)
+- [N406: The refund of an overcharge that an amendment had made counted twice](N406-fix-of-an-amended-overcharge.md)
+- [N407: An order on a plan missed a new call that a later draft had put elsewhere](N407-order-misses-a-renumbered-call.md)
+- [N408: Stopping the first of two reinstatements rewrote facts](N408-stop-rewrites-facts.md)
+- [N409: Reopening two amendments rewrote a fact whose handler had been patched](N409-patched-fact-is-rewritten.md)
+- [N410: After a resume, a revocation leaves the agent's price in what had read it](N410-revocation-after-a-lost-write.md)
+- [N411: A redo in the caller's partition brought back a call that had been undone](N411-redo-renumbers-a-call.md)
+- [N412: After the coordinator is resumed, a listed question can never be answered](N412-questions-stuck-after-the-coordinator-is-resumed.md)
+- [N413: A call that was withdrawn during a reopening came back with the reopened amendment's results](N413-withdrawn-call-keeps-a-reopened-run.md)
+- [N414: After the coordinator is resumed, an applied repair shows as a plan](N414-applied-plan-is-a-plan-again.md)
+- [N415: A stopped revocation left its question about a fix by hand](N415-stop-leaves-its-question.md)
+- [N421: A cascade deleted mirrored rows for good, and the mirror said that it was current](N421-cascade-takes-mirrored-rows.md)
+- [N422: After a save, reading one field again was ignored](N422-reread-field-after-a-save.md)
+- [N423: A save under a new key was taken for a repeat](N423-new-key-taken-for-a-repeat.md)
+- [N424: The console's "Replace all" gave every action the example's whole list](N424-console-copies-a-list.md)
+- [N425: The console's amendment pinned a whole list](N425-console-pins-a-list.md)
+- [N426: Two bounces corrected one message twice in one correction](N426-two-bounces-correct-twice.md)
+- [N427: A refund that was left went out after its payment had come back late](N427-left-refund-goes-out-if-late.md)
+- [N428: A refund that was left went out if `replaces-left` was still open](N428-left-refund-goes-out-if-next-is-open.md)
+- [N429: A person's `leave` was lost when what was sent was handed over](N429-leave-is-lost-in-a-handover.md)
+- [N430: The mirror kept the column type of a release that never became active](N430-mirror-keeps-a-canarys-type.md)
+- [N431: `repair apply` approved the rest of a colleague's file](N431-apply-takes-the-rest-of-a-file.md)
+- [N432: The mirror refused a reordering of over 1,024 rows for good](N432-mirror-refuses-a-permutation.md)
+- [N441: A resumed ledger loses postings for good](N441-resumed-ledger-loses-postings.md)
+- [N442: The postings of a lost sender stay in the ledger](N442-resumed-sender-leaves-postings.md)
+- [N443: What looked up a lost write keeps its value](N443-look-ups-of-a-lost-write.md)
+- [N444: A call that is fetched again pays twice through its own calls](N444-fetched-call-pays-twice-downstream.md)
+- [N445: A resume sent again what was due on the surviving replica](N445-resume-resends-what-was-due.md)
+- [N446: A restore from one folder lost postings](N446-going-on-from-a-minority.md)
+- [N447: A repair that a replica missed before the upgrade is not done again](N447-repair-lost-before-the-upgrade.md)
+- [N448: One rotten bit in a small file kept a node from starting](N448-a-rotten-note-stops-a-node.md)
+- [N449: `happened` for `maybe-sent` charged the right amount a second time](N449-happened-pays-the-right-amount-twice.md)
+- [N450: A refund goes under a key that a lost repair had used](N450-refund-under-a-lost-key.md)
+- [N451: Starting one group empty undoes all of its calls in sound services](N451-start-empty-refunds-everybody.md)
+- [N452: A redo leaves wrong values when the coordinator and partitions went back by different amounts](N452-two-takeovers.md)
+- [N453: A lost order that is given again sends its refunds a second time](N453-lost-order-given-again-refunds-twice.md)
+- [N461: After a resume, a result handler ran again and paid a second time](N461-result-pays-twice.md)
+- [N462: After two resumes, a backlog of calls pays twice](N462-backlog-of-calls-pays-twice.md)
+- [N463: A posting that was open at a resume ran as for the first time](N463-open-posting-pays-twice.md)
+- [N464: A posting that is given again has another answer, and its sender keeps the first](N464-reposted-answer-differs.md)
+- [N465: A redo repairs honest readers back to an old value](N465-honest-readers-are-repaired.md)
+- [N466: A restore from one folder still loses postings](N466-restore-still-loses-postings.md)
+- [N467: Postings that a replica missed before the upgrade are lost at a resume after it](N467-postings-lost-before-the-upgrade.md)
+- [N468: Starting a sender empty removes all its postings from the ledger](N468-start-empty-empties-the-ledger.md)
+- [N481: A top-up of a sale that a bot had made free counted twice](N481-top-up-of-a-free-sale.md)
+- [N482: The question about a top-up vanished when another agent was reinstated](N482-top-up-question-vanishes.md)
+- [N483: At half price, undercharged sales used up each other's debts](N483-half-price-sales-hide-top-ups.md)
+- [N484: An order on a plan misses a new call whose parent moves](N484-order-misses-a-call-whose-parent-moves.md)
+- [N485: A fact that a posting called only in a replay could never be run](N485-a-postings-fact-cannot-run.md)
+- [N486: Reopening an amendment that had withdrawn a fact leaves the fact lost](N486-reopening-leaves-a-fact-withdrawn.md)
+- [N487: A taken-back value stays in a run that a later repair made on it](N487-hidden-amendment-stays-in-a-kept-run.md)
+- [N488: A redo dropped a fact's `replace` if a later repair had asked about any action of its handler](N488-redo-drops-a-replace.md)
+- [N489: A decision about an overcharge counted its refund by hand twice](N489-replace-counts-a-refund-twice.md)
+- [N490: An add that comes back counts twice if somebody has entered it again](N490-add-that-comes-back-counts-twice.md)
+- [N491: A stopped revocation stays in what a later repair made of an action that it never touched](N491-stop-stays-in-a-later-repairs-work.md)
 - [N501: A lone voter led without proving its disk](N501-a-lone-voter-passes-the-gate.md)
 - [N502: Nothing watched the certificate authority's expiry](N502-the-authority-expires-unwatched.md)
 - [N503: The upgrade from 0.3.0 converted every decision in one batch](N503-verdicts-converted-in-one-batch.md)
 - [N504: A machine that had been replaced under the same name could lead](N504-two-machines-with-one-name.md)
 - [N505: One disk error made a kept release unloadable until a restart](N505-a-release-stays-unloadable.md)
-- [N506: Closing a client hung after its first TLS handshake was given up](N506-closing-a-client-hangs.md)
+- [N506: Closing a client hung after a TLS handshake was given up](N506-closing-a-client-hangs.md)
+- [N507: `replica move` took a handover for a misplaced group](N507-a-handover-is-taken-for-a-move.md)
+- [N508: A folder of another history was taken for an old one](N508-a-folder-of-another-history.md)
+- [N509: `replica resume --gone` started a group empty](N509-gone-starts-a-lost-group-empty.md)
+- [N510: A move could leave old releases behind](N510-a-move-leaves-old-releases-behind.md)
 - [N521: A repair did not say that it reached into expired history](N521-plan-silent-about-expiry.md)
 - [N522: A question about a fix by hand stayed on record after its cause was back](N522-kept-question-outlives-its-cause.md)
 - [N523: A ruling on a plan was lost when the plan moved its call again](N523-ruling-lost-when-a-plan-moves-its-call.md)
 - [N524: A revocation skipped orders whose actions had not expired](N524-revocation-skips-an-order-by-its-date.md)
 - [N525: A void that waited for weeks left its result in place](N525-late-void-keeps-its-result.md)
+- [N526: Taking back an amendment that had joined a revocation's plan brought the revoked price back](N526-joined-amendment-brings-a-price-back.md)
+- [N527: A stop rewrote a fact, unasked](N527-a-stop-rewrites-a-fact.md)
+- [N528: A revoked operator's reopening stands](N528-revoked-operators-reopening-stands.md)
+- [N529: A taken-back run comes back if its take-back found nothing to change](N529-void-run-is-not-noted.md)
 - [N541: A passing draft overruled a `keep`](N541-a-draft-overrules-a-keep.md)
 - [N542: Passing a counter's question on crashed the job](N542-passing-a-question-on-crashes.md)
+- [N543: The console could not say where an effect had gone, or what its receiver had answered](N543-console-cannot-name-a-receiver.md)
+- [N544: A restore into standing tables brought back rows that a repair had removed](N544-restore-into-standing-tables.md)
 - [N561: `repair apply` approved what a colleague had added to the plan since it was shown](N561-apply-approves-more-than-was-shown.md)
-- [N562: A session stops citing values that it has read again, past 256 receipts](N562-session-drops-old-rereads.md)
+- [N562: A session stopped citing values that it had read again, past 256 receipts](N562-session-drops-old-rereads.md)
 - [N563: A mirrored column that was dropped and added again stayed empty](N563-column-added-again.md)
 - [N564: Two rows that swapped values under a unique index were refused for good](N564-rows-swap-under-a-unique-index.md)
 - [N565: Repeating an older save's key hid a later save](N565-repeat-of-an-older-save.md)
 - [N566: Another operator's amendment completed a half-sent plan](N566-another-completes-a-half-sent-plan.md)
+- [N567: A node on a busy machine exited without its last lines](N567-last-lines-lost-on-a-busy-machine.md)
 - [N581: A new effect that was withheld for days left unasked](N581-withheld-effect-is-never-late.md)
 - [N582: `happened` for a pending void could land on the rebooking](N582-happened-lands-on-rebooking.md)
 - [N583: A compensation in doubt was repeated because a later release declared deduplication](N583-deduplication-added-in-doubt.md)
@@ -284,10 +357,25 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N588: An answer was dropped, or invented, while the copy of its effect's release was missing](N588-answer-without-its-release.md)
 - [N589: A posting that had moved to a younger action could not be reversed](N589-moved-posting-finds-no-version.md)
 - [N590: The failure of a correction was refused as reported already](N590-two-corrections-taken-for-one.md)
+- [N591: A payment that came back did not wait for a refund in doubt](N591-payment-does-not-wait-for-a-left-refund.md)
+- [N592: `happened` can record a lost send under another key than it had](N592-happened-records-another-key.md)
 - [N601: A partition that went back forgot who had read it](N601-a-lost-reader.md)
 - [N602: A partition that lost its part of a round of netting waited for good](N602-a-lost-round-of-netting.md)
-- [N603: `why` finds no ruling behind an action of a repair](N603-why-finds-no-ruling.md)
-- [N604: A result stands for a booking that was voided](N604-a-result-outlives-its-void.md)
+- [N603: `why` found no ruling behind a question about a fix by hand](N603-why-finds-no-ruling.md)
+- [N604: A question about a void named another effect's reference](N604-a-result-outlives-its-void.md)
+- [N801: A narrowed revocation cancelled a session's bundle](N801-cancelled-bundle-hides-its-reads.md)
+- [N802: A user's `not null default 0` ended the mirror](N802-mirror-ends-on-a-users-default.md)
+- [N803: A user's trigger had rows refused for good, and a rule ended the mirror](N803-mirror-refuses-a-users-trigger.md)
+- [N804: A keep on a plan was not asked again when a bundled read got another value](N804-keep-on-a-bundle-misses-new-values.md)
+- [N805: A restore with `--disable-triggers` brought revoked rows back](N805-restore-with-triggers-disabled.md)
+- [N806: Three replays that hung held their repair, and failed every replica](N806-hanging-replays-take-all-replicas.md)
+- [N807: The console turned a deleted member inside a list into null](N807-console-keeps-a-deleted-member.md)
+- [N821: Two forgotten folders deposed a sound group](N821-a-placement-deposes-a-sound-group.md)
+- [N822: A folder whose forgotten history had a resume still wins](N822-a-forgotten-resume-wins.md)
+- [N823: A later repair replays the reader of a lost write, unasked](N823-later-repair-replays-a-lost-read.md)
+- [N824: A reinstated reader of a lost write comes back with the old value](N824-reinstated-reader-of-a-lost-write.md)
+- [N825: A kept reader of a lost write is out of reach when its writer is revoked](N825-kept-reader-outlasts-its-writer.md)
+- [N826: The probe misses what a lost reinstatement changed back from an amendment](N826-probe-misses-an-older-revocation.md)
 - [K4: A node that was declared gone came back and won](K4-gone-node-returns.md)
 - [K6: Another request under a used key was acknowledged and not saved](K6-key-collision.md)
 - [K7: A resume was missing from the audit trail](K7-resume-leaves-no-audit-entry.md)
