@@ -363,6 +363,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N602: A partition that lost its part of a round of netting waited for good](N602-a-lost-round-of-netting.md)
 - [N603: `why` found no ruling behind a question about a fix by hand](N603-why-finds-no-ruling.md)
 - [N604: A question about a void named another effect's reference](N604-a-result-outlives-its-void.md)
+- [N605: A resume takes a node that has just started for one that is down](N605-resume-misses-a-node-that-has-just-started.md)
 - [N801: A narrowed revocation cancelled a session's bundle](N801-cancelled-bundle-hides-its-reads.md)
 - [N802: A user's `not null default 0` ended the mirror](N802-mirror-ends-on-a-users-default.md)
 - [N803: A user's trigger had rows refused for good, and a rule ended the mirror](N803-mirror-refuses-a-users-trigger.md)

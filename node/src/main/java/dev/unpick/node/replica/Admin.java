@@ -140,7 +140,7 @@ final class Admin implements Links.Service {
 
   /** The best log is told first, so that an order which is cut short never passes it over. */
   private void resume(int group, Set<String> gone, boolean startEmpty) {
-    Survey survey = survey(group, gone, PATIENT_TIMEOUT);
+    Survey survey = surveySurvivors(group, gone);
     survey
         .leader()
         .ifPresent(
@@ -168,6 +168,19 @@ final class Admin implements Links.Service {
         throw new IllegalStateException(failure);
       }
     }
+  }
+
+  /** A link that has just failed refuses at once, though its node may be back. */
+  private Survey surveySurvivors(int group, Set<String> gone) {
+    var surveys = new ArrayList<Survey>();
+    Waiting.until(
+        () -> {
+          surveys.add(survey(group, gone, PATIENT_TIMEOUT));
+          return surveys.getLast().replicas().stream()
+              .allMatch(it -> gone.contains(it.node()) || it.state() != State.UNREACHABLE);
+        },
+        Duration.ofSeconds(1));
+    return surveys.getLast();
   }
 
   private void checkResumable(ReplicaStatus status, Set<String> gone, Census census) {
