@@ -81,6 +81,13 @@ record EffectsOutliveDeployments(
   private boolean isNeeded(EffectView asked, List<EffectView> all, int partition) {
     return switch (asked.cause()) {
       case LATE, OUTCOME_UNKNOWN -> true;
+      // A person's word moves with its effect, under the same reference.
+      case LEFT_BEFORE ->
+          left.stream()
+              .anyMatch(
+                  it ->
+                      it.id().equals(asked.id().toString())
+                          || isInAccount(it, partition, asked.kind(), asked.reference()));
       // The operator rules as earlier releases let it, on postings too.
       case REFUSED ->
           replicas.stores().stream()
@@ -145,12 +152,13 @@ record EffectsOutliveDeployments(
                 it ->
                     it.id().equals(booking.effect().toString())
                         || (mayHaveMoved
-                            && it.group()
-                                .endsWith(
-                                    ":" + serviceOf(sender.partition()) + ":" + booking.kind())
-                            && Objects.requireNonNull(it.effect())
-                                .reference()
-                                .equals(booking.reference())));
+                            && isInAccount(
+                                it, sender.partition(), booking.kind(), booking.reference())));
+  }
+
+  private boolean isInAccount(Decision question, int partition, String kind, String reference) {
+    return question.group().endsWith(":" + serviceOf(partition) + ":" + kind)
+        && Objects.requireNonNull(question.effect()).reference().equals(reference);
   }
 
   private long resultsFirstGiven(String ticket) {

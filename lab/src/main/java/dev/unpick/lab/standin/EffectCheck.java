@@ -1,5 +1,6 @@
 package dev.unpick.lab.standin;
 
+import dev.unpick.core.outbox.EffectView;
 import dev.unpick.lab.standin.OutsideHistory.Course;
 import dev.unpick.lab.standin.OutsideHistory.State;
 import dev.unpick.model.Catalog;
@@ -19,14 +20,14 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Works out from the receivers' own logs what each now holds, and compares that with the effects
  * that should stand. Every step on the way must lead to a state that was right, and was right later
  * than the one before. Effects that may have moved between actions cannot be followed one by one,
- * and are left to the {@link ProviderCheck}.
+ * and are left to the {@link ProviderCheck}. A receiver may end up wrong only where a question says
+ * so.
  */
 public final class EffectCheck {
   /**
@@ -57,7 +58,11 @@ public final class EffectCheck {
 
   private final Catalog catalog;
   private final OutsideHistory history;
-  private final Set<String> excused;
+  private final OpenQuestions questions;
+
+  /** Effects that shared a correction with one that a person has settled. */
+  private final Set<String> unknown = new HashSet<>();
+
   private final Map<String, Held> held = new HashMap<>();
   private final Map<String, Long> reachedStages = new HashMap<>();
   private final Set<String> keys = new HashSet<>();
@@ -66,12 +71,12 @@ public final class EffectCheck {
   private final Accounts accounts;
   private final ProviderCheck provider;
 
-  private EffectCheck(Catalog catalog, OutsideHistory history, Set<EffectId> excused) {
+  private EffectCheck(Catalog catalog, OutsideHistory history, OpenQuestions questions) {
     this.catalog = catalog;
     this.history = history;
-    this.excused = excused.stream().map(EffectId::token).collect(Collectors.toSet());
+    this.questions = questions;
     accounts = new Accounts(catalog, history);
-    provider = new ProviderCheck(accounts, excused, findings);
+    provider = new ProviderCheck(accounts, questions, findings);
   }
 
   /**
@@ -79,12 +84,10 @@ public final class EffectCheck {
    *
    * @param history whose last stage is what must hold now
    * @param received in each receiver's order
-   * @param excused effects that await a decision, or that a person settled. They may be missing or
-   *     wrong, but never doubled
    */
   static Result of(
-      Catalog catalog, OutsideHistory history, List<Received> received, Set<EffectId> excused) {
-    var check = new EffectCheck(catalog, history, excused);
+      Catalog catalog, OutsideHistory history, List<Received> received, OpenQuestions questions) {
+    var check = new EffectCheck(catalog, history, questions);
     received.forEach(check::take);
     check.compare();
     check.provider.compare();
@@ -155,7 +158,7 @@ public final class EffectCheck {
     Optional<State> found = ahead(token, reached(token)).stream().filter(explains).findFirst();
     if (found.isPresent()) {
       reach(token, Math.max(reached(token), found.get().stage()));
-    } else if (!excused.contains(token)) {
+    } else if (!isSettled(token)) {
       findings.wrong(fault, request);
     }
   }
@@ -211,8 +214,8 @@ public final class EffectCheck {
         return;
       }
     }
-    if (tokens.stream().anyMatch(excused::contains)) {
-      excused.addAll(tokens);
+    if (tokens.stream().anyMatch(this::isSettled)) {
+      unknown.addAll(tokens);
     } else {
       findings.wrong("A correction says the wrong thing", request);
     }
@@ -255,26 +258,43 @@ public final class EffectCheck {
         : null;
   }
 
+  private boolean isSettled(String token) {
+    return questions.settled(token) > 0 || unknown.contains(token);
+  }
+
   private void compare() {
-    history
-        .byToken()
-        .forEach(
-            (token, course) -> {
-              Run.Effect effect = course.last().effect();
-              if (effect != null
-                  && !held.containsKey(token)
-                  && !excused.contains(token)
-                  && accounts.course(token) == null) {
-                findings.missing("An effect should stand and does not", token + " " + effect);
-              }
-            });
+    history.byToken().forEach(this::compareRight);
     held.forEach(
         (token, standing) -> {
           State right = ahead(token, Long.MAX_VALUE).getFirst();
-          if (!excused.contains(token) && !matches(standing, right)) {
+          if (!isSettled(token)
+              && !matches(standing, right)
+              && questions.about(token).stream()
+                  .noneMatch(it -> OpenQuestions.warnsOf(it, standing.kind, standing.payload))) {
             findings.wrong("An effect stands that should be " + right.effect(), standing);
           }
         });
+  }
+
+  private void compareRight(String token, Course course) {
+    Run.Effect effect = course.last().effect();
+    boolean absent =
+        !held.containsKey(token) && !isSettled(token) && accounts.course(token) == null;
+    boolean isAsked = false;
+    for (EffectView question : questions.about(token)) {
+      if (question.id().equals(course.id)) {
+        isAsked = true;
+        if (!Objects.equals(question.right(), effect == null ? null : effect.payload())) {
+          findings.wrong("A question should call " + effect + " right", question);
+        }
+      }
+      if (absent && question.sent() != null && OpenQuestions.isSure(question)) {
+        findings.wrong("A question shows what its receiver does not hold", question);
+      }
+    }
+    if (absent && effect != null && !isAsked) {
+      findings.missing("An effect should stand and does not", token + " " + effect);
+    }
   }
 
   private static boolean matches(Held standing, State state) {

@@ -95,7 +95,7 @@ public final class OutsideAudit implements Consumer<Oracle.Effect> {
       List<RepairView> repairs,
       List<Received> outside) {
     var received = new ArrayList<>(outside);
-    var excused = new HashSet<>(resolved);
+    var asked = new ArrayList<EffectView>();
     var decisions = new EnumMap<Cause, Long>(Cause.class);
     var pending = new ArrayList<EffectView>();
     for (int partition = 1; partition <= stores.size(); partition++) {
@@ -104,7 +104,7 @@ public final class OutsideAudit implements Consumer<Oracle.Effect> {
       forEach(
           after -> outbox.awaitingDecision(after, PAGE),
           view -> {
-            excused.add(view.id());
+            asked.add(view);
             decisions.merge(Objects.requireNonNull(view.cause()), 1L, Long::sum);
           });
       for (RepairView repair : repairs) {
@@ -128,7 +128,8 @@ public final class OutsideAudit implements Consumer<Oracle.Effect> {
     history.endReplay();
     // An effect may be reversed in one partition and sent again to another.
     received.subList(outside.size(), received.size()).sort(Received.BY_OPERATION);
-    EffectCheck.Result receivers = EffectCheck.of(catalog, history, received, excused);
+    EffectCheck.Result receivers =
+        EffectCheck.of(catalog, history, received, new OpenQuestions(asked, resolved));
     var examples = new ArrayList<>(receivers.examples());
     changed.stream().limit(MAX_EXAMPLES).forEach(id -> examples.add("Not listed: " + id));
     pending.stream().limit(MAX_EXAMPLES).forEach(view -> examples.add("Still pending: " + view));

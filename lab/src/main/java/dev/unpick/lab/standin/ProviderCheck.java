@@ -1,5 +1,7 @@
 package dev.unpick.lab.standin;
 
+import dev.unpick.core.outbox.Cause;
+import dev.unpick.core.outbox.EffectView;
 import dev.unpick.lab.standin.Accounts.Account;
 import dev.unpick.lab.standin.Accounts.Item;
 import dev.unpick.lab.standin.OutsideHistory.Course;
@@ -10,12 +12,14 @@ import dev.unpick.model.history.Run;
 import dev.unpick.sdk.Compensation;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,19 +30,15 @@ import org.jspecify.annotations.Nullable;
 final class ProviderCheck {
   private final Accounts accounts;
   private final Findings findings;
-  private final Map<String, Long> excused = new HashMap<>();
+  private final OpenQuestions questions;
   private final Map<String, Item> standing = new HashMap<>();
   private final Map<Account, Map<Object, Item>> opposites = new HashMap<>();
   private final Set<Account> amended = new HashSet<>();
 
-  ProviderCheck(Accounts accounts, Set<EffectId> withAPerson, Findings findings) {
+  ProviderCheck(Accounts accounts, OpenQuestions questions, Findings findings) {
     this.accounts = accounts;
     this.findings = findings;
-    // What an effect has set aside is named after it.
-    for (EffectId id : withAPerson) {
-      var origin = new EffectId(id.action(), id.name().replaceFirst("#.*", ""));
-      excused.merge(origin.token(), 1L, Long::sum);
-    }
+    this.questions = questions;
   }
 
   void take(Account account, Received request) {
@@ -116,7 +116,9 @@ final class ProviderCheck {
 
   private long allowance(Account account) {
     return account.courses.stream()
-        .mapToLong(course -> excused.getOrDefault(course.id.token(), 0L))
+        .mapToLong(
+            course ->
+                questions.settled(course.id.token()) + questions.about(course.id.token()).size())
         .sum();
   }
 
@@ -182,19 +184,30 @@ final class ProviderCheck {
     return mismatch < 0 ? Integer.MAX_VALUE : mismatch;
   }
 
-  /** Each effect that is with a person may leave one payload too many, and one too few. */
+  /**
+   * A question explains one payload too many and one too few, if it shows them. So does an effect
+   * that a person has settled, whatever they are.
+   */
   void compare() {
     for (Account account : accounts.all()) {
-      long spareTooMany = allowance(account);
+      List<String> tokens = account.courses.stream().map(course -> course.id.token()).toList();
+      var warnings = new ArrayList<EffectView>();
+      tokens.forEach(token -> warnings.addAll(questions.about(token)));
+      // One that does not know what was sent fits any payload, so it is used last.
+      warnings.sort(Comparator.comparing(question -> question.cause() == Cause.MAYBE_SENT));
+      var wishes = new ArrayList<>(warnings);
+      long spareTooMany = tokens.stream().mapToLong(questions::settled).sum();
       long spareTooFew = spareTooMany;
       for (Item item : account.items.values()) {
         for (long n = item.wanted; n < item.held; n++) {
-          if (spareTooMany-- <= 0) {
+          if (!use(warnings, it -> OpenQuestions.warnsOf(it, account.kind, item.payload))
+              && spareTooMany-- <= 0) {
             findings.wrong("An effect stands and should not", account.name + " " + item.payload);
           }
         }
         for (long n = item.held; n < item.wanted; n++) {
-          if (spareTooFew-- <= 0) {
+          if (!use(wishes, it -> OpenQuestions.wants(it, account.kind, item.payload))
+              && spareTooFew-- <= 0) {
             findings.missing(
                 "An effect should stand and does not", account.name + " " + item.payload);
           }
@@ -204,6 +217,10 @@ final class ProviderCheck {
         account.courses.forEach(this::claimReplaced);
       }
     }
+  }
+
+  private static boolean use(List<EffectView> unused, Predicate<EffectView> explains) {
+    return unused.stream().filter(explains).findFirst().map(unused::remove).orElse(false);
   }
 
   /** Any of an account's replaced revisions may be what allowed a step. */

@@ -2,12 +2,15 @@ package dev.unpick.lab.standin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.unpick.core.outbox.Cause;
+import dev.unpick.core.outbox.EffectView;
 import dev.unpick.lab.oracle.Oracle;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Attempt.Verb;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.history.Run;
+import dev.unpick.model.history.Status;
 import dev.unpick.sdk.EffectKind;
 import dev.unpick.sdk.Mail;
 import dev.unpick.sdk.Service;
@@ -82,7 +85,12 @@ class EffectCheckTest {
   }
 
   private static List<Long> errors(OutsideHistory history, Received... log) {
-    var result = EffectCheck.of(CATALOG, history, List.of(log), Set.of());
+    return errors(history, new OpenQuestions(List.of(), Set.of()), log);
+  }
+
+  private static List<Long> errors(
+      OutsideHistory history, OpenQuestions questions, Received... log) {
+    var result = EffectCheck.of(CATALOG, history, List.of(log), questions);
     return List.of(result.duplicates(), result.missing(), result.wrong());
   }
 
@@ -219,13 +227,60 @@ class EffectCheckTest {
   }
 
   @Test
-  void anEffectWithAPersonMayBeWrongButNotDoubled() {
+  void anEffectThatAPersonSettledMayBeWrongButNotDoubled() {
     Received wrong = sent("mail", 0, "12");
-    assertThat(EffectCheck.of(CATALOG, new OutsideHistory(), List.of(wrong), Set.of(ID)).isClean())
-        .isTrue();
-    assertThat(
-            EffectCheck.of(CATALOG, new OutsideHistory(), List.of(wrong, wrong), Set.of(ID))
-                .duplicates())
-        .isOne();
+    var settled = new OpenQuestions(List.of(), Set.of(ID));
+    assertThat(errors(new OutsideHistory(), settled, wrong)).containsExactly(0L, 0L, 0L);
+    assertThat(errors(new OutsideHistory(), settled, wrong, wrong)).containsExactly(1L, 0L, 0L);
+  }
+
+  private static OpenQuestions asking(
+      EffectId id, Cause cause, @Nullable String sent, String right) {
+    var view =
+        new EffectView(
+            id,
+            1,
+            "label",
+            "ann",
+            Status.AWAITING_DECISION,
+            sent == null ? null : Json.write(mail(sent)),
+            Json.write(mail(right)),
+            "",
+            cause,
+            List.of(),
+            List.of(),
+            null);
+    return new OpenQuestions(List.of(view), Set.of());
+  }
+
+  @Test
+  void aQuestionMustSayWhatTheReceiverHoldsAndWhatIsRight() {
+    OutsideHistory history = history("label", "12", "10");
+    Received wrong = sent("label", 0, "12");
+    assertThat(errors(history, asking(ID, Cause.REFUSED, "12", "10"), wrong))
+        .containsExactly(0L, 0L, 0L);
+    assertThat(errors(history, asking(ID, Cause.REFUSED, null, "10"), wrong))
+        .containsExactly(0L, 0L, 1L);
+    assertThat(errors(history, asking(ID, Cause.REFUSED, "12", "11"), wrong))
+        .containsExactly(0L, 0L, 1L);
+    assertThat(errors(history, asking(ID, Cause.REFUSED, "12", "10"))).containsExactly(0L, 0L, 1L);
+    assertThat(errors(history, asking(ID, Cause.OUTCOME_UNKNOWN, "12", "10")))
+        .containsExactly(0L, 0L, 0L);
+  }
+
+  @Test
+  void aQuestionExcusesNoStepThatWasNeverRight() {
+    OpenQuestions asked = asking(ID, Cause.REFUSED, "7", "10");
+    assertThat(errors(history("label", "12", "10"), asked, sent("label", 0, "7")))
+        .containsExactly(0L, 0L, 1L);
+  }
+
+  @Test
+  void aQuestionAboutAnEffectThatMovedExplainsOnlyThePayloadsThatItShows() {
+    Received first = sent("label", 0, "12");
+    assertThat(errors(moved("label", "10"), asking(TWIN, Cause.REFUSED, "12", "10"), first))
+        .containsExactly(0L, 0L, 0L);
+    assertThat(errors(moved("label", "10"), asking(TWIN, Cause.LATE, null, "10"), first))
+        .containsExactly(0L, 0L, 1L);
   }
 }

@@ -1,0 +1,66 @@
+package dev.unpick.lab.standin;
+
+import dev.unpick.core.outbox.Cause;
+import dev.unpick.core.outbox.EffectView;
+import dev.unpick.model.api.EffectId;
+import dev.unpick.sdk.EffectKind;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What people have been told about effects. A question explains a receiver only as far as it says
+ * what that holds and what it lacks.
+ */
+final class OpenQuestions {
+
+  private final Map<String, List<EffectView>> asked;
+  private final Map<String, Long> settled;
+
+  /** A person has answered for each settled effect, and may have done anything at its receiver. */
+  OpenQuestions(List<EffectView> asked, Set<EffectId> settled) {
+    this.asked = asked.stream().collect(Collectors.groupingBy(view -> origin(view.id())));
+    this.settled =
+        settled.stream()
+            .collect(Collectors.groupingBy(OpenQuestions::origin, Collectors.counting()));
+  }
+
+  /** What an effect has set aside is named after it. */
+  private static String origin(EffectId id) {
+    return new EffectId(id.action(), id.name().replaceFirst("#.*", "")).token();
+  }
+
+  /** Those about an effect, and about what it has set aside. */
+  List<EffectView> about(String token) {
+    return asked.getOrDefault(token, List.of());
+  }
+
+  /** How many of an effect and what it has set aside a person has settled. */
+  long settled(String token) {
+    return settled.getOrDefault(token, 0L);
+  }
+
+  /** Whether a question warns that its receiver holds this payload, or may. */
+  static boolean warnsOf(EffectView question, EffectKind<?> kind, String payload) {
+    return question.cause() == Cause.MAYBE_SENT || is(kind, question.sent(), payload);
+  }
+
+  /** Whether a question says that this payload should stand. */
+  static boolean wants(EffectView question, EffectKind<?> kind, String payload) {
+    return is(kind, question.right(), payload);
+  }
+
+  /** Whether it states what its receiver holds as a fact. */
+  static boolean isSure(EffectView question) {
+    return switch (question.cause()) {
+      case OUTCOME_UNKNOWN, MAYBE_SENT, MAYBE_FAILED, FAILED_LATER, KIND_MISSING -> false;
+      case null, default -> true;
+    };
+  }
+
+  private static boolean is(EffectKind<?> kind, @Nullable String shown, String payload) {
+    return shown != null && Payloads.same(kind, shown, payload);
+  }
+}
