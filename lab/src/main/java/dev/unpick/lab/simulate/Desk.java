@@ -1,11 +1,8 @@
 package dev.unpick.lab.simulate;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.core.inspect.Inspection;
 import dev.unpick.core.inspect.Viewer;
-import dev.unpick.lab.simulate.Blueprint.Job;
 import dev.unpick.model.ActionId;
-import dev.unpick.model.Json;
 import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Refusal;
@@ -13,9 +10,6 @@ import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Doubt;
-import dev.unpick.model.history.EditInput;
-import dev.unpick.model.history.Origin;
-import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Archive;
 import dev.unpick.model.view.Amendment;
@@ -60,6 +54,7 @@ final class Desk {
   private final Dice dice;
   private final Set<Feature> features;
   private final MemoryCluster cluster;
+  private final RandomOrders random;
   private final OrdersAreAsGiven orders;
   private final Set<ActionId> amended = new HashSet<>();
 
@@ -75,6 +70,7 @@ final class Desk {
     this.dice = dice;
     this.features = features;
     this.cluster = cluster;
+    random = new RandomOrders(dice, features, cluster);
     this.orders = orders;
   }
 
@@ -189,22 +185,9 @@ final class Desk {
             && order.group() != null
             && features.contains(Feature.PLANS);
     return (cascades && dice.percent(50) ? order.cascading() : order)
-        .withInput(choice.equals("replace") ? changes(group.handler()) : null)
+        .withInput(choice.equals("replace") ? random.changes(group.handler()) : null)
         .onPlan(plan)
         .withKey(reason);
-  }
-
-  /** Changes to one or two members of a handler's input. */
-  private ObjectNode changes(String handler) {
-    ObjectNode changes = Json.MAPPER.createObjectNode();
-    int value = dice.below(Blueprint.VALUES);
-    if (handler.equals(Action.EDIT)) {
-      changes.putObject("fields").put("a", value);
-      return changes;
-    }
-    changes = Json.MAPPER.valueToTree(new Job("", value, dice.below(3)));
-    return changes.remove(
-        dice.pick(List.of(List.of("key"), List.of("key", "value"), List.of("key", "fuel"))));
   }
 
   /** Sends a page of amendments. What is refused is left out, as a person would. */
@@ -216,7 +199,7 @@ final class Desk {
         var id = new ActionId(partition.number(), action.position());
         if (dice.percent(amended.contains(id) ? 40 : 2) && !action.isPosting()) {
           amended.add(id);
-          page.add(amendment(id, action, archive.revised(action.position())));
+          page.add(random.amendment(id, action, archive.revised(action.position())));
         }
       }
     }
@@ -240,21 +223,6 @@ final class Desk {
       }
     }
     return null;
-  }
-
-  private Amendment amendment(ActionId id, Action action, @Nullable Revised revised) {
-    String handler = action.handler();
-    boolean takesInput =
-        action.run().isDone()
-            && (revised == null || revised.offered() != null)
-            && !(action.origin() instanceof Origin.Result);
-    if (!takesInput || dice.percent(40)) {
-      return Amendment.undo(id);
-    }
-    boolean deletes =
-        handler.equals(Action.EDIT)
-            && Json.read(action.run().input(), EditInput.class).kind() == EditInput.Kind.DELETE;
-    return Amendment.replace(id, deletes ? Json.MAPPER.createObjectNode() : changes(handler));
   }
 
   /** Null if it is refused, as when another order has overtaken it. */

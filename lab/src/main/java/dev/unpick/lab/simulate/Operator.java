@@ -1,22 +1,15 @@
 package dev.unpick.lab.simulate;
 
-import dev.unpick.model.Deployment;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
-import dev.unpick.model.history.Action;
-import dev.unpick.model.history.Releases;
 import dev.unpick.model.history.Ruling;
-import dev.unpick.model.history.Selector;
-import dev.unpick.model.store.Spaces;
-import dev.unpick.testkit.Group;
 import dev.unpick.testkit.MemoryCluster;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +22,7 @@ final class Operator {
   private final Dice dice;
   private final Set<Feature> features;
   private final MemoryCluster cluster;
+  private final RandomOrders random;
   private final Repairs repairs;
   private final Desk desk;
   private final LongSupplier fastestClock;
@@ -52,6 +46,7 @@ final class Operator {
     this.dice = dice;
     this.features = features;
     this.cluster = cluster;
+    random = new RandomOrders(dice, features, cluster);
     this.repairs = repairs;
     this.desk = desk;
   }
@@ -84,7 +79,9 @@ final class Operator {
 
   void giveAnyOrder() {
     if (features.contains(Feature.PATCHES) && dice.percent(65)) {
-      patch();
+      for (Ruling.Patch patch : random.patches()) {
+        order(new Control.Patch(author(), patch), plan -> follow(plan, false));
+      }
       return;
     }
     if (features.contains(Feature.AMENDMENTS) && dice.percent(50)) {
@@ -124,14 +121,8 @@ final class Operator {
           features.contains(Feature.REVOKED_DECIDERS) && !revoked.isEmpty() && dice.percent(40)
               ? Desk.DEPUTY
               : Clients.SUSPECTS.get(dice.skewed(Clients.SUSPECTS.size()));
-      long since = 0;
-      long until = Long.MAX_VALUE;
-      if (features.contains(Feature.TIME_RANGES) && dice.percent(70)) {
-        since = cluster.timeline().now() - dice.around(300_000);
-        until = dice.percent(50) ? since + dice.around(200_000) : until;
-      }
       revoked.add(principal);
-      revocations.add(new Ruling.Revoke(principal, since, until).narrowedTo(selector()));
+      revocations.add(random.revocation(principal, cluster.timeline().now()));
     }
     boolean apply = appliesAtOnce();
     order(new Control.Revoke(author(), revocations, apply), repair -> follow(repair, apply));
@@ -156,22 +147,6 @@ final class Operator {
         order(new Control.Reopen(author(), repair.id()), this::perhapsStop);
       }
     }
-  }
-
-  private @Nullable Selector selector() {
-    if (!features.contains(Feature.SELECTORS) || dice.percent(30)) {
-      return null;
-    }
-    Deployment service = dice.pick(List.copyOf(cluster.catalog().services()));
-    String handler =
-        dice.percent(30) ? Action.EDIT : dice.pick(service.service().handlers()).endpoint().name();
-    String key = Blueprint.key(dice.below(2));
-    return dice.pick(
-        List.of(
-            new Selector(service.name(), null, null),
-            new Selector(service.name(), handler, null),
-            new Selector(null, null, key),
-            new Selector(service.name(), null, key.substring(0, 1))));
   }
 
   /** Sees a plan through: perhaps adds verdicts, and then applies or discards it. */
@@ -235,46 +210,6 @@ final class Operator {
       then.accept(repair);
     } else if (repair != null) {
       later(dice.around(20_000), () -> amend(repair.id(), more - 1, then));
-    }
-  }
-
-  /**
-   * Patches some of a service's handlers with its active release, if all its partitions have that.
-   */
-  private void patch() {
-    Deployment service = dice.pick(List.copyOf(cluster.catalog().services()));
-    var active = new ArrayList<Releases.Activation>();
-    for (Group partition : cluster.partitions()) {
-      byte[] releases = partition.store().get(Spaces.META, new byte[] {Releases.TAG});
-      if (releases != null
-          && cluster.catalog().ofPartition(partition.number()).name().equals(service.name())) {
-        active.add(Releases.CODEC.decode(releases).active());
-      }
-    }
-    if (active.size() < service.partitions()
-        || active.stream().map(Releases.Activation::fingerprint).distinct().count() > 1) {
-      return;
-    }
-    long activated = active.stream().mapToLong(Releases.Activation::clock).max().orElseThrow();
-    for (var handler : new TreeMap<>(active.getFirst().versions()).entrySet()) {
-      if (dice.percent(handler.getKey().startsWith("job") ? 70 : 5)) {
-        long since = dice.percent(60) ? 0 : activated - dice.around(100_000);
-        long until =
-            dice.percent(80)
-                ? Long.MAX_VALUE
-                : Math.max(since + 1, activated - dice.around(20_000));
-        var patch =
-            new Ruling.Patch(
-                service.name(),
-                handler.getKey(),
-                dice.oneOf(1, 1, 1, 2),
-                handler.getValue(),
-                active.getFirst().fingerprint(),
-                since,
-                until,
-                activated);
-        order(new Control.Patch(author(), patch), plan -> follow(plan, false));
-      }
     }
   }
 

@@ -105,16 +105,20 @@ final class OrdersAreAsGiven implements Checker {
     return ids == null ? null : ids.stream().map(ActionId::parse).collect(Collectors.toSet());
   }
 
+  static Ruling.Verdict verdictOf(Amendment amendment) {
+    JsonNode changes = amendment.input();
+    return changes == null
+        ? Ruling.Verdict.cancel(amendment.action())
+        : Ruling.Verdict.amend(amendment.action(), Json.write(changes));
+  }
+
   /** Only a hash of what was shown, and the time of the code that was active, are the engine's. */
   private Ruling.Verdict inOwnWords(Sent words, Ruling.Verdict recorded) {
     ActionId action = recorded.action();
     if (words.decision == null) {
       Amendment amendment = words.amendments.get(action);
       require(amendment != null, () -> "Nobody ordered " + recorded);
-      JsonNode changes = Objects.requireNonNull(amendment).input();
-      return changes == null
-          ? Ruling.Verdict.cancel(action)
-          : Ruling.Verdict.amend(action, Json.write(changes));
+      return verdictOf(Objects.requireNonNull(amendment));
     }
     return switch (words.decision.choice()) {
       case "keep" -> new Ruling.Verdict(action, Choice.KEEP, "", recorded.seen());

@@ -57,6 +57,10 @@ final class Repairs {
     return List.copyOf(lives.values());
   }
 
+  boolean anyOpen() {
+    return lives.values().stream().anyMatch(Life::isOpen);
+  }
+
   List<RepairView> views() {
     return lives.values().stream().map(life -> life.view).toList();
   }

@@ -310,7 +310,7 @@ final class Simulation {
             clients.waiting() + operator.waiting() == 0
                 && faults.areMended()
                 && !rollout.isUnderway()
-                && repairs.all().stream().noneMatch(Repairs.Life::isOpen);
+                && !repairs.anyOpen();
     long deadline = cluster.timeline().now() + TimeUnit.MICROSECONDS.convert(PATIENCE);
     long known;
     do {
