@@ -27,8 +27,7 @@ import java.util.function.Predicate;
 /**
  * In a {@linkplain Directive.Redo redo}, goes through the actions that this partition has revised
  * since an epoch. Other partitions may lack what went with those revisions, so each action's inputs
- * are asked for again, and its outputs told again. A redo trusts no recorded read, so a visit asks
- * for those by itself.
+ * are asked for again, and its outputs told again.
  */
 final class Recheck {
   private static final int MOST_REMEMBERED_ROWS = 16_384;
@@ -121,6 +120,8 @@ final class Recheck {
         messenger.send(call.source(), Message.Ordered.of(action, call, order));
       }
     }
+    // A source that has lost the repair behind a value sees no change in it, and sends no notice.
+    revised.current().reads().remotes().forEach(notices::doubt);
     queue.add(action.key(), position, Visit.PLAIN);
     resend(revised, _ -> true);
     long chars = 0;

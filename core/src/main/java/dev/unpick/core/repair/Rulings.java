@@ -101,7 +101,7 @@ final class Rulings {
     }
     for (VerdictLog.Entry entry : next.verdicts()) {
       Position position = entry.verdict().action().position();
-      if (position.clock() >= horizon && !isHad(position, next.redo())) {
+      if (position.clock() >= horizon && !isHad(entry, next.redo())) {
         // In one list, so that they stay in the order in which they were given.
         Position home = homeOf(position);
         var given =
@@ -138,8 +138,11 @@ final class Rulings {
     index();
   }
 
-  /** An action that a repair has revised has the verdicts of that one, and of all before it. */
-  private boolean isHad(Position position, Directive.@Nullable Redo redo) {
+  /**
+   * An action that a repair has revised has the verdicts of all before it. Of that one's own, it
+   * may lack those that were added while it was publishing.
+   */
+  private boolean isHad(VerdictLog.Entry entry, Directive.@Nullable Redo redo) {
     if (redo == null) {
       return false;
     }
@@ -147,11 +150,21 @@ final class Rulings {
         redo.repairs().stream()
             .map(Directive.Redone::repair)
             .dropWhile(id -> id != redo.givenBy())
+            .skip(1)
             .toList();
-    return placesOf(position).stream()
+    return placesOf(entry.verdict().action().position()).stream()
         .map(history::get)
         .map(revised -> revised == null ? null : revised.latest())
-        .anyMatch(latest -> latest != null && later.contains(latest.repair()));
+        .filter(Objects::nonNull)
+        .anyMatch(
+            latest ->
+                later.contains(latest.repair())
+                    || (latest.repair() == redo.givenBy() && hasOrder(latest.verdicts(), entry)));
+  }
+
+  private static boolean hasOrder(VerdictLog log, VerdictLog.Entry entry) {
+    return log.entries().stream()
+        .anyMatch(had -> had.repair() == entry.repair() && had.order() == entry.order());
   }
 
   /** A call may have moved since an order named it. */

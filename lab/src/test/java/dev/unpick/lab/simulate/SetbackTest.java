@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -65,13 +66,15 @@ final class SetbackTest {
 
   @ParameterizedTest
   @MethodSource("seeds")
+  @ValueSource(longs = 1159) // An action has kept only the first of one repair's two amendments.
   void rowsAndStatusesEndAsWithoutTheLoss(long seed) {
-    var lossless = new Story(seed, seed % 2 == 1, ALLOWED);
-    var lossy = new Story(seed, seed % 2 == 1, ALLOWED);
+    boolean manyRepairs = seed % 2 == 1;
+    assertLossLeavesNoTrace(seed, manyRepairs, manyRepairs ? allowedBut(ASKING) : ALLOWED);
+  }
 
-    lossy.goBack();
-
-    assertSameEnds(lossless, lossy);
+  @Test
+  void noQuestionRestsOnAValueFromALostRepair() {
+    assertLossLeavesNoTrace(565, true, allowedBut(Set.of(Feature.COUNTERS)));
   }
 
   /**
@@ -81,12 +84,28 @@ final class SetbackTest {
   @MethodSource("seeds")
   @ValueSource(longs = {32, 47, 73, 80, 181}) // Few seeds take over a lagging partition first.
   void alsoIfTheCoordinatorGoesBackToo(long seed) {
-    Set<Feature> features = EnumSet.copyOf(ALLOWED);
+    Set<Feature> features = allowedBut(ASKING);
     features.removeAll(Set.of(Feature.DECISIONS, Feature.AMENDMENTS));
     var lossless = new Story(seed, true, features);
     var lossy = new Story(seed, true, features);
 
     lossy.goBackWithTheCoordinator();
+
+    assertSameEnds(lossless, lossy);
+  }
+
+  private static Set<Feature> allowedBut(Set<Feature> excluded) {
+    Set<Feature> features = EnumSet.copyOf(ALLOWED);
+    features.removeAll(excluded);
+    return features;
+  }
+
+  private static void assertLossLeavesNoTrace(
+      long seed, boolean manyRepairs, Set<Feature> allowed) {
+    var lossless = new Story(seed, manyRepairs, allowed);
+    var lossy = new Story(seed, manyRepairs, allowed);
+
+    lossy.goBack();
 
     assertSameEnds(lossless, lossy);
   }
@@ -115,9 +134,6 @@ final class SetbackTest {
       dice = new Dice(seed, "setback");
       Set<Feature> features = Feature.draw(new Dice(seed, "features"));
       features.retainAll(allowed);
-      if (manyRepairs) {
-        features.removeAll(ASKING);
-      }
       var application = new Application(new Dice(seed, "application"), features);
       Settings usual = Settings.defaults("simulation");
       int slice = dice.oneOf(1, 2, 8, usual.sliceSteps());
