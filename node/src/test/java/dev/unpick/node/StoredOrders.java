@@ -56,7 +56,7 @@ final class StoredOrders {
     shop = new StoredDataWriter.Story(cluster);
   }
 
-  static void main(String[] arguments) throws IOException {
+  static void main(String[] arguments) throws Exception {
     StoredDataWriter.haltOnFailure();
     Path folder = Path.of(arguments[0]);
     List<Service> faulty = List.of(faultyShop().build(), StoredShop.sales());
@@ -71,6 +71,7 @@ final class StoredOrders {
     var story = new StoredOrders(open(folder));
     story.patchAndRun();
     story.leaveWorkOpen();
+    Thread.sleep(300); // An attempt that is in flight would keep the test waiting for minutes.
     Runtime.getRuntime().halt(0);
   }
 

@@ -8,11 +8,12 @@ import dev.unpick.model.api.RepairView;
 import dev.unpick.model.view.Amendment;
 import java.nio.file.Path;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * The orders that commit c61fad5d stored in format 2, as {@link StoredOrders} gave them, keep their
+ * The orders that releases stored in formats 2 and 3, as {@link StoredOrders} gave them, keep their
  * meaning. If this fails, mend the code: the folder and the expected values stand for users' disks.
  */
 class StoredOrdersTest {
@@ -21,14 +22,15 @@ class StoredOrdersTest {
   private static final long OPEN_PLAN = 11;
   private static final int SALES = 3;
 
-  private final StoredFolder stored = new StoredFolder("c61fad5d", 1_712_925_000_000_000L);
   @TempDir Path folder;
 
-  @Test
-  void theyAreReadAndOutlastLaterRepairs() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"c61fad5d, 1712925000000000", "eb0069d9, 1712997000000000"})
+  void theyAreReadAndOutlastLaterRepairs(String release, long writtenUntil) throws Exception {
+    var stored = new StoredFolder(release, writtenUntil);
     stored.unpack(folder);
     try (StoredCluster cluster = StoredOrders.open(folder)) {
-      readsWhatWasStored(cluster);
+      readsWhatWasStored(stored, cluster);
       assertThat(cluster.move(SALES)).isEqualTo(200);
       finishesWhatWasOpen(cluster);
       replaysPatchedAndRunActionsWithMendedCode(cluster);
@@ -38,7 +40,7 @@ class StoredOrdersTest {
     }
   }
 
-  private void readsWhatWasStored(StoredCluster cluster) throws Exception {
+  private static void readsWhatWasStored(StoredFolder stored, StoredCluster cluster) throws Exception {
     cluster.awaitLabel("o5", "o5-250");
     cluster.awaitPlanned(OPEN_PLAN);
     assertThat(StoredFolder.rows(cluster.client.inspect())).isEqualTo(stored.expected("rows"));
