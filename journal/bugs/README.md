@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each: who found it, how it showed, its cause, the fix and its test. The open ones are in the [known issues](../../README.md#known-issues).
+One file for each: who found it, how it showed, its cause, the fix and its test. The open ones are in the [known issues](../../docs/known-issues.md).
 
 - [N1: One lost disk during a move founded the group anew](N1-lost-disk-in-a-move.md)
 - [N2: A wiped replica elected a lagging one](N2-wiped-replica-elects-a-laggard.md)

@@ -44,7 +44,7 @@ import picocli.CommandLine.TypeConversionException;
 @Command(
     name = "unpick",
     description = "Revokes one agent and repairs what it did across services.",
-    version = "unpick 0.4.0",
+    version = "unpick 0.5.0",
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     usageHelpAutoWidth = true,

@@ -23,6 +23,6 @@ public final class KnownBug {
     }
     throw new AssertionError(
         "The known bug did not show. If it is fixed, unwrap this assertion and remove the bug from"
-            + " the README's known issues");
+            + " docs/known-issues.md");
   }
 }

@@ -1,4 +1,4 @@
-/** For Unpick's own tests of the README's known issues. It is not distributed. */
+/** For Unpick's own tests of its known issues. It is not distributed. */
 @NullMarked
 package dev.unpick.knownbugs;
 

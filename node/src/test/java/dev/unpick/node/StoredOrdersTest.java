@@ -40,7 +40,8 @@ class StoredOrdersTest {
     }
   }
 
-  private static void readsWhatWasStored(StoredFolder stored, StoredCluster cluster) throws Exception {
+  private static void readsWhatWasStored(StoredFolder stored, StoredCluster cluster)
+      throws Exception {
     cluster.awaitLabel("o5", "o5-250");
     cluster.awaitPlanned(OPEN_PLAN);
     assertThat(StoredFolder.rows(cluster.client.inspect())).isEqualTo(stored.expected("rows"));

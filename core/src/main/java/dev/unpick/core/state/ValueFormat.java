@@ -9,7 +9,7 @@ import dev.unpick.model.store.Store;
  * them, and the encodings of values, JSON included. Raise it when any of those changes.
  */
 public final class ValueFormat {
-  static final long CURRENT = 3;
+  static final long CURRENT = 4;
 
   /** The marker's own place and encoding never change, so that every release can read it. */
   private static final char TAG = 'F';

@@ -18,6 +18,12 @@ public final class Upgrade {
   private static final List<Conversion> FROM_SECOND =
       List.of(new EarlierRepairs(), new EarlierEffects(), new EarlierTimes());
 
+  /** These too meet what the earlier steps have written. */
+  private static final List<Conversion> FROM_THIRD = List.of();
+
+  private static final List<List<Conversion>> BY_FORMAT =
+      List.of(FROM_FIRST, FROM_SECOND, FROM_THIRD);
+
   private Upgrade() {}
 
   /** No action of format 1 has a later clock value. It is 0 in a store that never had any. */
@@ -27,13 +33,13 @@ public final class Upgrade {
 
   /** Adds the next step to the open batch. A format's last step raises the store's format. */
   public static void stage(int group, Catalog catalog, Staging staging) {
-    boolean first = ValueFormat.of(staging.store()) == ValueFormat.FIRST;
-    if (first
+    long format = ValueFormat.of(staging.store());
+    if (format == ValueFormat.FIRST
         && (OpenEpochs.convertSome(group, staging)
             || PublishedVerdicts.convertSome(group, staging))) {
       return;
     }
-    for (Conversion conversion : first ? FROM_FIRST : FROM_SECOND) {
+    for (Conversion conversion : BY_FORMAT.get(Math.toIntExact(format - ValueFormat.FIRST))) {
       conversion.convert(group, catalog, staging);
     }
     ValueFormat.markConverted(staging);
