@@ -466,7 +466,9 @@ public final class Epoch {
   void close() {
     jobs.close();
     parts.staging().drop(Spaces.ofEpoch(number));
-    if (publisher.hasPublished() || (applying.get() && redoing.trail().hasNotes())) {
+    // The listing of a kept epoch counts as published, so one with only drafts must go.
+    boolean onlyNotes = applying.get() && !keys.hasDrafts() && redoing.trail().hasNotes();
+    if (publisher.hasPublished() || onlyNotes) {
       parts.history().revisions().keep(number, repair(), parts.clock().read());
     } else {
       parts.history().revisions().drop(number);

@@ -3,7 +3,7 @@ package dev.unpick.core.repair;
 import dev.unpick.core.replay.Visit;
 import dev.unpick.core.state.Register;
 import dev.unpick.model.Position;
-import java.util.Objects;
+import dev.unpick.model.history.Action;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +51,11 @@ final class Requeue {
         if (queue.isAmple(1) && queue.lowMark().isBefore(position)) {
           return;
         }
-        queue.add(Objects.requireNonNull(drafts.action(position)).key(), position, Visit.PLAIN);
+        // Release 0.4.0 could list a call that a stopped repair had only drafted.
+        Action action = drafts.action(position);
+        if (action != null) {
+          queue.add(action.key(), position, Visit.PLAIN);
+        }
       }
       queuedThrough.set(position);
     }
