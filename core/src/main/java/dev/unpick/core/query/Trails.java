@@ -4,9 +4,7 @@ import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.api.Query;
-import dev.unpick.model.history.Doubt;
 import dev.unpick.model.history.Origin;
-import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Trigger;
 import dev.unpick.model.history.Write;
@@ -26,9 +24,6 @@ final class Trails {
   private final int partition;
   private final List<Why.Step> steps = new ArrayList<>();
   private Query.Repair repair;
-
-  /** Whether the last step may have been a fix by hand. */
-  private boolean suspected;
 
   Trails(Evidence evidence, Query.Repair repair) {
     this.evidence = evidence;
@@ -82,24 +77,13 @@ final class Trails {
     return run.effects().stream().filter(each -> each.name().equals(result.effect())).toList();
   }
 
-  /** An action whose write stays as it was can still pass its question about a fix by hand on. */
   private boolean explains(Touch touch, RowRef row, long mask) {
-    return (Write.differences(touch.before().write(row), touch.after().write(row)) & mask) != 0
-        || (suspected
-            && touch.index() > 0
-            && isSuspected(touch.revised().revisions().get(touch.index() - 1))
-            && !isSuspected(touch.revision()));
-  }
-
-  private static boolean isSuspected(Revision revision) {
-    Doubt doubt = revision.doubt();
-    return doubt != null && doubt.debt() != null;
+    return (Write.differences(touch.before().write(row), touch.after().write(row)) & mask) != 0;
   }
 
   /** Adds an action to the path, and returns what led to it, or null for a ruling. */
   private Query.@Nullable Clue step(Touch touch) {
     evidence.budget.spend(UNITS_PER_STEP);
-    suspected = isSuspected(touch.revision());
     if (touch.revision().trigger() instanceof Trigger.Read read) {
       return read(touch, read);
     }

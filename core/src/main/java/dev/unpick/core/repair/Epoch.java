@@ -62,7 +62,6 @@ public final class Epoch {
   private final RepairQueue queue;
   private final Sweeps sweeps;
   private final ReplaySerials serials;
-  private final HandFixes handFixes;
   private final Requeue previews;
   private final Requeue beforeNewFields;
 
@@ -129,10 +128,8 @@ public final class Epoch {
             this::nextTakenBack,
             staging.register(space, '{', Codec.POSITION, Position.END));
     patchScan = new PatchScan(parts, space, rulings, queue);
-    handFixes = new HandFixes(parts, space, keys, queue, drafts);
     var remote = new RemoteValues();
-    var contexts =
-        new JobContexts(parts, space, number, rulings, remote, handFixes, applying, alone);
+    var contexts = new JobContexts(parts, space, number, rulings, remote, applying, alone);
     var said = new Hearsay(parts, space, number, remote, contexts, allotment);
     notices = new Notices(parts, messenger, tallies, drafts, queue, sweeps, said);
     fence = new Fence(parts, space, keys, frontier, trickle);
@@ -150,7 +147,7 @@ public final class Epoch {
     var findings =
         new Findings(
             parts, queue, sweeps, drafts, tallies, forecasts, notices, messenger, scouting, serials,
-            handFixes, trickle);
+            trickle);
     var losses = new LossScan(parts, space, rulings, queue, messenger, notices, host);
     var trail = new OrderTrail(parts, number, drafts, messenger);
     var recheck =
@@ -234,10 +231,6 @@ public final class Epoch {
   }
 
   private Position queuedFrom() {
-    return Position.min(visitedBefore(), handFixes.lowMark());
-  }
-
-  private Position visitedBefore() {
     Position requeued =
         Position.min(
             previews.lowMark(), Position.min(beforeNewFields.lowMark(), takenBack.lowMark()));
@@ -348,16 +341,15 @@ public final class Epoch {
     previews.queueSome(parts.settings().sliceSteps());
     beforeNewFields.queueSome(parts.settings().sliceSteps());
     takenBack.queueSome(parts.settings().sliceSteps());
-    boolean paired = handFixes.work(parts.settings().sliceSteps(), visitedBefore());
     boolean scanned = patchScan.work() || (!isFull() && redoing.work());
     long held = parts.staging().heldBytes();
     scanned |= correctsCalls() && stuckCalls.work(frontier.get(), now);
     growth.add(parts.staging().heldBytes() - held);
-    news |= paired || scanned;
+    news |= scanned;
     for (Jobs.Job job; jobs.hasRoom() && (job = nextJob(now)) != null; ) {
       jobs.start(job);
     }
-    return (paired || scanned || jobs.hasFinished() || scouting.hasWork()) && !growth.isFull();
+    return (scanned || jobs.hasFinished() || scouting.hasWork()) && !growth.isFull();
   }
 
   private boolean isFull() {
@@ -432,7 +424,6 @@ public final class Epoch {
     if (taint != null) {
       taint.join(action, queue);
     }
-    handFixes.ran(action, () -> !applying.get() || isActive());
     keys.ran(action, parts.schema());
   }
 

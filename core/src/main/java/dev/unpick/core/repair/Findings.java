@@ -27,7 +27,6 @@ final class Findings {
   private final Messenger messenger;
   private final Scouting scouting;
   private final ReplaySerials serials;
-  private final HandFixes handFixes;
   private final Trickle trickle;
 
   Findings(
@@ -41,10 +40,8 @@ final class Findings {
       Messenger messenger,
       Scouting scouting,
       ReplaySerials serials,
-      HandFixes handFixes,
       Trickle trickle) {
     this.trickle = trickle;
-    this.handFixes = handFixes;
     this.serials = serials;
     this.parts = parts;
     this.queue = queue;
@@ -70,9 +67,6 @@ final class Findings {
   void take(OpenKey key, Finding finding, long through, long now) {
     switch (finding) {
       case Finding.Drafted draft -> drafted(key, draft, now);
-      case Finding.TakenBack takenBack -> handFixes.take(takenBack);
-      case Finding.Adjusted adjusted -> handFixes.take(adjusted);
-      case Finding.Recounted recounted -> handFixes.take(recounted);
       case Finding.RanOut ranOut -> follow(key, ranOut, through);
       case Finding.Amended amended -> amend(amended);
       case Finding.Changed changed -> notices.tell(changed.notice(), through);

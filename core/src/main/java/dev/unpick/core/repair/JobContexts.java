@@ -13,11 +13,9 @@ final class JobContexts {
   private final long epoch;
   private final Rulings rulings;
   private final RemoteValues remote;
-  private final HandFixes handFixes;
   private final Register<Boolean> applying;
   private final Register<Boolean> alone;
   private final Register<Long> lastJob;
-  private final Register<Long> unpublishedThrough;
   private final boolean inherited;
 
   JobContexts(
@@ -26,7 +24,6 @@ final class JobContexts {
       long epoch,
       Rulings rulings,
       RemoteValues remote,
-      HandFixes handFixes,
       Register<Boolean> applying,
       Register<Boolean> alone) {
     this.alone = alone;
@@ -35,9 +32,7 @@ final class JobContexts {
     this.epoch = epoch;
     this.rulings = rulings;
     this.remote = remote;
-    this.handFixes = handFixes;
     lastJob = parts.staging().register(space, 'j', Codec.NUMBER, 0L);
-    unpublishedThrough = parts.staging().register(space, '^', Codec.NUMBER, Long.MAX_VALUE);
     inherited = inheritedBatches(parts.staging(), space).get() > 0;
   }
 
@@ -52,9 +47,6 @@ final class JobContexts {
   }
 
   Setting forJob(long through) {
-    if (applying.get() && unpublishedThrough.get() == Long.MAX_VALUE) {
-      unpublishedThrough.set(parts.clock().read());
-    }
     return new Setting(
         parts.id(),
         epoch,
@@ -67,8 +59,6 @@ final class JobContexts {
         parts.history(),
         rulings.snapshot(),
         remote,
-        handFixes.pairings(),
-        unpublishedThrough.get(),
         parts.readers().tables(parts.schema().tableCount()),
         parts.settings().sliceSteps(),
         applying.get(),

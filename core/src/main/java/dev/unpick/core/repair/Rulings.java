@@ -223,10 +223,6 @@ final class Rulings {
       }
     }
     Set<Long> takenBack = Set.copyOf(Objects.requireNonNullElse(given.takenBack(), List.of()));
-    boolean ends =
-        inForce.keySet().stream()
-            .anyMatch(
-                name -> others.of(name).inForce().size() > revocations.of(name).inForce().size());
     snapshot =
         new RulingSet(
             repair(),
@@ -238,7 +234,6 @@ final class Rulings {
             recoders,
             given.redo() == null ? List.of() : given.redo().repairs(),
             given.revokesToo() != null,
-            ends || !takenBack.isEmpty() || (given.redo() != null && given.redo().reinstates()),
             !lostAfter().isEmpty());
   }
 

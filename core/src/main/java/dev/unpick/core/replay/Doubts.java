@@ -1,7 +1,6 @@
 package dev.unpick.core.replay;
 
 import dev.unpick.model.Cells;
-import dev.unpick.model.history.Debt;
 import dev.unpick.model.history.Doubt;
 import dev.unpick.model.history.PastRuns;
 import dev.unpick.model.history.Reads;
@@ -61,10 +60,10 @@ final class Doubts {
             .refresh(hearing.withCitations(last.reads()))
             .plus(attempted)
             .plus(new Reads(existence, ranges, List.of(), List.of()));
-    return ask(cause, detail, last.withWrites(writes).withReads(input, reads), null);
+    return ask(cause, detail, last.withWrites(writes).withReads(input, reads));
   }
 
-  Revision ask(Doubt.Cause cause, String detail, Run results, @Nullable Debt debt) {
+  private Revision ask(Doubt.Cause cause, String detail, Run results) {
     long seen = Doubt.seenOf(results);
     boolean kept = ruled.keeps(seen);
     Reads reads = results.reads();
@@ -83,7 +82,7 @@ final class Doubts {
             : results.withReads(results.input(), reads);
     return hearing.revision(
         kept ? KeptWrites.kept(run) : run,
-        new Doubt(cause, subjectOf(cause, seen), detail, seen, kept, debt),
+        new Doubt(cause, subjectOf(cause, seen), detail, seen, kept),
         false);
   }
 

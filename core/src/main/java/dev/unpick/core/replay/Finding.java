@@ -1,8 +1,5 @@
 package dev.unpick.core.replay;
 
-import dev.unpick.core.history.Add;
-import dev.unpick.core.history.Fix;
-import dev.unpick.core.history.Heading;
 import dev.unpick.core.history.Listings;
 import dev.unpick.model.Position;
 import dev.unpick.model.Value;
@@ -32,22 +29,6 @@ public sealed interface Finding {
       List<Run.Effect> published,
       List<Run.Effect> drafted,
       boolean hadEffects)
-      implements Finding {}
-
-  /** An action whose published run made these adds is now cancelled, or is so no longer. */
-  record TakenBack(Position position, List<Add> adds, boolean cancelled) implements Finding {}
-
-  /**
-   * A fix by hand of just this amount would do what an action's draft does, or does so no longer.
-   */
-  record Adjusted(Position position, Fix fix, boolean owed) implements Finding {}
-
-  /**
-   * An action's changes to counters fare otherwise than in its last draft.
-   *
-   * @param affected the adds and debts of that draft
-   */
-  record Recounted(Position position, List<Add> affected, List<Add> debts, List<Heading> answered)
       implements Finding {}
 
   /** An action makes a call differently, newly, or no more. */

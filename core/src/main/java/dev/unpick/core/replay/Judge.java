@@ -2,7 +2,6 @@ package dev.unpick.core.replay;
 
 import dev.unpick.core.exec.Program;
 import dev.unpick.model.history.Action;
-import dev.unpick.model.history.Debt;
 import dev.unpick.model.history.Doubt;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.PastRuns;
@@ -29,7 +28,6 @@ final class Judge {
   private final Ruled ruled;
   private final Rework rework;
   private final DraftSource source;
-  private final Suspicion suspicion;
 
   Judge(Hearing hearing) {
     this.hearing = hearing;
@@ -42,16 +40,11 @@ final class Judge {
     ruled = hearing.ruled;
     rework = new Rework(hearing);
     source = hearing.source;
-    suspicion = new Suspicion(hearing);
   }
 
-  /**
-   * Null if the action stands as published. The earlier draft is returned if it still holds.
-   *
-   * @param paired what this repair takes back, and the action may have made up for
-   */
-  @Nullable Revision judge(@Nullable Revision drafted, @Nullable Debt paired) {
-    Revision outcome = weigh(drafted == null ? null : SideQuestions.plain(drafted), paired);
+  /** Null if the action stands as published. The earlier draft is returned if it still holds. */
+  @Nullable Revision judge(@Nullable Revision drafted) {
+    Revision outcome = weigh(drafted == null ? null : SideQuestions.plain(drafted));
     Revision standing = Objects.requireNonNullElse(outcome, published);
     Doubt doubt =
         standing.doubt() != null
@@ -65,11 +58,8 @@ final class Judge {
         : hearing.revision(published.run(), doubt, published.wouldSucceed());
   }
 
-  private @Nullable Revision weigh(@Nullable Revision drafted, @Nullable Debt paired) {
-    // A pairing is not among a draft's reads, so they cannot tell whether it still holds.
-    Revision replayed =
-        reconsider(Suspicion.isAskedIn(drafted) ? null : RestoredRows.plain(drafted));
-    Revision judged = suspicion.weigh(replayed, paired);
+  private @Nullable Revision weigh(@Nullable Revision drafted) {
+    Revision judged = reconsider(RestoredRows.plain(drafted));
     Revision outcome =
         judged == null
             ? null
@@ -100,7 +90,6 @@ final class Judge {
     }
     if (hasPublishedOrders() && !published.run().isCancelled()) {
       Trigger change = source.firstChange(published.run().reads());
-      change = change != null ? change : suspicion.ending();
       if (change == null
           && !keepsVoidRun()
           && !hasItsCodeBack()
@@ -111,10 +100,7 @@ final class Judge {
       hearing.trigger = Objects.requireNonNullElse(change, hearing.trigger);
     }
     String input = ruled.input(offered);
-    Revision kept =
-        (hearing.isRecoded() || suspicion.ending() != null)
-            ? null
-            : new Doubts(hearing).keptAsShown(input);
+    Revision kept = hearing.isRecoded() ? null : new Doubts(hearing).keptAsShown(input);
     if (kept != null) {
       return kept;
     }

@@ -1,7 +1,6 @@
 package dev.unpick.core.replay;
 
 import dev.unpick.core.exec.Suspended;
-import dev.unpick.core.history.Add;
 import dev.unpick.core.history.Listings;
 import dev.unpick.core.history.Postings;
 import dev.unpick.model.Cells;
@@ -157,9 +156,7 @@ public final class KeyReplay {
     Revision revision;
     RevisionEntry.Waiting waiting = null;
     try {
-      revision =
-          new Judge(new Hearing(view, lineage.past(), offered, source))
-              .judge(reusable, setting.pairings().get(position));
+      revision = new Judge(new Hearing(view, lineage.past(), offered, source)).judge(reusable);
       if (lineage.comesFromElsewhere()) {
         revision =
             Objects.requireNonNullElse(revision, lineage.past().standing())
@@ -207,7 +204,6 @@ public final class KeyReplay {
         bench.spend(before.outputChars() + run.outputChars() + (long) CALL_BYTES * calls);
       }
       spread.calls(action, before, run);
-      recount(stored, old == null ? null : was, revision);
       spread.orders(stored, revision);
     }
     var next =
@@ -229,37 +225,6 @@ public final class KeyReplay {
     spread.cells(position, told, footprint.steps, moved);
     spread.pass(visit.cursors(), position, source, run);
     bench.visits.judged(position, waiting == null);
-  }
-
-  /** Tells of the changes to counters that one draft takes back, and another did not. */
-  private void recount(Revised stored, @Nullable Revision was, @Nullable Revision now) {
-    Position position = stored.action().position();
-    List<Add> adds =
-        takesBack(was) == takesBack(now) ? List.of() : Add.withInserts(stored.current());
-    Recount.adjustments(stored, was)
-        .forEach(fix -> bench.findings.add(new Finding.Adjusted(position, fix, false)));
-    if (!adds.isEmpty()) {
-      bench.findings.add(new Finding.TakenBack(position, adds, takesBack(now)));
-    }
-    Recount.adjustments(stored, now)
-        .forEach(fix -> bench.findings.add(new Finding.Adjusted(position, fix, true)));
-    if (Recount.counts(stored.action().run(), setting.schema())) {
-      Recount before = Recount.of(stored, was, setting.schema());
-      Recount after = Recount.of(stored, now, setting.schema());
-      if (!before.equals(after)) {
-        var affected = new ArrayList<>(before.fates().keySet());
-        affected.addAll(before.debts());
-        bench.findings.add(
-            new Finding.Recounted(position, affected, after.debts(), after.answered()));
-      }
-    }
-  }
-
-  /** Whoever undoes an action by a decision has seen what it did, so that does not count. */
-  private static boolean takesBack(@Nullable Revision revision) {
-    return revision != null
-        && revision.run().isCancelled()
-        && !revision.verdicts().sum().isCancelledKnowingly();
   }
 
   /** An earlier release has published it, so a change that is told again cannot move it. */

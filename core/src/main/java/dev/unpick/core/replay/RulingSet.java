@@ -23,7 +23,6 @@ import java.util.stream.Stream;
  * @param recoders the repairs whose patches it makes or ends. It is only asked too
  * @param redone in a redo, the repairs whose rulings it applies as one, in their order
  * @param revokesToo either is because it revokes an author, so it may change more than they did
- * @param bringsBack it ends a revocation or takes a repair back
  * @param checksLosses it has no rulings, and checks the reads of what a resume or a restore has
  *     lost
  */
@@ -37,7 +36,6 @@ public record RulingSet(
     Set<Long> recoders,
     List<Directive.Redone> redone,
     boolean revokesToo,
-    boolean bringsBack,
     boolean checksLosses) {
   /** Their tag in the epoch's space. There may be a million, so they are not held in memory. */
   public static final char VERDICTS = 'v';

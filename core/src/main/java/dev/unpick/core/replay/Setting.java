@@ -5,18 +5,13 @@ import dev.unpick.core.exec.Executor;
 import dev.unpick.core.history.History;
 import dev.unpick.core.history.Schema;
 import dev.unpick.model.Catalog;
-import dev.unpick.model.Position;
-import dev.unpick.model.history.Debt;
 import java.util.BitSet;
-import java.util.Map;
 
 /**
  * What a job knows of its partition and its epoch. None of it changes while the job runs, but for
- * the remote values and the pairings.
+ * the remote values.
  *
  * @param through the store has every action up to this clock value
- * @param pairings by action, what is taken back that it may have made up for
- * @param unpublishedThrough the actions up to this clock value ran before anything was published
  * @param readTables by table, whether another action may hold a read of it, and so be owed notices
  * @param alone whether the epoch is ending without other partitions, so that no answer will come
  * @param inherited whether an earlier release has published half of the epoch
@@ -35,8 +30,6 @@ public record Setting(
     History history,
     RulingSet rulings,
     RemoteValues remote,
-    Map<Position, Debt> pairings,
-    long unpublishedThrough,
     BitSet readTables,
     int sliceSteps,
     boolean applying,

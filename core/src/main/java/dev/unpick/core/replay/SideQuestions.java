@@ -2,6 +2,7 @@ package dev.unpick.core.replay;
 
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Doubt;
+import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Ruled;
 import dev.unpick.model.history.Ruling;
@@ -24,9 +25,29 @@ final class SideQuestions {
   /** The question about an action with a run, if one is due. */
   static @Nullable Doubt question(Hearing hearing, Run run) {
     Doubt slip = slip(hearing.action, run, hearing.ruled, hearing.setting);
-    return slip != null || run.isCancelled()
-        ? slip
-        : lostRun(hearing.orders.after(), hearing.ruled);
+    if (slip != null || run.isCancelled()) {
+      return slip;
+    }
+    Doubt lost = lostRun(hearing.orders.after(), hearing.ruled);
+    return lost != null ? lost : fixByHand(hearing.stored, hearing.ruled);
+  }
+
+  /** Only release 0.4.0 began such a question. It outlasts replays, and so does a keep of it. */
+  private static @Nullable Doubt fixByHand(Revised stored, Ruled ruled) {
+    Doubt asked = null;
+    boolean kept = false;
+    for (Revision revision : stored.revisions()) {
+      Doubt doubt = revision.doubt();
+      if (doubt != null && doubt.cause() == Doubt.Cause.FIXED_BY_HAND && !revision.isDormant()) {
+        asked = doubt;
+        kept |= ruled.keeps(doubt.seen());
+      } else if (doubt == null && !revision.run().isCancelled()) {
+        asked = null;
+      }
+    }
+    return asked == null
+        ? null
+        : new Doubt(asked.cause(), asked.subject(), asked.detail(), asked.seen(), kept);
   }
 
   /** Nothing but two clocks could say whether it came after the order to revoke its principal. */

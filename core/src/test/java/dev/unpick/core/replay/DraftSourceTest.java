@@ -19,7 +19,6 @@ import dev.unpick.model.store.MemoryStore;
 import dev.unpick.sdk.Service;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** The partition's thread takes a notice while a worker is in the middle of one judgement. */
@@ -107,8 +106,6 @@ final class DraftSourceTest {
             parts.history(),
             null,
             remote,
-            Map.of(),
-            0,
             new BitSet(),
             1,
             true,

@@ -89,8 +89,6 @@ final class KeyReplayTest {
         parts.history(),
         null,
         new RemoteValues(),
-        Map.of(),
-        0,
         new BitSet(),
         1,
         true,

@@ -30,7 +30,6 @@ final class Judge {
   private final Rulings rulings;
   private final Deployed deployed;
   private final boolean thorough;
-  private final HandFixes handFixes;
   private final RestoredRows restoredRows;
 
   /** By partition and key, where a thorough replay has met a revised action. */
@@ -42,7 +41,6 @@ final class Judge {
     this.deployed = deployed;
     this.thorough = thorough;
     restoredRows = new RestoredRows(world, rulings, deployed);
-    handFixes = new HandFixes(world, rulings, deployed);
   }
 
   /** Call it once for each action, in the order of its partition. */
@@ -68,30 +66,8 @@ final class Judge {
   private Judgement weigh(Subject subject) {
 
     Judgement replayed = replay(isRecodedSince(subject) ? withoutChange(subject) : subject);
-    boolean suspected = handFixes.isSuspected(subject, replayed.run());
-    Orders.Standing orders = orders(subject);
-    if (suspected && replayed.run().isCancelled()) {
-      return new Judgement(replayed.run(), Cause.FIXED_BY_HAND, true, false, false);
-    }
-    if (suspected && replayed.cause() == null) {
-      boolean kept = isKeptAgain(subject, Cause.FIXED_BY_HAND, replayed.run());
-      return new Judgement(replayed.run(), Cause.FIXED_BY_HAND, kept, false, false);
-    }
-    Revision shown = subject.earlier().standing();
-    boolean amendedToo =
-        orders.isReplaced() && replayed.cause() == null && !replayed.run().isCancelled();
-    if ((replayed.cause() == Cause.HANDLER_MISSING
-            || replayed.cause() == Cause.FACT_CHANGED
-            || amendedToo)
-        && !isRecoded(subject)
-        && shown.doubt() != null
-        && shown.doubt().cause() == Cause.FIXED_BY_HAND
-        && isKept(subject, shown, replayed.run().input())) {
-      // Keeping what was shown takes no replay, but where there is one it must agree.
-      return new Judgement(
-          amendedToo ? replayed.run() : shown.run(), Cause.FIXED_BY_HAND, true, false, false);
-    }
-    return replayed.cause() == null ? restoredRows.weigh(subject, replayed) : replayed;
+    Judgement right = replayed.cause() == null ? restoredRows.weigh(subject, replayed) : replayed;
+    return EarlierFixes.weigh(subject, orders(subject), right);
   }
 
   private Patches.Naming patches(Subject subject) {

@@ -37,9 +37,6 @@ final class Rulings {
   /** The repairs that are stopped and taken back. They count as never ordered. */
   private final Set<Long> stopped = new HashSet<>();
 
-  /** The repairs that reinstate somebody, or take another back. */
-  private final Set<Long> bringingBack = new HashSet<>();
-
   private long last;
   private long lastOrderedMicros;
   private final Catalog catalog;
@@ -81,11 +78,6 @@ final class Rulings {
 
   private void add(RepairView repair) {
     verdicts.add(repair, ordersOf.apply(repair));
-    if (verdicts.voidsAll(repair.id())
-        || !verdicts.disownedBy(repair.id()).isEmpty()
-        || repair.rulings().stream().anyMatch(Ruling.Reinstate.class::isInstance)) {
-      bringingBack.add(repair.id());
-    }
     long horizon = repair.expiredBeforeMicros();
     for (Ruling ruling : repair.rulings()) {
       switch (ruling) {
@@ -217,10 +209,6 @@ final class Rulings {
         .mapToLong(this::order)
         .min()
         .orElse(Long.MAX_VALUE);
-  }
-
-  boolean bringsBack(long repair) {
-    return bringingBack.contains(repair);
   }
 
   /** Whether an action surely ran before the last repair was ordered, however clocks differ. */

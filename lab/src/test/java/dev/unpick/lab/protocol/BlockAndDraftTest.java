@@ -198,7 +198,7 @@ final class BlockAndDraftTest extends ThreeDepots {
     assertThat(unpick.decisions())
         .filteredOn(decision -> decision.doubt().cause() == Doubt.Cause.NOW_REJECTED)
         .hasSize(50);
-    assertThat(unpick.decisions()).as("with the counter's one about a fix by hand").hasSize(51);
+    assertThat(unpick.decisions()).hasSize(50);
     assertThat(executions(repair)).isEqualTo(50);
   }
 

@@ -12,20 +12,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Guards are skipped by their margins, so the edges of those margins get tests of their own. */
 class GuardTest extends ThreeDepots {
-  /**
-   * The first take after a bad add is asked about as a fix by hand, so it must not be a guard's.
-   */
-  private void takeTheCountersQuestion() {
-    ann.call(north.restock, amount(-7));
-    ann.call(north.restock, amount(7));
-  }
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 1023, 1024, 1025, (1 << 20) - 1, 1 << 20, 1L << 40})
   void exactlyTheGuardsWithinReachOfABadAddFlip(long bad) {
     ann.call(north.restock, amount(10));
     bot.call(north.restock, amount(bad));
-    takeTheCountersQuestion();
     Reply.Done covered = ann.call(north.take, amount(10));
     Reply.Done uncovered = ann.call(north.take, amount(1));
 
@@ -43,7 +35,6 @@ class GuardTest extends ThreeDepots {
       agents.add("bot" + agent);
       unpick.as(agents.getLast()).call(north.restock, amount(1));
     }
-    takeTheCountersQuestion();
     Reply.Done taken = ann.call(north.take, amount(2));
 
     agents.subList(0, 8).forEach(unpick::revoke);

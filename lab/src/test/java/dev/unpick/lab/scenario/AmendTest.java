@@ -16,7 +16,6 @@ import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.view.Amendment;
 import dev.unpick.model.view.AmendmentOrder;
-import dev.unpick.testkit.Decision;
 import dev.unpick.testkit.Group;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -112,16 +111,6 @@ class AmendTest extends Scenario {
 
     assertThat(unpick.get(Office.BALANCE, "ann")).isEqualTo(12);
     assertThat(inbox("ann")).containsExactly("Pay 12");
-  }
-
-  @Test
-  void aFixByHandIsAskedAbout() {
-    ActionId wrong = a.call(Shop.TAKE, new Amount("tea", 30)).action();
-    ActionId fix = h.call(Shop.TAKE, new Amount("tea", -30)).action();
-
-    unpick.amend(Amendment.undo(wrong));
-
-    assertThat(unpick.decisions()).extracting(Decision::action).containsExactly(fix);
   }
 
   @Test

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.unpick.core.Settings;
 import dev.unpick.core.inspect.Viewer;
 import dev.unpick.model.Catalog;
-import dev.unpick.model.history.Doubt;
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.store.Archive;
 import dev.unpick.testkit.Group;
@@ -245,13 +244,7 @@ final class SetbackTest {
             each -> {
               Revision standing = each.standing();
               if (standing.awaitsDecision()) {
-                // Any of a counter's like adds may be the one that is asked about.
-                boolean anyAdd = standing.doubt().cause() == Doubt.Cause.FIXED_BY_HAND;
-                state.put(
-                    group
-                        + " asks about "
-                        + (anyAdd ? each.action().key() : each.action().position()),
-                    true);
+                state.put(group + " asks about " + each.action().position(), true);
               }
             });
       }

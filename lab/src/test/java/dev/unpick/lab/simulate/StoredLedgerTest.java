@@ -1,7 +1,6 @@
 package dev.unpick.lab.simulate;
 
 import static dev.unpick.lab.simulate.StoredLedger.OWED;
-import static dev.unpick.lab.simulate.StoredLedger.STOCK;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,7 +9,6 @@ import dev.unpick.core.inspect.Viewer;
 import dev.unpick.lab.oracle.Oracle;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
-import dev.unpick.model.history.Ruling;
 import dev.unpick.model.view.Decision;
 import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.DecisionGroup;
@@ -25,14 +23,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** What 0.3.0 recorded and never asked about is asked now. It wrote the {@link StoredLedger}. */
 class StoredLedgerTest {
   private static final long OPEN_PLAN = 2;
   private static final long APPROVED_REPAIR = 3;
-  private static final String FIXES = "fixed-by-hand:shop:move:shop.item.stock";
   private static final String CHARGES = "call-failed:billing:charge";
   private static final String REFUNDS = "call-failed:billing:refund";
 
@@ -49,30 +44,6 @@ class StoredLedgerTest {
     unpick.finish(repair(APPROVED_REPAIR));
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 7, 64})
-  void fixesByHandAreAskedAboutThroughFailovers(int sliceSteps) throws IOException {
-    upgrade(sliceSteps);
-    StoredLedger.move(unpick, "staff", 30, "a later delivery");
-    StoredLedger.move(unpick, "staff", 5, "a later fix");
-
-    RepairView repair = unpick.startRevoking("agent");
-    for (int millis = 1; millis < 100; millis *= 2) {
-      cluster.timeline().runFor(Duration.ofMillis(millis));
-      cluster.partitionOf("shop", "tea").restart();
-    }
-    unpick.finish(repair);
-
-    // The second is the counter's one question about amounts that match nothing.
-    assertThat(notes(FIXES)).containsExactly("first fix", "", "second fix", "a later fix");
-    unpick.decide(
-        unpick.decisions().stream()
-            .filter(each -> each.doubt().detail().contains("If so, undo it"))
-            .map(each -> each.undo())
-            .toArray(Ruling.Verdict[]::new));
-    assertThat(unpick.get(STOCK, "tea")).isEqualTo(100 + 3 * 30);
-  }
-
   @Test
   void aPlanThatWasOpenAsksToo() throws IOException {
     upgrade(8);
@@ -81,7 +52,6 @@ class StoredLedgerTest {
 
     unpick.apply(unpick.await(repair(OPEN_PLAN), RepairView.State.PLANNED));
 
-    assertThat(notes(FIXES)).containsExactly("first fix", "fix for the plan");
     assertNothingIsWrong();
   }
 

@@ -12,7 +12,6 @@ import dev.unpick.examples.tpcc.Schema.Warehouse;
 import dev.unpick.lab.oracle.Oracle;
 import dev.unpick.lab.oracle.Report;
 import dev.unpick.model.api.RepairView;
-import dev.unpick.model.history.Doubt;
 import dev.unpick.sdk.Field;
 import dev.unpick.testkit.Actor;
 import dev.unpick.testkit.Group;
@@ -48,7 +47,7 @@ class TpccRepairTest {
       stepBoth();
     }
 
-    repairUnderLoad(57);
+    repairUnderLoad();
   }
 
   /** Every later order of a district gets another number, and other orders get delivered. */
@@ -62,7 +61,7 @@ class TpccRepairTest {
       stepBoth();
     }
 
-    repairUnderLoad(73);
+    repairUnderLoad();
   }
 
   @Test
@@ -80,7 +79,7 @@ class TpccRepairTest {
     twin.step("clerk", false);
   }
 
-  private void repairUnderLoad(int questions) {
+  private void repairUnderLoad() {
     assertThat(damaged.column(Customer.BALANCE)).isNotEqualTo(twin.column(Customer.BALANCE));
     TestCluster unpick = damaged.unpick;
 
@@ -92,16 +91,7 @@ class TpccRepairTest {
     var stores = cluster.partitions().stream().map(Group::store).toList();
     Report report = Oracle.of(cluster.catalog(), stores, List.of(repair)).thoroughly().check();
     assertThat(report.errors()).as("%s", report).isZero();
-    // A payment that follows an overcharge may be its refund, so each such balance is asked about.
-    assertThat(unpick.decisions())
-        .allMatch(each -> each.doubt().cause() == Doubt.Cause.FIXED_BY_HAND)
-        .allMatch(each -> each.doubt().subject().equals(Customer.BALANCE.toString()))
-        .hasSize(questions)
-        .extracting(
-            each ->
-                Objects.requireNonNull(each.doubt().debt()).row()
-                    + each.doubt().detail().replaceAll("It added (-?).*", "$1"))
-        .doesNotHaveDuplicates();
+    assertThat(unpick.decisions()).isEmpty();
     assertThat(report.changedActions()).isGreaterThan(300);
     assertThat(damaged.brokenConditions()).isEmpty();
     for (Field<Long> field :

@@ -3,7 +3,6 @@ package dev.unpick.model.codec;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Position;
 import dev.unpick.model.history.Action;
-import dev.unpick.model.history.Debt;
 import dev.unpick.model.history.Doubt;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Revised;
@@ -25,7 +24,7 @@ public final class HistoryCodec {
   /** In place of the tag of a trigger. A reworked revision follows, and then the trigger. */
   private static final int REWORKED = 3;
 
-  /** In place of its cause, it marks a doubt about a fix by hand that is followed by its debt. */
+  /** In place of its cause, release 0.4.0 marked a guess at a fix by hand with this. */
   private static final int DEBT = 127;
 
   private static final List<Doubt.Cause> CAUSES = List.of(Doubt.Cause.values());
@@ -187,15 +186,11 @@ public final class HistoryCodec {
   }
 
   private static void writeDoubt(Encoder out, Doubt doubt) {
-    Debt debt = doubt.debt();
-    out.number(debt == null ? CAUSES.indexOf(doubt.cause()) : DEBT)
+    out.number(CAUSES.indexOf(doubt.cause()))
         .text(doubt.subject())
         .text(doubt.detail())
         .fixed(doubt.seen())
         .flag(doubt.kept());
-    if (debt != null) {
-      out.row(debt.row()).number(debt.cell()).position(debt.at()).flag(debt.exact());
-    }
   }
 
   private static Doubt readDoubt(Decoder in) {
@@ -203,13 +198,21 @@ public final class HistoryCodec {
     if (tag != DEBT && (tag < 0 || tag >= CAUSES.size())) {
       throw Decoder.unknown("cause", tag);
     }
-    return new Doubt(
-        tag == DEBT ? Doubt.Cause.FIXED_BY_HAND : CAUSES.get(tag),
-        in.text(),
-        in.text(),
-        in.fixed(),
-        in.flag(),
-        tag == DEBT ? new Debt(in.row(), in.count(), in.position(), in.flag()) : null);
+    var doubt =
+        new Doubt(
+            tag == DEBT ? Doubt.Cause.FIXED_BY_HAND : CAUSES.get(tag),
+            in.text(),
+            in.text(),
+            in.fixed(),
+            in.flag());
+    if (tag == DEBT) {
+      // What the guess rested on, which nothing reads.
+      in.row();
+      in.count();
+      in.position();
+      in.flag();
+    }
+    return doubt;
   }
 
   private static Trigger readTrigger(Decoder in, int tag) {

@@ -4,7 +4,6 @@ import dev.unpick.model.Hashes;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.codec.RunCodec;
 import java.nio.charset.StandardCharsets;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Why an action could not be replayed safely, and keeps its recorded results.
@@ -13,13 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param detail a sentence for the decider, such as the handler's reason for rejecting it
  * @param seen a hash of the replay's input and reads; a decision to keep holds only for these
  * @param kept whether somebody has decided to keep it
- * @param debt behind a question about a fix by hand, unless that is from before release 0.4.0
  */
-public record Doubt(
-    Cause cause, String subject, String detail, long seen, boolean kept, @Nullable Debt debt) {
-  public Doubt(Cause cause, String subject, String detail, long seen, boolean kept) {
-    this(cause, subject, detail, seen, kept, null);
-  }
+public record Doubt(Cause cause, String subject, String detail, long seen, boolean kept) {
 
   /** The only reasons for which an action waits for a person, in the order that they are tried. */
   public enum Cause {
@@ -37,7 +31,7 @@ public record Doubt(
     NOW_REJECTED,
     /** It would now throw. */
     NOW_THROWS,
-    /** Its add may have made up for what is now taken back. Its replay's results count. */
+    /** Release 0.4.0 took its add for a fix by hand. Its replay's results count. */
     FIXED_BY_HAND,
     /**
      * It brings back a row from before its table gained a field. Its replay's results count too.
@@ -63,7 +57,7 @@ public record Doubt(
   }
 
   public Doubt onceKept() {
-    return new Doubt(cause, subject, detail, seen, true, debt);
+    return new Doubt(cause, subject, detail, seen, true);
   }
 
   /** The results count too: a keep must not cover others than those that the decider saw. */

@@ -65,11 +65,6 @@ public record Ruled(
     return undo != null || "".equals(answer);
   }
 
-  /** Whether it is cancelled by somebody who had been shown what it did, or with its effect. */
-  public boolean isCancelledKnowingly() {
-    return undo == null ? isCancelled() : undo.seen() == 0;
-  }
-
   /** Whether somebody vouches for its input. */
   public boolean isReplaced() {
     return !edits.isEmpty() || (answer != null && !answer.isEmpty());

@@ -232,7 +232,7 @@ final class OrdersAddUpTest {
   }
 
   @Test
-  void aQuestionKeepsTheReplayBehindAnEarlierOne() {
+  void aQuestionKeepsAnEarlierReplay() {
 
     depot.cap("owner", 1);
     depot.cap("lax", 5000);
@@ -240,8 +240,6 @@ final class OrdersAddUpTest {
     unpick.as("bot").call(Depot.BUY, new Depot.Purchase("ann", -2));
     unpick.as("till").call(Depot.BUY, new Depot.Purchase("ann", 2));
     unpick.revoke("bot");
-    assertThat(depot.asked()).containsExactly("fixed-by-hand");
-    depot.decide("keep");
 
     unpick.revoke("lax");
 
