@@ -2,6 +2,7 @@ package dev.unpick.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.core.Settings;
 import dev.unpick.core.inspect.Viewer;
 import dev.unpick.core.state.Staging;
@@ -11,6 +12,7 @@ import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Archive;
@@ -28,6 +30,7 @@ import dev.unpick.sdk.Table;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongFunction;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -87,6 +90,10 @@ final class LostRepairTest {
     Store store = shop.coordinator.store();
     var older = new Staging(store, 1, 16);
     older.put(Spaces.META, new byte[] {'F'}, Codec.NUMBER.encode(2L));
+    var json = Codec.json(ObjectNode.class);
+    ObjectNode repair = json.decode(Objects.requireNonNull(store.get(Spaces.REPAIRS, Keys.of(1))));
+    repair.set("epoch", repair.remove("attempt").get("epoch"));
+    older.put(Spaces.REPAIRS, Keys.of(1), json.encode(repair));
     store
         .scan(Spaces.CONTROL, new byte[] {'D'}, new byte[] {'E'}, 10)
         .forEach(entry -> older.put(Spaces.CONTROL, entry.key(), null));

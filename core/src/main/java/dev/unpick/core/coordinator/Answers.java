@@ -52,7 +52,7 @@ final class Answers {
       kept.removeIf(
           each ->
               each.repair == repair.id
-                  || (!docket.books().open.contains(each.repair)
+                  || (!docket.is(each.repair, Phase::isOpen)
                       && placeIfDone(each.repair, places) < Math.max(1, lastDone)));
       kept.add(new Given(repair.id, order));
       orders.put(verdict.action(), kept);
@@ -71,7 +71,7 @@ final class Answers {
           answered = command.plan() != null && other.order >= basis.planOrders();
         } else {
           answered =
-              docket.books().approved.contains(other.repair)
+              docket.is(other.repair, Phase::isApproved)
                   || (command.plan() == null && isDoneAfter(other.repair, asker, places));
         }
         if (answered) {
@@ -104,7 +104,7 @@ final class Answers {
         id,
         _ -> {
           Repair repair = docket.find(id);
-          return repair == null || repair.doneMicros == 0 ? 0 : repair.order;
+          return repair == null || !repair.phase().isPublished() ? 0 : repair.order;
         });
   }
 }

@@ -5,11 +5,13 @@ import dev.unpick.core.control.Directive;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** The coordinator's stored state, apart from the repairs themselves. */
 @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
 final class Books {
   long lastRepair;
+  long lastApproval;
   long lastOrder;
   long lastEpoch;
   long lastDone;
@@ -17,17 +19,8 @@ final class Books {
   long settled;
   long horizon;
 
-  /** The repairs that are neither done nor discarded, oldest first. */
-  List<Long> open = new ArrayList<>();
-
-  /** The approved ones among them. The first is being applied, or is next. */
-  List<Long> approved = new ArrayList<>();
-
-  /** The repairs whose outside effects wait, for a higher limit or to be taken back. */
-  List<Long> withheld = new ArrayList<>();
-
-  /** Finished repairs whose effects were withheld, and have not all been answered since. */
-  List<Long> resumed = new ArrayList<>();
+  /** An index of the {@linkplain Repair#isActive active} repairs, which a new leader loads. */
+  TreeSet<Long> active = new TreeSet<>();
 
   /** The repairs whose corrections wait for results that are slow to come. */
   List<Long> awaitingResults = new ArrayList<>();
@@ -42,9 +35,4 @@ final class Books {
 
   /** By partition, see {@link Directive#nettingLostThrough}. */
   TreeMap<Integer, Long> nettingLostThrough = new TreeMap<>();
-
-  Directive.Standing standing(long blockVersion) {
-    return new Directive.Standing(
-        blockVersion, lastEpoch, lastDone, released, horizon, List.copyOf(open));
-  }
 }

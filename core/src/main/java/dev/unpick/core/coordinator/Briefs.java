@@ -137,7 +137,10 @@ final class Briefs {
   }
 
   private Directive.@Nullable Probe probeOf(int partition) {
-    Repair after = repair.probesAfter == 0 ? null : docket.findOrThrow(repair.probesAfter);
+    Repair after =
+        repair.kind == Repair.Kind.PROBE
+            ? docket.findOrThrow(Objects.requireNonNull(repair.follows))
+            : null;
     return after == null || after.redo == null || !after.redo.losses().containsKey(partition)
         ? null
         : new Directive.Probe(after.id, after.redo.losses().get(partition));

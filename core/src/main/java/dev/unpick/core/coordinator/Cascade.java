@@ -54,7 +54,7 @@ final class Cascade {
     lastClock = bounds.lastClock;
     spared = new HashSet<>(bounds.spared);
     room = Math.clamp(Orders.MAX_RULINGS - plan.verdicts(), 0, MOST_PER_ROUND);
-    epoch = plan.epoch;
+    epoch = plan.epoch();
     round = plan.rulings.size();
     selection = new Query.Selection(new Query.Repair(plan.id, true), group, null, null, null);
     String service = GroupKey.parse(group).service();
@@ -67,7 +67,7 @@ final class Cascade {
 
   /** Whether the plan is still the draft that this round is about. */
   boolean isAbout(Repair plan) {
-    return plan.epoch == epoch && plan.rulings.size() == round;
+    return plan.attempt != null && plan.epoch() == epoch && plan.rulings.size() == round;
   }
 
   /** Returns whether every partition has answered. */

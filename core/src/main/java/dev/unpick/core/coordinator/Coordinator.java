@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The coordinator's leader. It is on no live write's path. */
 public final class Coordinator implements Machine {
@@ -45,6 +46,7 @@ public final class Coordinator implements Machine {
   private final Post post = new Post(Catalog.COORDINATOR);
   private final Depot depot = new Depot(post);
   private final Docket docket;
+  private final Scheduler scheduler;
   private final Register<Long> losingEpoch;
   private final Reports reports;
   private final Moments moments;
@@ -70,6 +72,7 @@ public final class Coordinator implements Machine {
     this.catalog = catalog;
     staging = new Staging(store, term, settings.cacheEntries());
     docket = new Docket(staging);
+    scheduler = new Scheduler(staging, docket);
     losingEpoch = staging.register(Spaces.CONTROL, 'S', Codec.NUMBER, 0L);
     trail = new AuditTrail(staging);
     reports = new Reports(staging, catalog);
@@ -104,7 +107,7 @@ public final class Coordinator implements Machine {
             case Control control -> execute(control, now);
             case AuditCommand audit -> trail.submit(audit, now);
             case Query.ShowRepairWaits query ->
-                new Waits(catalog, docket, courses).answer(query, now);
+                new Waits(catalog, docket, this::courseOf).answer(query, now);
             case Query.ShowStanding query -> new Query.Stands(docket.standing(query.principal()));
             case Command.Vouch vouch -> vouch.answer(docket.revocations().current()::isBlocked);
             default -> Reply.refuse(Problem.BAD_REQUEST, "That is a command for a partition");
@@ -136,23 +139,22 @@ public final class Coordinator implements Machine {
         repairs.stream().map(repair -> view(repair, shownRulings(repair, control), now)).toList());
   }
 
-  private RepairView.State stateOf(Repair repair) {
-    if (repair.discarded) {
-      return RepairView.State.DISCARDED;
-    }
-    if (repair.stopped) {
-      return docket.isWithheld(repair) ? RepairView.State.STOPPING : RepairView.State.STOPPED;
-    }
-    if (!docket.isOpen(repair) && !docket.isWithheld(repair) && redos.isUnderway(repair)) {
-      return RepairView.State.APPLYING;
-    }
-    if (!docket.isOpen(repair)) {
-      return docket.isWithheld(repair) ? RepairView.State.NEEDS_APPROVAL : RepairView.State.DONE;
-    }
-    Course course = courses.get(repair.epoch);
-    return course == null || (repair.order == 0 && docket.isApproved(repair))
-        ? RepairView.State.WAITING
-        : course.state();
+  private @Nullable Course courseOf(Repair repair) {
+    return repair.attempt == null ? null : courses.get(repair.epoch());
+  }
+
+  /** What operators are told of a phase. */
+  private RepairView.State shown(Repair repair) {
+    Course course = courseOf(repair);
+    return switch (repair.phase()) {
+      case PLAN, STARTING, PUBLISHING -> course == null ? RepairView.State.WAITING : course.state();
+      case QUEUED -> RepairView.State.WAITING;
+      case WITHHELD -> RepairView.State.NEEDS_APPROVAL;
+      case DONE -> redos.isUnderway(repair) ? RepairView.State.APPLYING : RepairView.State.DONE;
+      case DISCARDED -> RepairView.State.DISCARDED;
+      case STOPPING, TAKING_BACK -> RepairView.State.STOPPING;
+      case STOPPED -> RepairView.State.STOPPED;
+    };
   }
 
   private List<Ruling> shownRulings(Repair repair, Control control) {
@@ -164,7 +166,7 @@ public final class Coordinator implements Machine {
   }
 
   private RepairView view(Repair repair, List<Ruling> rulings, long now) {
-    Course course = courses.get(repair.epoch);
+    Course course = courseOf(repair);
     var holdups = new ArrayList<RepairView.Holdup>();
     if (course != null) {
       course
@@ -175,7 +177,7 @@ public final class Coordinator implements Machine {
     }
     return new RepairView(
         repair.id,
-        stateOf(repair),
+        shown(repair),
         rulings,
         List.copyOf(repair.orders),
         repair.order,
@@ -193,16 +195,14 @@ public final class Coordinator implements Machine {
   }
 
   private boolean isSettled(Repair repair) {
-    Books books = docket.books();
-    return repair.doneMicros != 0
-        && repair.epoch <= books.settled
-        && !docket.isWithheld(repair)
-        && !redos.isUnderway(repair)
-        && !books.resumed.contains(repair.id);
+    return repair.phase().isPublished()
+        && !repair.isActive()
+        && (repair.attempt == null || repair.epoch() <= docket.books().settled)
+        && !redos.isUnderway(repair);
   }
 
   private List<RepairView.Share> sharesOf(Repair repair) {
-    Course course = courses.get(repair.epoch);
+    Course course = courseOf(repair);
     return course == null ? List.copyOf(repair.shares) : course.shares();
   }
 
@@ -271,20 +271,20 @@ public final class Coordinator implements Machine {
         repair.blockedMicros = now;
         docket.save(repair);
       }
-      Course course = courses.get(repair.epoch);
+      Course course = courseOf(repair);
       if (course != null) {
         advance(repair, course, now);
       }
     }
     redos.release();
     settleResumed();
-    docket.timePlans(plan -> stateOf(plan) == RepairView.State.PLANNED, now);
+    scheduler.timePlans(plan -> shown(plan) == RepairView.State.PLANNED, now);
     upkeep.run(now);
     schedule();
     reports.save(now);
     moments.tick(now);
     reports.enlist();
-    director.direct(docket.books(), docket.revocations(), courses.values(), now);
+    director.direct(docket, courses.values(), now);
     if (courses.isEmpty()) {
       depot.clear();
     } else {
@@ -294,15 +294,14 @@ public final class Coordinator implements Machine {
 
   private void advance(Repair repair, Course course, long now) {
     boolean published = course.advance(now);
-    if (repair.unpublished && course.hasIssuedFrontier()) {
-      repair.unpublished = false;
-      docket.save(repair);
+    if (published || course.hasIssuedFrontier()) {
+      docket.frontierIssued(repair);
     }
-    if (course.isOverLimit()) {
-      docket.withhold(repair);
-    } else if (published && !repair.stopped) {
+    if (course.needsApproval() && repair.hold == Repair.Hold.NONE) {
+      docket.hold(repair, Repair.Hold.OVER_LIMIT);
+    } else if (published && !course.needsApproval()) {
       // Only now is the count whole: a new leader's starts from nothing.
-      docket.release(repair);
+      docket.hold(repair, Repair.Hold.NONE);
     }
     if (!repair.cascades.isEmpty() && course.hasCaughtUp()) {
       followCascade(repair, now);
@@ -312,7 +311,7 @@ public final class Coordinator implements Machine {
       redos.noteDone(repair);
       reversals.finish(repair, course.shares(), now);
       redos.follow(repair, now);
-    } else if (repair.probesAfter != 0 && course.hasCaughtUp()) {
+    } else if (repair.kind == Repair.Kind.PROBE && course.hasCaughtUp()) {
       docket.discard(repair);
     }
   }
@@ -334,27 +333,28 @@ public final class Coordinator implements Machine {
   }
 
   private void settleResumed() {
-    Books books = docket.books();
-    if (!books.resumed.isEmpty()
+    List<Repair> lifted = docket.active(repair -> repair.hold == Repair.Hold.LIFTED);
+    List<Long> withheld = docket.withheld();
+    if (!lifted.isEmpty()
         && docket.applying() == null
         && reports.all(
             report ->
-                report.lastDone() == books.lastDone
-                    && report.withheld().equals(books.withheld)
+                report.lastDone() == docket.books().lastDone
+                    && report.withheld().equals(withheld)
                     && report.unanswered() == 0
                     && report.followUps().isEmpty())) {
-      docket.amend().resumed.clear();
+      lifted.forEach(repair -> docket.hold(repair, Repair.Hold.NONE));
     }
   }
 
   private void schedule() {
-    docket.schedule();
+    scheduler.run();
     var epochs = new HashSet<Long>();
     for (Repair repair : docket.open()) {
-      if (repair.epoch != 0) {
-        epochs.add(repair.epoch);
+      if (repair.attempt != null) {
+        epochs.add(repair.epoch());
         courses.computeIfAbsent(
-            repair.epoch, _ -> new Course(repair, docket, reports, losingEpoch));
+            repair.epoch(), _ -> new Course(repair, docket, reports, losingEpoch));
       }
     }
     courses.keySet().retainAll(epochs);

@@ -37,14 +37,14 @@ final class Course {
 
   Course(Repair repair, Docket docket, Reports reports, Register<Long> losingEpoch) {
     this.losingEpoch = losingEpoch;
-    fenceWidth = new FenceWidth(losingEpoch.get() == repair.epoch);
+    fenceWidth = new FenceWidth(losingEpoch.get() == repair.epoch());
     this.repair = repair;
     briefs = new Briefs(repair, docket);
     this.reports = reports;
   }
 
   private boolean isApplying() {
-    return repair.order != 0;
+    return repair.phase().isApplying();
   }
 
   /** Returns whether the repair is done. */
@@ -66,7 +66,7 @@ final class Course {
     // Every draft below the frontier is in these same reports, so the directive that lets an effect
     // past the limit be published also withholds it.
     overLimit =
-        repair.overLimit
+        repair.hold == Repair.Hold.UNCOUNTED
             || (repair.outsideLimit != null && outsideCount(shares()) > repair.outsideLimit);
     repair.fences = Math.max(repair.fences, Math.clamp(fences(), 0, Integer.MAX_VALUE));
     if (position.equals(Position.END)) {
@@ -79,8 +79,8 @@ final class Course {
             .anyMatch(partition -> reports.isSilent(partition, now));
     boolean old = position.clock() < repair.createdMicros;
     fenceWidth.observe(issued.clock(), futile, old, now);
-    if (fenceWidth.isLosing() != (losingEpoch.get() == repair.epoch)) {
-      losingEpoch.set(fenceWidth.isLosing() ? repair.epoch : 0);
+    if (fenceWidth.isLosing() != (losingEpoch.get() == repair.epoch())) {
+      losingEpoch.set(fenceWidth.isLosing() ? repair.epoch() : 0);
     }
     return false;
   }
@@ -89,7 +89,7 @@ final class Course {
     long sum = 0;
     for (int partition : reports.partitions()) {
       Report report = reports.of(partition);
-      Report.Progress progress = reports.of(partition, repair.epoch);
+      Report.Progress progress = reports.of(partition, repair.epoch());
       sum += report != null && progress != null && progress.applying() ? report.fences() : 0;
     }
     return sum;
@@ -108,7 +108,8 @@ final class Course {
     return repair.redo != null;
   }
 
-  boolean isOverLimit() {
+  /** The one test of whether an open repair's outside effects must wait for a person. */
+  boolean needsApproval() {
     return overLimit;
   }
 
@@ -123,9 +124,9 @@ final class Course {
   List<RepairView.Share> shares() {
     var shares = new ArrayList<RepairView.Share>();
     for (int partition : reports.partitions()) {
-      Report.Progress progress = reports.of(partition, repair.epoch);
+      Report.Progress progress = reports.of(partition, repair.epoch());
       if (progress != null) {
-        shares.add(new RepairView.Share(partition, repair.epoch, progress.tally()));
+        shares.add(new RepairView.Share(partition, repair.epoch(), progress.tally()));
       }
     }
     return shares;
@@ -158,15 +159,15 @@ final class Course {
   }
 
   Directive.Drive drive(int partition) {
-    Report.Progress progress = reports.of(partition, repair.epoch);
+    Report.Progress progress = reports.of(partition, repair.epoch());
     var reported = new TreeMap<Integer, Long>();
     for (int peer : progress == null ? Set.<Integer>of() : progress.sent().keySet()) {
-      Report.Progress receiver = reports.of(peer, repair.epoch);
+      Report.Progress receiver = reports.of(peer, repair.epoch());
       reported.put(peer, receiver == null ? 0 : receiver.received().getOrDefault(partition, 0L));
     }
     boolean briefed = progress != null && progress.rulings() == repair.briefed();
     return new Directive.Drive(
-        repair.epoch,
+        repair.epoch(),
         briefed ? null : briefs.after(partition, progress == null ? 0 : progress.rulings()),
         isApplying(),
         issued,

@@ -23,8 +23,11 @@ final class CourseOrders {
 
   Repair apply(Control.Apply command, long now) {
     Repair repair = docket.findOrThrow(command.repair());
-    require(!repair.discarded, Problem.CONFLICT, "Repair " + repair.id + " was discarded");
-    require(!repair.stopped, Problem.CONFLICT, "Repair " + repair.id + " was stopped");
+    require(
+        repair.phase() != Phase.DISCARDED,
+        Problem.CONFLICT,
+        "Repair " + repair.id + " was discarded");
+    require(!repair.phase().isStopped(), Problem.CONFLICT, "Repair " + repair.id + " was stopped");
     Integer seen = command.ordersSeen();
     require(
         seen == null
@@ -35,10 +38,10 @@ final class CourseOrders {
         "Plan " + repair.id + " has been added to since you read it. Read it again");
     Long limit = command.outsideLimit();
     require(
-        limit == null || (repair.takesBack == 0 && !repair.isAutomatic()),
+        limit == null || repair.kind == Repair.Kind.ORDERED,
         Problem.CONFLICT,
         "Repair " + repair.id + " completes another, and takes no limit");
-    if (limit != null && (docket.isOpen(repair) || docket.isWithheld(repair))) {
+    if (limit != null && (repair.phase().isOpen() || repair.isWithheld())) {
       long count = outsideCount.applyAsLong(repair);
       require(
           count <= limit,
@@ -49,7 +52,10 @@ final class CourseOrders {
   }
 
   Repair approve(Repair repair, @Nullable Long limit, Control.Author author, long now) {
-    require(repair.probesAfter == 0, Problem.CONFLICT, "Plan " + repair.id + " is only a probe");
+    require(
+        repair.kind != Repair.Kind.PROBE,
+        Problem.CONFLICT,
+        "Plan " + repair.id + " is only a probe");
     require(
         repair.cascades.isEmpty(),
         Problem.CONFLICT,
@@ -61,7 +67,7 @@ final class CourseOrders {
     for (Ruling.Reinstate reinstated : repair.rulingsOf(Ruling.Reinstate.class)) {
       long revoked = docket.stateOf(reinstated.principal()).lastRevokedBy();
       require(
-          revoked < repair.id || !docket.isOpen(repair) || docket.isApproved(repair),
+          revoked < repair.id || repair.phase() != Phase.PLAN,
           Problem.CONFLICT,
           "Repair "
               + revoked
@@ -69,26 +75,28 @@ final class CourseOrders {
               + reinstated.principal()
               + " since. Discard this plan, and reinstate again if you mean to");
     }
-    if (docket.isOpen(repair)
-        && (!docket.isApproved(repair) || !Objects.equals(limit, repair.outsideLimit))) {
-      repair.outsideLimit = limit;
-      repair.overLimit = false;
-      repair.record("apply", author, now);
-      docket.approve(repair);
-      docket.save(repair);
-    } else if (!docket.isOpen(repair) && docket.isWithheld(repair)) {
+    if (repair.phase() == Phase.PLAN
+        || repair.phase() == Phase.WITHHELD
+        || (repair.phase().isApproved() && !Objects.equals(limit, repair.outsideLimit))) {
       repair.outsideLimit = limit;
       repair.record("apply", author, now);
-      docket.release(repair);
+      switch (repair.phase()) {
+        case PLAN -> docket.approve(repair);
+        case WITHHELD -> docket.release(repair);
+        default -> {
+          repair.hold = repair.isWithheld() ? Repair.Hold.OVER_LIMIT : Repair.Hold.NONE;
+          docket.save(repair);
+        }
+      }
     }
     return repair;
   }
 
   Repair discard(Control.Discard command, long now) {
     Repair repair = docket.findOrThrow(command.repair());
-    if (!repair.discarded) {
+    if (repair.phase() != Phase.DISCARDED) {
       require(
-          !docket.isApproved(repair) && docket.isOpen(repair),
+          repair.phase() == Phase.PLAN,
           Problem.CONFLICT,
           "Repair " + repair.id + " has been approved, and cannot be discarded. Stop it instead");
       repair.record("discard", command.author(), now);
@@ -99,28 +107,26 @@ final class CourseOrders {
 
   Repair stop(Control.Stop command, long now) {
     Repair repair = docket.findOrThrow(command.repair());
-    if (repair.discarded || repair.stopped) {
+    if (repair.phase() == Phase.DISCARDED || repair.phase().isStopped()) {
       return repair;
     }
     require(
-        docket.isOpen(repair) || docket.isWithheld(repair),
+        repair.phase().isOpen() || repair.isWithheld(),
         Problem.CONFLICT,
         "Repair " + repair.id + " is done. Reinstate its agents, or reopen its decisions");
     require(
-        repair.takesBack == 0 && !repair.isAutomatic(),
+        repair.kind == Repair.Kind.ORDERED,
         Problem.CONFLICT,
         "Repair " + repair.id + " only completes another, and ends by itself");
 
     repair.record("stop", command.author(), now);
-    if (docket.isOpen(repair) && !repair.mayHavePublished()) {
-      docket.discard(repair);
-      return repair;
-    }
-    repair.stopped = true;
-    docket.withhold(repair);
-    docket.save(repair);
-    if (!docket.isOpen(repair)) {
-      reversals.takeBack(repair, now);
+    switch (repair.phase()) {
+      case PUBLISHING -> docket.move(repair, Phase.STOPPING);
+      case WITHHELD -> {
+        docket.move(repair, Phase.TAKING_BACK);
+        reversals.takeBack(repair, now);
+      }
+      default -> docket.discard(repair);
     }
     return repair;
   }
@@ -129,7 +135,7 @@ final class CourseOrders {
     Repair repair = docket.findOrThrow(command.repair());
 
     require(
-        repair.doneMicros != 0
+        repair.phase().isPublished()
             && !repair.isAutomatic()
             && repair.verdicts() > repair.lastingVerdicts(),
         Problem.CONFLICT,
@@ -137,12 +143,11 @@ final class CourseOrders {
             + repair.id
             + " has applied nobody's decision to keep or undo. A replacement cannot be taken"
             + " back, nor can a run");
-    Repair earlier = docket.find(repair.reopenedBy);
+    Phase earlier =
+        repair.reopenedBy == null ? null : docket.findOrThrow(repair.reopenedBy).phase();
     require(
-        !repair.stopped
-            && (earlier == null
-                || earlier.discarded
-                || (earlier.stopped && !docket.isWithheld(earlier))),
+        !repair.phase().isStopped()
+            && (earlier == null || earlier == Phase.DISCARDED || earlier == Phase.STOPPED),
         Problem.CONFLICT,
         "The decisions of repair " + repair.id + " have been taken back already");
     return reversals.reopen(repair, command.author(), now);

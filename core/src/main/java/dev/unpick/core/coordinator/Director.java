@@ -36,8 +36,11 @@ final class Director {
     this.reports = reports;
   }
 
-  void direct(Books books, RevocationLog revocations, Collection<Course> courses, long now) {
-    Directive.Standing standing = books.standing(revocations.version());
+  void direct(Docket docket, Collection<Course> courses, long now) {
+    Books books = docket.books();
+    RevocationLog revocations = docket.revocations();
+    List<Long> withheld = docket.withheld();
+    Directive.Standing standing = docket.summary();
     boolean redoing = courses.stream().anyMatch(Course::redoes);
     long furthestClock = reports.furthestClock();
     for (int partition : reports.partitions()) {
@@ -48,7 +51,7 @@ final class Director {
               && blocks
               && report.lastDone() == books.lastDone
               && report.released() == books.released
-              && report.withheld().equals(books.withheld)
+              && report.withheld().equals(withheld)
               && report.drafts().isEmpty();
       Lineage.Mandate mandate = vetting.mandateFor(partition);
       var directive =
@@ -61,7 +64,7 @@ final class Director {
               books.followUpsTaken.getOrDefault(partition, 0L),
               books.changedEffects,
               books.nettingLostThrough.getOrDefault(partition, 0L),
-              withheld(books, report, redoing),
+              withheld(withheld, report, redoing),
               List.copyOf(books.awaitingResults),
               courses.stream().map(course -> course.drive(partition)).toList());
       Last last = sent.get(partition);
@@ -80,10 +83,10 @@ final class Director {
   }
 
   /** A partition that went back may lack the take-back of a repair that has been released since. */
-  private static List<Long> withheld(Books books, @Nullable Report report, boolean redoing) {
+  private static List<Long> withheld(List<Long> own, @Nullable Report report, boolean redoing) {
     return redoing && report != null
-        ? Stream.concat(books.withheld.stream(), report.withheld().stream()).distinct().toList()
-        : List.copyOf(books.withheld);
+        ? Stream.concat(own.stream(), report.withheld().stream()).distinct().toList()
+        : own;
   }
 
   private static long lastChange(Directive directive) {

@@ -1,5 +1,6 @@
 package dev.unpick.core.coordinator;
 
+import dev.unpick.core.control.Directive;
 import dev.unpick.core.revocation.PrincipalState;
 import dev.unpick.core.revocation.RevocationLog;
 import dev.unpick.core.state.Register;
@@ -14,37 +15,38 @@ import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.view.Standing;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The repairs, and whose turn it is: one publishes at a time, and plans are drafted in between. */
+/** The stored repairs. Every change of phase goes through it. */
 final class Docket {
-  private static final int MAX_PLANS = 8;
 
   private final Register<Books> books;
-  private final Register<PlansTurn> plansTurn;
+
   private final Shelf<Long, Repair> stored;
   private final RevocationLog revocations;
   private final Verdicts verdicts;
   private final Reinstated reinstated;
   private final Deciders deciders;
-  private final Map<Long, Repair> open = new TreeMap<>();
+  private final Map<Long, Repair> active = new TreeMap<>();
 
   Docket(Staging staging) {
     books = staging.register(Spaces.META, 'B', Codec.json(Books.class), new Books());
-    plansTurn = staging.register(Spaces.META, 'P', Codec.json(PlansTurn.class), new PlansTurn());
+
     stored = staging.shelf(Spaces.REPAIRS, id -> Keys.of(id.longValue()), Repair.CODEC);
     revocations = new RevocationLog(staging);
     verdicts = new Verdicts(staging, id -> Objects.requireNonNull(find(id)));
     reinstated = new Reinstated(staging);
     deciders = new Deciders(staging);
-    books.get().open.forEach(id -> open.put(id, Objects.requireNonNull(stored.get(id))));
+    books.get().active.forEach(id -> active.put(id, Objects.requireNonNull(stored.get(id))));
   }
 
   /** To read. */
@@ -76,7 +78,7 @@ final class Docket {
 
   /** What a repair would do to the revocations, if it were done now. */
   RevocationDelta deltaOf(Repair repair) {
-    return new RevocationDelta(repair, isWithheld(repair), revocations.current(), reinstated);
+    return new RevocationDelta(repair, repair.isWithheld(), revocations.current(), reinstated);
   }
 
   PrincipalState stateOf(String principal) {
@@ -94,7 +96,7 @@ final class Docket {
   }
 
   @Nullable Repair find(long id) {
-    Repair repair = open.get(id);
+    Repair repair = active.get(id);
     return repair != null ? repair : stored.get(id);
   }
 
@@ -106,28 +108,77 @@ final class Docket {
     return repair;
   }
 
+  /** Oldest first, as are the other lists unless they say otherwise. */
+  List<Repair> active(Predicate<Repair> wanted) {
+    return active.values().stream().filter(wanted).toList();
+  }
+
   List<Repair> open() {
-    return List.copyOf(open.values());
+    return active(repair -> repair.phase().isOpen());
   }
 
-  boolean isOpen(Repair repair) {
-    return open.containsKey(repair.id);
+  /** Whether a repair is active, and in such a phase. It reads nothing from the store. */
+  boolean is(long id, Predicate<Phase> wanted) {
+    Repair repair = active.get(id);
+    return repair != null && wanted.test(repair.phase());
   }
 
-  boolean isApproved(Repair repair) {
-    return books().approved.contains(repair.id);
+  /** Those that have their turn, and then those that wait for it, in the order of approval. */
+  List<Repair> approved() {
+    return active(repair -> repair.phase().isApproved()).stream()
+        .sorted(
+            Comparator.comparing((Repair repair) -> repair.phase() == Phase.QUEUED)
+                .thenComparingLong(repair -> repair.approval))
+        .toList();
   }
 
+  /** The repair that is being applied, or is next. */
   @Nullable Repair applying() {
-    return books().approved.isEmpty() ? null : open.get(books().approved.getFirst());
+    List<Repair> approved = approved();
+    return approved.isEmpty() ? null : approved.getFirst();
+  }
+
+  List<Long> withheld() {
+    return active(Repair::isWithheld).stream().map(repair -> repair.id).toList();
+  }
+
+  /** What every partition is told. */
+  Directive.Standing summary() {
+    Books books = books();
+    return new Directive.Standing(
+        revocations.version(),
+        books.lastEpoch,
+        books.lastDone,
+        books.released,
+        books.horizon,
+        open().stream().map(repair -> repair.id).toList());
   }
 
   void save(Repair repair) {
     stored.put(repair.id, repair);
+    if (repair.isActive()
+        ? active.put(repair.id, repair) == null
+        : active.remove(repair.id) != null) {
+      amend().active = new TreeSet<>(active.keySet());
+    }
+  }
+
+  void move(Repair repair, Phase next) {
+    repair.moveTo(next);
+    save(repair);
   }
 
   Repair create(List<? extends Ruling> rulings, String command, Control.Author author, long now) {
     return create(rulings, command, author, now, now);
+  }
+
+  /** One that nobody ordered as such. Its kind names its first order. */
+  Repair create(Repair.Kind kind, List<? extends Ruling> rulings, Control.Author author, long now) {
+    Repair repair =
+        create(rulings, kind.name().toLowerCase(Locale.ROOT).replace('_', '-'), author, now);
+    repair.kind = kind;
+    save(repair);
+    return repair;
   }
 
   /** What its revoked principals do from the time {@code ordered} on has slipped in. */
@@ -154,8 +205,7 @@ final class Docket {
     revocations.append(blocked);
     repair.blockVersion = blocked.isEmpty() ? 0 : revocations.version();
     noteExpiry(repair, deltaOf(repair));
-    books.open.add(repair.id);
-    open.put(repair.id, repair);
+
     save(repair);
     return repair;
   }
@@ -177,8 +227,8 @@ final class Docket {
       String name = ruling.principal();
       for (long id : ruling instanceof Ruling.Unblock ? List.<Long>of() : deciders.of(name)) {
         Repair other = Objects.requireNonNull(find(id));
-        if (other.discarded
-            || (other.doneMicros != 0
+        if (other.phase() == Phase.DISCARDED
+            || (other.phase().isPublished()
                 && Math.max(other.doneMicros, other.latestClock) < books().horizon)) {
           continue;
         }
@@ -211,32 +261,24 @@ final class Docket {
     save(repair);
   }
 
-  void approve(Repair repair) {
-    if (isOpen(repair) && !isApproved(repair)) {
-      amend().approved.add(repair.id);
-    }
+  void approve(Repair plan) {
+    plan.approval = ++amend().lastApproval;
+    move(plan, Phase.QUEUED);
   }
 
-  boolean isWithheld(Repair repair) {
-    return books().withheld.contains(repair.id);
-  }
-
-  void withhold(Repair repair) {
-    if (!isWithheld(repair)) {
-      amend().withheld.add(repair.id);
-    }
-  }
-
-  /** Lets a repair's outside effects go, if they were withheld. */
-  void release(Repair repair) {
-    if (isWithheld(repair)) {
-      amend().withheld.remove(repair.id);
-      if (repair.doneMicros != 0) {
-        amend().resumed.add(repair.id);
-        confirmReinstatements(repair);
-      }
+  /** Has an open repair's outside effects wait, or not. */
+  void hold(Repair repair, Repair.Hold hold) {
+    if (repair.hold != hold) {
+      repair.hold = hold;
       save(repair);
     }
+  }
+
+  /** Lets go the outside effects of a repair that was withheld when it ended. */
+  void release(Repair repair) {
+    repair.hold = Repair.Hold.LIFTED;
+    move(repair, repair.phase().isStopped() ? Phase.STOPPED : Phase.DONE);
+    confirmReinstatements(repair);
   }
 
   /** A reinstatement that was withheld unblocks only once it can no longer be stopped. */
@@ -251,10 +293,8 @@ final class Docket {
   }
 
   void discard(Repair repair) {
-    repair.discarded = true;
+    move(repair, Phase.DISCARDED);
     verdicts.dropPages(repair);
-    release(repair);
-    close(repair);
   }
 
   /** Every partition has reported its clock since it blocked the principals that this unblocks. */
@@ -274,14 +314,14 @@ final class Docket {
     noteExpiry(repair, delta);
     revocations.append(delta.after());
     delta.keepEndedIn(reinstated);
-    books.lastDone = repair.epoch;
+    books.lastDone = repair.epoch();
     List<Integer> changed =
         shares.stream()
             .filter(share -> !share.tally().outside().isEmpty())
             .map(RepairView.Share::partition)
             .toList();
     if (changed.size() > 1) {
-      books.changedEffects.put(repair.epoch, changed);
+      books.changedEffects.put(repair.epoch(), changed);
     }
     for (long id : repair.redo == null ? List.<Long>of() : repair.redo.repairs()) {
       Repair redone = findOrThrow(id);
@@ -290,103 +330,64 @@ final class Docket {
     }
     repair.shares = shares;
     repair.doneMicros = now;
-    close(repair);
+    Phase ended = repair.isWithheld() ? Phase.WITHHELD : Phase.DONE;
+    repair.hold = Repair.Hold.NONE;
+    move(repair, repair.phase().isStopped() ? Phase.TAKING_BACK : ended);
   }
 
-  void close(Repair repair) {
-    amend().open.remove(repair.id);
-    amend().approved.remove(repair.id);
-    open.remove(repair.id);
-    save(repair);
-  }
-
-  /**
-   * Starts the next approved repair, which outdates every other draft, or else drafts the plans.
-   */
-  void schedule() {
-    Repair next = applying();
-    if (next == null || isPlansTurn()) {
-      List<Repair> plans = plans();
-      plans.forEach(this::draft);
-      keepDrafts(repair -> repair.equals(next) || plans.contains(repair));
-    } else if (next.order == 0) {
-      keepDrafts(next::equals);
-      draft(next);
-      next.order = ++amend().lastOrder;
-      next.unpublished = true;
-      save(next);
-      if (!plans().isEmpty()) {
-        plansTurn.get().overtaken();
-        plansTurn.set(plansTurn.get());
-      }
+  /** Begins an attempt, unless it has one. */
+  void draft(Repair repair) {
+    if (repair.attempt == null) {
+      repair.attempt = new Repair.Attempt(++amend().lastEpoch, false);
+      save(repair);
     }
   }
 
-  /** Drops the draft of one that has published nothing. */
+  /** Drops the attempt of one that has published nothing, and its turn with it. */
   void redraft(Repair repair) {
-    repair.epoch = 0;
+    if (repair.phase().isApplying()) {
+      repair.moveTo(Phase.QUEUED);
+    }
+    repair.attempt = null;
     repair.order = 0;
     save(repair);
   }
 
-  /** Has one published in a new epoch, before all others, which have published nothing. */
+  void keepDrafts(Predicate<Repair> kept) {
+    open().stream().filter(each -> each.attempt != null && !kept.test(each)).forEach(this::redraft);
+  }
+
+  /** Gives a queued repair its turn. */
+  void start(Repair repair) {
+    draft(repair);
+    repair.order = ++amend().lastOrder;
+    move(repair, Phase.STARTING);
+  }
+
+  /** Call it in the step that issues a frontier for a repair's attempt. */
+  void frontierIssued(Repair repair) {
+    if (!Objects.requireNonNull(repair.attempt).hasFrontier()) {
+      publishIn(repair, new Repair.Attempt(repair.epoch(), true));
+    }
+  }
+
+  /**
+   * Has an approved one published in a new epoch, before all others, which have published nothing.
+   */
   void publishAnew(Repair repair) {
-    open.values().stream().filter(other -> other.id != repair.id).forEach(this::redraft);
-    Books books = amend();
-    books.approved.remove(repair.id);
-    books.approved.addFirst(repair.id);
-    repair.order = repair.order == 0 ? ++books.lastOrder : repair.order;
-    repair.epoch = ++books.lastEpoch;
-    repair.unpublished = true;
+    keepDrafts(repair::equals);
+    repair.attempt = new Repair.Attempt(++amend().lastEpoch, false);
+    if (repair.phase() == Phase.QUEUED) {
+      start(repair);
+    }
+    publishIn(repair, repair.attempt);
+  }
+
+  private void publishIn(Repair repair, Repair.Attempt attempt) {
+    if (repair.phase() == Phase.STARTING) {
+      repair.moveTo(Phase.PUBLISHING);
+    }
+    repair.attempt = attempt;
     save(repair);
-  }
-
-  /** Ends the plans' turn once they have been ready for a moment, or have had their time. */
-  void timePlans(Predicate<Repair> isReady, long now) {
-    if (isPlansTurn()) {
-      List<Repair> plans = plans();
-      long lastWaiting = books().lastOrder + books().approved.size();
-      if (plansTurn
-          .get()
-          .advance(!plans.isEmpty(), plans.stream().allMatch(isReady), lastWaiting, now)) {
-        plansTurn.set(plansTurn.get());
-      }
-    }
-  }
-
-  private boolean isPlansTurn() {
-    Repair next = applying();
-    return (next == null || next.order == 0)
-        && (plansTurn.get().precedes(books().lastOrder + 1) || !probes().isEmpty());
-  }
-
-  /** The unapproved repairs that are drafted whenever none is publishing. */
-  private List<Repair> plans() {
-    return Stream.concat(probes().stream(), open.values().stream())
-        .filter(repair -> !isApproved(repair))
-        .distinct()
-        .limit(MAX_PLANS)
-        .toList();
-  }
-
-  /** They go first, since a repair could hide what they look for, or send under a lost key. */
-  private List<Repair> probes() {
-    return open.values().stream().filter(repair -> repair.probesAfter != 0).toList();
-  }
-
-  private void keepDrafts(Predicate<Repair> kept) {
-    for (Repair repair : open.values()) {
-      if (repair.epoch != 0 && !kept.test(repair)) {
-        repair.epoch = 0;
-        save(repair);
-      }
-    }
-  }
-
-  private void draft(Repair repair) {
-    if (repair.epoch == 0) {
-      repair.epoch = ++amend().lastEpoch;
-      save(repair);
-    }
   }
 }

@@ -16,7 +16,7 @@ record Frontier(Position position, Map<Integer, String> holders) {
   static Frontier of(Reports reports, Repair repair, boolean applying) {
     var least = new Least();
     for (int partition : reports.partitions()) {
-      Report.Progress progress = reports.of(partition, repair.epoch);
+      Report.Progress progress = reports.of(partition, repair.epoch());
       if (progress == null
           || progress.rulings() < repair.briefed()
           || progress.applying() != applying) {
@@ -28,7 +28,7 @@ record Frontier(Position position, Map<Integer, String> holders) {
           .sent()
           .forEach(
               (to, sent) -> {
-                Report.Progress receiver = reports.of(to, repair.epoch);
+                Report.Progress receiver = reports.of(to, repair.epoch());
                 long received =
                     receiver == null ? 0 : receiver.received().getOrDefault(partition, 0L);
                 if (received < sent.forgotten()) {

@@ -8,6 +8,7 @@ import dev.unpick.core.revocation.PrincipalState;
 import dev.unpick.model.api.Control;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Brings the coordinator's books up to what one partition has from a history that is lost. Each
@@ -53,14 +54,14 @@ final class LostOrders {
       }
     }
     for (Repair repair : docket.open()) {
-      if (repair.epoch == 0 || repair.epoch > theirs.lastEpoch()) {
+      if (repair.attempt == null || repair.epoch() > theirs.lastEpoch()) {
         continue;
       }
-      boolean shared = repair.epoch <= common.lastEpoch();
+      boolean shared = repair.epoch() <= common.lastEpoch();
       if (goesOn(repair, shared)) {
-        publishing.remove(repair.epoch);
-      } else if (repair.mayHavePublished() || (repair.order != 0 && shared)) {
-        repair.unpublished = false;
+        publishing.remove(repair.epoch());
+      } else if (repair.phase().mayHavePublished() || (repair.phase().isApplying() && shared)) {
+        docket.frontierIssued(repair);
         published = true;
       } else {
         docket.redraft(repair);
@@ -82,39 +83,41 @@ final class LostOrders {
       return;
     }
     repair.record("lost", AUTHOR, now);
-    if (docket.isApproved(repair)) {
+    if (repair.phase().isApproved()) {
       repair.endedBefore = true;
       docket.save(repair);
-    } else if (footing.standing().lastDone() < repair.epoch && repair.epoch <= common.lastEpoch()) {
+    } else if (repair.attempt != null
+        && footing.standing().lastDone() < repair.epoch()
+        && repair.epoch() <= common.lastEpoch()) {
       docket.discard(repair);
     } else {
-      repair.epoch = 0;
+      repair.attempt = null;
       repair.doneMicros = now;
-      docket.close(repair);
+      docket.move(repair, Phase.DONE);
     }
   }
 
   /** Its limit may be lost, and its effects can no longer be counted, so a person must look. */
   private void keepWithheld(long id) {
     Repair repair = docket.find(id);
-    if (repair == null || repair.discarded || repair.stopped) {
-      return;
-    }
-    docket.withhold(repair);
-    if (docket.isOpen(repair)) {
+    if (repair != null && repair.phase() == Phase.DONE) {
+      docket.move(repair, Phase.WITHHELD);
+    } else if (repair != null && repair.phase().isOpen() && !repair.phase().isStopped()) {
+      if (repair.phase() == Phase.PLAN) {
+        docket.approve(repair);
+      }
       repair.outsideLimit = 0L;
-      repair.overLimit = true;
-      docket.approve(repair);
+      repair.hold = Repair.Hold.UNCOUNTED;
       docket.save(repair);
     }
   }
 
   private boolean goesOn(Repair repair, boolean shared) {
-    Report.Progress progress = report.progress(repair.epoch);
-    boolean applying = repair.order != 0 || repair.overLimit;
+    Report.Progress progress = report.progress(repair.epoch());
+    boolean applying = repair.phase().isApplying() || repair.hold == Repair.Hold.UNCOUNTED;
     return progress != null
         && (applying || !progress.applying())
-        && (shared || (applying && !repair.unpublished));
+        && (shared || (applying && Objects.requireNonNull(repair.attempt).hasFrontier()));
   }
 
   void takeOverRevocations(List<PrincipalState> changed) {
@@ -137,14 +140,17 @@ final class LostOrders {
       repair.id = ++docket.amend().lastRepair;
       repair.createdMicros = now;
       repair.record("lost", AUTHOR, now);
-      if (report.withheld().contains(repair.id)) {
-        docket.withhold(repair);
-      } else {
-        repair.discarded =
-            repair.id > footing.obeyed().mark()
-                || footing.standing().openRepairs().contains(repair.id);
+      repair.kind = Repair.Kind.LOST;
+      boolean withheld = report.withheld().contains(repair.id);
+      boolean ended =
+          withheld
+              || (repair.id <= footing.obeyed().mark()
+                  && !footing.standing().openRepairs().contains(repair.id));
+      repair.moveTo(ended ? Phase.DONE : Phase.DISCARDED);
+      if (withheld) {
+        repair.moveTo(Phase.WITHHELD);
       }
-      repair.doneMicros = repair.discarded ? 0 : now;
+      repair.doneMicros = ended ? now : 0;
       docket.save(repair);
       recorded = true;
     }

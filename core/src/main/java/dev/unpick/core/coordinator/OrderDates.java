@@ -33,7 +33,7 @@ final class OrderDates {
     List<Repair> open = docket.open();
     dated.keySet().retainAll(open.stream().map(repair -> repair.id).toList());
     for (Repair repair : open) {
-      if (!repair.mayHavePublished()
+      if (!repair.phase().mayHavePublished()
           && dated.computeIfAbsent(repair.id, _ -> datedIn(repair)).stream()
               .anyMatch(order -> isOutrun(order, now))) {
         dropDates(repair);

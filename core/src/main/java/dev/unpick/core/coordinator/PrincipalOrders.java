@@ -118,7 +118,9 @@ final class PrincipalOrders {
   private @Nullable Repair twin(String content) {
     Long id = known.get(content);
     Repair repair = id == null ? null : docket.findOrThrow(id);
-    return repair == null || repair.discarded || repair.stopped ? null : repair;
+    return repair == null || repair.phase() == Phase.DISCARDED || repair.phase().isStopped()
+        ? null
+        : repair;
   }
 
   /** Whether to give a repair's revocations again would change nothing. */
@@ -136,7 +138,7 @@ final class PrincipalOrders {
                 !ending.contains(revocation.principal())
                     && !(repair.isOfEarlierFormat()
                         && !docket.deciders().of(revocation.principal()).isEmpty())
-                    && (docket.isOpen(repair)
+                    && (repair.phase().isOpen()
                         || docket.stateOf(revocation.principal()).inForce().stream()
                             .anyMatch(
                                 each ->
@@ -146,9 +148,7 @@ final class PrincipalOrders {
 
   /** An order that repeats an approved one leaves its limit as it is. */
   private Repair approveIfPlan(Repair repair, Control.Author author, long now) {
-    return docket.isOpen(repair) && !docket.isApproved(repair)
-        ? courses.approve(repair, null, author, now)
-        : repair;
+    return repair.phase() == Phase.PLAN ? courses.approve(repair, null, author, now) : repair;
   }
 
   Repair reinstate(Control.Reinstate command, long now) {
@@ -158,7 +158,7 @@ final class PrincipalOrders {
     // Release 0.3.0 did not note which repair made a revocation.
     if (repair == null
         || repair.id < state.lastRevokedBy()
-        || (!docket.isOpen(repair) && !state.inForce().isEmpty())) {
+        || (!repair.phase().isOpen() && !state.inForce().isEmpty())) {
       require(
           state.lastRevokedBy() != 0 || !state.inForce().isEmpty(),
           Problem.NOT_FOUND,
@@ -194,7 +194,7 @@ final class PrincipalOrders {
           other.rulingsOf(Ruling.Revoke.class).stream()
               .anyMatch(revocation -> revocation.principal().equals(principal));
       require(
-          !revokes || docket.isApproved(other) || other.isAutomatic(),
+          !revokes || other.phase().isApproved() || other.isAutomatic(),
           Problem.CONFLICT,
           "Repair " + other.id + " plans to revoke " + principal + ". Apply or discard it first");
     }

@@ -35,20 +35,20 @@ final class Probes {
     boolean hasSent = false;
     for (long id : done.redo.repairs()) {
       Repair repair = docket.findOrThrow(id);
-      if (hasSent && !repair.stopped) {
+      if (hasSent && !repair.phase().isStopped()) {
         reviveRevocations(repair, rulings);
       }
       // The effects of the others have never been let go.
-      if (!repair.stopped && !docket.isWithheld(repair)) {
+      if (!repair.phase().isStopped() && !repair.isWithheld()) {
         rulings.addAll(endedOf(repair));
         hasSent = true;
       }
     }
     if (!rulings.isEmpty()) {
       // It gets them only now, so that it blocks nobody.
-      Repair probe = docket.create(List.of(), "probe", AUTHOR, now);
+      Repair probe = docket.create(Repair.Kind.PROBE, List.of(), AUTHOR, now);
       probe.add(rulings, 0);
-      probe.probesAfter = done.id;
+      probe.follows = done.id;
       docket.save(probe);
     }
   }
@@ -76,7 +76,7 @@ final class Probes {
         rulings.add(ruling);
       }
     }
-    if (repair.reopenedBy != 0) {
+    if (repair.reopenedBy != null) {
       rulings.addAll(Verdicts.recalls(repair, Ruling.Choice.RESTORE, _ -> true));
     }
     return rulings;

@@ -58,7 +58,7 @@ final class Redos {
   }
 
   void noteDone(Repair repair) {
-    doneByEpoch.put(repair.epoch, repair.id);
+    doneByEpoch.put(repair.epoch(), repair.id);
   }
 
   /**
@@ -77,13 +77,13 @@ final class Redos {
   void follow(Repair done, long now) {
     if (done.redo != null && !done.redo.losses().isEmpty() && !checksLosses(done)) {
       new Probes(docket).follow(done, now);
-      begin(done.epoch + 1, List.of(), false, done.redo.losses(), now);
+      begin(done.epoch() + 1, List.of(), false, done.redo.losses(), now);
     }
   }
 
   /** A partition has lost some of its history, and knows the epochs up to one to be done. */
   void partitionWentBack(int partition, long lostAfter, long lastDone, long now) {
-    docket.open().stream().filter(repair -> !repair.mayHavePublished()).forEach(docket::redraft);
+    docket.keepDrafts(repair -> repair.phase().mayHavePublished());
     begin(lastDone + 1, List.of(), false, Map.of(partition, lostAfter), now);
   }
 
@@ -101,7 +101,7 @@ final class Redos {
         Objects.requireNonNullElse(
             repair.redo, new Redo(Long.MAX_VALUE, List.of(), 0, List.of(), false, null));
     long from = Math.min(fromEpoch, earlier.fromEpoch);
-    from = repair.epoch == 0 ? from : Math.min(from, repair.epoch);
+    from = repair.attempt == null ? from : Math.min(from, repair.epoch());
     var names = new TreeSet<>(principals);
     names.addAll(earlier.principals);
     boolean mayHaveLeft = unrecorded || earlier.mayHaveLeft;
@@ -115,7 +115,7 @@ final class Redos {
         Repair done = Objects.requireNonNull(docket.find(id));
         ids.add(id);
         rulings += done.rulings.size();
-        mayHaveLeft |= !docket.isWithheld(done);
+        mayHaveLeft |= !done.isWithheld();
         if (done.redo != null) {
           from = Math.min(from, done.redo.fromEpoch);
           names.addAll(done.redo.principals);
@@ -137,37 +137,36 @@ final class Redos {
 
   private Repair carrier(long now) {
     Repair next = docket.applying();
-    if (next == null || !next.mayHavePublished()) {
-      return docket.create(List.of(), "redo", AUTHOR, now);
+    if (next == null || !next.phase().mayHavePublished()) {
+      Repair redo = docket.create(Repair.Kind.REDO, List.of(), AUTHOR, now);
+      docket.approve(redo);
+      return redo;
     }
     // The effects that it has published so far can no longer be counted, so a person must look.
-    next.overLimit |= next.outsideLimit != null && !next.isAutomatic();
+    if (next.outsideLimit != null && !next.isAutomatic()) {
+      docket.hold(next, Repair.Hold.UNCOUNTED);
+    }
     return next;
   }
 
   /** A lost repair's record has no epoch. */
   private boolean redoesWithheld(Repair repair) {
     long from = Objects.requireNonNull(repair.redo).fromEpoch;
-    return docket.books().withheld.stream()
-        .filter(id -> id != repair.id)
-        .map(id -> Objects.requireNonNull(docket.find(id)))
+    return docket.active(other -> other.isWithheld() && other.id != repair.id).stream()
         .anyMatch(
             other ->
-                other.epoch == 0
-                    || (other.epoch >= from
-                        && (repair.doneMicros == 0 || other.epoch < repair.epoch)));
+                other.attempt == null
+                    || (other.epoch() >= from
+                        && (!repair.phase().isPublished() || other.epoch() < repair.epoch())));
   }
 
   /**
    * An automatic one's effects wait only for as long as those of the repairs that it has redone.
    */
   void release() {
-    for (long id : List.copyOf(docket.books().withheld)) {
-      Repair repair = Objects.requireNonNull(docket.find(id));
-      if (repair.redo != null
-          && repair.doneMicros != 0
-          && repair.isAutomatic()
-          && !redoesWithheld(repair)) {
+    for (Repair repair : docket.active(each -> each.phase() == Phase.WITHHELD)) {
+      if (repair.redo != null && repair.isAutomatic() && !redoesWithheld(repair)) {
+
         docket.release(repair);
       }
     }

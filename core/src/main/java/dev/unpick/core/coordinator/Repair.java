@@ -1,7 +1,6 @@
 package dev.unpick.core.coordinator;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
-import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import dev.unpick.core.revocation.PrincipalState;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
@@ -10,27 +9,60 @@ import dev.unpick.model.history.Ruling;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The stored record of one repair. Times are microseconds, and 0 until they happen. */
 @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
-@JsonIgnoreProperties("indexed") // Value format 2 has it.
 final class Repair {
   static final Codec<Repair> CODEC = Codec.json(Repair.class);
 
+  /** Why there is a repair. */
+  enum Kind {
+    /** A person ordered it. */
+    ORDERED,
+    /** It reverses a repair that a person stopped. */
+    TAKE_BACK,
+    /** It applies the verdicts that partitions have asked for, such as a compensation's result. */
+    FOLLOW_UP,
+    /** It only does again what a resume or a restore may have lost. */
+    REDO,
+    /** See {@link Probes}. */
+    PROBE,
+    /** It stands for one whose record the coordinator has lost. */
+    LOST
+  }
+
+  /** What keeps its outside effects back, apart from its phase. */
+  enum Hold {
+    NONE,
+    /** It is open, and has outgrown its approval. That is judged again when it ends. */
+    OVER_LIMIT,
+    /** It is open, and a resume has lost count of its effects. It needs another approval. */
+    UNCOUNTED,
+    /** They were let go after it had ended, and have not all been answered since. */
+    LIFTED
+  }
+
+  /** One try at drafting it in the partitions. Only a frontier lets them publish any of that. */
+  record Attempt(long epoch, boolean hasFrontier) {}
+
   long id;
+  Kind kind = Kind.ORDERED;
+  private Phase phase = Phase.PLAN;
+  Hold hold = Hold.NONE;
   List<Ruling> rulings = new ArrayList<>();
   List<RepairView.Order> orders = new ArrayList<>();
 
-  /** The draft in progress or published, or 0 while it waits for one. */
-  long epoch;
+  /** Null while it waits to be drafted, and if it ended in a lost history. */
+  @Nullable Attempt attempt;
+
+  /** Its place among the approved repairs, which publish in that order. */
+  long approval;
 
   long order;
   @Nullable Long outsideLimit;
-
-  /** It was found withheld after a resume, and stays so until it is approved again. */
-  boolean overLimit;
 
   /** Where the partitions were when its revocation was ordered. Null in an earlier format. */
   Ruling.@Nullable Moment moment;
@@ -48,11 +80,6 @@ final class Repair {
   long blockedMicros;
   long doneMicros;
   long expiredBeforeMicros;
-  boolean discarded;
-  boolean stopped;
-
-  /** It has its place in the order of publishing, but no frontier has been issued for it. */
-  boolean unpublished;
 
   /** Null unless it also does again what a resume or a restore may have lost. */
   Redos.@Nullable Redo redo;
@@ -65,11 +92,8 @@ final class Repair {
    */
   boolean endedBefore;
 
-  /** For a {@linkplain Probes probe}, the redo that it follows. Otherwise 0. */
-  long probesAfter;
-
-  /** The stopped repair that this one reverses, or 0. */
-  long takesBack;
+  /** The stopped repair that a take-back reverses, or the redo that a probe follows. */
+  @Nullable Long follows;
 
   /** No action that a person decided about or amended in it is earlier. */
   long earliestClock;
@@ -77,8 +101,8 @@ final class Repair {
   /** Nor is any later. It is 0 if an earlier release took the orders. */
   long latestClock;
 
-  /** The last repair that took its decisions back, or 0. */
-  long reopenedBy;
+  /** The last repair that took its decisions back. */
+  @Nullable Long reopenedBy;
 
   /** The repairs whose runs no longer count once this one is done. */
   List<Long> voids = new ArrayList<>();
@@ -114,8 +138,36 @@ final class Repair {
     return rulings.stream().filter(kind::isInstance).map(kind::cast).toList();
   }
 
-  boolean mayHavePublished() {
-    return order != 0 && (!unpublished || redo != null);
+  Phase phase() {
+    return phase;
+  }
+
+  /** Throws unless the move is legal. Only {@link Docket#move} also stores it. */
+  void moveTo(Phase next) {
+    if (!phase.successors().contains(next)) {
+      throw new IllegalStateException(
+          "Repair %d cannot go from %s to %s".formatted(id, phase, next));
+    }
+    phase = next;
+  }
+
+  /** Throws unless it has an attempt. */
+  long epoch() {
+    return Objects.requireNonNull(attempt).epoch();
+  }
+
+  /** Whether its outside effects wait, for an approval or to be taken back. */
+  boolean isWithheld() {
+    return switch (phase) {
+      case WITHHELD, STOPPING, TAKING_BACK -> true;
+      case QUEUED, STARTING, PUBLISHING -> hold != Hold.NONE;
+      case PLAN, DONE, DISCARDED, STOPPED -> false;
+    };
+  }
+
+  /** Whether the coordinator still has anything to do for it. */
+  boolean isActive() {
+    return phase.isOpen() || isWithheld() || hold == Hold.LIFTED;
   }
 
   /** How many rulings a partition has to be told of. A redo counts as one more. */
@@ -125,7 +177,7 @@ final class Repair {
 
   /** Not if the principal has been revoked again since this was ordered. */
   boolean mayUnblock(PrincipalState state) {
-    return state.blockedBy() < id && !stopped;
+    return state.blockedBy() < id && !phase.isStopped();
   }
 
   /** Adds rulings that one of its orders has given. */
@@ -174,7 +226,7 @@ final class Repair {
   }
 
   boolean isAutomatic() {
-    return orders.getFirst().principal().startsWith("$");
+    return kind != Kind.ORDERED && kind != Kind.TAKE_BACK;
   }
 
   /** Whether an earlier release, of value format 2 or 1, took its first order. */

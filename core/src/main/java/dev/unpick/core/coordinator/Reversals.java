@@ -25,9 +25,9 @@ final class Reversals {
   /** Ends a repair whose values are all published. */
   void finish(Repair repair, List<RepairView.Share> shares, long now) {
     docket.finish(repair, shares, now);
-    if (repair.takesBack != 0) {
-      docket.release(Objects.requireNonNull(docket.find(repair.takesBack)));
-    } else if (repair.stopped) {
+    if (repair.kind == Repair.Kind.TAKE_BACK) {
+      docket.release(docket.findOrThrow(Objects.requireNonNull(repair.follows)));
+    } else if (repair.phase().isStopped()) {
       takeBack(repair, now);
     }
   }
@@ -47,7 +47,7 @@ final class Reversals {
         case Ruling.Patch patch -> rulings.add(new Ruling.Unpatch(repair.id, patch));
         case Ruling.Recall(long reopened, int from, int to, Ruling.Choice choice)
             when choice == Ruling.Choice.TAKE_BACK
-                && !Objects.requireNonNull(docket.find(reopened)).stopped ->
+                && !Objects.requireNonNull(docket.find(reopened)).phase().isStopped() ->
             rulings.add(new Ruling.Recall(reopened, from, to, Ruling.Choice.RESTORE));
         default -> {}
       }
@@ -58,8 +58,9 @@ final class Reversals {
     }
     RepairView.Order stop = repair.orders.getLast();
     var author = new Control.Author(stop.principal(), stop.reason(), "");
-    Repair reverse = docket.create(rulings.stream().distinct().toList(), "take-back", author, now);
-    reverse.takesBack = repair.id;
+    Repair reverse =
+        docket.create(Repair.Kind.TAKE_BACK, rulings.stream().distinct().toList(), author, now);
+    reverse.follows = repair.id;
     reverse.voids.add(repair.id);
     docket.approve(reverse);
     docket.save(reverse);

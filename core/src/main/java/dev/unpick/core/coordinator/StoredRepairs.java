@@ -1,8 +1,11 @@
 package dev.unpick.core.coordinator;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.unpick.core.state.Staging;
+import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.store.Spaces;
+import java.util.List;
 
 /** Builds the coordinator's indexes for a store from before them. */
 public final class StoredRepairs {
@@ -14,12 +17,14 @@ public final class StoredRepairs {
     var doneByEpoch = Redos.doneByEpoch(staging);
     byte[] stored;
     for (long id = 1; (stored = staging.store().get(Spaces.REPAIRS, Keys.of(id))) != null; id++) {
-      Repair repair = Repair.CODEC.decode(stored);
-      repair.orders.stream()
-          .filter(order -> order.command().equals("decide") || order.command().equals("amend"))
-          .forEach(order -> deciders.add(order.principal(), repair.id));
-      if (repair.doneMicros != 0) {
-        doneByEpoch.put(repair.epoch, repair.id);
+      JsonNode repair = Codec.json(JsonNode.class).decode(stored);
+      for (JsonNode order : repair.path("orders")) {
+        if (List.of("decide", "amend").contains(order.path("command").asText())) {
+          deciders.add(order.path("principal").asText(), id);
+        }
+      }
+      if (repair.path("doneMicros").asLong() != 0) {
+        doneByEpoch.put(repair.path("epoch").asLong(), id);
       }
     }
   }

@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
 
 /** What the coordinator does between repairs: follow-ups, releasing corrections, and retention. */
 final class Upkeep {
@@ -53,11 +52,13 @@ final class Upkeep {
     Repair applying = docket.applying();
     if (applying != null) {
       lastApplied = now;
-      lastFollowUp = isFollowUp(applying) && applying.redo == null ? now : lastFollowUp;
+      lastFollowUp =
+          applying.kind == Repair.Kind.FOLLOW_UP && applying.redo == null ? now : lastFollowUp;
       return;
     }
     if (Math.abs(now - lastApplied) >= FOLLOW_UP_MICROS
-        && (books.open.isEmpty() || Math.abs(now - lastFollowUp) >= FOLLOW_UP_BESIDE_PLANS_MICROS)
+        && (docket.open().isEmpty()
+            || Math.abs(now - lastFollowUp) >= FOLLOW_UP_BESIDE_PLANS_MICROS)
         && followUp(now)) {
       return;
     }
@@ -85,8 +86,8 @@ final class Upkeep {
             reports.least(Report::pinClock));
     // A verdict that is still to be taken would fall below the horizon, and be dropped. So would
     // what the stop of a withheld repair has to bring back.
-    if (books.open.isEmpty()
-        && books.withheld.isEmpty()
+    if (docket.open().isEmpty()
+        && docket.withheld().isEmpty()
         && reports.all(report -> report.followUps().isEmpty())
         && horizon > firstClock
         && horizon - books.horizon > retentionMicros / RETENTION_STEPS) {
@@ -115,7 +116,7 @@ final class Upkeep {
       release(List.of());
     } else if (outage >= OUTAGE_MICROS
         && heard.stream().allMatch(this::hasItsResults)
-        && docket.books().approved.stream().map(docket::find).noneMatch(Upkeep::isFollowUp)) {
+        && docket.approved().stream().noneMatch(Repair::isAutomatic)) {
       release(heard);
     }
   }
@@ -144,10 +145,6 @@ final class Upkeep {
     }
   }
 
-  private static boolean isFollowUp(@Nullable Repair repair) {
-    return repair != null && repair.orders.getFirst().principal().equals(AUTOMATIC.principal());
-  }
-
   private boolean followUp(long now) {
     var verdicts = new ArrayList<Ruling.Verdict>();
     for (int partition : reports.partitions()) {
@@ -168,7 +165,7 @@ final class Upkeep {
       }
     }
     if (!verdicts.isEmpty()) {
-      Repair repair = docket.create(List.of(), "follow-up", AUTOMATIC, now);
+      Repair repair = docket.create(Repair.Kind.FOLLOW_UP, List.of(), AUTOMATIC, now);
       docket.addDecisions(repair, verdicts.stream().map(Upkeep::automatic).toList(), 0);
       docket.approve(repair);
       docket.amend().followUpsMeanwhile.add(repair.id);

@@ -133,7 +133,7 @@ final class VerdictOrders {
   private Repair planOrThrow(long id) {
     Repair plan = docket.findOrThrow(id);
     require(
-        docket.isOpen(plan) && !docket.isApproved(plan) && !plan.isAutomatic(),
+        plan.phase() == Phase.PLAN && !plan.isAutomatic(),
         Problem.CONFLICT,
         "Repair " + plan.id + " is no longer a plan");
     return plan;

@@ -7,22 +7,19 @@ import dev.unpick.model.api.Query;
 import dev.unpick.model.view.Backlogs.OfRepair;
 import dev.unpick.model.view.Backlogs.Wait;
 import java.util.ArrayList;
-import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
-/**
- * Says what each unfinished repair waits for, and for how long it has.
- *
- * @param courses by epoch
- */
-record Waits(Catalog catalog, Docket docket, Map<Long, Course> courses) {
+/** Says what each unfinished repair waits for, and for how long it has. */
+record Waits(Catalog catalog, Docket docket, Function<Repair, @Nullable Course> courses) {
   private static final int HOLDERS_NAMED = 4;
 
   Query.RepairWaits answer(Query.ShowRepairWaits query, long now) {
     var waits = new ArrayList<OfRepair>();
     for (Repair repair : docket.open()) {
-      Course course = courses.get(repair.epoch);
+      Course course = courses.apply(repair);
       if (course != null) {
         String holders =
             course.holders(now).entrySet().stream()
@@ -31,20 +28,17 @@ record Waits(Catalog catalog, Docket docket, Map<Long, Course> courses) {
                 .collect(joining("; "));
         waits.add(new OfRepair(repair.id, Wait.PROGRESS, seconds(course.movedAt(), now), holders));
       }
-      if (!docket.isApproved(repair)) {
+      if (repair.phase() == Phase.PLAN) {
         waits.add(new OfRepair(repair.id, Wait.APPROVAL, age(repair, now), ""));
       }
     }
-    for (long id : docket.books().withheld) {
-      Repair repair = docket.find(id);
-      if (repair != null && !repair.stopped) {
-        waits.add(new OfRepair(id, Wait.LIMIT, age(repair, now), ""));
-      }
+    for (Repair repair : docket.active(each -> each.isWithheld() && !each.phase().isStopped())) {
+      waits.add(new OfRepair(repair.id, Wait.LIMIT, age(repair, now), ""));
     }
     var ages = new TreeMap<Long, Long>();
     for (long id : query.repairs()) {
       Repair repair = docket.find(id);
-      ages.put(id, repair == null || docket.isOpen(repair) ? 0 : age(repair, now));
+      ages.put(id, repair == null || repair.phase().isOpen() ? 0 : age(repair, now));
     }
     return new Query.RepairWaits(waits, ages);
   }

@@ -11,6 +11,8 @@ import java.util.List;
  * it does anything else.
  */
 public final class Upgrade {
+  private static final long THIRD = 3;
+
   private static final List<Conversion> FROM_FIRST =
       List.of(new EarlierCode(), new EarlierTexts(), new RevocationLists());
 
@@ -37,6 +39,9 @@ public final class Upgrade {
     if (format == ValueFormat.FIRST
         && (OpenEpochs.convertSome(group, staging)
             || PublishedVerdicts.convertSome(group, staging))) {
+      return;
+    }
+    if (format == THIRD && RepairPhases.convertSome(group, staging)) {
       return;
     }
     for (Conversion conversion : BY_FORMAT.get(Math.toIntExact(format - ValueFormat.FIRST))) {

@@ -40,9 +40,11 @@ final class PublishedVerdictsTest {
     var books = put(Spaces.META, new byte[] {'B'}, "{\"lastRepair\":2,\"lastOrder\":2}");
     List<Batch.Put> puts = List.of(books, repair(1, 2, first), repair(2, 1, first, second));
     store.apply(new Batch(1, store.lastBatch(), puts, List.of(), List.of(), 0));
-    var staging = new Staging(store, 1, 16);
-    Upgrade.stage(Catalog.COORDINATOR, catalog, staging);
-    store.apply(requireNonNull(staging.seal()));
+    while (ValueFormat.isOutdated(store)) {
+      var staging = new Staging(store, 1, 16);
+      Upgrade.stage(Catalog.COORDINATOR, catalog, staging);
+      store.apply(requireNonNull(staging.seal()));
+    }
 
     var coordinator = new Coordinator(catalog, Settings.defaults("test"), store, 2, 100);
     coordinator.submit(1, new Control.Reopen(new Control.Author("olga", "Hasty", ""), 2), 100);

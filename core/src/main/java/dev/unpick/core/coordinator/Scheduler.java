@@ -1,0 +1,74 @@
+package dev.unpick.core.coordinator;
+
+import dev.unpick.core.state.Register;
+import dev.unpick.core.state.Staging;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.store.Spaces;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** Says whose turn it is: one repair publishes at a time, and plans are drafted in between. */
+final class Scheduler {
+  private static final int MAX_PLANS = 8;
+
+  private final Docket docket;
+  private final Register<PlansTurn> plansTurn;
+
+  Scheduler(Staging staging, Docket docket) {
+    this.docket = docket;
+    plansTurn = staging.register(Spaces.META, 'P', Codec.json(PlansTurn.class), new PlansTurn());
+  }
+
+  /**
+   * Starts the next approved repair, which outdates every other draft, or else drafts the plans.
+   */
+  void run() {
+    Repair next = docket.applying();
+    if (next == null || isPlansTurn()) {
+      List<Repair> plans = plans();
+      plans.forEach(docket::draft);
+      docket.keepDrafts(repair -> repair.equals(next) || plans.contains(repair));
+    } else if (next.phase() == Phase.QUEUED) {
+      docket.keepDrafts(next::equals);
+      docket.start(next);
+      if (!plans().isEmpty()) {
+        plansTurn.get().overtaken();
+        plansTurn.set(plansTurn.get());
+      }
+    }
+  }
+
+  /** Ends the plans' turn once they have been ready for a moment, or have had their time. */
+  void timePlans(Predicate<Repair> isReady, long now) {
+    if (isPlansTurn()) {
+      List<Repair> plans = plans();
+      long lastWaiting = docket.books().lastOrder + docket.approved().size();
+      if (plansTurn
+          .get()
+          .advance(!plans.isEmpty(), plans.stream().allMatch(isReady), lastWaiting, now)) {
+        plansTurn.set(plansTurn.get());
+      }
+    }
+  }
+
+  private boolean isPlansTurn() {
+    Repair next = docket.applying();
+    return (next == null || next.phase() == Phase.QUEUED)
+        && (plansTurn.get().precedes(docket.books().lastOrder + 1) || !probes().isEmpty());
+  }
+
+  /** The unapproved repairs that are drafted whenever none is publishing. */
+  private List<Repair> plans() {
+    return Stream.concat(probes().stream(), docket.open().stream())
+        .filter(repair -> repair.phase() == Phase.PLAN)
+        .distinct()
+        .limit(MAX_PLANS)
+        .toList();
+  }
+
+  /** They go first, since a repair could hide what they look for, or send under a lost key. */
+  private List<Repair> probes() {
+    return docket.open().stream().filter(repair -> repair.kind == Repair.Kind.PROBE).toList();
+  }
+}

@@ -1,0 +1,115 @@
+package dev.unpick.core.upgrade;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.unpick.core.state.Growth;
+import dev.unpick.core.state.Register;
+import dev.unpick.core.state.Staging;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Keys;
+import dev.unpick.model.store.Spaces;
+import java.util.List;
+import java.util.Objects;
+
+/** Gives each repair the phase and the kind that format 3 spread over flags and lists. */
+final class RepairPhases {
+  private static final Codec<ObjectNode> JSON = Codec.json(ObjectNode.class);
+  private static final byte[] BOOKS = {'B'};
+  private static final List<String> LISTS = List.of("open", "approved", "withheld", "resumed");
+
+  /** The members that a repair no longer has. */
+  private static final List<String> GONE =
+      List.of(
+          "discarded stopped unpublished overLimit epoch takesBack probesAfter indexed".split(" "));
+
+  private RepairPhases() {}
+
+  /** Returns whether more is left for another batch. */
+  static boolean convertSome(int group, Staging staging) {
+    byte[] stored = staging.store().get(Spaces.META, BOOKS);
+    if (group != Catalog.COORDINATOR || stored == null) {
+      return false;
+    }
+    ObjectNode books = JSON.decode(stored);
+    Register<Long> converted = staging.register(Spaces.META, '&', Codec.NUMBER, 0L);
+    for (long id = converted.get() + 1; id <= books.path("lastRepair").asLong(); id++) {
+      byte[] old = Objects.requireNonNull(staging.store().get(Spaces.REPAIRS, Keys.of(id)));
+      staging.put(Spaces.REPAIRS, Keys.of(id), JSON.encode(convert(JSON.decode(old), books)));
+      if (staging.heldBytes() >= Growth.LIMIT) {
+        converted.set(id);
+        return true;
+      }
+    }
+    List<Long> active = LISTS.stream().flatMap(list -> ids(books, list).stream()).toList();
+    staging.put(Spaces.META, BOOKS, JSON.encode(books.remove(LISTS).putPOJO("active", active)));
+    return false;
+  }
+
+  private static ObjectNode convert(ObjectNode repair, JsonNode books) {
+    long id = repair.path("id").asLong();
+    repair.put("phase", phase(repair, id, books)).put("kind", kind(repair));
+    repair.put("hold", hold(repair, id, books));
+    // Those that are approved from now on count from 1.
+    List<Long> approved = ids(books, "approved");
+    repair.put("approval", approved.indexOf(id) - approved.size());
+    long epoch = repair.path("epoch").asLong();
+    if (epoch != 0) {
+      boolean hasFrontier =
+          repair.path("order").asLong() != 0 && !repair.path("unpublished").asBoolean();
+      repair.putObject("attempt").put("epoch", epoch).put("hasFrontier", hasFrontier);
+    }
+    long follows = Math.max(repair.path("takesBack").asLong(), repair.path("probesAfter").asLong());
+    if (follows != 0) {
+      repair.put("follows", follows);
+    }
+    if (repair.path("reopenedBy").asLong() == 0) {
+      repair.remove("reopenedBy");
+    }
+    return repair.remove(GONE);
+  }
+
+  private static String phase(JsonNode repair, long id, JsonNode books) {
+    boolean open = ids(books, "open").contains(id);
+    boolean withheld = ids(books, "withheld").contains(id);
+    if (repair.path("discarded").asBoolean()) {
+      return "DISCARDED";
+    }
+    if (repair.path("stopped").asBoolean()) {
+      return open ? "STOPPING" : withheld ? "TAKING_BACK" : "STOPPED";
+    }
+    if (!open) {
+      return withheld ? "WITHHELD" : "DONE";
+    }
+    if (repair.path("order").asLong() == 0) {
+      return ids(books, "approved").contains(id) ? "QUEUED" : "PLAN";
+    }
+    return repair.path("unpublished").asBoolean() && !repair.has("redo")
+        ? "STARTING"
+        : "PUBLISHING";
+  }
+
+  private static String kind(JsonNode repair) {
+    return switch (repair.at("/orders/0/command").asText()) {
+      case "follow-up" -> "FOLLOW_UP";
+      case "redo" -> "REDO";
+      case "probe" -> "PROBE";
+      case "lost" -> "LOST";
+      default -> repair.path("takesBack").asLong() == 0 ? "ORDERED" : "TAKE_BACK";
+    };
+  }
+
+  private static String hold(JsonNode repair, long id, JsonNode books) {
+    if (!ids(books, "open").contains(id)) {
+      return ids(books, "resumed").contains(id) ? "LIFTED" : "NONE";
+    }
+    if (repair.path("overLimit").asBoolean()) {
+      return "UNCOUNTED";
+    }
+    return ids(books, "withheld").contains(id) ? "OVER_LIMIT" : "NONE";
+  }
+
+  private static List<Long> ids(JsonNode books, String list) {
+    return books.path(list).valueStream().map(JsonNode::asLong).toList();
+  }
+}
