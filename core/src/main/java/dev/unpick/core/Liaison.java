@@ -1,5 +1,6 @@
 package dev.unpick.core;
 
+import dev.unpick.core.recovery.Recovery;
 import dev.unpick.core.control.ControlCodec;
 import dev.unpick.core.control.Directive;
 import dev.unpick.core.control.Lineage;
@@ -46,7 +47,7 @@ final class Liaison {
   private final Parts parts;
   private final Repairs repairs;
   private final Outbox outbox;
-  private final Realignment realignment;
+  private final Recovery recovery;
   private final Register<Version> obeyed;
   private final Register<Lineage.Stamp> stamp;
   private final RevocationLog revocations;
@@ -61,8 +62,8 @@ final class Liaison {
   private boolean news = true;
   private boolean busy;
 
-  Liaison(Parts parts, Repairs repairs, Outbox outbox, Realignment realignment) {
-    this.realignment = realignment;
+  Liaison(Parts parts, Repairs repairs, Outbox outbox, Recovery recovery) {
+    this.recovery = recovery;
     this.parts = parts;
     this.repairs = repairs;
     this.outbox = outbox;
@@ -120,8 +121,8 @@ final class Liaison {
     followUpsMade.set(followUpsMade.get() + 1);
   }
 
-  /** The coordinator takes no report until it has the answer. */
-  void challenged() {
+  /** The coordinator has dropped a report for its stamps. */
+  void reportAgain() {
     news = true;
   }
 
@@ -146,12 +147,12 @@ final class Liaison {
       return;
     }
     if (!directive.version().replaces(obeyed.get())
-        || directive.leader() != realignment.alibi().tenure()) {
+        || directive.leader() != recovery.tenure()) {
       return;
     }
     stamp.setLazily(mandate.stamp());
     gossip.directed(now);
-    realignment.alibi().heeded();
+    recovery.heeded();
     earlierFailures.directed();
     if (isEnlisted()) {
       obeyed.setLazily(directive.version());
@@ -167,7 +168,9 @@ final class Liaison {
     if (repairs.holdsUp(directive)) {
       return;
     }
-    repairs.follow(directive, realignment.silentPeers(), now);
+    List<Integer> receivers =
+        directive.drafts().stream().flatMap(drive -> drive.reported().keySet().stream()).toList();
+    repairs.follow(directive, recovery.unconfirmed(receivers, now), now);
     directive.drafts().forEach(drive -> catchUp(drive.clock(), now));
     // A partition that is new would otherwise record its actions among those that have expired.
     if (parts.history().firstClock() == Long.MAX_VALUE
@@ -224,7 +227,7 @@ final class Liaison {
     }
     List<Report.Progress> drafts =
         repairs.progress(now).stream()
-            .map(draft -> draft.awaiting(realignment.silentPeers()))
+            .map(draft -> draft.awaiting(recovery.unconfirmed(draft.sent().keySet(), now)))
             .toList();
     var verdicts = new ArrayList<Ruling.Verdict>();
     boolean applying = drafts.stream().anyMatch(Report.Progress::applying);
@@ -236,7 +239,7 @@ final class Liaison {
     Directive.Standing standing = repairs.standing();
     var report =
         new Report(
-            new Version(realignment.alibi().tenure(), ++reports),
+            new Version(recovery.tenure(), ++reports),
             parts.clock().read(),
             revocations.version(),
             standing.lastDone(),
@@ -254,12 +257,12 @@ final class Liaison {
             parts.timestamps().latest(now));
     var footing =
         new Lineage.Footing(
-            realignment.alibi().stamp(),
+            
             stamp.get(),
             standing,
             revocations.digest(),
-            realignment.alibi().lastSetback(),
-            realignment.alibi().lostAfter());
+            recovery.lossFoundAt(),
+            recovery.lastLoss());
     parts
         .post()
         .send(

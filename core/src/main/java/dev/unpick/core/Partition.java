@@ -1,5 +1,6 @@
 package dev.unpick.core;
 
+import dev.unpick.core.recovery.Recovery;
 import dev.unpick.core.control.ControlCodec;
 import dev.unpick.core.control.Inquiry;
 import dev.unpick.core.control.Lineage;
@@ -59,8 +60,8 @@ final class Partition implements Machine, Outbox.Host, Repairs.Host {
   private final Reposts reposts;
   private final Inbox inbox;
   private final SentCalls sentCalls;
-  private final CallRecovery recovery;
-  private final Realignment realignment;
+  private final CallRecovery lostCalls;
+  private final Recovery recovery;
   private final Queries queries;
   private final Sweeper sweeper;
   private final Doorstep doorstep;
@@ -79,11 +80,11 @@ final class Partition implements Machine, Outbox.Host, Repairs.Host {
     reading = new Reading(parts, repairs);
     lookAhead = new LookAhead(parts);
     var runner = new Runner(parts, repairs, lookups, lookAhead, outbox);
-    recovery = new CallRecovery(parts, () -> repairs.standing().horizon(), this::requestVerdict);
-    realignment = new Realignment(parts, recovery, outbox.links(), repairs::links, now);
+    lostCalls = new CallRecovery(parts, () -> repairs.standing().horizon(), this::requestVerdict);
+    recovery = new Recovery(parts, lostCalls, outbox.links(), repairs, now);
     parts.clock().skipLost(now);
-    liaison = new Liaison(parts, repairs, outbox, realignment);
-    inbox = new Inbox(parts, repairs, lookups, runner, outbox, recovery);
+    liaison = new Liaison(parts, repairs, outbox, recovery);
+    inbox = new Inbox(parts, repairs, lookups, runner, outbox, lostCalls);
     sentCalls = new SentCalls(parts);
     requests = new Requests(parts, repairs, lookups, runner, liaison::isBlocked);
     reposts = new Reposts(parts, requests, liaison::requestVerdict);
@@ -105,8 +106,7 @@ final class Partition implements Machine, Outbox.Host, Repairs.Host {
 
   @Override
   public void resumed(long lineage, long now) {
-    if (realignment.alibi().isFirstOf(lineage, now)) {
-      repairs.wentBack();
+    if (recovery.resumed(lineage, now)) {
       outbox.resumed();
       inbox.resumed(now);
     }
@@ -190,36 +190,26 @@ final class Partition implements Machine, Outbox.Host, Repairs.Host {
 
   @Override
   public void receive(byte[] message, long now) {
-    receive(Envelope.CODEC.decode(message), now);
+    Envelope envelope = Envelope.CODEC.decode(message);
+    // A service that this node has not loaded yet resends.
+    if (envelope.from() <= parts.catalog().partitionCount() && recovery.admit(envelope, now)) {
+      receive(envelope, now);
+    } else if (envelope.from() == Catalog.COORDINATOR) {
+      liaison.reportAgain();
+    }
   }
 
   private void receive(Envelope envelope, long now) {
     int from = envelope.from();
-    if (from > parts.catalog().partitionCount()) {
-      return; // A service that this node has not loaded yet. It resends.
-    }
-    boolean vouchedFor = true;
     for (Frame frame : envelope.frames()) {
-      if (!vouchedFor && Realignment.isOfRepair(frame)) {
-        continue;
-      }
       switch (frame) {
-        case Frame.Stamped it -> vouchedFor = realignment.witness().admit(from, it.stamp());
-        case Frame.Challenge challenge -> {
-          if (realignment.receive(from, challenge, now)) {
-            repairs.wentBack();
-          }
-          liaison.challenged();
-        }
+        case Frame.Ping _ when from == Catalog.COORDINATOR -> liaison.reportAgain();
+        case Frame.Ping _ -> parts.post().address(from);
         case Frame.Resumed it -> inbox.callerResumed(from, it.clock());
-        case Frame.Vouch vouch -> realignment.witness().receive(from, vouch);
         case Frame.Relayed it ->
-            realignment
-                .relay()
-                .receive(from, it.message())
-                .ifPresent(parcel -> receive(parcel, now));
+            recovery.receive(it.message(), now).ifPresent(parcel -> receive(parcel, now));
         case Frame.Callers callers -> sentCalls.serve(from, callers);
-        case Frame.LostCallers lost -> recovery.receive(from, lost, now);
+        case Frame.LostCallers lost -> lostCalls.receive(from, lost, now);
         case Frame.Packet packet when packet.epoch() == 0 -> {
           if (liaison.isEnlisted()) {
             inbox.receive(from, packet, now);
@@ -233,7 +223,7 @@ final class Partition implements Machine, Outbox.Host, Repairs.Host {
         case Frame.Ack ack when ack.epoch() == Outbox.LINK ->
             outbox.links().acknowledged(from, ack.number(), now);
         case Frame.Ack ack -> repairs.receive(from, ack, now);
-        case Frame.Align align -> realignment.receive(from, align, now);
+        case Frame.Align align -> recovery.receive(from, align, now);
         case Frame.MissingCalls missing -> sentCalls.serve(from, missing);
         case Frame.FoundCalls page -> {
           if (liaison.isEnlisted()) {
@@ -327,13 +317,12 @@ final class Partition implements Machine, Outbox.Host, Repairs.Host {
     inbox.drained();
     outbox.pump(now);
     lookups.flush(now);
-    realignment.flush(now);
+    recovery.flush(now);
     parts.calls().flush(now);
     liaison.flush(now);
     parts.clock().secure(now);
-    realignment.relay().flush();
     inbox.markCalls();
-    realignment.stampMessages();
+    recovery.stampMessages();
     return parts.post().drain(changes.record(parts.staging().seal(), now));
   }
 

@@ -28,6 +28,11 @@ public final class Lineage {
         new Codec<>(
             (out, it) -> out.signed(it.tenure).number(it.batch).number(it.mark),
             in -> new Stamp(in.signed(), in.number(), in.number()));
+
+    /** Whether another is of the same leader, and no later. */
+    public boolean covers(Stamp other) {
+      return tenure == other.tenure && batch >= other.batch;
+    }
   }
 
   /**
@@ -58,35 +63,30 @@ public final class Lineage {
   /**
    * Goes with a report.
    *
-   * @param own of the partition's history
    * @param obeyed of the last directive that the partition has obeyed
    * @param digest see {@link RevocationLog#digest}
-   * @param lastSetback rises whenever it finds that it has lost some of its history
-   * @param lostAfter what it has lost then was after this clock value
+   * @param lossFoundAt rises whenever it finds that it has lost some of its history
+   * @param lost what it has lost then
    */
   public record Footing(
-      Stamp own,
       Stamp obeyed,
       Directive.Standing standing,
       long digest,
-      long lastSetback,
-      long lostAfter) {
+      long lossFoundAt,
+      HistoryLost lost) {
     public static final Codec<Footing> CODEC =
         new Codec<>(
             (out, it) -> {
-              Stamp.CODEC.writer().accept(out, it.own);
               Stamp.CODEC.writer().accept(out, it.obeyed);
               ControlCodec.STANDING.writer().accept(out, it.standing);
-              out.signed(it.digest).number(it.lastSetback).number(it.lostAfter);
+              HistoryLost.CODEC.writer().accept(out.signed(it.digest).number(it.lossFoundAt), it.lost);
             },
             in ->
                 new Footing(
-                    Stamp.CODEC.reader().apply(in),
-                    Stamp.CODEC.reader().apply(in),
+Stamp.CODEC.reader().apply(in),
                     ControlCodec.STANDING.reader().apply(in),
                     in.signed(),
-                    in.number(),
-                    in.number()));
+in.number(), HistoryLost.CODEC.reader().apply(in)));
   }
 
   /**

@@ -222,6 +222,9 @@ public final class Coordinator implements Machine {
   @Override
   public void receive(byte[] message, long now) {
     Envelope envelope = Envelope.CODEC.decode(message);
+    if (!vetting.check().admit(envelope, now)) {
+      return;
+    }
     for (Frame frame : envelope.frames()) {
       if (frame instanceof Frame.Control control) {
         Report report = ControlCodec.REPORT.decode(control.bytes());
@@ -230,8 +233,8 @@ public final class Coordinator implements Machine {
           reports.take(envelope.from(), report, now);
           news = true;
         }
-      } else if (frame instanceof Frame.Vouch vouch) {
-        vetting.take(envelope.from(), vouch);
+      } else if (frame instanceof Frame.Ping) {
+        post.address(envelope.from());
       } else if (frame instanceof Frame.Recall page) {
         vetting.take(envelope.from(), Lineage.Recall.CODEC.decode(page.bytes()), now);
         schedule();
@@ -258,6 +261,7 @@ public final class Coordinator implements Machine {
         >= (news || !courses.isEmpty() ? STEP_MICROS : QUIET_STEP_MICROS)) {
       step(now);
     }
+    vetting.check().stampMessages();
     return post.drain(staging.seal());
   }
 

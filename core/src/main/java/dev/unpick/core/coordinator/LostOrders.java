@@ -3,7 +3,7 @@ package dev.unpick.core.coordinator;
 import dev.unpick.core.control.Directive;
 import dev.unpick.core.control.Lineage;
 import dev.unpick.core.control.Report;
-import dev.unpick.core.control.Tenures;
+import dev.unpick.core.recovery.Tenures;
 import dev.unpick.core.revocation.PrincipalState;
 import dev.unpick.model.api.Control;
 import java.util.HashSet;

@@ -1,11 +1,13 @@
 package dev.unpick.core.coordinator;
 
+import dev.unpick.core.recovery.Tenures;
+import dev.unpick.core.live.Reading;
+import dev.unpick.core.control.HistoryLost;
+import dev.unpick.core.recovery.HistoryCheck;
 import dev.unpick.core.control.Lineage;
 import dev.unpick.core.control.Report;
-import dev.unpick.core.control.Tenures;
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.link.Post;
-import dev.unpick.core.link.Witness;
 import dev.unpick.core.revocation.PrincipalState;
 import dev.unpick.core.revocation.Revocations;
 import dev.unpick.core.state.Shelf;
@@ -32,7 +34,7 @@ final class Vetting {
   private final Reports reports;
   private final Catalog catalog;
   private final Post post;
-  private final Witness witness;
+  private final HistoryCheck check;
   private final Tenures tenures;
   private final LostRevocations lostRevocations;
   private final Shelf<Integer, Long> setbacks;
@@ -54,11 +56,14 @@ final class Vetting {
     this.redos = redos;
     this.reports = reports;
     this.catalog = catalog;
-    witness = new Witness(staging, post);
     this.docket = docket;
     this.post = post;
-    var issued = new Tenures.Issued(docket.books().lastEpoch, docket.books().lastRepair);
+    var issued = new Tenures.Issued(docket.books().lastEpoch, docket.books().lastRepair, 0);
     tenures = new Tenures(staging, Spaces.CONTROL, term, issued, now);
+    // Only a report says enough about what the coordinator has lost, so the listener is deaf.
+    check =
+        new HistoryCheck(
+            staging, post, tenures, () -> docket.books().lastRepair, new HistoryCheck.Listener() {});
     setbacks = staging.shelf(Spaces.CONTROL, '^', id -> Keys.of(id.longValue()), Codec.NUMBER);
     lostRevocations = new LostRevocations(staging, docket.revocations());
   }
@@ -67,19 +72,16 @@ final class Vetting {
     return new Lineage.Mandate(tenures.stamp(docket.books().lastRepair), vetted.get(partition));
   }
 
-  void take(int partition, Frame.Vouch vouch) {
-    witness.receive(partition, vouch);
+  HistoryCheck check() {
+    return check;
   }
 
   boolean admit(int partition, Report report, Lineage.Footing footing, long now) {
-    if (!witness.admit(partition, footing.own())) {
-      return false;
-    }
     if (!isAhead(footing) && lostRevocations.knows(footing.digest())) {
       vetted.put(partition, footing.obeyed());
-      if (footing.lastSetback() > Objects.requireNonNullElse(setbacks.get(partition), 0L)) {
-        setbacks.put(partition, footing.lastSetback());
-        heedSetback(partition, report, footing.lostAfter(), now);
+      if (footing.lossFoundAt() > Objects.requireNonNullElse(setbacks.get(partition), 0L)) {
+        setbacks.put(partition, footing.lossFoundAt());
+        heedSetback(partition, report, footing.lost(), now);
       }
       return true;
     }
@@ -94,7 +96,7 @@ final class Vetting {
   }
 
   /** No leader of the partition has obeyed a directive since it went back. */
-  private void heedSetback(int partition, Report report, long lostAfter, long now) {
+  private void heedSetback(int partition, Report report, HistoryLost lost, long now) {
     Books books = docket.amend();
     Report last = reports.of(partition);
     if (last == null || last.version().tenure() != report.version().tenure()) {
@@ -107,7 +109,7 @@ final class Vetting {
         books.nettingLostThrough.put(service.firstPartition() + index, books.lastDone);
       }
     }
-    redos.partitionWentBack(partition, lostAfter, report.lastDone(), now);
+    redos.partitionWentBack(partition, lost.startedEmpty() ? 0 : Math.max(1, lost.afterClock()), report.lastDone(), now);
   }
 
   /** The numbers count too, since a store of value format 2 has no stamp. */

@@ -1,21 +1,66 @@
 package dev.unpick.core.link;
 
+import org.jspecify.annotations.Nullable;
+import dev.unpick.core.control.HistoryLost;
+import java.util.function.Function;
+import java.util.function.BiConsumer;
 import dev.unpick.core.control.Lineage.Stamp;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
 import java.util.List;
 
-/** The frames from one group to another in one drain. */
-public record Envelope(int from, List<Frame> frames) {
-  private static final int FORMAT = 3;
+/**
+ * The frames from one group to another in one drain.
+ *
+ * @param stamps null if the frames are all {@linkplain Frame.Early early}
+ */
+public record Envelope(int from, @Nullable Stamps stamps, List<Frame> frames) {
+  private static final int FORMAT = 4;
 
   public static final Codec<Envelope> CODEC =
       new Codec<>(
-          (out, e) -> out.number(FORMAT).number(e.from).list(e.frames, Envelope::writeFrame),
+          (out, e) ->
+              out.number(FORMAT)
+                  .number(e.from)
+                  .optional(e.stamps, Stamps::write)
+                  .list(e.frames, Envelope::writeFrame),
           in ->
               new Envelope(
-                  in.expectFormat("message", FORMAT).count(), in.list(Envelope::readFrame)));
+                  in.expectFormat("message", FORMAT).count(),
+                  in.optional(Stamps::read),
+                  in.list(Envelope::readFrame)));
+
+  /**
+   * The two histories that a message rests on.
+   *
+   * @param own how far the sender's has got
+   * @param earlier some of its earlier leaders, with batches of theirs that it has
+   * @param disowned what the receiver had heard from a lost history, once the sender allows for that
+   * @param heard the last that the sender has taken from the receiver
+   */
+  public record Stamps(Stamp own, List<Stamp> earlier, Stamp disowned, Stamp heard) {
+    /** Whether the sender's history has all that a stamp of an earlier leader covers. */
+    public boolean follow(Stamp stamp) {
+      return stamp.equals(Stamp.NONE) || earlier.stream().anyMatch(end -> end.covers(stamp));
+    }
+
+    private static void write(Encoder out, Stamps stamps) {
+      BiConsumer<Encoder, Stamp> stamp = Stamp.CODEC.writer();
+      stamp.accept(out, stamps.own);
+      stamp.accept(out.list(stamps.earlier, stamp), stamps.disowned);
+      stamp.accept(out, stamps.heard);
+    }
+
+    private static Stamps read(Decoder in) {
+      Function<Decoder, Stamp> stamp = Stamp.CODEC.reader();
+      return new Stamps(stamp.apply(in), in.list(stamp), stamp.apply(in), stamp.apply(in));
+    }
+  }
+
+  public Envelope(int from, List<Frame> early) {
+    this(from, null, early);
+  }
 
   private static void writeFrame(Encoder out, Frame frame) {
     switch (frame) {
@@ -52,14 +97,9 @@ public record Envelope(int from, List<Frame> frames) {
               .signed(f.answers())
               .number(f.acknowledged())
               .number(f.received())
-              .optional(f.lostAfter(), Encoder::number);
+              .optional(f.lost(), HistoryLost.CODEC.writer());
       case Frame.Resumed f -> out.number(19).number(f.clock());
-      case Frame.Stamped f -> Stamp.CODEC.writer().accept(out.number(14), f.stamp());
-      case Frame.Challenge f -> Stamp.CODEC.writer().accept(out.number(15), f.heard());
-      case Frame.Vouch f -> {
-        Stamp.CODEC.writer().accept(out.number(16), f.heard());
-        Stamp.CODEC.writer().accept(out, f.own());
-      }
+      case Frame.Ping _ -> out.number(14);
       case Frame.Relayed f -> RelayMessage.write(out.number(30), f.message());
       case Frame.Callers f -> out.number(17).number(f.page()).list(f.clocks(), Encoder::number);
       case Frame.LostCallers f -> out.number(18).number(f.page()).list(f.clocks(), Encoder::number);
@@ -100,15 +140,13 @@ public record Envelope(int from, List<Frame> frames) {
               in.signed(),
               in.number(),
               in.number(),
-              in.optional(Decoder::number));
+              in.optional(HistoryLost.CODEC.reader()));
       case 11 -> new Frame.MissingCalls(in.number());
       case 12 ->
           new Frame.FoundCalls(
               in.number(), in.number(), in.list(Delivery.CODEC.reader()), in.number());
       case 13 -> new Frame.Recall(in.bytes());
-      case 14 -> new Frame.Stamped(Stamp.CODEC.reader().apply(in));
-      case 15 -> new Frame.Challenge(Stamp.CODEC.reader().apply(in));
-      case 16 -> new Frame.Vouch(Stamp.CODEC.reader().apply(in), Stamp.CODEC.reader().apply(in));
+      case 14 -> new Frame.Ping();
       case 17 -> new Frame.Callers(in.number(), in.list(Decoder::number));
       case 18 -> new Frame.LostCallers(in.number(), in.list(Decoder::number));
       case 19 -> new Frame.Resumed(in.number());

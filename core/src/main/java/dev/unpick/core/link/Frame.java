@@ -1,6 +1,6 @@
 package dev.unpick.core.link;
 
-import dev.unpick.core.control.Lineage.Stamp;
+import dev.unpick.core.control.HistoryLost;
 import dev.unpick.model.Cells;
 import dev.unpick.model.RowRef;
 import java.util.List;
@@ -20,8 +20,7 @@ public sealed interface Frame {
    *
    * @param question not 0 if it wants the same in return
    * @param answers the question that it answers, or 0
-   * @param lostAfter null unless it has found that it lost packets. They are all of actions after
-   *     this clock value
+   * @param lost null unless it has found that it lost packets. They are all of those actions
    */
   record Align(
       long epoch,
@@ -29,22 +28,16 @@ public sealed interface Frame {
       long answers,
       long acknowledged,
       long received,
-      @Nullable Long lostAfter)
+      @Nullable HistoryLost lost)
       implements Frame {}
 
-  /** Goes before repair messages, their acknowledgements and fetched rows. See {@link Witness}. */
-  record Stamped(Stamp stamp) implements Frame {}
+  /** Asks for a message in return, for the sake of its stamps. */
+  record Ping() implements Frame {}
 
   /**
    * The calls in this message from up to a clock value may have been acknowledged, and that lost.
    */
   record Resumed(long clock) implements Frame {}
-
-  /** Asks whether the receiver's history includes a stamp that came from its group. */
-  record Challenge(Stamp heard) implements Frame {}
-
-  /** It does, or the loss has been noted. */
-  record Vouch(Stamp heard, Stamp own) implements Frame {}
 
   record Relayed(RelayMessage message) implements Frame {}
 

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * Exactly-once, ordered delivery to and from every other partition. Messages to a peer are packed
  * into numbered packets, which are stored with the state that caused them and resent until the peer
  * has committed them. A receiver holds arrived packets in memory, and takes them when it has time.
- * An {@link Alignment} mends the numbers if either end has gone back in time.
+ * Recovery mends the numbers if either end has gone back in time.
  */
 public final class Links<M> {
   /** A packet is taken whole, so its size bounds how long live requests wait behind one. */
@@ -246,42 +246,42 @@ public final class Links<M> {
         epoch, number, Objects.requireNonNull(packets.get(new PacketKey(to, number))));
   }
 
-  long limitFor(int to) {
+  private long limitFor(int to) {
     return limits.isEmpty() ? Long.MAX_VALUE : limits.getOrDefault(to, Long.MAX_VALUE);
   }
 
-  /** The first packets that a peer has not acknowledged, held ones too. */
-  List<Frame.Packet> unacknowledged(int to, Quota quota) {
+  /** The first packets that a peer has not acknowledged and may have. */
+  public List<Frame.Packet> unacknowledged(int to, Quota quota) {
     Peer peer = peers.get().getOrDefault(to, UNUSED);
     var found = new ArrayList<Frame.Packet>();
-    for (long next = peer.acknowledged + 1; next <= peer.sealed && !quota.isSpent(); next++) {
+    for (long next = peer.acknowledged + 1; next <= Math.min(peer.sealed, limitFor(to)) && !quota.isSpent(); next++) {
       found.add(packet(to, next));
       quota.spend(found.getLast().messages().length);
     }
     return found;
   }
 
-  void proven(int to, long number) {
+  public void proven(int to, long number) {
     if (number > provenTo(to)) {
       peer(to).proven = number;
     }
   }
 
-  /** The last packet that a {@link Parcel} has shown this leader to be the same at a peer. */
+  /** The last packet that a parcel has shown this leader to be the same at a peer. */
   public long provenTo(int to) {
     return peers.get().getOrDefault(to, UNUSED).proven;
   }
 
-  long epoch() {
+  public long epoch() {
     return epoch;
   }
 
   /** Keeps later packets back, and takes no acknowledgement of them. */
-  void holdAfter(int to, long number) {
+  public void holdAfter(int to, long number) {
     limits.put(to, number);
   }
 
-  void release(int to) {
+  public void release(int to) {
     limits.remove(to);
   }
 
@@ -289,7 +289,7 @@ public final class Links<M> {
    * Drops every packet for a peer, and holds new ones after a number that the peer has not reached.
    * Returns that number.
    */
-  long abandon(int to, long received, long now) {
+  public long abandon(int to, long received, long now) {
     Peer peer = peer(to);
     seal(to, peer);
     release(to);

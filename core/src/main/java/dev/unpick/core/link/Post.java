@@ -1,5 +1,7 @@
 package dev.unpick.core.link;
 
+import java.util.function.IntFunction;
+import java.util.function.BiFunction;
 import dev.unpick.core.Output;
 import dev.unpick.core.Ready;
 import dev.unpick.model.api.Attempt;
@@ -33,6 +35,16 @@ public final class Post {
             || (frame instanceof Frame.Align align && align.answers() != 0);
   }
 
+  /** Has a message sent to a group, if only for its stamps. */
+  public void address(int to) {
+    frames.computeIfAbsent(to, _ -> new ArrayList<>());
+  }
+
+  /** Closes the messages so far. Call it last before a seal. */
+  public void stamp(IntFunction<Envelope.Stamps> stamps) {
+    outputs.addAll(take(frames, (to, list) -> new Envelope(group, stamps.apply(to), list)));
+  }
+
   /** Puts a frame first in each message that has one of a kind. */
   public void precede(Predicate<Frame> kind, Supplier<Frame> first) {
     for (List<Frame> message : frames.values()) {
@@ -58,21 +70,20 @@ public final class Post {
   }
 
   public List<Output.Send> takeHints() {
-    return hints.isEmpty() ? List.of() : take(hints);
+    return hints.isEmpty() ? List.of() : take(hints, (_, list) -> new Envelope(group, list));
   }
 
-  private List<Output.Send> take(Map<Integer, List<Frame>> pending) {
+  private static List<Output.Send> take(Map<Integer, List<Frame>> pending, BiFunction<Integer, List<Frame>, Envelope> wrap) {
     var messages = new ArrayList<Output.Send>();
     pending.forEach(
         (to, list) ->
-            messages.add(new Output.Send(to, Envelope.CODEC.encode(new Envelope(group, list)))));
+            messages.add(new Output.Send(to, Envelope.CODEC.encode(wrap.apply(to, list)))));
     pending.clear();
     return messages;
   }
 
   public Ready drain(@Nullable Batch batch) {
-    outputs.addAll(take(frames));
-    outputs.addAll(take(hints));
+    outputs.addAll(takeHints());
     var ready = new Ready(batch, outputs, hasReads && batch == null);
     outputs = new ArrayList<>();
     hasReads = false;

@@ -1,5 +1,6 @@
 package dev.unpick.core.live;
 
+import dev.unpick.core.control.HistoryLost;
 import dev.unpick.core.link.Delivery;
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.partition.Parts;
@@ -128,18 +129,18 @@ public final class CallRecovery {
   /**
    * A source's next packets will not come.
    *
-   * @param lostAfter null if this partition has lost them, and not the source
+   * @param theirs what the source has lost, or null if this partition has lost them
    */
-  public void begin(int source, @Nullable Long lostAfter) {
+  public void begin(int source, @Nullable HistoryLost theirs) {
     Search last = searches.get().get(source);
-    long from = Math.min(markOf(source), Objects.requireNonNullElse(lostAfter, Long.MAX_VALUE));
+    long from = Math.min(markOf(source), theirs == null ? Long.MAX_VALUE : theirs.afterClock());
     if (last == null
-        || (lostAfter != null && (last.lostCallers == Lost.NONE || from < markOf(source)))) {
+        || (theirs != null && (last.lostCallers == Lost.NONE || from < markOf(source)))) {
       marks.put(source, from);
       from = Math.max(from, horizon.getAsLong());
-      boolean callers = lostAfter != null;
+      boolean callers = theirs != null;
       boolean calls = last == null ? !callers : last.lostCalls;
-      Lost lost = lostAfter == null ? Lost.NONE : lostAfter == 0 ? Lost.ALL : Lost.SOME;
+      Lost lost = theirs == null ? Lost.NONE : theirs.startedEmpty() ? Lost.ALL : Lost.SOME;
       save(source, new Search(from, lost, calls, callers ? from : Search.ALL, from));
       lastCalls.remove(source);
       parts.calls().forgetArrivals(source);

@@ -1,0 +1,40 @@
+package dev.unpick.core.control;
+
+import dev.unpick.model.codec.Decoder;
+import dev.unpick.model.codec.Codec;
+/**
+ * A partition may have lost what it did between two values of its clock.
+ *
+ * @param afterClock it has all of its actions up to this
+ * @param untilClock all that it has done since it found out is later than this
+ * @param startedEmpty it has gone on with none of its data
+ */
+public record HistoryLost(long afterClock, long untilClock, boolean startedEmpty) {
+  public static final HistoryLost NONE = new HistoryLost(0, 0, false);
+
+  public static final Codec<HistoryLost> CODEC =
+      new Codec<>(
+          (out, it) -> out.number(it.afterClock).number(it.untilClock).flag(it.startedEmpty),
+          HistoryLost::read);
+
+  /** Format 3 stored only the beginning, and 0 for a partition that had started empty. */
+  public static HistoryLost after(long clock) {
+    return new HistoryLost(clock, clock, clock == 0);
+  }
+
+  private static HistoryLost read(Decoder in) {
+    long afterClock = in.number();
+    return in.hasMore() ? new HistoryLost(afterClock, in.number(), in.flag()) : after(afterClock);
+  }
+
+  public boolean covers(HistoryLost other) {
+    return equals(plus(other));
+  }
+
+  public HistoryLost plus(HistoryLost other) {
+    return new HistoryLost(
+        Math.min(afterClock, other.afterClock),
+        Math.max(untilClock, other.untilClock),
+        startedEmpty || other.startedEmpty);
+  }
+}

@@ -1,0 +1,191 @@
+package dev.unpick.core.recovery;
+
+import dev.unpick.core.state.Staging;
+import dev.unpick.model.store.Spaces;
+import java.util.Set;
+import dev.unpick.model.RowRef;
+import dev.unpick.core.repair.Repairs;
+import dev.unpick.core.link.RelayMessage;
+import dev.unpick.core.state.Register;
+import dev.unpick.core.link.Post;
+import dev.unpick.core.partition.Parts;
+import dev.unpick.core.outbox.Outbox;
+import java.util.Optional;
+import dev.unpick.core.link.Links;
+import java.util.stream.IntStream;
+import dev.unpick.core.control.HistoryLost;
+import dev.unpick.core.link.Frame;
+import java.util.stream.Collectors;
+import java.util.Collection;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.Catalog;
+import dev.unpick.core.live.CallRecovery;
+import dev.unpick.core.control.Lineage.Stamp;
+import dev.unpick.core.link.Envelope;
+
+/**
+ * What a partition does about lost history. Its host tells it of a resume, or the {@link
+ * HistoryCheck} of a peer that has heard too much. Either becomes a {@link HistoryLost}, which goes
+ * to the coordinator with each report.
+ */
+public final class Recovery implements HistoryCheck.Listener {
+  /** A lost history has gone on after its last stamp for less than a report's pause. */
+  private static final long UNSTAMPED_MICROS = 1_000_000;
+
+  private final Parts parts;
+  private final Repairs repairs;
+  private final Tenures tenures;
+  private final HistoryCheck check;
+  private final Patrol patrol;
+  private final Alignment calls;
+  private final Alignment outbox;
+  private final Relay relay;
+  private final Register<Long> lineage;
+
+  /** When a loss was last found, and the last such time that the coordinator has answered. */
+  private final Register<Long> foundAt;
+
+  private final Register<Long> heeded;
+
+  /** It covers all that the coordinator has not answered. */
+  private final Register<HistoryLost> lost;
+
+  public Recovery(
+      Parts parts, CallRecovery recovery, Links<?> outboxLinks, Repairs repairs, long now) {
+    this.parts = parts;
+    this.repairs = repairs;
+    Staging staging = parts.staging();
+    Post post = parts.post();
+    var issued = new Tenures.Issued(0, 0, parts.clock().beforeLease());
+    tenures = new Tenures(staging, Spaces.PACKETS, parts.term(), issued, now);
+    check = new HistoryCheck(staging, post, tenures, parts.clock()::read, this);
+    patrol = new Patrol(post, check, parts.id(), parts.catalog().partitionCount(), now);
+    calls =
+        new Alignment(
+            staging, 'A', parts.calls(), post, (peer, _, loss) -> recovery.begin(peer, loss));
+    // The outbox's messages are about a repair's changes, and were lost together with those.
+    outbox =
+        new Alignment(
+            staging, 'O', outboxLinks, post, (peer, last, _) -> outboxLinks.passOver(peer, last));
+    relay = new Relay(parts.id(), post, check, tenures.own(), parts.calls(), repairs::links);
+    lineage = staging.register(Spaces.PACKETS, 'N', Codec.NUMBER, 0L);
+    foundAt = staging.register(Spaces.PACKETS, 'S', Codec.NUMBER, 0L);
+    heeded = staging.register(Spaces.PACKETS, 'D', Codec.NUMBER, 0L);
+    lost = staging.register(Spaces.PACKETS, 'B', HistoryLost.CODEC, HistoryLost.NONE);
+    if (tenures.followsUnstamped()) {
+      for (int peer = 1; peer <= parts.catalog().partitionCount(); peer++) {
+        realign(peer, tenures.lostBefore(now));
+      }
+    }
+  }
+
+  /** Returns whether no earlier leader knew of a resume, and there was anything to lose. */
+  public boolean resumed(long resume, long now) {
+    if (resume <= lineage.get()) {
+      return false;
+    }
+    lineage.set(resume);
+    // A resume also founds groups. If one that is empty has lost anything, a peer says so.
+    if (parts.clock().read() == 0) {
+      return false;
+    }
+    raise(tenures.lostBefore(now), now);
+    return true;
+  }
+
+  @Override
+  public void lost(int witness, Stamp heard, long now) {
+    HistoryLost found = tenures.lostWith(heard);
+    if (foundAt.get() == 0 || !lost.get().covers(found)) {
+      // The wall clock may have yet to reach the lost positions, which must not be used again.
+      parts.clock().advance(heard.mark() + UNSTAMPED_MICROS);
+      raise(found, now);
+    }
+    if (witness != Catalog.COORDINATOR) {
+      // Its look-ups may have registered it as a reader in what is lost.
+      parts.readers().addToTable(RowRef.ANSWERS, witness);
+      IntStream.range(0, parts.schema().tableCount())
+          .forEach(table -> parts.readers().addToTable(table, witness));
+      realign(witness, found);
+    }
+  }
+
+  private void raise(HistoryLost found, long now) {
+    long until = parts.clock().advance(now);
+    parts.clock().advance(until + 1); // So that no later stamp passes for a part of this loss.
+    var whole = new HistoryLost(found.afterClock(), until, found.startedEmpty());
+    lost.set(heeded.get() < foundAt.get() ? whole.plus(lost.get()) : whole);
+    foundAt.set(Math.max(foundAt.get() + 1, now));
+    repairs.wentBack();
+    patrol.pingEverybody();
+  }
+
+  private void realign(int peer, HistoryLost loss) {
+    if (peer != parts.id()) {
+      calls.begin(peer, loss);
+      if (parts.catalog().ofPartition(peer).name().equals(parts.service().name())) {
+        outbox.begin(peer, loss);
+      }
+    }
+  }
+
+  @Override
+  public void leaderChanged(int peer) {
+    parts.coverage().forget(peer);
+  }
+
+  /** See {@link HistoryCheck#admit}. */
+  public boolean admit(Envelope envelope, long now) {
+    return check.admit(envelope, now);
+  }
+
+  public void receive(int from, Frame.Align frame, long now) {
+    (frame.epoch() == Outbox.LINK ? outbox : calls).receive(from, frame, now);
+  }
+
+  /** Returns the contents of a parcel that may be taken. */
+  public Optional<Envelope> receive(RelayMessage message, long now) {
+    return message instanceof RelayMessage.Carried it && it.peer() > parts.catalog().partitionCount()
+        ? Optional.empty()
+        : relay.receive(message, now);
+  }
+
+  /** Tells this leader from all others. */
+  public long tenure() {
+    return tenures.own();
+  }
+
+  /** When this partition last found that it had lost some of its history, or 0. */
+  public long lossFoundAt() {
+    return foundAt.get();
+  }
+
+  public HistoryLost lastLoss() {
+    return lost.get();
+  }
+
+  /** The coordinator has answered a report of this leader. */
+  public void heeded() {
+    if (heeded.get() < foundAt.get()) {
+      heeded.setLazily(foundAt.get());
+    }
+  }
+
+  /** Those of some peers that may yet say that this partition has lost repair messages. */
+  public Set<Integer> unconfirmed(Collection<Integer> peers, long now) {
+    return peers.stream().filter(peer -> patrol.awaits(peer, now)).collect(Collectors.toSet());
+  }
+
+  /** Call it before the links are flushed. */
+  public void flush(long now) {
+    calls.flush(now);
+    outbox.flush(now);
+    patrol.flush(now);
+  }
+
+  /** Call it last before a seal. */
+  public void stampMessages() {
+    relay.flush();
+    check.stampMessages();
+  }
+}
