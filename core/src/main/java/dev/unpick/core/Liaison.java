@@ -1,6 +1,5 @@
 package dev.unpick.core;
 
-import dev.unpick.core.recovery.Recovery;
 import dev.unpick.core.control.ControlCodec;
 import dev.unpick.core.control.Directive;
 import dev.unpick.core.control.Lineage;
@@ -10,6 +9,7 @@ import dev.unpick.core.link.Frame;
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.partition.SentPostings;
+import dev.unpick.core.recovery.Recovery;
 import dev.unpick.core.repair.Repairs;
 import dev.unpick.core.revocation.Gossip;
 import dev.unpick.core.revocation.RevocationLog;
@@ -146,8 +146,7 @@ final class Liaison {
       news = true;
       return;
     }
-    if (!directive.version().replaces(obeyed.get())
-        || directive.leader() != recovery.tenure()) {
+    if (!directive.version().replaces(obeyed.get()) || directive.leader() != recovery.tenure()) {
       return;
     }
     stamp.setLazily(mandate.stamp());
@@ -257,7 +256,6 @@ final class Liaison {
             parts.timestamps().latest(now));
     var footing =
         new Lineage.Footing(
-            
             stamp.get(),
             standing,
             revocations.digest(),

@@ -1,6 +1,5 @@
 package dev.unpick.core;
 
-import dev.unpick.core.recovery.Recovery;
 import dev.unpick.core.control.ControlCodec;
 import dev.unpick.core.control.Inquiry;
 import dev.unpick.core.control.Lineage;
@@ -24,6 +23,7 @@ import dev.unpick.core.partition.CodeWatch;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.partition.SentPostings;
 import dev.unpick.core.query.Queries;
+import dev.unpick.core.recovery.Recovery;
 import dev.unpick.core.repair.Repairs;
 import dev.unpick.core.state.Backlog;
 import dev.unpick.model.Catalog;

@@ -1,7 +1,8 @@
 package dev.unpick.core.control;
 
-import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Decoder;
+
 /**
  * A partition may have lost what it did between two values of its clock.
  *

@@ -69,24 +69,23 @@ public final class Lineage {
    * @param lost what it has lost then
    */
   public record Footing(
-      Stamp obeyed,
-      Directive.Standing standing,
-      long digest,
-      long lossFoundAt,
-      HistoryLost lost) {
+      Stamp obeyed, Directive.Standing standing, long digest, long lossFoundAt, HistoryLost lost) {
     public static final Codec<Footing> CODEC =
         new Codec<>(
             (out, it) -> {
               Stamp.CODEC.writer().accept(out, it.obeyed);
               ControlCodec.STANDING.writer().accept(out, it.standing);
-              HistoryLost.CODEC.writer().accept(out.signed(it.digest).number(it.lossFoundAt), it.lost);
+              HistoryLost.CODEC
+                  .writer()
+                  .accept(out.signed(it.digest).number(it.lossFoundAt), it.lost);
             },
             in ->
                 new Footing(
-Stamp.CODEC.reader().apply(in),
+                    Stamp.CODEC.reader().apply(in),
                     ControlCodec.STANDING.reader().apply(in),
                     in.signed(),
-in.number(), HistoryLost.CODEC.reader().apply(in)));
+                    in.number(),
+                    HistoryLost.CODEC.reader().apply(in)));
   }
 
   /**

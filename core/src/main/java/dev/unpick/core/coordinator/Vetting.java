@@ -1,13 +1,13 @@
 package dev.unpick.core.coordinator;
 
-import dev.unpick.core.recovery.Tenures;
-import dev.unpick.core.live.Reading;
 import dev.unpick.core.control.HistoryLost;
-import dev.unpick.core.recovery.HistoryCheck;
 import dev.unpick.core.control.Lineage;
 import dev.unpick.core.control.Report;
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.link.Post;
+import dev.unpick.core.live.Reading;
+import dev.unpick.core.recovery.HistoryCheck;
+import dev.unpick.core.recovery.Tenures;
 import dev.unpick.core.revocation.PrincipalState;
 import dev.unpick.core.revocation.Revocations;
 import dev.unpick.core.state.Shelf;
@@ -63,7 +63,11 @@ final class Vetting {
     // Only a report says enough about what the coordinator has lost, so the listener is deaf.
     check =
         new HistoryCheck(
-            staging, post, tenures, () -> docket.books().lastRepair, new HistoryCheck.Listener() {});
+            staging,
+            post,
+            tenures,
+            () -> docket.books().lastRepair,
+            new HistoryCheck.Listener() {});
     setbacks = staging.shelf(Spaces.CONTROL, '^', id -> Keys.of(id.longValue()), Codec.NUMBER);
     lostRevocations = new LostRevocations(staging, docket.revocations());
   }
@@ -109,7 +113,11 @@ final class Vetting {
         books.nettingLostThrough.put(service.firstPartition() + index, books.lastDone);
       }
     }
-    redos.partitionWentBack(partition, lost.startedEmpty() ? 0 : Math.max(1, lost.afterClock()), report.lastDone(), now);
+    redos.partitionWentBack(
+        partition,
+        lost.startedEmpty() ? 0 : Math.max(1, lost.afterClock()),
+        report.lastDone(),
+        now);
   }
 
   /** The numbers count too, since a store of value format 2 has no stamp. */

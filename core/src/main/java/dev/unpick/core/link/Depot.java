@@ -10,9 +10,9 @@ import java.util.TreeMap;
 import java.util.function.IntPredicate;
 
 /**
- * The coordinator's side of the relay. While a repair is open it keeps each partition's
- * last parcel for each silent one, and delivers it when their parts are reversed. It has them only
- * in memory: their senders still have the packets, so a loss costs one more turn.
+ * The coordinator's side of the relay. While a repair is open it keeps each partition's last parcel
+ * for each silent one, and delivers it when their parts are reversed. It has them only in memory:
+ * their senders still have the packets, so a loss costs one more turn.
  */
 public final class Depot {
   private static final long ROUND_MICROS = 250_000;

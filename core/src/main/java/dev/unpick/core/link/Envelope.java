@@ -1,14 +1,14 @@
 package dev.unpick.core.link;
 
-import org.jspecify.annotations.Nullable;
 import dev.unpick.core.control.HistoryLost;
-import java.util.function.Function;
-import java.util.function.BiConsumer;
 import dev.unpick.core.control.Lineage.Stamp;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The frames from one group to another in one drain.
@@ -36,7 +36,8 @@ public record Envelope(int from, @Nullable Stamps stamps, List<Frame> frames) {
    *
    * @param own how far the sender's has got
    * @param earlier some of its earlier leaders, with batches of theirs that it has
-   * @param disowned what the receiver had heard from a lost history, once the sender allows for that
+   * @param disowned what the receiver had heard from a lost history, once the sender allows for
+   *     that
    * @param heard the last that the sender has taken from the receiver
    */
   public record Stamps(Stamp own, List<Stamp> earlier, Stamp disowned, Stamp heard) {

@@ -254,7 +254,9 @@ public final class Links<M> {
   public List<Frame.Packet> unacknowledged(int to, Quota quota) {
     Peer peer = peers.get().getOrDefault(to, UNUSED);
     var found = new ArrayList<Frame.Packet>();
-    for (long next = peer.acknowledged + 1; next <= Math.min(peer.sealed, limitFor(to)) && !quota.isSpent(); next++) {
+    for (long next = peer.acknowledged + 1;
+        next <= Math.min(peer.sealed, limitFor(to)) && !quota.isSpent();
+        next++) {
       found.add(packet(to, next));
       quota.spend(found.getLast().messages().length);
     }

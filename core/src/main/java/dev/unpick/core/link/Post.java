@@ -1,7 +1,5 @@
 package dev.unpick.core.link;
 
-import java.util.function.IntFunction;
-import java.util.function.BiFunction;
 import dev.unpick.core.Output;
 import dev.unpick.core.Ready;
 import dev.unpick.model.api.Attempt;
@@ -11,6 +9,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -73,7 +73,8 @@ public final class Post {
     return hints.isEmpty() ? List.of() : take(hints, (_, list) -> new Envelope(group, list));
   }
 
-  private static List<Output.Send> take(Map<Integer, List<Frame>> pending, BiFunction<Integer, List<Frame>, Envelope> wrap) {
+  private static List<Output.Send> take(
+      Map<Integer, List<Frame>> pending, BiFunction<Integer, List<Frame>, Envelope> wrap) {
     var messages = new ArrayList<Output.Send>();
     pending.forEach(
         (to, list) ->

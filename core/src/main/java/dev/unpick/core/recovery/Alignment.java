@@ -1,9 +1,9 @@
 package dev.unpick.core.recovery;
 
-import dev.unpick.core.link.Post;
-import dev.unpick.core.link.Links;
 import dev.unpick.core.control.HistoryLost;
 import dev.unpick.core.link.Frame;
+import dev.unpick.core.link.Links;
+import dev.unpick.core.link.Post;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.codec.Codec;
@@ -87,7 +87,8 @@ final class Alignment {
             .merge(
                 peer,
                 new Unconfirmed(links.acknowledgedBy(peer), lost, false),
-                (first, _) -> new Unconfirmed(first.lastPacket, first.lost.plus(lost), first.ahead));
+                (first, _) ->
+                    new Unconfirmed(first.lastPacket, first.lost.plus(lost), first.ahead));
     unconfirmed.set(unconfirmed.get());
     links.holdAfter(peer, at.lastPacket);
     askedAt = 0;

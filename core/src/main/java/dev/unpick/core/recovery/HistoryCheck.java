@@ -1,22 +1,22 @@
 package dev.unpick.core.recovery;
 
-import dev.unpick.core.state.Staging;
-import dev.unpick.model.store.Spaces;
-import dev.unpick.core.state.Shelf;
-import dev.unpick.core.link.Post;
-import java.util.Objects;
-import java.util.OptionalInt;
-import java.util.Map;
-import java.util.function.LongSupplier;
-import java.util.List;
-import dev.unpick.model.codec.Keys;
-import dev.unpick.model.Hashes;
-import java.util.HashMap;
-import dev.unpick.core.link.Frame;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import dev.unpick.core.control.Lineage.Stamp;
 import dev.unpick.core.link.Envelope;
+import dev.unpick.core.link.Frame;
+import dev.unpick.core.link.Post;
+import dev.unpick.core.state.Shelf;
+import dev.unpick.core.state.Staging;
+import dev.unpick.model.Hashes;
+import dev.unpick.model.codec.Keys;
+import dev.unpick.model.store.Spaces;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalInt;
+import java.util.function.LongSupplier;
 
 /**
  * Stamps a group's messages, and checks the stamps of those that it gets. A message is taken only
@@ -26,7 +26,9 @@ import dev.unpick.core.link.Envelope;
  * nothing that it concludes gets out.
  */
 public final class HistoryCheck {
-  /** A peer that has missed more leaders than this drops one message, and says what it has heard. */
+  /**
+   * A peer that has missed more leaders than this drops one message, and says what it has heard.
+   */
   private static final int LEADERS_PER_MESSAGE = 4;
 
   /** What the group does about a finding. It joins the open batch. */

@@ -1,11 +1,12 @@
 package dev.unpick.core.recovery;
 
+import dev.unpick.core.link.Frame;
 import dev.unpick.core.link.Post;
+import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.IntStream;
-import java.util.HashMap;
-import dev.unpick.core.link.Frame;
-import java.util.ArrayDeque;
+
 /**
  * Gives the {@link HistoryCheck} messages to look at between partitions that have nothing to say to
  * each other. The more partitions there are, the fewer each sends, so that their sum stays bounded.
@@ -66,7 +67,9 @@ final class Patrol {
   void flush(long now) {
     if (!unheard.isEmpty() && Math.abs(now - pingedAt) >= REPEAT_MICROS) {
       pingedAt = now;
-      for (int left = Math.clamp(PINGS_PER_ROUND / partitions, 1, unheard.size()); left > 0; left--) {
+      for (int left = Math.clamp(PINGS_PER_ROUND / partitions, 1, unheard.size());
+          left > 0;
+          left--) {
         int peer = unheard.remove();
         if (awaits(peer, now)) {
           unheard.add(peer);

@@ -1,27 +1,27 @@
 package dev.unpick.core.recovery;
 
-import dev.unpick.core.state.Staging;
-import dev.unpick.model.store.Spaces;
-import java.util.Set;
-import dev.unpick.model.RowRef;
-import dev.unpick.core.repair.Repairs;
-import dev.unpick.core.link.RelayMessage;
-import dev.unpick.core.state.Register;
-import dev.unpick.core.link.Post;
-import dev.unpick.core.partition.Parts;
-import dev.unpick.core.outbox.Outbox;
-import java.util.Optional;
-import dev.unpick.core.link.Links;
-import java.util.stream.IntStream;
 import dev.unpick.core.control.HistoryLost;
-import dev.unpick.core.link.Frame;
-import java.util.stream.Collectors;
-import java.util.Collection;
-import dev.unpick.model.codec.Codec;
-import dev.unpick.model.Catalog;
-import dev.unpick.core.live.CallRecovery;
 import dev.unpick.core.control.Lineage.Stamp;
 import dev.unpick.core.link.Envelope;
+import dev.unpick.core.link.Frame;
+import dev.unpick.core.link.Links;
+import dev.unpick.core.link.Post;
+import dev.unpick.core.link.RelayMessage;
+import dev.unpick.core.live.CallRecovery;
+import dev.unpick.core.outbox.Outbox;
+import dev.unpick.core.partition.Parts;
+import dev.unpick.core.repair.Repairs;
+import dev.unpick.core.state.Register;
+import dev.unpick.core.state.Staging;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.RowRef;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.store.Spaces;
+import java.util.Collection;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * What a partition does about lost history. Its host tells it of a resume, or the {@link
@@ -145,7 +145,8 @@ public final class Recovery implements HistoryCheck.Listener {
 
   /** Returns the contents of a parcel that may be taken. */
   public Optional<Envelope> receive(RelayMessage message, long now) {
-    return message instanceof RelayMessage.Carried it && it.peer() > parts.catalog().partitionCount()
+    return message instanceof RelayMessage.Carried it
+            && it.peer() > parts.catalog().partitionCount()
         ? Optional.empty()
         : relay.receive(message, now);
   }

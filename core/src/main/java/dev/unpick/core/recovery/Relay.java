@@ -1,10 +1,10 @@
 package dev.unpick.core.recovery;
 
-import dev.unpick.core.link.RelayMessage;
-import dev.unpick.core.link.Post;
-import dev.unpick.core.link.Links;
-import dev.unpick.core.link.Frame;
 import dev.unpick.core.link.Envelope;
+import dev.unpick.core.link.Frame;
+import dev.unpick.core.link.Links;
+import dev.unpick.core.link.Post;
+import dev.unpick.core.link.RelayMessage;
 import dev.unpick.core.link.RelayMessage.Carried;
 import dev.unpick.core.link.RelayMessage.Wanted;
 import dev.unpick.core.state.Growth;

@@ -1,19 +1,19 @@
 package dev.unpick.core.recovery;
 
-import java.util.stream.Stream;
-import dev.unpick.core.state.Staging;
-import dev.unpick.core.state.Shelf;
-import dev.unpick.core.state.Register;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import dev.unpick.model.codec.Keys;
 import dev.unpick.core.control.HistoryLost;
-import dev.unpick.model.Hashes;
-import dev.unpick.model.codec.Encoder;
-import dev.unpick.model.codec.Decoder;
-import dev.unpick.model.codec.Codec;
 import dev.unpick.core.control.Lineage.Stamp;
+import dev.unpick.core.state.Register;
+import dev.unpick.core.state.Shelf;
+import dev.unpick.core.state.Staging;
+import dev.unpick.model.Hashes;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Decoder;
+import dev.unpick.model.codec.Encoder;
+import dev.unpick.model.codec.Keys;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A group's leaders so far, and how much of each one's work is in this history. */
 public final class Tenures {
@@ -90,7 +90,10 @@ public final class Tenures {
 
   /** Some of the latest leaders before this one, each with its last batch. */
   List<Stamp> earlier(int most) {
-    return ancestors().limit(most).map(tenure -> new Stamp(tenure, endOf(tenure).batch, 0)).toList();
+    return ancestors()
+        .limit(most)
+        .map(tenure -> new Stamp(tenure, endOf(tenure).batch, 0))
+        .toList();
   }
 
   private Stream<Long> ancestors() {

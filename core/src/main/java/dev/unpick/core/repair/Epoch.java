@@ -281,7 +281,7 @@ public final class Epoch {
     if (!alone.get() && publisher.hasPublished() && isActive()) {
       alone.set(true);
     }
-    return alone.get() && isActive();
+    return (alone.get() && isActive()) || !publisher.isCommitted();
   }
 
   boolean isAlone() {

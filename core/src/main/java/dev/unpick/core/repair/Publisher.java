@@ -60,6 +60,7 @@ final class Publisher {
   private final ArrayDeque<OpenKey> inherited;
 
   private long reviewedIn;
+  private long publishedIn;
 
   Publisher(
       Parts parts,
@@ -90,6 +91,11 @@ final class Publisher {
     published = parts.staging().register(Spaces.ofEpoch(epoch), 'H', Epoch.FLAG, false);
     keys.all().forEach(this::place);
     inherited = new ArrayDeque<>(keys.all());
+  }
+
+  /** Whether the store has all that has been published, and so another epoch's jobs see it. */
+  boolean isCommitted() {
+    return publishedIn <= parts.staging().committedBatch();
   }
 
   /** Whether history points into the epoch's blocks. */
@@ -294,6 +300,7 @@ final class Publisher {
         queue.review(key);
         review(key);
       }
+      publishedIn = parts.staging().coveringBatch();
     }
 
     private void publish(OpenKey key, Publication step) {

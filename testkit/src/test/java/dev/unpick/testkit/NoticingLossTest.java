@@ -1,0 +1,60 @@
+package dev.unpick.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.unpick.core.Settings;
+import dev.unpick.model.Catalog;
+import dev.unpick.sdk.Service;
+import dev.unpick.sdk.Table;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** What it takes, and what it costs, to find out that a partition has lost some of its history. */
+final class NoticingLossTest {
+  private static final int PARTITIONS = 64;
+
+  private int messages;
+
+  private TestCluster wideCluster() {
+    Service service = Service.named("wide").tables(Table.of("wide", "rows")).build();
+    TestCluster unpick =
+        TestCluster.of(new Catalog().add(service, PARTITIONS), Settings.defaults("test"));
+    unpick.settle();
+    unpick
+        .cluster()
+        .network()
+        .setTap(
+            (from, to, _) ->
+                messages += from != Catalog.COORDINATOR && to != Catalog.COORDINATOR ? 1 : 0);
+    return unpick;
+  }
+
+  @Test
+  void newLeadersSendNothingToPartitionsThatTheyDoNotUse() {
+    TestCluster unpick = wideCluster();
+
+    unpick.cluster().partitions().forEach(Group::restart);
+    unpick.settle();
+
+    assertThat(messages).isZero();
+  }
+
+  @Test
+  void aLossThatOnlyAnIdlePeerKnowsOfIsFound() {
+    var shop = new TillAndLedger();
+    shop.setSpecial("owner", "s");
+    shop.unpick.settle();
+    Group.Point beforeTheyMet = shop.till.point();
+    Network.Hold unreported =
+        shop.unpick.cluster().network().hold((_, to) -> to == Catalog.COORDINATOR);
+    shop.sell("clerk", "x");
+    assertThat(shop.posted()).isEqualTo("x");
+
+    shop.till.goBackTo(beforeTheyMet);
+    unreported.drop();
+    shop.till.start();
+    shop.unpick.cluster().timeline().runFor(Duration.ofSeconds(3));
+
+    assertThat(shop.posted()).isEmpty();
+  }
+}
