@@ -116,6 +116,16 @@ tests:
             exp_annotations: {summary: "mail/0 has had an open decision for a day"}
   - interval: 1m
     input_series:
+      - {series: 'unpick_repair_question_seconds{instance="a", repair="7"}', values: 86340 86400}
+    alert_rule_test:
+      - {eval_time: 0m, alertname: UnpickQuestionOld}
+      - eval_time: 1m
+        alertname: UnpickQuestionOld
+        exp_alerts:
+          - exp_labels: {severity: warning, repair: "7"}
+            exp_annotations: {summary: "Repair 7 has had an open question for a day"}
+  - interval: 1m
+    input_series:
       - {series: 'unpick_certificate_remaining_seconds{instance="a"}', values: 2592000 2591940}
     alert_rule_test:
       - {eval_time: 0m, alertname: UnpickCertificateExpiring}

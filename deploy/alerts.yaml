@@ -55,6 +55,10 @@ groups:
         expr: max without (instance) (unpick_decisions_oldest_seconds) >= 86400
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.group }} has had an open decision for a day"}
+      - alert: UnpickQuestionOld
+        expr: max without (instance) (unpick_repair_question_seconds) >= 86400
+        labels: {severity: warning}
+        annotations: {summary: "Repair {{ $labels.repair }} has had an open question for a day"}
       - alert: UnpickCertificateExpiring
         expr: unpick_certificate_remaining_seconds < 30 * 86400
         labels: {severity: warning}

@@ -447,6 +447,45 @@ paths:
           description: OK
           content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/OutsideCount"}}}}
         default: {$ref: "#/components/responses/Refused"}
+  /v1/questions:
+    get:
+      operationId: questions
+      summary: The repairs' open questions
+      x-roles: [operator, auditor]
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Question"}}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/questions/items:
+    get:
+      operationId: questionItems
+      summary: A question's list, the likely items first
+      x-roles: [operator, auditor]
+      parameters:
+        - $ref: "#/components/parameters/question"
+        - $ref: "#/components/parameters/cursor"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/QuestionItemPage"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/questions/close:
+    post:
+      operationId: closeQuestion
+      summary: Close a repair's question
+      x-roles: [operator]
+      parameters:
+        - $ref: "#/components/parameters/Idempotency-Key"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/CloseQuestion"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Repair"}}}
+        default: {$ref: "#/components/responses/Refused"}
   /v1/decisions/groups:
     get:
       operationId: decisionGroups
@@ -865,6 +904,7 @@ components:
     examples: {name: examples, in: query, schema: {type: boolean}, description: "False for counts alone"}
     plan: {name: plan, in: query, schema: {type: integer}, description: "What this unapplied plan would ask"}
     decisionGroup: {name: group, in: query, schema: {type: string}, description: "Only this group of decisions"}
+    question: {name: question, in: query, required: true, schema: {type: string}, description: "The id of a repair's question"}
     principalFilter: {name: principal, in: query, schema: {type: string}, description: "Only this principal's"}
     repair: {name: repair, in: query, schema: {type: integer}, description: "By default the last that touched it"}
     principal: {name: principal, in: query, required: true, schema: {type: string}, description: "A principal or grant"}
@@ -975,6 +1015,12 @@ components:
       properties:
         items: {type: array, items: {$ref: "#/components/schemas/DecisionRecord"}}
         next: {type: string}
+    QuestionItemPage:
+      type: object
+      required: [items]
+      properties:
+        items: {type: array, items: {$ref: "#/components/schemas/QuestionItem"}}
+        next: {type: string}
     VersionPage:
       type: object
       required: [items]
@@ -1034,6 +1080,9 @@ components:
     Apply: {x-record: dev.unpick.client.wire.Orders$Apply}
     Discard: {x-record: dev.unpick.client.wire.Orders$Discard}
     Reopen: {x-record: dev.unpick.node.inspect.Parameters$Reasoned}
+    Question: {x-record: dev.unpick.model.api.Question}
+    QuestionItem: {x-record: dev.unpick.model.view.QuestionItem}
+    CloseQuestion: {x-record: dev.unpick.client.wire.Orders$CloseQuestion}
     RepairSummary: {x-record: dev.unpick.model.view.RepairSummary}
     AffectedAction: {x-record: dev.unpick.model.view.AffectedAction}
     OutsideEffect: {x-record: dev.unpick.model.view.OutsideEffect}

@@ -79,6 +79,36 @@ class CommandsTest {
   }
 
   @Test
+  void aFixByHandIsListedAndUndone_andItsQuestionClosed() {
+    ok("edit", "cafe.menu", "flan", "price=30", "--insert");
+    ok("edit", "cafe.tab", "pat", "owed=100", "--insert");
+    ok("edit", "cafe.tab", "pat", "owed=70", "--as=fiddler");
+    ok("call", "cafe.order", "{\"customer\":\"pat\",\"item\":\"flan\"}", "--as=mender");
+    String id =
+        ok("revoke", "fiddler", "--apply", "--reason=Wrong", "--json")
+            .json()
+            .at("/repair/id")
+            .asText();
+    String question = id + ":fixed-by-hand:cafe.tab.owed";
+    assertThat(run("repair", "watch", id, "--settled").exitCode()).isEqualTo(3);
+    assertThat(ok("decision", "list").out()).contains(question + " (1 counter, 1 likely)");
+
+    Ran shown = ok("decision", "show", question, "--json");
+    assertThat(shown.err()).contains("by mender", "It added 30 to pat");
+    String fix = shown.json().at("/items/0/action").asText();
+    String other =
+        ok("edit", "cafe.menu", "flan", "price=40", "--json").json().get("action").asText();
+    assertThat(run("decision", "undo", fix, other, "--question", question, "--reason=A fix").err())
+        .contains("does not list " + other);
+    ok("decision", "undo", fix, "--question", question, "--reason=A fix");
+    ok("decision", "close", question, "--seen=1", "--reason=All checked");
+
+    assertThat(ok("get", "cafe.tab", "pat").out()).contains("owed: 100");
+    assertThat(ok("repair", "watch", id, "--settled").out())
+        .contains("Closed question", "All checked");
+  }
+
+  @Test
   void aBadPriceIsPlannedAppliedDecidedExplainedAndReinstated() throws IOException {
     ok("edit", "cafe.menu", "tea", "price=200", "--insert");
     ok("edit", "cafe.menu", "tea", "price=9000", "--as=bot");

@@ -3,9 +3,12 @@ package dev.unpick.client;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.unpick.client.wire.FeedRequest;
+import dev.unpick.client.wire.Orders;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Query;
+import dev.unpick.model.api.Question;
+import dev.unpick.model.api.RepairView;
 import dev.unpick.model.view.ActionRecord;
 import dev.unpick.model.view.Activity;
 import dev.unpick.model.view.AffectedAction;
@@ -25,6 +28,7 @@ import dev.unpick.model.view.OutsideEffect;
 import dev.unpick.model.view.Page;
 import dev.unpick.model.view.Paging;
 import dev.unpick.model.view.PrincipalShare;
+import dev.unpick.model.view.QuestionItem;
 import dev.unpick.model.view.RepairSummary;
 import dev.unpick.model.view.Sources;
 import dev.unpick.model.view.TimeRange;
@@ -103,6 +107,22 @@ public final class HttpInspector implements Inspector {
     String body = Json.write(Map.of("reason", reason));
     return Json.read(
         exchange.send("POST", "/v1/repairs/" + repair + "/reopen", body), Decided.class);
+  }
+
+  @Override
+  public List<Question> questions() {
+    return List.of(new Get("questions").as(Question[].class));
+  }
+
+  @Override
+  public Page<QuestionItem> questionItems(String question, Paging paging) {
+    return new Get("questions/items").with("question", question).page(paging, QuestionItem.class);
+  }
+
+  @Override
+  public RepairView closeQuestion(String question, @Nullable Long seen, String reason) {
+    String body = Json.write(new Orders.CloseQuestion(question, reason, seen));
+    return Json.read(exchange.send("POST", "/v1/questions/close", body), RepairView.class);
   }
 
   @Override

@@ -5,6 +5,7 @@ import { confirmWithReason, empty, field, h, pager, problem, put, table } from "
 import { inputEditor, json } from "./editor.js";
 import { capital, count, link, plural, sum, time, words } from "./format.js";
 import { holdScroll, recall, remember } from "./place.js";
+import { openQuestions, questionCard } from "./questions.js";
 import {
   actionName,
   correction,
@@ -223,13 +224,15 @@ function groupCard(inbox, group) {
 function decisionInbox(outcome, plan) {
   const groups = h("div.stack.inbox", {}, empty("Loading…"));
   let shown;
-  const load = async () => draw(await get("decisions/groups", { plan }));
+  const find = async () =>
+    (await Promise.all([get("decisions/groups", { plan }), openQuestions(plan)])).flat();
+  const load = async () => draw(await find());
   // Drawing it anew would lose what the operator has selected, or is pressing.
   const inUse = () => groups.inert || groups.matches(":active") || groups.querySelector(":checked");
   groups.update = async () => {
     if (inUse()) return;
     const before = shown;
-    const found = await get("decisions/groups", { plan });
+    const found = await find();
     if (inUse() || shown !== before || JSON.stringify(found) === shown) return;
     holdScroll();
     draw(found);
@@ -240,7 +243,9 @@ function decisionInbox(outcome, plan) {
     put(
       groups,
       found.length > 0
-        ? found.map((group) => groupCard(inbox, group))
+        ? found.map((each) =>
+            each.kind ? questionCard(each, () => load().catch(fail)) : groupCard(inbox, each),
+          )
         : empty(plan ? "This plan asks no questions." : "Nothing awaits a decision."),
     );
   };

@@ -22,6 +22,7 @@ import {
 import { damageGraph, statusBar, total } from "./graph.js";
 import { liveTraffic } from "./live.js";
 import { holdScroll, recall, remember } from "./place.js";
+import { questionBanners } from "./questions.js";
 
 const MOST_HOLDERS = 4;
 
@@ -29,6 +30,7 @@ const MOST_HOLDERS = 4;
 const MOST_COUNTED = 10_000;
 
 const isApproval = ({ command }) => command === "apply" || command === "take-back";
+const isHeld = (repair) => repair.questions.some((question) => question.holdsEffects);
 const revocations = (repair) => repair.rulings.filter((ruling) => ruling["@type"] === "Revoke");
 
 function apply({ repair, actions, outsideCount }) {
@@ -133,7 +135,7 @@ function reopen({ repair }) {
   );
 }
 
-function commands(state, approved, principals, verdicts, latest) {
+function commands(state, approved, principals, verdicts, held, latest) {
   const button = (tag, label, onclick, disabled) => h(tag, { onclick, disabled }, label);
   if (!session.mayOperate || state === "stopping") return null;
   const { repair } = latest();
@@ -141,6 +143,7 @@ function commands(state, approved, principals, verdicts, latest) {
     return [
       !isAutomatic(repair) && !isTakeBack(repair) && button("button", "Stop…", () => stop(repair)),
       state === "needs-approval" &&
+        !held &&
         button("button.primary", "Raise the limit…", () => apply(latest())),
     ];
   if (state === "done" || state === "discarded" || state === "stopped")
@@ -174,6 +177,7 @@ function story({ repair, actions, outsideCount }) {
     case "applying":
       return "Applying. A row is right once its actions are published, and until then it may be wrong.";
     case "needs-approval":
+      if (isHeld(repair)) return "Its outside effects wait until its question is closed.";
       return `It needs ${plural(outsideCount, "outside effect")}, and ${count(repair.outsideLimit)} were approved. Its values are ${repair.doneMicros > 0 ? "published" : "being published"}, and its effects wait. Raise the limit, or stop it.`;
     case "stopping":
       return "Stopping. Its outside effects wait, while its changes are being taken back.";
@@ -390,6 +394,7 @@ function overview(page, latest, open) {
   const state = region("span", badge);
   const buttons = region("div.buttons", (...data) => commands(...data, latest));
   const [lead, warned, frontier] = [h("p.lead"), h("div.stack"), h("div.stack")];
+  const asked = region("div.stack", questionBanners);
   const numbers = region("div.tiles", (...data) => tiles(...data, open));
   const graph = region("div.graph", (...data) => damageGraph(...data, open));
   const [published, outside] = [region("div.tall", publication), region("div.tall", compensations)];
@@ -410,9 +415,10 @@ function overview(page, latest, open) {
     state.show(repair.state);
     const approved =
       repair.rulings.every((ruling) => ruling["@type"] === "TakeBack") || repair.orders.some(isApproval);
-    buttons.show(repair.state, approved, principals, summary.verdicts);
+    buttons.show(repair.state, approved, principals, summary.verdicts, isHeld(repair));
     put(lead, story(summary));
     put(warned, warnings(repair));
+    asked.show(repair.questions);
     numbers.show({ ...summary, repair: null }, questions(summary, backlogs), isStopped(repair));
     published.show(services);
     graph.show(services, summary.flows, principals, entries);
@@ -441,6 +447,7 @@ function overview(page, latest, open) {
       h("div.spread", {}, title, buttons),
       lead,
       warned,
+      asked,
       numbers,
       watch,
       card("Where the damage went", graph),

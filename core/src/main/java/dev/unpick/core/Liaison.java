@@ -163,6 +163,7 @@ final class Liaison {
       outbox.withhold(directive.withheld());
       news = true;
     }
+    parts.questions().confirmed(directive.version().tenure(), directive.questions());
     outbox.abandonNetting(directive.nettingLostThrough());
     if (repairs.holdsUp(directive)) {
       return;
@@ -190,6 +191,7 @@ final class Liaison {
       parts.history().expireBefore(expiredBefore());
       SentPostings.expireBefore(parts.staging(), standing.horizon());
       outbox.expire(standing.horizon());
+      parts.questions().expireBefore(standing.horizon());
     }
     news |= !standing.equals(before);
   }
@@ -253,7 +255,8 @@ final class Liaison {
             withheld.get(),
             repairs.fences(),
             outbox.repairsAwaitingResults(),
-            parts.timestamps().latest(now));
+            parts.timestamps().latest(now),
+            parts.questions().unreported());
     var footing =
         new Lineage.Footing(
             stamp.get(),

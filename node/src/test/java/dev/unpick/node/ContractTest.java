@@ -160,6 +160,14 @@ class ContractTest {
     String tea = "'service':'shop','table':'items','key':'tea'";
     call(operator, "insert", "", "{%s,'fields':{'price':1.10}}".formatted(tea));
     call(rogue, "set", "", "{%s,'fields':{'price':99}}".formatted(tea));
+    String jam = "{'service':'shop','table':'items','key':'jam','fields':{'sold':%d}}";
+    call(operator, "insert", "", jam.formatted(5));
+    call(rogue, "set", "", jam.formatted(0));
+    call(
+        operator,
+        "invoke",
+        "",
+        "{'service':'shop','handler':'sell','input':{'item':'jam','count':5}}");
     JsonNode receipt = call(operator, "get", "", "{%s}".formatted(tea)).path("receipt");
     String quote =
         call(
@@ -195,8 +203,11 @@ class ContractTest {
             .asText();
     call(operator, "apply", repair, "{'reason':'r','outsideLimit':5}");
     awaitDone(repair);
+    String question = call(operator, "questions", "", "").at("/0/id").asText();
     var values =
         Map.of(
+            "question",
+            question,
             "service",
             "shop",
             "table",
@@ -224,6 +235,11 @@ class ContractTest {
             "");
       }
     }
+    call(
+        operator,
+        "closeQuestion",
+        "",
+        "{'question':'%s','seen':1,'reason':'r'}".formatted(question));
     JsonNode decision = call(operator, "decisions", "", "").at("/items/0/id");
     String keep = "{'choice':'keep','reason':'r','ids':[%s]}".formatted(decision);
     String decided = call(operator, "decide", "", keep).path("repair").asText();

@@ -31,6 +31,7 @@ public final class RepairText {
       parts.add("It affects no action. Check the names and the range of time.");
     }
     parts.add(String.join("\n", cautions(summary)));
+    repair.questions().forEach(question -> parts.add(QuestionText.question(question)));
     parts.removeIf(String::isEmpty);
     return String.join("\n\n", parts);
   }
@@ -109,8 +110,10 @@ public final class RepairText {
       case PLANNED -> "planned. Nothing has been changed";
       case APPLYING -> "applying";
       case NEEDS_APPROVAL ->
-          "over its limit of %s outside effects. It publishes its values, and those effects wait"
-              .formatted(repair.outsideLimit());
+          repair.waitsForAnswer()
+              ? "its values are published, and its outside effects wait for an answer"
+              : "over its limit of %s outside effects. It publishes its values, and those effects wait"
+                  .formatted(repair.outsideLimit());
       case DONE ->
           "done at "
               + Words.time(repair.doneMicros())
@@ -160,16 +163,14 @@ public final class RepairText {
     lines.add(
         subject(summary.repair())
             + (decisions > 0 ? " (" + Words.count(decisions, "decision") + ")" : ""));
-    for (RepairView.Order order : summary.repair().orders()) {
-      lines.add(
-          "%s %s by %s: %s"
-              .formatted(
-                  Words.time(order.atMicros()),
-                  order.command(),
-                  order.principal(),
-                  order.reason()));
-    }
+    summary.repair().orders().forEach(order -> lines.add(order(order)));
     return lines;
+  }
+
+  static String order(RepairView.Order order) {
+    return "%s %s by %s: %s"
+        .formatted(
+            Words.time(order.atMicros()), order.command(), order.principal(), order.reason());
   }
 
   private static String actions(RepairSummary summary) {

@@ -59,6 +59,7 @@ class TerminalTest {
             silent,
             0,
             false,
+            List.of(),
             List.of());
     assertThat(RepairText.progress(repair))
         .isEqualTo("applying; waits for billing/0, billing/1: no report");

@@ -1,12 +1,14 @@
 package dev.unpick.testkit;
 
 import dev.unpick.core.Settings;
+import dev.unpick.core.inspect.Inspection;
 import dev.unpick.core.inspect.Viewer;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Control;
+import dev.unpick.model.api.Question;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.history.Action;
@@ -18,7 +20,9 @@ import dev.unpick.model.history.Status;
 import dev.unpick.model.store.Archive;
 import dev.unpick.model.view.Amendment;
 import dev.unpick.model.view.AmendmentOrder;
+import dev.unpick.model.view.Page;
 import dev.unpick.model.view.PatchOrder;
+import dev.unpick.model.view.QuestionItem;
 import dev.unpick.model.view.TimeRange;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Field;
@@ -203,7 +207,7 @@ public final class TestCluster {
   /** Replays all that one version of a handler did with the one that is deployed. */
   public RepairView patch(Endpoint<?> handler, int from, int to) {
     var order = new PatchOrder(handler.service(), handler.name(), from, to, TimeRange.ALL);
-    return apply(cluster.inspector(Viewer.operator("operator")).patch(author(), order));
+    return apply(asOperator().patch(author(), order));
   }
 
   /** Applies verdicts, such as {@link Decision#keep}, in a follow-up repair. */
@@ -282,6 +286,28 @@ public final class TestCluster {
       }
     }
     return decisions;
+  }
+
+  /** The repairs' open questions, oldest repair first. */
+  public List<Question> questions() {
+    return asOperator().questions();
+  }
+
+  /** A question's whole list, the likely items first. */
+  public List<QuestionItem> listed(Question question) {
+    return Page.all(paging -> asOperator().questionItems(question.id(), paging));
+  }
+
+  /** Closes a question, and returns its repair. */
+  public RepairView close(Question question) {
+    RepairView repair =
+        order(new Control.CloseQuestion(author(), question.key(), question.count()));
+    settle();
+    return show(repair);
+  }
+
+  private Inspection asOperator() {
+    return cluster.inspector(Viewer.operator("operator"));
   }
 
   /** What the latest repair to touch an action made of it. Empty if none has. */

@@ -1,22 +1,37 @@
 package dev.unpick.cli.repair;
 
+import static dev.unpick.client.UnpickClient.await;
+
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.cli.access.ConnectedCommand;
 import dev.unpick.cli.access.Connection;
 import dev.unpick.cli.access.PageOptions;
 import dev.unpick.cli.access.ReasonOption;
+import dev.unpick.client.RefusedException;
+import dev.unpick.client.wire.Orders;
+import dev.unpick.model.ActionId;
 import dev.unpick.model.Json;
+import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.Question;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.view.Amendment;
+import dev.unpick.model.view.AmendmentOrder;
 import dev.unpick.model.view.Decided;
 import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.DecisionGroup;
 import dev.unpick.model.view.DecisionOrder;
 import dev.unpick.model.view.Inspector;
+import dev.unpick.model.view.Page;
+import dev.unpick.model.view.Paging;
+import dev.unpick.model.view.QuestionItem;
 import dev.unpick.terminal.ChangeText;
 import dev.unpick.terminal.CommandFailure;
 import dev.unpick.terminal.DecisionText;
+import dev.unpick.terminal.QuestionText;
 import dev.unpick.terminal.Terminal;
 import dev.unpick.terminal.Words;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -31,18 +46,21 @@ import picocli.CommandLine.Parameters;
     description = "List and settle what a repair left to a person.",
     subcommands = {
       DecisionCommand.Listing.class,
+      DecisionCommand.Show.class,
       DecisionCommand.Keep.class,
       DecisionCommand.Undo.class,
       DecisionCommand.Replace.class,
       DecisionCommand.Run.class,
       DecisionCommand.Resolve.class,
+      DecisionCommand.Close.class,
       DecisionCommand.Reopen.class
     })
 @SuppressWarnings("NullAway.Init") // Picocli sets what is required.
 public final class DecisionCommand {
   @Command(
       name = "list",
-      description = "List the open decisions by cause, or the members of one group.")
+      description =
+          "List the open decisions by cause and the repairs' questions, or one group's members.")
   static final class Listing extends ConnectedCommand {
     @Option(
         names = "--plan",
@@ -61,7 +79,7 @@ public final class DecisionCommand {
 
     @Mixin private PageOptions page = new PageOptions();
 
-    record Groups(List<DecisionGroup> groups) {}
+    record Groups(List<DecisionGroup> groups, List<Question> questions) {}
 
     @Override
     protected Object run(Terminal terminal, Connection connection) {
@@ -72,11 +90,36 @@ public final class DecisionCommand {
             terminal, paging -> inspector.decisions(filter, paging), DecisionText::decision);
       }
       List<DecisionGroup> groups = inspector.decisionGroups(filter);
-      terminal.say(DecisionText.groups(groups));
-      if (!groups.isEmpty()) {
-        terminal.say("\n" + ChangeText.block("Next, for example", examples(groups.getFirst())));
+      List<Question> questions = questions(inspector);
+      var parts = new ArrayList<String>();
+      if (!groups.isEmpty() || questions.isEmpty()) {
+        parts.add(DecisionText.groups(groups));
       }
-      return new Groups(groups);
+      questions.forEach(question -> parts.add(QuestionText.question(question)));
+      var next = new ArrayList<String>();
+      groups.stream().limit(1).forEach(first -> next.addAll(examples(first)));
+      questions.stream().limit(1).forEach(first -> next.add(toShow(first)));
+      if (!next.isEmpty()) {
+        parts.add(ChangeText.block("Next, for example", next));
+      }
+      terminal.say(String.join("\n\n", parts));
+      return new Groups(groups, questions);
+    }
+
+    /** They belong to no principal, so staff and agents, who list only their own, have none. */
+    private List<Question> questions(Inspector inspector) {
+      try {
+        return principal != null
+            ? List.of()
+            : inspector.questions().stream()
+                .filter(each -> plan == null || each.repair() == plan)
+                .toList();
+      } catch (RefusedException refused) {
+        if (refused.problem() != Problem.FORBIDDEN) {
+          throw refused;
+        }
+        return List.of();
+      }
     }
 
     private List<String> examples(DecisionGroup first) {
@@ -87,6 +130,70 @@ public final class DecisionCommand {
           "unpick decision list " + which,
           "unpick decision %s %s --seen %s --reason TEXT"
               .formatted(choice, which, Words.quoted(first.seen())));
+    }
+  }
+
+  static String toShow(Question question) {
+    return "unpick decision show " + Words.quoted(question.id());
+  }
+
+  abstract static class OneQuestion extends ConnectedCommand {
+    @Parameters(paramLabel = "QUESTION", description = "Its id, from `decision list`.")
+    String id;
+  }
+
+  @Command(
+      name = "show",
+      description = "Show a repair's question and its list, the likely items first.")
+  static final class Show extends OneQuestion {
+    @Mixin private PageOptions page = new PageOptions();
+
+    record Shown(Question question, List<QuestionItem> items, @Nullable String next) {}
+
+    @Override
+    protected Object run(Terminal terminal, Connection connection) {
+      var key = Question.Key.parse(id);
+      Question question = key.among(connection.repair(key.repair()).questions());
+      terminal.say(QuestionText.question(question) + "\n");
+      Page<QuestionItem> shown =
+          question.count() == 0
+              ? new Page<>(List.of(), null)
+              : page.show(
+                  terminal,
+                  paging -> connection.inspector().questionItems(id, paging),
+                  QuestionText::item);
+      var next = new ArrayList<String>();
+      if (shown.items().stream().anyMatch(item -> item.label() != null && !item.undone())) {
+        next.add(
+            "unpick decision undo ACTION... --question " + Words.quoted(id) + " --reason TEXT");
+      }
+      next.add(
+          "unpick decision close %s --seen %d --reason TEXT"
+              .formatted(Words.quoted(id), question.count()));
+      if (question.open()) {
+        terminal.say("\n" + ChangeText.block("Next", next));
+      }
+      return new Shown(question, shown.items(), shown.next());
+    }
+  }
+
+  @Command(
+      name = "close",
+      description = "Close a repair's question, once you have dealt with its list.")
+  static final class Close extends OneQuestion {
+    @Option(
+        names = "--seen",
+        paramLabel = "COUNT",
+        description = "From `decision show`: refuses if the list has grown since.")
+    private @Nullable Long seen;
+
+    @Mixin private ReasonOption reason = new ReasonOption();
+
+    @Override
+    protected Object run(Terminal terminal, Connection connection) {
+      RepairView repair = connection.inspector().closeQuestion(id, seen, reason.text());
+      terminal.say("Question " + id + " is closed.");
+      return Question.Key.parse(id).among(repair.questions());
     }
   }
 
@@ -108,7 +215,11 @@ public final class DecisionCommand {
                 + " have changed.")
     private @Nullable String seen;
 
-    @Mixin private ReasonOption reason = new ReasonOption();
+    @Mixin ReasonOption reason = new ReasonOption();
+
+    boolean namesOnlyIds() {
+      return !ids.isEmpty() && group == null && plan == null && seen == null && !cascades();
+    }
 
     boolean cascades() {
       return false;
@@ -168,6 +279,12 @@ public final class DecisionCommand {
                 + " plan, for you to apply.")
     private boolean cascade;
 
+    @Option(
+        names = "--question",
+        paramLabel = "QUESTION",
+        description = "The ids are of actions in this question's list. It stays open.")
+    private @Nullable String question;
+
     @Override
     boolean cascades() {
       return cascade;
@@ -175,7 +292,36 @@ public final class DecisionCommand {
 
     @Override
     protected Object run(Terminal terminal, Connection connection) throws InterruptedException {
-      return decide(terminal, connection, "undo", null);
+      return question == null
+          ? decide(terminal, connection, "undo", null)
+          : undoListed(terminal, connection, question);
+    }
+
+    private Object undoListed(Terminal terminal, Connection connection, String id)
+        throws InterruptedException {
+      if (!namesOnlyIds()) {
+        throw new CommandFailure(
+            "With --question, give only a reason and ids from `unpick decision show`");
+      }
+      List<ActionId> actions = ids.stream().map(ActionId::parse).distinct().toList();
+      var unlisted = new LinkedHashSet<>(actions);
+      String cursor = null;
+      do {
+        Page<QuestionItem> page =
+            connection.inspector().questionItems(id, new Paging(cursor, Paging.MAX_LIMIT));
+        page.items().forEach(item -> unlisted.remove(item.action()));
+        cursor = page.next();
+      } while (cursor != null && !unlisted.isEmpty());
+      if (!unlisted.isEmpty()) {
+        throw new CommandFailure(
+            id + " does not list " + unlisted.getFirst() + ". Nothing was undone");
+      }
+      String why = reason.text() + " (" + id + ")";
+      var order =
+          new AmendmentOrder(actions.stream().map(Amendment::undo).toList(), why, null, null);
+      long repair = await(connection.operator().amend(order)).id();
+      await(connection.operator().apply(repair, new Orders.Apply(why, null, null)));
+      return new Following(terminal, connection, repair).finish();
     }
   }
 

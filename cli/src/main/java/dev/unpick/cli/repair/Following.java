@@ -19,10 +19,13 @@ public record Following(Terminal terminal, Connection connection, long id) {
   /** A plan follows live traffic, so an approval leaves it this much room, and a tenth more. */
   private static final long OUTSIDE_HEADROOM = 20;
 
-  public record Outcome(@JsonValue RepairSummary summary) implements TerminalCommand.Judged {
+  /** With {@code toTheEnd}, an open question needs attention too. */
+  public record Outcome(@JsonValue RepairSummary summary, boolean toTheEnd)
+      implements TerminalCommand.Judged {
     @Override
     public int exitCode() {
       return summary.repair().state() == RepairView.State.NEEDS_APPROVAL
+              || (toTheEnd && !summary.repair().openQuestions().isEmpty())
           ? TerminalCommand.NEEDS_ATTENTION
           : 0;
     }
@@ -56,7 +59,7 @@ public record Following(Terminal terminal, Connection connection, long id) {
     if (!steps.isEmpty()) {
       terminal.say("\n" + ChangeText.block("Next", steps));
     }
-    return new Outcome(summary);
+    return new Outcome(summary, false);
   }
 
   private List<String> nextSteps(RepairSummary summary) {
@@ -69,6 +72,7 @@ public record Following(Terminal terminal, Connection connection, long id) {
     String apply =
         "unpick repair apply %d --limit %d".formatted(id, limitFor(summary.outsideCount()));
     var steps = new ArrayList<String>();
+    repair.openQuestions().forEach(question -> steps.add(DecisionCommand.toShow(question)));
     switch (repair.state()) {
       case WAITING, DRAFTING, APPLYING, STOPPING -> steps.add("unpick repair watch " + id);
       case PLANNED -> {
@@ -80,7 +84,9 @@ public record Following(Terminal terminal, Connection connection, long id) {
         steps.add("unpick repair discard " + id + " --reason TEXT");
       }
       case NEEDS_APPROVAL -> {
-        steps.add(apply);
+        if (!repair.waitsForAnswer()) {
+          steps.add(apply);
+        }
         steps.add("unpick repair stop " + id + " --reason TEXT");
       }
       case DONE -> {

@@ -172,7 +172,10 @@ public final class RepairCommand {
       name = "watch",
       description = "Follow a repair until it is planned or done, naming what holds it up.")
   static final class Watch extends OneRepair {
-    @Option(names = "--settled", description = "Also wait until every compensation is answered.")
+    @Option(
+        names = "--settled",
+        description =
+            "Also wait until every compensation is answered. Exits 3 if a question is open.")
     private boolean settled;
 
     @Override
@@ -183,7 +186,7 @@ public final class RepairCommand {
               (settled && repair.state() == RepairView.State.DONE)
                   ? repair.settled()
                   : RepairWatch.isAtRest(repair));
-      return following.report();
+      return new Following.Outcome(following.report().summary(), settled);
     }
   }
 

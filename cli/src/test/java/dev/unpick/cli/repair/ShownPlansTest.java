@@ -29,6 +29,7 @@ class ShownPlansTest {
         List.of(),
         0,
         false,
+        List.of(),
         List.of());
   }
 

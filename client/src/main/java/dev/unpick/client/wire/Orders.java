@@ -103,4 +103,9 @@ public final class Orders {
           e);
     }
   }
+
+  /**
+   * Closes a repair's question. With {@code seen}, it is refused if the count has grown past that.
+   */
+  public record CloseQuestion(String question, String reason, @Nullable Long seen) {}
 }

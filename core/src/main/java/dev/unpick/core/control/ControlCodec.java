@@ -1,5 +1,6 @@
 package dev.unpick.core.control;
 
+import dev.unpick.core.question.ListSize;
 import dev.unpick.core.revocation.RevocationLog;
 import dev.unpick.model.api.Tally;
 import dev.unpick.model.codec.Codec;
@@ -43,7 +44,8 @@ public final class ControlCodec {
         .list(report.withheld(), Encoder::number)
         .number(report.fences())
         .list(report.awaitingResults(), Encoder::number)
-        .number(report.micros());
+        .number(report.micros())
+        .list(report.questions(), ListSize.CODEC.writer());
   }
 
   private static Report readReport(Decoder in) {
@@ -64,7 +66,8 @@ public final class ControlCodec {
         in.hasMore() ? in.list(Decoder::number) : List.of(),
         in.hasMore() ? in.number() : 0,
         in.hasMore() ? in.list(Decoder::number) : List.of(),
-        in.hasMore() ? in.number() : 0);
+        in.hasMore() ? in.number() : 0,
+        in.hasMore() ? in.list(ListSize.CODEC.reader()) : List.of());
   }
 
   private static void writeProgress(Encoder out, Report.Progress progress) {
@@ -140,7 +143,8 @@ public final class ControlCodec {
         .number(directive.nettingLostThrough())
         .list(directive.withheld(), Encoder::number)
         .list(directive.awaitingResults(), Encoder::number)
-        .list(directive.drafts(), ControlCodec::writeDrive);
+        .list(directive.drafts(), ControlCodec::writeDrive)
+        .list(directive.questions(), ListSize.CODEC.writer());
   }
 
   private static Directive readDirective(Decoder in) {
@@ -155,7 +159,8 @@ public final class ControlCodec {
         in.number(),
         in.list(Decoder::number),
         in.list(Decoder::number),
-        in.list(ControlCodec::readDrive));
+        in.list(ControlCodec::readDrive),
+        in.list(ListSize.CODEC.reader()));
   }
 
   private static void writeStanding(Encoder out, Directive.Standing standing) {

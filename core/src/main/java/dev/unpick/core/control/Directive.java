@@ -1,5 +1,6 @@
 package dev.unpick.core.control;
 
+import dev.unpick.core.question.ListSize;
 import dev.unpick.core.revocation.RevocationLog;
 import dev.unpick.model.Position;
 import dev.unpick.model.history.Ruling;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param withheld the repairs whose outside effects must wait
  * @param awaitingResults the repairs whose corrections must wait, though their epochs are released
  * @param drafts the open epochs
+ * @param questions those of the partition's latest report, which are stored
  */
 public record Directive(
     Version version,
@@ -34,7 +36,8 @@ public record Directive(
     long nettingLostThrough,
     List<Long> withheld,
     List<Long> awaitingResults,
-    List<Drive> drafts) {
+    List<Drive> drafts,
+    List<ListSize> questions) {
   public boolean closes(long epoch) {
     return epoch <= standing.lastEpoch && drafts.stream().noneMatch(drive -> drive.epoch == epoch);
   }

@@ -1,5 +1,6 @@
 package dev.unpick.core.control;
 
+import dev.unpick.core.question.ListSize;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.Tally;
 import dev.unpick.model.history.Ruling;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param awaitingResults the repairs with a result here that is slow to come, but may come soon
  * @param micros its leader's time, or that of its last action if that is later
  * @param fences how often the epoch that is being applied has fenced a key here
+ * @param questions the sizes of its lists that the coordinator has not confirmed
  */
 public record Report(
     Version version,
@@ -39,7 +41,8 @@ public record Report(
     List<Long> withheld,
     long fences,
     List<Long> awaitingResults,
-    long micros) {
+    long micros,
+    List<ListSize> questions) {
 
   /**
    * Where one epoch stands.

@@ -109,6 +109,8 @@ public final class Coordinator implements Machine {
             case Query.ShowRepairWaits query ->
                 new Waits(catalog, docket, this::courseOf).answer(query, now);
             case Query.ShowStanding query -> new Query.Stands(docket.standing(query.principal()));
+            case Query.ListQuestions _ -> new Query.Questions(docket.questions().open());
+            case Query.ListItems list -> docket.questions().items(list);
             case Command.Vouch vouch -> vouch.answer(docket.revocations().current()::isBlocked);
             default -> Reply.refuse(Problem.BAD_REQUEST, "That is a command for a partition");
           };
@@ -191,7 +193,8 @@ public final class Coordinator implements Machine {
         holdups,
         repair.fences,
         isSettled(repair),
-        sharesOf(repair));
+        sharesOf(repair),
+        docket.questions().of(repair));
   }
 
   private boolean isSettled(Repair repair) {
@@ -231,6 +234,9 @@ public final class Coordinator implements Machine {
         if (vetting.admit(
             envelope.from(), report, Lineage.Footing.CODEC.decode(control.lineage()), now)) {
           reports.take(envelope.from(), report, now);
+          if (report.equals(reports.of(envelope.from()))) {
+            docket.questions().take(envelope.from(), report.questions(), now);
+          }
           news = true;
         }
       } else if (frame instanceof Frame.Ping) {
@@ -301,9 +307,11 @@ public final class Coordinator implements Machine {
     if (published || course.hasIssuedFrontier()) {
       docket.frontierIssued(repair);
     }
-    if (course.needsApproval() && repair.hold == Repair.Hold.NONE) {
+    boolean waits =
+        course.needsApproval() || (repair.phase().isApplying() && docket.questions().hold(repair));
+    if (waits && repair.hold == Repair.Hold.NONE) {
       docket.hold(repair, Repair.Hold.OVER_LIMIT);
-    } else if (published && !course.needsApproval()) {
+    } else if (published && !waits) {
       // Only now is the count whole: a new leader's starts from nothing.
       docket.hold(repair, Repair.Hold.NONE);
     }

@@ -75,6 +75,10 @@ final class CourseOrders {
               + reinstated.principal()
               + " since. Discard this plan, and reinstate again if you mean to");
     }
+    require(
+        repair.phase() != Phase.WITHHELD || !docket.questions().hold(repair),
+        Problem.CONFLICT,
+        "A question holds the outside effects of repair " + repair.id + ". Close that first");
     if (repair.phase() == Phase.PLAN
         || repair.phase() == Phase.WITHHELD
         || (repair.phase().isApproved() && !Objects.equals(limit, repair.outsideLimit))) {

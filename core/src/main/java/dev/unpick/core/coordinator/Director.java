@@ -66,7 +66,8 @@ final class Director {
               books.nettingLostThrough.getOrDefault(partition, 0L),
               withheld(withheld, report, redoing),
               List.copyOf(books.awaitingResults),
-              courses.stream().map(course -> course.drive(partition)).toList());
+              courses.stream().map(course -> course.drive(partition)).toList(),
+              report == null ? List.of() : report.questions());
       Last last = sent.get(partition);
       if (last == null
           || mandate.vetsAnew(last.mandate)

@@ -36,6 +36,7 @@ final class Docket {
   private final Verdicts verdicts;
   private final Reinstated reinstated;
   private final Deciders deciders;
+  private final RepairQuestions questions;
   private final Map<Long, Repair> active = new TreeMap<>();
 
   Docket(Staging staging) {
@@ -46,6 +47,7 @@ final class Docket {
     verdicts = new Verdicts(staging, id -> Objects.requireNonNull(find(id)));
     reinstated = new Reinstated(staging);
     deciders = new Deciders(staging);
+    questions = new RepairQuestions(staging, this);
     books.get().active.forEach(id -> active.put(id, Objects.requireNonNull(stored.get(id))));
   }
 
@@ -70,6 +72,10 @@ final class Docket {
 
   Reinstated reinstated() {
     return reinstated;
+  }
+
+  RepairQuestions questions() {
+    return questions;
   }
 
   Deciders deciders() {
@@ -161,6 +167,7 @@ final class Docket {
         : active.remove(repair.id) != null) {
       amend().active = new TreeSet<>(active.keySet());
     }
+    questions.review(repair.id);
   }
 
   void move(Repair repair, Phase next) {

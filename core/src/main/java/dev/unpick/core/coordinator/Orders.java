@@ -55,6 +55,7 @@ final class Orders {
       case Control.Discard c -> once(c, c.author(), () -> courses.discard(c, now));
       case Control.Stop c -> once(c, c.author(), () -> courses.stop(c, now));
       case Control.Reopen c -> once(c, c.author(), () -> courses.reopen(c, now));
+      case Control.CloseQuestion c -> once(c, c.author(), () -> docket.questions().close(c, now));
       case Control.Decide c -> once(c, c.author(), () -> verdicts.decide(c, now));
       case Control.Amend c -> once(c.asGiven(), c.author(), () -> verdicts.amend(c, now));
       case Control.Patch c ->

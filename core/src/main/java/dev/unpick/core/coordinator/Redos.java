@@ -165,7 +165,10 @@ final class Redos {
    */
   void release() {
     for (Repair repair : docket.active(each -> each.phase() == Phase.WITHHELD)) {
-      if (repair.redo != null && repair.isAutomatic() && !redoesWithheld(repair)) {
+      if (repair.redo != null
+          && repair.isAutomatic()
+          && !redoesWithheld(repair)
+          && !docket.questions().hold(repair)) {
 
         docket.release(repair);
       }

@@ -83,7 +83,7 @@ final class Upkeep {
     long horizon =
         Math.min(
             Math.min(due, reports.furthestClock() - retentionMicros),
-            reports.least(Report::pinClock));
+            Math.min(reports.least(Report::pinClock), docket.questions().pinClock()));
     // A verdict that is still to be taken would fall below the horizon, and be dropped. So would
     // what the stop of a withheld repair has to bring back.
     if (docket.open().isEmpty()
@@ -92,6 +92,7 @@ final class Upkeep {
         && horizon > firstClock
         && horizon - books.horizon > retentionMicros / RETENTION_STEPS) {
       docket.amend().horizon = horizon;
+      docket.questions().expireBefore(horizon);
     }
   }
 

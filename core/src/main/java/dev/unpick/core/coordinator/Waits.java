@@ -4,9 +4,11 @@ import static java.util.stream.Collectors.joining;
 
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Query;
+import dev.unpick.model.api.Question;
 import dev.unpick.model.view.Backlogs.OfRepair;
 import dev.unpick.model.view.Backlogs.Wait;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -33,14 +35,32 @@ record Waits(Catalog catalog, Docket docket, Function<Repair, @Nullable Course> 
       }
     }
     for (Repair repair : docket.active(each -> each.isWithheld() && !each.phase().isStopped())) {
-      waits.add(new OfRepair(repair.id, Wait.LIMIT, age(repair, now), ""));
+      waits.add(
+          new OfRepair(
+              repair.id,
+              Wait.LIMIT,
+              age(repair, now),
+              docket.questions().of(repair).stream()
+                  .filter(Question::holdsEffects)
+                  .map(Question::id)
+                  .collect(joining(", "))));
     }
+    docket.questions().openByRepair().forEach((id, open) -> waits.add(forAnswers(id, open, now)));
     var ages = new TreeMap<Long, Long>();
     for (long id : query.repairs()) {
       Repair repair = docket.find(id);
       ages.put(id, repair == null || repair.phase().isOpen() ? 0 : age(repair, now));
     }
     return new Query.RepairWaits(waits, ages);
+  }
+
+  private static OfRepair forAnswers(long repair, List<Question> open, long now) {
+    long since = open.stream().mapToLong(Question::askedMicros).min().orElseThrow();
+    return new OfRepair(
+        repair,
+        Wait.ANSWER,
+        seconds(since, now),
+        open.stream().limit(HOLDERS_NAMED).map(Question::id).collect(joining(", ")));
   }
 
   private static long age(Repair repair, long now) {

@@ -30,6 +30,7 @@ public final class CommittedHistory extends HistoryView {
   private final Presence.Reader replayTerms;
   private final TimelineSearch<Long, Boolean> replays;
   private final @Nullable Action[] actions = new Action[CACHED_ACTIONS];
+  private final long headingsFrom;
   private @Nullable RevisionPage page;
 
   /** Of the partition's own history it uses only what any thread may. */
@@ -38,6 +39,12 @@ public final class CommittedHistory extends HistoryView {
     revisedPositions = history.revisedPositions.readerOf(store);
     replayTerms = history.replayTerms.readerOf(store);
     replays = History.replaysIn(store);
+    headingsFrom = history.headingsFrom();
+  }
+
+  @Override
+  long headingsFrom() {
+    return headingsFrom;
   }
 
   /** The keys from one on that are rows, or have been at any position, a page at a time. */

@@ -43,6 +43,9 @@ public final class History extends HistoryView {
   /** Earlier actions were recorded by a release that did not index them by {@link Heading}. */
   private final Register<Long> headingsFrom;
 
+  /** The same, for any thread. */
+  private volatile long firstWithHeadings;
+
   private final Register<Long> storedLongestText;
   private volatile int longestText;
   private long indexedIn;
@@ -66,6 +69,7 @@ public final class History extends HistoryView {
         new Timelines<>(staging, Spaces.POSTINGS, REPLAYS_TAG, Encoder::fixed, Timelines.NO_VALUE);
     firstClock = staging.register(Spaces.META, 'f', Codec.NUMBER, Long.MAX_VALUE);
     headingsFrom = staging.register(Spaces.META, '+', Codec.NUMBER, Long.MAX_VALUE);
+    firstWithHeadings = headingsFrom.get();
     storedLongestText = staging.register(Spaces.META, LONGEST_TEXT_TAG, Codec.NUMBER, 0L);
     longestText = storedLongestText.get().intValue();
   }
@@ -106,6 +110,7 @@ public final class History extends HistoryView {
     log.append(action, Postings.of(action, isFact, rows));
     if (headingsFrom.get() == Long.MAX_VALUE) {
       headingsFrom.set(action.position().clock());
+      firstWithHeadings = headingsFrom.get();
     }
     if (firstClock.get() == Long.MAX_VALUE) {
       firstClock.set(action.position().clock());
@@ -150,23 +155,9 @@ public final class History extends HistoryView {
     return replayed == null ? live : Position.max(live, replayed.position());
   }
 
-  /** Whether the action at a position, if any, was indexed by its headings. */
-  public boolean hasHeadings(Position position) {
-    return position.clock() >= headingsFrom.get();
-  }
-
-  /** Whether an action is indexed under a heading. A fact is not. */
-  public boolean moves(Heading heading, Position position) {
-    return position.equals(ceiling(heading.term(), heading.mask(), position));
-  }
-
-  /** The next action that may move a counter one way. Without headings, that is any of its adds. */
-  public @Nullable Position nextMove(Heading heading, Position after) {
-    Position add =
-        hasHeadings(after)
-            ? null
-            : next(Terms.row(heading.row()), Terms.adds(Cells.bit(heading.cell())), after);
-    return add != null && !hasHeadings(add) ? add : next(heading.term(), heading.mask(), after);
+  @Override
+  long headingsFrom() {
+    return firstWithHeadings;
   }
 
   /** The store has every action up to the result, given the partition's clock. */

@@ -46,6 +46,9 @@ public abstract sealed class HistoryView permits History, CommittedHistory {
 
   abstract long nextRecord(long term, long mask, long afterClock);
 
+  /** Earlier actions are not indexed by {@link Heading}. */
+  abstract long headingsFrom();
+
   abstract boolean mayBeRevised(Position position);
 
   abstract List<RevisionRef> refs(Position position);
@@ -120,18 +123,22 @@ public abstract sealed class HistoryView permits History, CommittedHistory {
         replayed == null ? null : replayed.position());
   }
 
-  /** Whether a first run between two positions, both excluded, set a cell. */
-  public final boolean wasSet(RowRef row, int cell, Position after, Position before) {
-    for (long clock = after.clock();
-        (clock = nextRecord(Terms.row(row), Terms.sets(Cells.bit(cell)), clock)) != Store.NONE
-            && clock < before.clock(); ) {
-      Action action = record(clock);
-      Write write = action == null ? null : action.run().write(row);
-      if (write != null && write.sets(cell)) {
-        return true;
-      }
+  /**
+   * The first action from a position on that may move a counter one way. Without headings, that is
+   * any of its adds.
+   */
+  public final @Nullable Position firstMove(Heading heading, Position from) {
+    if (from.equals(Position.END)) {
+      return null;
     }
-    return false;
+    long indexed = headingsFrom();
+    Position add =
+        from.clock() >= indexed
+            ? null
+            : ceiling(Terms.row(heading.row()), Terms.adds(Cells.bit(heading.cell())), from);
+    return add != null && add.clock() < indexed
+        ? add
+        : ceiling(heading.term(), heading.mask(), from);
   }
 
   /** A call's first position, and then all to which drafts may have moved it. */

@@ -30,6 +30,7 @@ public final class Schema {
   private final List<Layout> tables;
   private final long[] counters;
   private final long[] texts;
+  private final List<List<String>> fieldNames;
   private final AddedFields addedFields;
   private final Register<Stored> register;
   private final List<Integer> ownSizes;
@@ -92,6 +93,7 @@ public final class Schema {
     }
     tables = merge(service, register.get());
     ownSizes = sizes(layouts(service));
+    fieldNames = tables.stream().map(table -> fieldNames(service, table)).toList();
     counters = masksOf(Set.of(Field.Type.COUNTER));
     texts = masksOf(Set.of(Field.Type.TEXT, Field.Type.BYTES));
     var added = staging.register(Spaces.META, 'n', Codec.json(AddedFields.class), AddedFields.NONE);
@@ -170,6 +172,17 @@ public final class Schema {
       merged.set(i, merge.apply(i, stored.get(i), own.get(i)));
     }
     return merged;
+  }
+
+  private static List<String> fieldNames(Deployment service, Layout table) {
+    return table.fields.stream()
+        .map(field -> String.join(".", service.name(), table.name, field.name))
+        .toList();
+  }
+
+  /** As {@code service.table.field}, also if this leader's own code lacks it. */
+  public String fieldName(int table, int cell) {
+    return fieldNames.get(table).get(cell - 1);
   }
 
   public boolean isScannable(int table) {

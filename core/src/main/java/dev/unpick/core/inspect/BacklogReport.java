@@ -112,12 +112,17 @@ public final class BacklogReport {
               FORGOTTEN,
               name + " has been an open plan",
               "apply or discard it, since it holds outside effects back");
+      case ANSWER -> note(seconds, UNDECIDED, name + " has had a question open", repair.detail());
       case LIMIT ->
           note(
               seconds,
               Duration.ZERO,
-              name + " has been over its limit",
-              "its outside effects wait until you apply it again with a higher one, or stop it");
+              name + (repair.detail().isEmpty() ? " has been over its limit" : " has been held"),
+              "its outside effects wait until you "
+                  + (repair.detail().isEmpty()
+                      ? "apply it again with a higher one"
+                      : "close " + repair.detail())
+                  + ", or stop it");
     }
   }
 

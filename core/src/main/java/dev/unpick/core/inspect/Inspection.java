@@ -9,6 +9,7 @@ import dev.unpick.model.Position;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Query;
+import dev.unpick.model.api.Question;
 import dev.unpick.model.api.Refusal;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
@@ -35,6 +36,7 @@ import dev.unpick.model.view.Page;
 import dev.unpick.model.view.Paging;
 import dev.unpick.model.view.PatchOrder;
 import dev.unpick.model.view.PrincipalShare;
+import dev.unpick.model.view.QuestionItem;
 import dev.unpick.model.view.RepairSummary;
 import dev.unpick.model.view.Sources;
 import dev.unpick.model.view.Standing;
@@ -52,6 +54,9 @@ import org.jspecify.annotations.Nullable;
 
 /** An {@link Inspector} that asks the partitions. It holds no state, and its calls block. */
 public final class Inspection implements Inspector {
+  /** More than the number of any group. */
+  private static final int SECOND_PASS = 100_000;
+
   private final Partitions partitions;
   private final DecisionInbox inbox;
 
@@ -182,6 +187,44 @@ public final class Inspection implements Inspector {
         partitions.ask(Catalog.COORDINATOR, order, Reply.Repairs.class).repairs().getFirst();
     var takeBack = (Ruling.TakeBack) followUp.rulings().getFirst();
     return new Decided(Math.toIntExact(takeBack.taken()), followUp.id(), takeBack.left(), false);
+  }
+
+  @Override
+  public List<Question> questions() {
+    return partitions
+        .ask(Catalog.COORDINATOR, new Query.ListQuestions(), Query.Questions.class)
+        .open();
+  }
+
+  /** Each group is passed twice: for its likely items, and under a higher number for the others. */
+  @Override
+  public Page<QuestionItem> questionItems(String id, Paging paging) {
+    var key = Question.Key.parse(id);
+    Question question = key.among(partitions.repair(key.repair()).questions());
+    var passes = new ArrayList<>(question.likely() == 0 ? List.<Integer>of() : question.groups());
+    question.groups().forEach(group -> passes.add(SECOND_PASS + group));
+    return partitions.page(
+        passes,
+        paging,
+        (pass, part) ->
+            partitions.ask(
+                pass % SECOND_PASS,
+                new Query.ListItems(key, pass < SECOND_PASS, part),
+                Query.Items.class));
+  }
+
+  @Override
+  public RepairView closeQuestion(String id, @Nullable Long seen, String reason) {
+    return closeQuestion(
+        id, seen, new Control.Author(inbox.viewer.caller().principal(), reason, ""));
+  }
+
+  /** The caller checks that the author is an operator. */
+  public RepairView closeQuestion(String id, @Nullable Long seen, Control.Author author) {
+    var order =
+        new Control.CloseQuestion(
+            author.through(inbox.viewer.caller().via()), Question.Key.parse(id), seen);
+    return partitions.ask(Catalog.COORDINATOR, order, Reply.Repairs.class).repairs().getFirst();
   }
 
   /** The caller checks that the author is an operator. */

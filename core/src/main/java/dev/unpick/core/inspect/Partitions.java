@@ -160,7 +160,7 @@ final class Partitions {
     String cursor = null;
     if (paging.cursor() != null) {
       String[] parts = paging.cursor().split("~", 2);
-      if (parts.length < 2 || !parts[0].matches("[0-9]{1,5}")) {
+      if (parts.length < 2 || !parts[0].matches("[0-9]{1,6}")) {
         throw new IllegalArgumentException("The cursor is not one that this listing gave");
       }
       int partition = Integer.parseInt(parts[0]);

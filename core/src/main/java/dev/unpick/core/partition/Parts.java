@@ -12,6 +12,7 @@ import dev.unpick.core.history.Serials;
 import dev.unpick.core.link.Delivery;
 import dev.unpick.core.link.Links;
 import dev.unpick.core.link.Post;
+import dev.unpick.core.question.QuestionLists;
 import dev.unpick.core.revocation.RevocationLog;
 import dev.unpick.core.state.Clock;
 import dev.unpick.core.state.Staging;
@@ -45,6 +46,7 @@ public record Parts(
     Readers readers,
     RevocationLog revocations,
     Coverage coverage,
+    QuestionLists questions,
     Workers workers) {
 
   public static Parts open(
@@ -81,6 +83,7 @@ public record Parts(
         new Readers(staging, clock),
         new RevocationLog(staging),
         new Coverage(staging, clock),
+        new QuestionLists(staging, clock::read),
         workers);
   }
 

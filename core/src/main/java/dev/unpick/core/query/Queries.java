@@ -56,7 +56,8 @@ public final class Queries {
               parts.code().releases().active().fingerprint(),
               changes.read(read.from(), read.bytes(), now));
       case Query.ShowQueues _ -> Queues.measure(evidence);
-      case Query.ShowRepairWaits _, Query.ShowStanding _ ->
+      case Query.ListItems list -> new QuestionItems(evidence, list).page();
+      case Query.ShowRepairWaits _, Query.ListQuestions _, Query.ShowStanding _ ->
           throw new IllegalArgumentException("Ask the coordinator");
       case Query.ListVersions list -> new Provenance(evidence).versions(list);
       case Query.ShowAction show -> new Provenance(evidence).action(show.position());

@@ -79,6 +79,7 @@ public final class Epoch {
   private final Surveys surveys;
   private final Drafter drafter;
   private final Publisher publisher;
+  private final HandFixes handFixes;
   private final Slimming slimming;
   private boolean news = true;
 
@@ -138,9 +139,11 @@ public final class Epoch {
     var guesses = new Guesses(parts, space, queue, drafts, signs);
     amendments = new Amendments(parts, space, signs, guesses);
     stuckCalls = new StuckCalls(parts, amendments);
+    handFixes = new HandFixes(parts, rulings);
     publisher =
         new Publisher(
-            parts, number, keys, queue, contexts, outbox, tallies, forecasts, fence, frontier);
+            parts, number, keys, queue, contexts, outbox, tallies, forecasts, fence, handFixes,
+            frontier);
     surveys = new Surveys(parts, keys, queue, drafts, contexts, publisher);
     scouting =
         new Scouting(parts, number, guesses, surveys, signs, pace, tallies, this::queuedFrom);
@@ -424,6 +427,9 @@ public final class Epoch {
     if (taint != null) {
       taint.join(action, queue);
     }
+    if (publisher.hasPublished()) {
+      handFixes.ran(action);
+    }
     keys.ran(action, parts.schema());
   }
 
@@ -456,6 +462,7 @@ public final class Epoch {
   /** Drops all of it but what history points into. */
   void close() {
     jobs.close();
+    parts.questions().epochClosed(repair(), isApplying());
     parts.staging().drop(Spaces.ofEpoch(number));
     // The listing of a kept epoch counts as published, so one with only drafts must go.
     boolean onlyNotes = applying.get() && !keys.hasDrafts() && redoing.trail().hasNotes();

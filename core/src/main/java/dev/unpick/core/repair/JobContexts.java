@@ -59,6 +59,7 @@ final class JobContexts {
         parts.history(),
         rulings.snapshot(),
         remote,
+        parts.questions(),
         parts.readers().tables(parts.schema().tableCount()),
         parts.settings().sliceSteps(),
         applying.get(),

@@ -40,6 +40,7 @@ final class Publisher {
   private final Tallies tallies;
   private final Forecasts forecasts;
   private final Fence fence;
+  private final HandFixes handFixes;
   private final Register<Position> frontier;
 
   /** The keys that no job has, by the position that the frontier must pass for their next step. */
@@ -72,6 +73,7 @@ final class Publisher {
       Tallies tallies,
       Forecasts forecasts,
       Fence fence,
+      HandFixes handFixes,
       Register<Position> frontier) {
     this.frontier = frontier;
     this.parts = parts;
@@ -83,6 +85,7 @@ final class Publisher {
     this.tallies = tallies;
     this.forecasts = forecasts;
     this.fence = fence;
+    this.handFixes = handFixes;
     var opened = parts.staging().register(Spaces.ofEpoch(epoch), 'B', Codec.NUMBER, 0L);
     if (opened.get() == 0) {
       opened.setLazily(Math.max(1, parts.clock().read()));
@@ -215,15 +218,19 @@ final class Publisher {
     var switched = new ArrayList<RowRef>();
     for (var each = rows.iterator(); each.hasNext() && !quota.isSpent(); ) {
       Publication.RowPatch patch = rest.patch(each.next(), parts.history(), keys.store());
-      switchRow(patch, true, status.last());
+      switchRow(patch, Position.END, status.last());
       quota.spend(patch.chars());
       switched.add(patch.row());
     }
     keys.add(key, rest.switched(switched, status));
   }
 
-  /** The row is current if it is still as the patch found it. */
-  private void switchRow(Publication.RowPatch patch, boolean current, Position last) {
+  /**
+   * The patch has not seen its key's actions from a position on, which is the end if there are
+   * none.
+   */
+  private void switchRow(Publication.RowPatch patch, Position unseen, Position last) {
+    boolean current = unseen.equals(Position.END);
     RowRef row = patch.row();
     if (patch.change() != null) {
       Cells repaired = patch.change().applyTo(current ? patch.stored() : parts.rows().get(row));
@@ -233,6 +240,7 @@ final class Publisher {
     if (patch.counters() != null) {
       parts.counters().put(row, patch.counters().plus(parts.clock().read(), 0));
     }
+    patch.moved().forEach(counter -> handFixes.switched(counter, unseen));
     if (Cells.has(patch.changed(), 0)) {
       parts.rows().remember(row);
     }
@@ -307,7 +315,12 @@ final class Publisher {
       for (int index = 0; index < step.rows().size(); index++) {
         Publication.RowPatch patch = step.rows().get(index);
         if (!keys.hasSwitchedEarly(key, patch.row())) {
-          switchRow(patch, key.ranThrough <= setting.through(), step.status().last());
+          switchRow(
+              patch,
+              key.ranThrough <= setting.through()
+                  ? Position.END
+                  : Position.after(setting.through()),
+              step.status().last());
         }
       }
       if (step.switched()) {

@@ -2,12 +2,16 @@ package dev.unpick.core.replay;
 
 import dev.unpick.core.history.CounterMarks;
 import dev.unpick.core.history.Terms;
+import dev.unpick.core.question.FixSearch;
+import dev.unpick.core.question.MovedCounter;
 import dev.unpick.model.Position;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
+import dev.unpick.model.store.StoreReader;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -139,6 +143,39 @@ final class Chain {
 
   private static long charsOf(Map<Position, Step> steps) {
     return steps.values().stream().mapToLong(step -> step.value().chars()).sum();
+  }
+
+  /**
+   * Tells a search how a counter's final draft differs from history. It keeps no page that it
+   * reads.
+   */
+  MovedCounter tell(FixSearch search, StoreReader store, long clock) {
+    var steps = new TreeMap<Position, Step>(only == null ? Map.of() : Map.of(onlyAt, only));
+    long total = shiftBefore(Position.END);
+    for (var page : pages == null ? Set.<Map.Entry<Position, Page>>of() : pages.entrySet()) {
+      if (steps.size() >= FixSearch.MOST_CHANGES) {
+        boolean oneWay = swing == Terms.gap(total, 0);
+        search.wrong(page.getKey(), oneWay ? total : 1);
+        search.wrong(page.getKey(), oneWay ? total : -1);
+        break;
+      }
+      var loaded = page.getValue().steps;
+      steps.putAll(
+          loaded != null
+              ? loaded
+              : readSteps(new Decoder(draft.readPage(page.getValue().number, store))));
+    }
+    steps.forEach(
+        (position, step) -> {
+          if (step.kind() == Step.Kind.ADD) {
+            search.added(position, step.number());
+          } else {
+            search.set(position, step.number());
+          }
+        });
+    Position last =
+        pages == null || pages.isEmpty() ? onlyAt : stepsOf(pages.lastEntry().getValue()).lastKey();
+    return search.result(total, Step.differs(before(Position.END)) ? Position.END : last, clock);
   }
 
   /** A bound on how far any draft so far has moved a counter, anywhere. */

@@ -3,6 +3,8 @@ package dev.unpick.core.replay;
 import dev.unpick.core.history.CounterMarks;
 import dev.unpick.core.history.HistoryView;
 import dev.unpick.core.history.Terms;
+import dev.unpick.core.question.FixSearch;
+import dev.unpick.core.question.MovedCounter;
 import dev.unpick.core.replay.Publication.RowPatch;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
@@ -10,11 +12,13 @@ import dev.unpick.model.RowRef;
 import dev.unpick.model.Value;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.history.Reads;
+import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Write;
 import dev.unpick.model.store.StoreReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -79,7 +83,7 @@ public final class FinalRows {
   }
 
   public RowPatch patch(RowRef row, HistoryView history, StoreReader store) {
-    return patch(draft.finalRow(row, store), setting, history);
+    return patch(draft.finalRow(row, store), setting, history, store, history::get);
   }
 
   /** Says for a new leader that some rows have switched out of their turn. */
@@ -88,10 +92,17 @@ public final class FinalRows {
     return Segment.of(draft.key, status, marks, new Encoder(), new Encoder());
   }
 
-  static RowPatch patch(DraftRow row, Setting setting, HistoryView history) {
+  /** The function gives an action with its draft. */
+  static RowPatch patch(
+      DraftRow row,
+      Setting setting,
+      HistoryView history,
+      StoreReader store,
+      Function<Position, @Nullable Revised> repaired) {
     long counters = row.changed & setting.schema().counters(row.ref.table());
     long wrong = row.mark().wrong();
     Cells values;
+    var moved = new ArrayList<MovedCounter>(0);
     // A chain works out its sums when it is asked.
     synchronized (row) {
       values =
@@ -102,6 +113,24 @@ public final class FinalRows {
                       ? Value.ofCount(row.chain(cell).shiftBefore(Position.END))
                       : Objects.requireNonNull(row.chain(cell).before(Position.END))
                           .valueIn(history, setting.epoch()));
+      for (long rest = counters; rest != 0; rest &= rest - 1) {
+        int cell = Cells.first(rest);
+        var search =
+            new FixSearch(
+                history,
+                repaired,
+                setting.rulings().repair(),
+                row.ref,
+                cell,
+                () ->
+                    setting
+                        .questions()
+                        .moves(
+                            store,
+                            setting.schema().fieldName(row.ref.table(), cell),
+                            row.ref.key()));
+        moved.add(row.chain(cell).tell(search, store, setting.through()));
+      }
     }
     CounterMarks.Mark mark =
         counters == 0
@@ -118,6 +147,7 @@ public final class FinalRows {
             : new Write(row.ref, wrong & ~counters, wrong & counters, values, Cells.EMPTY, false),
         wrong == 0 ? Cells.EMPTY : history.row(row.ref),
         mark == null ? null : mark.plus(0, swing),
-        row.changed);
+        row.changed,
+        moved);
   }
 }

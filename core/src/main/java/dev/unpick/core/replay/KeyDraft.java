@@ -182,9 +182,13 @@ public final class KeyDraft {
         ref, Objects.requireNonNull(reader.get(base.space(), base.rowKey(ref))), this);
   }
 
-  byte[] loadPage(long number) {
+  byte[] readPage(long number, StoreReader reader) {
     Spill base = Objects.requireNonNull(spill);
-    byte[] page = Objects.requireNonNull(store.get(base.space(), base.pageKey(number)));
+    return Objects.requireNonNull(reader.get(base.space(), base.pageKey(number)));
+  }
+
+  byte[] loadPage(long number) {
+    byte[] page = readPage(number, store);
     weight += page.length + (long) BYTES_PER_ITEM * pageSteps;
     return page;
   }

@@ -2,6 +2,7 @@ package dev.unpick.core.replay;
 
 import dev.unpick.core.history.CounterMarks;
 import dev.unpick.core.history.Terms;
+import dev.unpick.core.question.MovedCounter;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
 import dev.unpick.model.Quota;
@@ -105,7 +106,8 @@ public record Publication(
       @Nullable Write change,
       Cells stored,
       CounterMarks.@Nullable Mark counters,
-      long changed) {
+      long changed,
+      List<MovedCounter> moved) {
     public long chars() {
       return stored.chars() + (change == null ? 0 : change.values().chars());
     }
@@ -146,7 +148,8 @@ public record Publication(
           complete = false;
           break;
         }
-        RowPatch patch = FinalRows.patch(row, view.setting, view.history());
+        RowPatch patch =
+            FinalRows.patch(row, view.setting, view.history(), view.bench.store, view::drafted);
         quota.spend(patch.chars());
         rows.add(patch);
         lastRow = row.ref;

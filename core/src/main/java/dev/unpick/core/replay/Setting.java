@@ -4,6 +4,7 @@ import dev.unpick.core.exec.Code;
 import dev.unpick.core.exec.Executor;
 import dev.unpick.core.history.History;
 import dev.unpick.core.history.Schema;
+import dev.unpick.core.question.QuestionLists;
 import dev.unpick.model.Catalog;
 import java.util.BitSet;
 
@@ -12,6 +13,7 @@ import java.util.BitSet;
  * the remote values.
  *
  * @param through the store has every action up to this clock value
+ * @param questions only for publishing
  * @param readTables by table, whether another action may hold a read of it, and so be owed notices
  * @param alone whether the epoch is ending without other partitions, so that no answer will come
  * @param inherited whether an earlier release has published half of the epoch
@@ -30,6 +32,7 @@ public record Setting(
     History history,
     RulingSet rulings,
     RemoteValues remote,
+    QuestionLists questions,
     BitSet readTables,
     int sliceSteps,
     boolean applying,

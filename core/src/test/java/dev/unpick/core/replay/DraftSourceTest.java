@@ -106,6 +106,7 @@ final class DraftSourceTest {
             parts.history(),
             null,
             remote,
+            null,
             new BitSet(),
             1,
             true,

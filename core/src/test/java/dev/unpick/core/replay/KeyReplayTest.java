@@ -89,6 +89,7 @@ final class KeyReplayTest {
         parts.history(),
         null,
         new RemoteValues(),
+        null,
         new BitSet(),
         1,
         true,

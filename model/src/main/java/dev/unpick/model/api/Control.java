@@ -121,6 +121,14 @@ public sealed interface Control extends Command {
   record Reopen(Author author, long repair) implements Control {}
 
   /**
+   * Says that a person has dealt with a repair's question.
+   *
+   * @param seen its count when they read it; null if not known
+   */
+  record CloseQuestion(Author author, Question.Key question, @Nullable Long seen)
+      implements Control {}
+
+  /**
    * Decides about actions.
    *
    * @param plan the unapplied plan to add the verdicts to; null to apply them in a follow-up repair

@@ -20,6 +20,7 @@ import dev.unpick.model.view.OutsideCount;
 import dev.unpick.model.view.OutsideEffect;
 import dev.unpick.model.view.Paging;
 import dev.unpick.model.view.PrincipalShare;
+import dev.unpick.model.view.QuestionItem;
 import dev.unpick.model.view.Sources;
 import dev.unpick.model.view.Standing;
 import dev.unpick.model.view.TimeRange;
@@ -161,6 +162,12 @@ public sealed interface Query extends Command {
   /** For the coordinator. Answered with {@link Stands}. */
   record ShowStanding(String principal) implements Query {}
 
+  /** For the coordinator: the repairs' open questions. Answered with {@link Questions}. */
+  record ListQuestions() implements Query {}
+
+  /** One group's likely items of a question, or its others. Answered with {@link Items}. */
+  record ListItems(Question.Key question, boolean likely, Paging paging) implements Query {}
+
   /** An answer to a query. */
   sealed interface Answer extends Reply {}
 
@@ -201,6 +208,11 @@ public sealed interface Query extends Command {
   record RepairWaits(List<Backlogs.OfRepair> waits, Map<Long, Long> seconds) implements Answer {}
 
   record Stands(Standing standing) implements Answer {}
+
+  record Questions(List<Question> open) implements Answer {}
+
+  record Items(List<QuestionItem> items, @Nullable String next)
+      implements Answer, Listing<QuestionItem> {}
 
   record Said(List<String> answers) implements Answer {}
 

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param holdingUp the partitions that the frontier waits for
  * @param fences how often a key was fenced, and a live action had to wait for it
  * @param settled done, with every compensation answered and every follow-up done
+ * @param questions all that it has asked, open or closed
  */
 public record RepairView(
     long id,
@@ -35,7 +36,17 @@ public record RepairView(
     List<Holdup> holdingUp,
     int fences,
     boolean settled,
-    List<Share> partitions) {
+    List<Share> partitions,
+    List<Question> questions) {
+
+  /** Whether its outside effects wait for an answer. */
+  public boolean waitsForAnswer() {
+    return questions.stream().anyMatch(Question::holdsEffects);
+  }
+
+  public List<Question> openQuestions() {
+    return questions.stream().filter(Question::open).toList();
+  }
 
   /** How many amendments it has. */
   public int amendedActions() {
@@ -72,7 +83,8 @@ public record RepairView(
         holdingUp,
         fences,
         settled,
-        partitions);
+        partitions,
+        questions);
   }
 
   /** A repair's stage. */

@@ -47,6 +47,9 @@ public final class Spaces {
   /** The first of eight spaces that belong to the outbox. */
   public static final int OUTBOX = 16;
 
+  /** Ordered. The lists of repairs' questions, and at the coordinator the questions themselves. */
+  public static final int QUESTIONS = 24;
+
   private static final int FIRST_DRAFT = 32;
 
   private static final int FIRST_REVISIONS = 1 << 30;

@@ -42,9 +42,9 @@ public record Backlogs(
       Queue decisions) {}
 
   /**
-   * A repair that is not finished. An open plan can be listed twice.
+   * A repair that is not finished, or has an open question. It is listed once for each wait.
    *
-   * @param detail the partitions that hold it up, or empty
+   * @param detail the partitions that hold it up, its open questions, or empty
    */
   public record OfRepair(long id, Wait waitsFor, long seconds, String detail) {}
 
@@ -55,6 +55,8 @@ public record Backlogs(
     /** An operator to apply or discard it. */
     APPROVAL,
     /** An operator to raise its limit on outside effects, or to stop it. */
-    LIMIT
+    LIMIT,
+    /** An operator to close its questions. */
+    ANSWER
   }
 }

@@ -2,6 +2,8 @@ package dev.unpick.model.view;
 
 import dev.unpick.model.ActionId;
 import dev.unpick.model.api.Query;
+import dev.unpick.model.api.Question;
+import dev.unpick.model.api.RepairView;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -42,6 +44,19 @@ public interface Inspector {
    * Replacements stand, and are counted as {@link Decided#remaining}.
    */
   Decided reopen(long repair, String reason);
+
+  /** The repairs' open questions, oldest repair first. */
+  List<Question> questions();
+
+  /** A question's list, the likely items first. */
+  Page<QuestionItem> questionItems(String question, Paging paging);
+
+  /**
+   * Closes a question, and returns its repair.
+   *
+   * @param seen its count as shown, to be refused if that has grown; or null
+   */
+  RepairView closeQuestion(String question, @Nullable Long seen, String reason);
 
   /**
    * The path from an action back to a ruling.

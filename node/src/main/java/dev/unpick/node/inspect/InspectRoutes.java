@@ -150,6 +150,20 @@ public final class InspectRoutes {
         forEveryRole((cluster, in) -> cluster.decisions(in.decisions(), in.paging())));
     routes.post(
         "/v1/decisions", DECIDE_OWN, forEveryRole((cluster, in) -> cluster.decide(in.order())));
+    get("/v1/questions", INSPECT, (cluster, _) -> cluster.questions());
+    get(
+        "/v1/questions/items",
+        INSPECT,
+        (cluster, in) -> cluster.questionItems(in.required("question"), in.paging()));
+    routes.post(
+        "/v1/questions/close",
+        Permission.OPERATE,
+        endpoint(
+            (cluster, in) -> {
+              Orders.CloseQuestion order = in.exchange().body(Orders.CloseQuestion.class);
+              return cluster.closeQuestion(
+                  order.question(), order.seen(), in.exchange().author(order.reason()));
+            }));
     routes.post(
         "/v1/amendments",
         Permission.OPERATE,

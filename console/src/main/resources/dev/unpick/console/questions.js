@@ -1,0 +1,124 @@
+// What a repair cannot know: a question with a list, which a person reads and then closes.
+
+import { get, post, session } from "./api.js";
+import { confirmWithReason, h, pager, put, table } from "./dom.js";
+import { badge, count, link, moment, plural, time } from "./format.js";
+import { recall, remember } from "./place.js";
+import { actionName } from "./values.js";
+
+const PAGE = 20;
+
+export const openQuestions = async (plan) =>
+  ["operator", "auditor"].includes(session.identity.role)
+    ? (await get("questions")).filter((question) => !plan || question.repair === plan)
+    : [];
+
+function undo(question, actions) {
+  const body = h("p", {}, "This drafts a plan. Nothing changes until you apply it.");
+  const title = `Undo ${plural(actions.length, "action")}`;
+  confirmWithReason({ title, body, verb: "Draft the plan" }, async (reason, key) => {
+    const amendments = actions.map((action) => ({ action, undo: true }));
+    const order = { amendments, reason: `${reason} (${question.id})` };
+    location.hash = link("repair", { id: (await post("amendments", order, key)).id });
+  });
+}
+
+function close(question, closed) {
+  const body = h(
+    "p",
+    {},
+    "You have dealt with all that it lists. No data changes.",
+    question.holdsEffects && " The repair's outside effects then go out.",
+  );
+  confirmWithReason({ title: "Close the question", body, verb: "Close" }, async (reason, key) => {
+    await post("questions/close", { question: question.id, seen: question.count, reason }, key);
+    closed();
+  });
+}
+
+function list(question) {
+  const draw = (items) => {
+    const chosen = () => [
+      ...new Set(items.filter((_, index) => boxes[index]?.checked).map((item) => item.action)),
+    ];
+    const button = h(
+      "button",
+      { disabled: true, onclick: () => undo(question, chosen()) },
+      "Undo selected…",
+    );
+    const onchange = () => (button.disabled = !session.mayOperate || chosen().length === 0);
+    const boxes = items.map((item) =>
+      item.label && !item.undone
+        ? h("input", { type: "checkbox", "aria-label": "Select", onchange })
+        : null,
+    );
+    const name = ({ action, label }) =>
+      label
+        ? h("div.subject", {}, actionName(label), h("small", {}, time(label.atMicros)))
+        : action && h("a", { href: link("action", { id: action }) }, action);
+    const row = (item, index) =>
+      h(
+        "tr",
+        {},
+        h("td", {}, boxes[index]),
+        h("td", {}, name(item)),
+        h("td.wide", {}, item.likely ? h("b", {}, item.note) : item.note),
+        h("td", {}, item.undone && badge("undone")),
+      );
+    return [h("div.inline", {}, button), table(["", "Action", "", ""], items.map(row))];
+  };
+  const load = (cursor) => get("questions/items", { question: question.id, cursor, limit: PAGE });
+  return pager(load, draw, "Nothing is listed.", `page of ${question.id}`);
+}
+
+/** `closed` is called once it has been closed. */
+export function questionCard(question, closed) {
+  const items = h("div");
+  const opened = `${question.id} is open`;
+  return h(
+    "article.group.question",
+    {},
+    h(
+      "div.title",
+      {},
+      question.count > 0 && h("strong.count", {}, count(question.count)),
+      h("h3", {}, question.text),
+      h("a", { href: link("repair", { id: question.repair }) }, `Repair ${question.repair}`),
+    ),
+    question.count > 0 &&
+      h(
+        "details",
+        {
+          open: recall(opened, false),
+          ontoggle: (event) => put(items, event.target.open && list(question)),
+        },
+        h(
+          "summary",
+          { onclick: () => remember(opened, !recall(opened)) },
+          "Read the list",
+          question.likely > 0 && `, with the ${count(question.likely)} most likely first`,
+        ),
+        items,
+      ),
+    h(
+      "div.choice",
+      {},
+      h(
+        "button",
+        { disabled: !session.mayOperate, onclick: () => close(question, closed) },
+        "Close the question…",
+      ),
+      h("small", {}, `${question.advice}.`),
+    ),
+  );
+}
+
+/** A line for each of a repair's questions, open or closed. */
+export const questionBanners = (questions) =>
+  questions.map(({ text, open, closings }) => {
+    const last = closings.at(-1);
+    return open
+      ? h("p.banner.warn", {}, `${text}. `, h("a", { href: link("decisions") }, "Answer this"))
+      : last &&
+          h("p.note", {}, `${text}. ${last.principal} closed this at ${moment(last.atMicros)}: ${last.reason}`);
+  });

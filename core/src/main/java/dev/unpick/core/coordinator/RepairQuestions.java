@@ -1,0 +1,261 @@
+package dev.unpick.core.coordinator;
+
+import static dev.unpick.core.coordinator.Orders.require;
+
+import dev.unpick.core.question.ListEntry;
+import dev.unpick.core.question.ListSize;
+import dev.unpick.core.question.QuestionLists;
+import dev.unpick.core.state.Register;
+import dev.unpick.core.state.Shelf;
+import dev.unpick.core.state.Staging;
+import dev.unpick.model.ActionId;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.api.Control;
+import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.Query;
+import dev.unpick.model.api.Question;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Keys;
+import dev.unpick.model.store.Spaces;
+import dev.unpick.model.view.QuestionItem;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What repairs cannot know, and ask a person. Whether a question is open is worked out from its
+ * record, its repair and the revocations in force, so a stop or a revocation has nothing to update.
+ */
+final class RepairQuestions {
+  private static final char TAG = 'q';
+
+  private final Docket docket;
+  private final Shelf<Long, OfRepair> stored;
+
+  /** The repairs before this have only closed questions, whose history has expired. */
+  private final Register<Long> firstRetained;
+
+  private final TreeMap<Long, OfRepair> retained = new TreeMap<>();
+
+  /** The coordinator's own parts of the lists. */
+  private final QuestionLists lists;
+
+  private final TreeMap<Long, List<Question>> open = new TreeMap<>();
+  private long reviewedVersion = -1;
+  private long now;
+
+  /** Negative if it has to be worked out again. */
+  private long pinClock = -1;
+
+  private record OfRepair(long repair, List<Asked> questions) {}
+
+  RepairQuestions(Staging staging, Docket docket) {
+    this.docket = docket;
+    stored =
+        staging.shelf(
+            Spaces.QUESTIONS, TAG, id -> Keys.of(id.longValue()), Codec.json(OfRepair.class));
+    firstRetained = staging.register(Spaces.QUESTIONS, 'r', Codec.NUMBER, 0L);
+    lists = new QuestionLists(staging, () -> now);
+    retainFrom(firstRetained.get());
+  }
+
+  /** Asks a question that needs no list. */
+  void raise(Question.Key question, String detail, long now) {
+    change(question, now, asked -> asked.detail = detail);
+  }
+
+  /** Lists an item at the coordinator, unless it is there. */
+  void add(Question.Key question, @Nullable ActionId action, String note, long now) {
+    this.now = now;
+    lists.add(question, action, note);
+    List<ListSize> sizes = lists.unreported();
+    take(Catalog.COORDINATOR, sizes, now);
+    lists.confirmed(0, sizes);
+  }
+
+  /** Takes what a group has reported. */
+  void take(int group, List<ListSize> sizes, long now) {
+    for (ListSize size : sizes) {
+      Asked known = find(recordOf(size.question().repair()), size.question());
+      ListSize part = size.count() == 0 ? null : size;
+      if (!Objects.equals(part, known == null ? null : known.parts.get(group))) {
+        change(size.question(), now, asked -> asked.parts.compute(group, (_, _) -> part));
+      }
+    }
+  }
+
+  private OfRepair recordOf(long repair) {
+    OfRepair found = repair >= firstRetained.get() ? retained.get(repair) : stored.get(repair);
+    return found != null ? found : new OfRepair(repair, new ArrayList<>());
+  }
+
+  private static @Nullable Asked find(OfRepair all, Question.Key question) {
+    return all.questions.stream()
+        .filter(each -> each.kind == question.kind() && each.subject.equals(question.subject()))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private void change(Question.Key question, long now, Consumer<Asked> change) {
+    if (question.repair() < firstRetained.get()) {
+      retainFrom(question.repair());
+    }
+    OfRepair all = recordOf(question.repair());
+    Asked asked = find(all, question);
+    if (asked == null) {
+      asked = new Asked();
+      asked.kind = question.kind();
+      asked.subject = question.subject();
+      asked.askedMicros = now;
+      all.questions.add(asked);
+    }
+    change.accept(asked);
+    retained.put(all.repair, all);
+    stored.put(all.repair, all);
+    review(all.repair);
+  }
+
+  private void retainFrom(long repair) {
+    stored
+        .scan(Staging.tagged(TAG, Keys.of(repair)), new byte[] {TAG + 1}, Integer.MAX_VALUE)
+        .forEach(found -> retained.putIfAbsent(found.value().repair, found.value()));
+    if (repair != firstRetained.get()) {
+      firstRetained.set(repair);
+    }
+  }
+
+  /** All of a repair's, open or closed. */
+  List<Question> of(Repair repair) {
+    return recordOf(repair.id).questions.stream()
+        .filter(Asked::stands)
+        .map(asked -> asked.view(repair, docket.revocations().current()))
+        .sorted(Comparator.comparing(Question::id))
+        .toList();
+  }
+
+  /** Call it when a repair has changed. */
+  void review(long id) {
+    Repair repair = retained.containsKey(id) ? docket.find(id) : null;
+    List<Question> own =
+        repair == null ? List.of() : of(repair).stream().filter(Question::open).toList();
+    open.compute(id, (_, _) -> own.isEmpty() ? null : own);
+    pinClock = -1;
+  }
+
+  /** By repair. */
+  SortedMap<Long, List<Question>> openByRepair() {
+    if (reviewedVersion != docket.revocations().version()) {
+      reviewedVersion = docket.revocations().version();
+      retained.keySet().forEach(this::review);
+    }
+    return open;
+  }
+
+  List<Question> open() {
+    return openByRepair().values().stream().flatMap(List::stream).toList();
+  }
+
+  private Stream<Question> openOf(long repair) {
+    return openByRepair().getOrDefault(repair, List.of()).stream();
+  }
+
+  boolean isOpen(Question.Key question) {
+    return openOf(question.repair()).anyMatch(each -> each.key().equals(question));
+  }
+
+  /** Whether a repair's outside effects have to wait for an answer. */
+  boolean hold(Repair repair) {
+    return retained.containsKey(repair.id) && of(repair).stream().anyMatch(Question::holdsEffects);
+  }
+
+  Repair close(Control.CloseQuestion command, long now) {
+    Repair repair = docket.findOrThrow(command.question().repair());
+    Question question = command.question().among(of(repair));
+    if (!question.open()) {
+      return repair;
+    }
+    require(
+        !repair.phase().isApproved(),
+        Problem.CONFLICT,
+        "Repair "
+            + repair.id
+            + " is being applied, so the list is not complete. Close it once that is done");
+    require(
+        command.seen() == null || command.seen() >= question.count(),
+        Problem.CONFLICT,
+        "The list has grown since you read it. Read it again");
+    Control.Author author = command.author();
+    var closing =
+        new Asked.Closing(
+            new RepairView.Order("close", author.principal(), author.reason(), now),
+            Objects.requireNonNullElse(author.via(), List.of()),
+            docket.books().lastRepair,
+            question.count());
+    change(command.question(), now, asked -> asked.closings.add(closing));
+    if (question.holdsEffects()
+        && repair.phase() == Phase.WITHHELD
+        && !hold(repair)
+        && isWithinLimit(repair)) {
+      docket.release(repair);
+    }
+    return repair;
+  }
+
+  /** A redo cannot count the effects that were published before it. */
+  private static boolean isWithinLimit(Repair repair) {
+    return repair.outsideLimit == null
+        || (repair.redo == null && Course.outsideCount(repair.shares) <= repair.outsideLimit);
+  }
+
+  /** History from here on is needed by an open question. */
+  long pinClock() {
+    var all = openByRepair().values();
+    if (pinClock < 0) {
+      pinClock =
+          all.stream()
+              .flatMap(List::stream)
+              .mapToLong(
+                  each ->
+                      Objects.requireNonNull(find(recordOf(each.repair()), each.key()))
+                          .firstClock())
+              .min()
+              .orElse(Long.MAX_VALUE);
+    }
+    return pinClock;
+  }
+
+  /** Closed questions stay on record, but once their history has gone nothing opens them again. */
+  void expireBefore(long horizon) {
+    lists.expireBefore(horizon);
+    while (!retained.isEmpty()
+        && !openByRepair().containsKey(retained.firstKey())
+        && retained.firstEntry().getValue().questions.stream()
+            .allMatch(asked -> asked.askedMicros < horizon)) {
+      OfRepair all = retained.pollFirstEntry().getValue();
+      all.questions.forEach(asked -> asked.expired = true);
+      stored.put(all.repair, all);
+      firstRetained.set(all.repair + 1);
+    }
+  }
+
+  /** The coordinator's own part of a list. It has only notes. */
+  Query.Items items(Query.ListItems query) {
+    var items = new ArrayList<QuestionItem>();
+    String from = Objects.requireNonNullElse(query.paging().cursor(), "");
+    while (lists.from(query.question(), query.likely(), from) instanceof ListEntry.Note note) {
+      if (items.size() >= query.paging().limit()) {
+        return new Query.Items(items, note.name());
+      }
+      items.add(new QuestionItem(note.action(), null, note.text(), false, false));
+      from = note.name() + '\0';
+    }
+    return new Query.Items(items, null);
+  }
+}

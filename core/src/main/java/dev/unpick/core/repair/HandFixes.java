@@ -1,0 +1,67 @@
+package dev.unpick.core.repair;
+
+import dev.unpick.core.history.Add;
+import dev.unpick.core.history.Fix;
+import dev.unpick.core.partition.Parts;
+import dev.unpick.core.question.MovedCounter;
+import dev.unpick.model.Position;
+import dev.unpick.model.RowRef;
+import dev.unpick.model.api.Question;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Revised;
+import java.util.List;
+
+/**
+ * Lists each counter that an epoch moves, if somebody may have moved it by hand as well. The adds
+ * that come until the epoch closes count too, since their authors may have seen the wrong value.
+ */
+final class HandFixes {
+  private final Parts parts;
+  private final Rulings rulings;
+
+  HandFixes(Parts parts, Rulings rulings) {
+    this.parts = parts;
+    this.rulings = rulings;
+  }
+
+  /**
+   * A counter has got its repaired value. Its search did not see the actions from a position on.
+   */
+  void switched(MovedCounter found, Position unseen) {
+    Question.Key question = question(found.row(), found.cell());
+    MovedCounter moved =
+        !found.isListed() && found.firstAdd(parts.history(), unseen) != null
+            ? found.listed(List.of())
+            : found;
+    parts
+        .questions()
+        .put(
+            question,
+            parts.questions().get(question, moved.name()) instanceof MovedCounter earlier
+                ? earlier.then(moved)
+                : moved);
+  }
+
+  /** A live action has been committed. */
+  void ran(Action action) {
+    Position position = action.position();
+    for (Add add : Fix.addsOf(action)) {
+      Question.Key question = question(add.row(), add.cell());
+      if (parts.questions().get(question, add.row().key()) instanceof MovedCounter moved
+          && !moved.isListed()
+          && moved.standsFor(Revised.never(action), rulings.repair())
+          && moved.firstAdd(parts.history(), position) != null) {
+        parts
+            .questions()
+            .put(
+                question,
+                moved.listed(add.amount() == moved.shift() ? List.of(position) : List.of()));
+      }
+    }
+  }
+
+  private Question.Key question(RowRef row, int cell) {
+    return new Question.Key(
+        rulings.repair(), Question.Kind.FIXED_BY_HAND, parts.schema().fieldName(row.table(), cell));
+  }
+}

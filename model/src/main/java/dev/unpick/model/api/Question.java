@@ -1,0 +1,118 @@
+package dev.unpick.model.api;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * What a repair cannot know, and asks a person. It changes no action's status, and no replay reads
+ * it.
+ *
+ * @param id the text of its {@link Key}
+ * @param text what is asked
+ * @param advice what to do before closing it
+ * @param count the entries in its list. One may stand for many items, such as a counter for its
+ *     adds
+ * @param likely how many items are listed first, as the most likely to need mending
+ * @param groups those that have a part of its list. The coordinator is 0
+ * @param closings oldest first. It opens again if its list grows, or whoever closed it is revoked
+ */
+public record Question(
+    String id,
+    long repair,
+    Kind kind,
+    String subject,
+    String text,
+    String advice,
+    long count,
+    long likely,
+    List<Integer> groups,
+    long askedMicros,
+    boolean open,
+    boolean holdsEffects,
+    List<RepairView.Order> closings) {
+
+  public Key key() {
+    return new Key(repair, kind, subject);
+  }
+
+  /** Every reason for a question. It is stored, so it only gains constants at the end. */
+  public enum Kind {
+    FIXED_BY_HAND(
+        false,
+        true,
+        "This repair has moved %s, and others had added to it in the same direction. An add that"
+            + " was meant to put it right now counts twice",
+        "Undo the listed adds that were such fixes. Deliveries and sales need nothing");
+
+    private final boolean holdsEffects;
+    private final boolean endsWithRepair;
+    private final String text;
+    private final String advice;
+
+    Kind(boolean holdsEffects, boolean endsWithRepair, String text, String advice) {
+      this.holdsEffects = holdsEffects;
+      this.endsWithRepair = endsWithRepair;
+      this.text = text;
+      this.advice = advice;
+    }
+
+    /** Whether its repair's outside effects wait for it, if it is asked before that is done. */
+    public boolean holdsEffects() {
+      return holdsEffects;
+    }
+
+    /** Whether discarding or stopping its repair closes it. */
+    public boolean endsWithRepair() {
+      return endsWithRepair;
+    }
+
+    public String text(String subject) {
+      return text.formatted(subject);
+    }
+
+    public String advice() {
+      return advice;
+    }
+
+    /** What its count is of. */
+    public String entry() {
+      return this == FIXED_BY_HAND ? "counter" : "item";
+    }
+
+    @JsonValue
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+  }
+
+  /** A repair has at most one question of a kind about a subject, which may be empty. */
+  public record Key(long repair, Kind kind, String subject) {
+    public static Key parse(String id) {
+      String[] parts = id.split(":", 3);
+      for (Kind kind : Kind.values()) {
+        if (parts.length >= 2
+            && parts[0].matches("[0-9]{1,18}")
+            && kind.toString().equals(parts[1])) {
+          return new Key(Long.parseLong(parts[0]), kind, parts.length == 3 ? parts[2] : "");
+        }
+      }
+      throw new IllegalArgumentException("\"%.100s\" is not the id of a question".formatted(id));
+    }
+
+    /** Finds it among its repair's. */
+    public Question among(List<Question> questions) {
+      return questions.stream()
+          .filter(question -> question.key().equals(this))
+          .findFirst()
+          .orElseThrow(
+              () -> new Refusal(Problem.NOT_FOUND, "There is no question %.200s".formatted(this)));
+    }
+
+    @Override
+    public String toString() {
+      return repair + ":" + kind + (subject.isEmpty() ? "" : ":" + subject);
+    }
+  }
+}

@@ -1,0 +1,123 @@
+package dev.unpick.testkit.orders;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.unpick.core.Settings;
+import dev.unpick.model.api.Control;
+import dev.unpick.model.api.Question;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.store.Spaces;
+import dev.unpick.testkit.Group;
+import dev.unpick.testkit.TestCluster;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A repair's question stays until a person closes it, whatever happens to the cluster. */
+final class RepairQuestionTest {
+  private final Depot depot = new Depot();
+  private final TestCluster unpick = depot.unpick;
+
+  private Question ask() {
+    depot.charge("bot", -30);
+    depot.charge("clerk", 30);
+    return unpick.revoke("bot").openQuestions().getFirst();
+  }
+
+  private RepairView closeAs(Control.Author author, Question question) {
+    return unpick.order(new Control.CloseQuestion(author, question.key(), null));
+  }
+
+  private void restartAll() {
+    unpick.cluster().groups().forEach(Group::restart);
+    unpick.settle();
+  }
+
+  @Test
+  void itOutlastsLeaders_andItsClosingIsOnRecord() {
+    Question question = ask();
+    restartAll();
+    assertThat(unpick.questions()).containsExactly(question);
+
+    closeAs(new Control.Author("olga", "A delivery", ""), question);
+    closeAs(new Control.Author("otto", "Too late", ""), question);
+    restartAll();
+
+    assertThat(unpick.questions()).isEmpty();
+    assertThat(depot.operator.summary(question.repair()).repair().questions().getFirst().closings())
+        .extracting(order -> order.principal() + ": " + order.reason())
+        .containsExactly("olga: A delivery");
+  }
+
+  @Test
+  void itIsNotClosedByOneWhoHasSeenLess() {
+    Question question = ask();
+
+    assertThatThrownBy(() -> depot.operator.closeQuestion(question.id(), 0L, "Seen"))
+        .hasMessageContaining("has grown");
+    assertThatThrownBy(() -> depot.operator.closeQuestion("1:fixed-by-hand:other", null, "Seen"))
+        .hasMessageContaining("no question");
+    assertThatThrownBy(() -> depot.operator.closeQuestion("owed", null, "Seen"))
+        .hasMessageContaining("not the id");
+    assertThat(unpick.questions()).containsExactly(question);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"olga~helper", "olga", "grant"})
+  void itIsOpenWhileWhoeverClosedItIsRevoked(String revoked) {
+    closeAs(new Control.Author("olga~helper", "Fine", "").through(List.of("grant")), ask());
+
+    unpick.revoke(revoked);
+    assertThat(unpick.questions()).hasSize(1);
+    unpick.reinstate(revoked);
+    assertThat(unpick.questions()).isEmpty();
+  }
+
+  @Test
+  void oneWhoWasUnblockedCanCloseIt() {
+    Question question = ask();
+    unpick.revoke("olga");
+    unpick.unblock("olga");
+
+    assertThat(closeAs(new Control.Author("olga", "Fine", ""), question).openQuestions()).isEmpty();
+  }
+
+  @Test
+  void itKeepsItsHistoryAndIsReportedUntilItIsClosed() {
+    Question question = ask();
+    Duration retention = Settings.defaults("test").retention();
+
+    age(retention);
+    assertThat(unpick.listed(question)).hasSize(1);
+    assertThat(depot.operator.backlogs().troubles())
+        .singleElement()
+        .asString()
+        .contains(question.id());
+
+    unpick.close(question);
+    age(retention);
+    assertThat(unpick.listed(question)).isEmpty();
+    assertThat(
+            unpick
+                .cluster()
+                .partitionOf("bill", "ann")
+                .store()
+                .scan(Spaces.QUESTIONS, new byte[0], null, 9))
+        .as("only the last list's number")
+        .hasSize(1);
+    unpick.revoke("operator");
+    assertThat(unpick.questions()).isEmpty();
+  }
+
+  private void age(Duration retention) {
+    for (int step = 0; step < 4; step++) {
+      unpick.advance(retention.dividedBy(2));
+      depot.price("owner", 70);
+      depot.cap("owner", 1000);
+      unpick.cluster().timeline().runFor(Duration.ofSeconds(2));
+    }
+  }
+}
