@@ -346,7 +346,7 @@ paths:
         - $ref: "#/components/parameters/Idempotency-Key"
       requestBody:
         required: true
-        content: {application/json: {schema: {$ref: "#/components/schemas/Discard"}}}
+        content: {application/json: {schema: {$ref: "#/components/schemas/Stop"}}}
       responses:
         "200":
           description: OK
@@ -1079,6 +1079,7 @@ components:
     RepairListing: {x-record: dev.unpick.client.wire.Orders$Listing}
     Apply: {x-record: dev.unpick.client.wire.Orders$Apply}
     Discard: {x-record: dev.unpick.client.wire.Orders$Discard}
+    Stop: {x-record: dev.unpick.client.wire.Orders$Stop}
     Reopen: {x-record: dev.unpick.node.inspect.Parameters$Reasoned}
     Question: {x-record: dev.unpick.model.api.Question}
     QuestionItem: {x-record: dev.unpick.model.view.QuestionItem}

@@ -236,7 +236,35 @@ class CommandsTest {
 
     assertThat(run("repair", "apply", plan).err()).contains("added to since you read it");
 
+    assertThat(run("repair", "discard", plan, "--reason=No").err())
+        .contains("added to since you read it");
+
     assertThat(ok("repair", "show", plan).out()).contains("planned", "amend 2 actions");
+    ok("repair", "apply", plan);
+  }
+
+  @Test
+  void anApprovalDoesNotCoverWhatAColleaguesRepairHasAdded() throws IOException {
+    Ran made =
+        ok("edit", "cafe.menu", "strudel", "price=1", "--insert", "--as=temp-baker", "--json");
+    String undo = "action,undo\n%s,yes\n".formatted(made.json().get("action").asText());
+    String file = Files.writeString(folder.resolve("strudel.csv"), undo).toString();
+    String amendment =
+        ok("amend", file, "--reason=Wrong", "--as=temp-lead", "--json")
+            .json()
+            .at("/repair/id")
+            .asText();
+    ok("repair", "apply", amendment);
+    String plan =
+        ok("revoke", "temp-baker", "--reason=Wrong", "--json").json().at("/repair/id").asText();
+    ok("revoke", "temp-lead", "--reason=Hasty", "--apply", "--as=colleague");
+    ok("repair", "watch", plan, "--as=colleague");
+
+    assertThat(run("repair", "apply", plan).err()).contains("grow since you read it");
+
+    assertThat(ok("repair", "show", amendment).out())
+        .contains("revoked an author of its decisions");
+    ok("repair", "show", plan);
     ok("repair", "apply", plan);
   }
 

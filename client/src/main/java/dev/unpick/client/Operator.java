@@ -56,12 +56,16 @@ public final class Operator {
   }
 
   public CompletableFuture<RepairView> discard(long repair, String reason) {
-    return post("/v1/repairs/" + repair + "/discard", new Orders.Discard(reason));
+    return discard(repair, new Orders.Discard(reason, null));
+  }
+
+  public CompletableFuture<RepairView> discard(long repair, Orders.Discard order) {
+    return post("/v1/repairs/" + repair + "/discard", order);
   }
 
   /** Withholds an approved repair's outside effects, and takes back what it has published. */
   public CompletableFuture<RepairView> stop(long repair, String reason) {
-    return post("/v1/repairs/" + repair + "/stop", new Orders.Discard(reason));
+    return post("/v1/repairs/" + repair + "/stop", new Orders.Stop(reason));
   }
 
   public CompletableFuture<RepairView> show(long repair) {

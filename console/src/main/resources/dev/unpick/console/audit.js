@@ -20,11 +20,20 @@ async function all(path, parameters) {
 async function report(id) {
   const actions = await all(`repairs/${id}/effects`, { detail: true });
   const decisions = await all(`repairs/${id}/decisions`);
-  const answered = actions.filter((each) => each.resolution);
+  const answered = Map.groupBy(
+    actions.filter((each) => each.resolution),
+    (each) => each.resolution.repair,
+  );
+  const later = new Map(
+    [...answered].map(([repair, own]) => [repair, own.map((each) => each.action.id)]),
+  );
+  for (const [giver, ids] of [[id, decisions.map((each) => each.action)], ...later])
+    for (const { repair } of (await get(`repairs/${giver}`)).reversals)
+      later.set(repair, ids.concat(later.get(repair) ?? []));
   const answers = [];
-  for (const [later, own] of Map.groupBy(answered, (each) => each.resolution.repair)) {
-    const ids = new Set(own.map((each) => each.action.id));
-    answers.push((await all(`repairs/${later}/decisions`)).filter((each) => ids.has(each.action)));
+  for (const [repair, own] of [...later].sort(([a], [b]) => a - b)) {
+    const ids = new Set(own);
+    answers.push((await all(`repairs/${repair}/decisions`)).filter((each) => ids.has(each.action)));
   }
   const lines = (type, items) => items.map((item) => `${JSON.stringify({ [type]: item })}\n`);
   return [
@@ -48,7 +57,16 @@ const row = ({ action, choice, input, order }) =>
     h("td", {}, order && time(order.atMicros)),
   );
 
-export function auditPage(page, { id }) {
+export const reversalBanner = ({ repair, what, order }) =>
+  h(
+    "p.banner.warn",
+    {},
+    h("a", { href: link("repair", { id: repair }) }, `Repair ${repair}`),
+    ` ${what} (${time(order.atMicros)} by ${order.principal}: ${order.reason}).`,
+  );
+
+export async function auditPage(page, { id }) {
+  const { reversals } = await get(`repairs/${id}`);
   const saved = h("p");
   const prepare = async () => {
     const lines = await report(id);
@@ -62,6 +80,7 @@ export function auditPage(page, { id }) {
     table(["Action", "Decision", "New input", "By", "Reason", "Time"], items.map(row));
   return [
     h("h1", {}, "Audit of ", h("a", { href: link("repair", { id }) }, `repair ${id}`)),
+    reversals.map(reversalBanner),
     card("Its decisions and amendments", pager(load, draw, "It applies none.")),
     card(
       "The whole report",

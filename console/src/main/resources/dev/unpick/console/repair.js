@@ -1,6 +1,7 @@
 // One repair: its plan, its progress and its result.
 
 import { get, post, session } from "./api.js";
+import { reversalBanner } from "./audit.js";
 import { decisionsTab, followDecisions } from "./decisions.js";
 import { card, confirmWithReason, empty, field, h, put, region, table } from "./dom.js";
 import { actionsTab, examplesTab, outsideTab, recordTab, WOULD_SUCCEED } from "./effects.js";
@@ -29,7 +30,9 @@ const MOST_HOLDERS = 4;
 /** Where a partition stops counting its open decisions. */
 const MOST_COUNTED = 10_000;
 
-const isApproval = ({ command }) => command === "apply" || command === "take-back";
+const isApproved = ({ orders }) =>
+  orders.findLastIndex(({ command }) => command === "apply" || command === "take-back") >
+  orders.findLastIndex(({ command }) => command === "lapse");
 const isHeld = (repair) => repair.questions.some((question) => question.holdsEffects);
 const revocations = (repair) => repair.rulings.filter((ruling) => ruling["@type"] === "Revoke");
 
@@ -63,7 +66,12 @@ function apply({ repair, actions, outsideCount }) {
     (reason, key) =>
       post(
         `repairs/${repair.id}/apply`,
-        { reason, outsideLimit: limit.valueAsNumber, ordersSeen: repair.orders.length },
+        {
+          reason,
+          outsideLimit: limit.valueAsNumber,
+          ordersSeen: repair.orders.length,
+          draftSeen: repair.draft,
+        },
         key,
       ),
   );
@@ -80,7 +88,7 @@ function discard(repair) {
     staysBlocked(repair),
   );
   confirmWithReason({ title: `Discard plan ${repair.id}`, body, verb: "Discard" }, (reason, key) =>
-    post(`repairs/${repair.id}/discard`, { reason }, key),
+    post(`repairs/${repair.id}/discard`, { reason, ordersSeen: repair.orders.length }, key),
   );
 }
 
@@ -164,7 +172,7 @@ function commands(state, approved, principals, verdicts, held, latest) {
 }
 
 function story({ repair, actions, outsideCount }) {
-  const approval = repair.orders.find((order) => order.command === "apply") ?? repair.orders[0];
+  const approval = repair.orders.findLast((order) => order.command === "apply") ?? repair.orders[0];
   switch (repair.state) {
     case "waiting":
       return "It waits its turn, behind a repair that is being applied or other open plans.";
@@ -185,6 +193,7 @@ function story({ repair, actions, outsideCount }) {
       return "Stopped. A later repair has taken its changes back.";
     case "done":
       if (approval.command === "lost") return approval.reason;
+      if (repair.reversals.length > 0) return "Done, and changed since. This page shows what it did then.";
       return `Every stored value was right ${duration(repair.doneMicros - approval.atMicros)} after approval. ${repair.settled ? "Every compensation has been answered." : "Compensations are still going out."}`;
     default:
       return "Discarded. It changed nothing.";
@@ -194,7 +203,10 @@ function story({ repair, actions, outsideCount }) {
 function warnings(repair) {
   const banner = (text) => h("p.banner.warn", {}, text);
   const reopened = reopening(repair);
+  const last = repair.orders.at(-1);
   return [
+    ["lapse", "discard"].includes(last.command) && last.principal.startsWith("$") && banner(last.reason),
+    repair.reversals.map(reversalBanner),
     reopened?.left > 0 &&
       banner(
         `${plural(reopened.left, "decision")} of repair ${reopened.repair} cannot be taken back, and still stand${+reopened.left === 1 ? "s" : ""}.`,
@@ -414,7 +426,7 @@ function overview(page, latest, open) {
       .map((each) => each.service);
     state.show(repair.state);
     const approved =
-      repair.rulings.every((ruling) => ruling["@type"] === "TakeBack") || repair.orders.some(isApproval);
+      repair.rulings.every((ruling) => ruling["@type"] === "TakeBack") || isApproved(repair);
     buttons.show(repair.state, approved, principals, summary.verdicts, isHeld(repair));
     put(lead, story(summary));
     put(warned, warnings(repair));

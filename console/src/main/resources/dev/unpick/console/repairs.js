@@ -10,12 +10,13 @@ const PAGE = 25;
 function row(repair) {
   const handlers = repair.partitions.flatMap((share) => Object.values(share.tally.actions));
   const [order] = repair.orders;
+  const later = repair.reversals.map((each) => each.repair).join(", ");
   return h(
     "tr",
     {},
     h("td.number", {}, String(repair.id)),
     h("td", {}, h("a", { href: link("repair", { id: repair.id }) }, repairTitle(repair))),
-    h("td", {}, badge(repair.state)),
+    h("td", {}, badge(repair.state), later && h("small", {}, ` changed by ${later}`)),
     h("td.number", {}, count(sum(handlers, total))),
     h("td", {}, time(repair.createdMicros)),
     h("td", {}, order && [order.reason, h("small", {}, ` ${order.principal}`)]),

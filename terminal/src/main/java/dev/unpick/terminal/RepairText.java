@@ -21,6 +21,7 @@ public final class RepairText {
     RepairView repair = summary.repair();
     var parts = new ArrayList<String>();
     parts.add(ChangeText.block("Repair " + repair.id() + ": " + stage(repair), orders(summary)));
+    repair.reversals().forEach(reversal -> parts.add(reversal(reversal)));
     if (!summary.services().isEmpty()) {
       parts.add(actions(summary));
       parts.add(outside(summary));
@@ -101,6 +102,24 @@ public final class RepairText {
 
   public static long sum(RepairView repair, ToLongFunction<Tally> count) {
     return repair.partitions().stream().map(RepairView.Share::tally).mapToLong(count).sum();
+  }
+
+  private static String reversal(RepairView.Reversal reversal) {
+    RepairView.Order order = reversal.order();
+    return "Since then, repair %d %s (%s by %s: %s)."
+        .formatted(
+            reversal.repair(),
+            reversal.what(),
+            Words.time(order.atMicros()),
+            order.principal(),
+            order.reason());
+  }
+
+  /** Its state in a list, with the later repairs that have changed what it ordered. */
+  public static String state(RepairView repair) {
+    List<String> later =
+        repair.reversals().stream().map(each -> Long.toString(each.repair())).toList();
+    return repair.state() + (later.isEmpty() ? "" : ", changed by " + Words.some(later));
   }
 
   private static String stage(RepairView repair) {

@@ -60,6 +60,8 @@ class TerminalTest {
             0,
             false,
             List.of(),
+            List.of(),
+            null,
             List.of());
     assertThat(RepairText.progress(repair))
         .isEqualTo("applying; waits for billing/0, billing/1: no report");

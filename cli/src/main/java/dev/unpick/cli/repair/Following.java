@@ -25,6 +25,7 @@ public record Following(Terminal terminal, Connection connection, long id) {
     @Override
     public int exitCode() {
       return summary.repair().state() == RepairView.State.NEEDS_APPROVAL
+              || summary.repair().hasLapsed()
               || (toTheEnd && !summary.repair().openQuestions().isEmpty())
           ? TerminalCommand.NEEDS_ATTENTION
           : 0;

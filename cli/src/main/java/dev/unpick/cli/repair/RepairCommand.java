@@ -62,7 +62,7 @@ public final class RepairCommand {
         RepairView.Order first = repair.orders().getFirst();
         table.add(
             Long.toString(repair.id()),
-            repair.state(),
+            RepairText.state(repair),
             Words.time(repair.createdMicros()),
             first.principal(),
             RepairText.sum(repair, Tally::actionCount),
@@ -131,7 +131,7 @@ public final class RepairCommand {
 
   @Command(
       name = "apply",
-      description = "Approve a plan and follow it. Exits 3 if it outgrows its limit.")
+      description = "Approve a plan and follow it. Exits 3 if it outgrows its approval.")
   static final class Apply extends OneRepair {
     @Option(names = "--reason", paramLabel = "TEXT", description = "Why, for the record.")
     private String reason = "The plan is approved";
@@ -157,13 +157,15 @@ public final class RepairCommand {
         throw new CommandFailure("Give --limit or --no-limit, not both");
       }
       var following = new Following(terminal, connection, id);
-      int seen = ShownPlans.of(connection.token()).ordersSeen(connection.repair(id));
+      var shown = ShownPlans.of(connection.token());
+      RepairView plan = connection.repair(id);
       if (!unlimited && limit == null) {
         limit =
             Following.limitFor(
                 RepairText.sum(following.await(RepairWatch::isDrafted), Tally::outsideCount));
       }
-      await(connection.operator().apply(id, new Orders.Apply(reason, limit, seen)));
+      var approval = new Orders.Apply(reason, limit, shown.ordersSeen(plan), shown.draftSeen(plan));
+      await(connection.operator().apply(id, approval));
       return detached ? following.report() : following.finish();
     }
   }
@@ -212,8 +214,10 @@ public final class RepairCommand {
     @Mixin private ReasonOption reason = new ReasonOption();
 
     @Override
-    protected Object run(Terminal terminal, Connection connection) {
-      RepairView repair = await(connection.operator().discard(id, reason.text()));
+    protected Object run(Terminal terminal, Connection connection) throws IOException {
+      int seen = ShownPlans.of(connection.token()).ordersSeen(connection.repair(id));
+      RepairView repair =
+          await(connection.operator().discard(id, new Orders.Discard(reason.text(), seen)));
       terminal.say("Repair " + id + " is discarded. That unblocks nobody: see `unpick unblock`.");
       return repair;
     }

@@ -1,15 +1,24 @@
 package dev.unpick.cli.repair;
 
 import dev.unpick.cli.access.StateFolder;
+import dev.unpick.model.Json;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.node.auth.Tokens;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** How many orders and amendments each plan had when a command last showed it to one principal. */
+/** What each plan had when a command last showed it to one principal. */
 record ShownPlans(Path folder, Tokens.Claimant reader) {
+  /** A plan that was still being drafted has no draft. */
+  private record Shown(int orders, int amendments, RepairView.@Nullable Draft draft) {
+    static Shown of(RepairView plan) {
+      return new Shown(plan.orders().size(), plan.amendedActions(), plan.draft());
+    }
+  }
+
   static ShownPlans of(String token) {
     return new ShownPlans(StateFolder.of("plans"), Tokens.claimant(token));
   }
@@ -17,23 +26,32 @@ record ShownPlans(Path folder, Tokens.Claimant reader) {
   void remember(RepairView repair) throws IOException {
     switch (repair.state()) {
       case DONE, DISCARDED, STOPPING, STOPPED -> Files.deleteIfExists(folder.resolve(name(repair)));
-      case WAITING, DRAFTING, PLANNED, APPLYING, NEEDS_APPROVAL ->
-          StateFolder.write(
-              folder, name(repair), repair.orders().size() + " " + repair.amendedActions());
+      case WAITING, DRAFTING, PLANNED, APPLYING, NEEDS_APPROVAL -> {
+        // While it is drafted anew, the last whole draft is still what its reader knows.
+        RepairView.Draft draft = repair.draft() != null ? repair.draft() : draftSeen(repair);
+        var shown = new Shown(repair.orders().size(), repair.amendedActions(), draft);
+        StateFolder.write(folder, name(repair), Json.write(shown));
+      }
     }
   }
 
-  /** Those that it was shown and its own after them, or all if it was shown the plan elsewhere. */
-  int ordersSeen(RepairView plan) throws IOException {
+  /** A plan that was shown elsewhere counts as it is now. A power cut can leave the file empty. */
+  private Shown shown(RepairView plan) throws IOException {
     Path file = folder.resolve(name(plan));
+    String text = Files.exists(file) ? Files.readString(file) : "";
+    return text.isEmpty() ? Shown.of(plan) : Json.read(text, Shown.class);
+  }
+
+  RepairView.@Nullable Draft draftSeen(RepairView plan) throws IOException {
+    return shown(plan).draft();
+  }
+
+  /** Those that it was shown, and its own after them. */
+  int ordersSeen(RepairView plan) throws IOException {
+    Shown shown = shown(plan);
     List<RepairView.Order> orders = plan.orders();
-    if (!Files.exists(file)) {
-      return orders.size();
-    }
-    // A power cut can leave the file empty.
-    String[] counts = ("0" + Files.readString(file) + " 0").split(" ", -1);
-    int seen = Integer.parseInt(counts[0]);
-    if (seen > 0 && seen == orders.size() && plan.amendedActions() > Integer.parseInt(counts[1])) {
+    int seen = shown.orders();
+    if (seen == orders.size() && plan.amendedActions() > shown.amendments()) {
       seen--; // The pages of one file are one order.
     }
     while (seen < orders.size() && orders.get(seen).principal().equals(reader.principal())) {
@@ -43,6 +61,6 @@ record ShownPlans(Path folder, Tokens.Claimant reader) {
   }
 
   private String name(RepairView repair) {
-    return StateFolder.name(List.of(reader, repair.id(), repair.createdMicros()));
+    return StateFolder.name(List.of(reader, repair.id(), repair.createdMicros())) + ".json";
   }
 }

@@ -30,6 +30,8 @@ class ShownPlansTest {
         0,
         false,
         List.of(),
+        List.of(),
+        null,
         List.of());
   }
 

@@ -65,10 +65,22 @@ public final class Orders {
    * @param outsideLimit the most outside effects that may be sent or compensated; null for any
    *     number
    * @param ordersSeen how many orders the plan had when it was read; null to take it as it is now
+   * @param draftSeen its {@code draft} then, which no other repair may make it outgrow
    */
-  public record Apply(String reason, @Nullable Long outsideLimit, @Nullable Integer ordersSeen) {}
+  public record Apply(
+      String reason,
+      @Nullable Long outsideLimit,
+      @Nullable Integer ordersSeen,
+      RepairView.@Nullable Draft draftSeen) {
+    public Apply(String reason, @Nullable Long outsideLimit, @Nullable Integer ordersSeen) {
+      this(reason, outsideLimit, ordersSeen, null);
+    }
+  }
 
-  public record Discard(String reason) {}
+  /** Drops a plan, unless it has been added to since it had so many orders. */
+  public record Discard(String reason, @Nullable Integer ordersSeen) {}
+
+  public record Stop(String reason) {}
 
   /** Moves a group to the nodes that the cluster file now gives it. */
   public record Move(String reason) {}

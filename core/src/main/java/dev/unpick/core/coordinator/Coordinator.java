@@ -47,6 +47,7 @@ public final class Coordinator implements Machine {
   private final Depot depot = new Depot(post);
   private final Docket docket;
   private final Scheduler scheduler;
+  private final OutdatedPlans outdated;
   private final Register<Long> losingEpoch;
   private final Reports reports;
   private final Moments moments;
@@ -73,6 +74,7 @@ public final class Coordinator implements Machine {
     staging = new Staging(store, term, settings.cacheEntries());
     docket = new Docket(staging);
     scheduler = new Scheduler(staging, docket);
+    outdated = new OutdatedPlans(docket);
     losingEpoch = staging.register(Spaces.CONTROL, 'S', Codec.NUMBER, 0L);
     trail = new AuditTrail(staging);
     reports = new Reports(staging, catalog);
@@ -86,7 +88,7 @@ public final class Coordinator implements Machine {
             reversals,
             moments,
             catalog,
-            repair -> Course.outsideCount(sharesOf(repair)));
+            repair -> view(repair, List.of(), steppedAt));
     upkeep = new Upkeep(staging, docket, reports, settings.retention(), now);
     redos = new Redos(staging, docket);
     vetting = new Vetting(staging, docket, redos, reports, catalog, post, term, now);
@@ -194,7 +196,9 @@ public final class Coordinator implements Machine {
         repair.fences,
         isSettled(repair),
         sharesOf(repair),
-        docket.questions().of(repair));
+        docket.questions().of(repair),
+        course != null && shown(repair) == RepairView.State.PLANNED ? course.draft() : null,
+        reversals.of(repair));
   }
 
   private boolean isSettled(Repair repair) {
@@ -285,6 +289,7 @@ public final class Coordinator implements Machine {
       if (course != null) {
         advance(repair, course, now);
       }
+      outdated.review(repair, course, now);
     }
     redos.release();
     settleResumed();

@@ -5,6 +5,7 @@ import dev.unpick.core.control.Report;
 import dev.unpick.core.state.Register;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.RepairView;
+import dev.unpick.model.api.Tally;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,7 @@ import java.util.TreeMap;
 final class Course {
   private final Repair repair;
 
+  private final Books books;
   private final Reports reports;
   private final Register<Long> losingEpoch;
   private final FenceWidth fenceWidth;
@@ -39,6 +41,7 @@ final class Course {
     this.losingEpoch = losingEpoch;
     fenceWidth = new FenceWidth(losingEpoch.get() == repair.epoch());
     this.repair = repair;
+    books = docket.books();
     briefs = new Briefs(repair, docket);
     this.reports = reports;
   }
@@ -130,6 +133,18 @@ final class Course {
       }
     }
     return shares;
+  }
+
+  RepairView.Draft draft() {
+    List<Tally> tallies = shares().stream().map(RepairView.Share::tally).toList();
+    List<Tally.Actions> actions =
+        tallies.stream().flatMap(tally -> tally.actions().values().stream()).toList();
+    return new RepairView.Draft(
+        books.lastDone,
+        actions.stream().mapToLong(Tally.Actions::undone).sum(),
+        actions.stream().mapToLong(Tally.Actions::reExecuted).sum(),
+        actions.stream().mapToLong(Tally.Actions::awaitingDecision).sum(),
+        tallies.stream().mapToLong(Tally::outsideCount).sum());
   }
 
   RepairView.State state() {

@@ -4,21 +4,22 @@ import static dev.unpick.core.coordinator.Orders.require;
 
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Problem;
-import dev.unpick.model.history.Ruling;
+import dev.unpick.model.api.RepairView;
 import java.util.Objects;
-import java.util.function.ToLongFunction;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The orders that say what becomes of a repair: apply, discard, stop and reopen. */
 final class CourseOrders {
   private final Docket docket;
   private final Reversals reversals;
-  private final ToLongFunction<Repair> outsideCount;
+  private final Function<Repair, RepairView> views;
 
-  CourseOrders(Docket docket, Reversals reversals, ToLongFunction<Repair> outsideCount) {
+  CourseOrders(Docket docket, Reversals reversals, Function<Repair, RepairView> views) {
     this.docket = docket;
     this.reversals = reversals;
-    this.outsideCount = outsideCount;
+    this.views = views;
   }
 
   Repair apply(Control.Apply command, long now) {
@@ -28,27 +29,47 @@ final class CourseOrders {
         Problem.CONFLICT,
         "Repair " + repair.id + " was discarded");
     require(!repair.phase().isStopped(), Problem.CONFLICT, "Repair " + repair.id + " was stopped");
-    Integer seen = command.ordersSeen();
+    requireSeen(repair, command.ordersSeen());
+    RepairView view = views.apply(repair);
+    RepairView.Draft seen = command.draftSeen();
     require(
-        seen == null
-            || repair.orders.stream()
-                .skip(Math.max(seen, 0))
-                .allMatch(order -> order.command().equals("apply")),
+        seen == null || view.draft() == null || !view.draft().hasOutgrown(seen),
         Problem.CONFLICT,
-        "Plan " + repair.id + " has been added to since you read it. Read it again");
+        "Another repair has made plan " + repair.id + " grow since you read it. Read it again");
     Long limit = command.outsideLimit();
     require(
         limit == null || repair.kind == Repair.Kind.ORDERED,
         Problem.CONFLICT,
         "Repair " + repair.id + " completes another, and takes no limit");
     if (limit != null && (repair.phase().isOpen() || repair.isWithheld())) {
-      long count = outsideCount.applyAsLong(repair);
+      long count = Course.outsideCount(view.partitions());
       require(
           count <= limit,
           Problem.CONFLICT,
           "The plan has " + count + " outside effects, past the limit of " + limit);
     }
-    return approve(repair, limit, command.author(), now);
+    boolean wasPlan = repair.phase() == Phase.PLAN;
+    approve(repair, limit, command.author(), now);
+    if (wasPlan) {
+      repair.approvedDraft = seen;
+      docket.save(repair);
+    }
+    return repair;
+  }
+
+  private static void requireSeen(Repair plan, @Nullable Integer ordersSeen) {
+    if (ordersSeen != null) {
+      requireNoneAdded(plan, plan.orders.stream().skip(Math.max(ordersSeen, 0)));
+    }
+  }
+
+  /** Refuses an order about a whole plan if some that its author has not seen add to it. */
+  static void requireNoneAdded(Repair plan, Stream<RepairView.Order> unseen) {
+    require(
+        unseen.noneMatch(
+            order -> order.command().equals("amend") || order.command().equals("decide")),
+        Problem.CONFLICT,
+        "Plan " + plan.id + " has been added to since you read it. Read it again");
   }
 
   Repair approve(Repair repair, @Nullable Long limit, Control.Author author, long now) {
@@ -64,17 +85,7 @@ final class CourseOrders {
         !repair.incomplete,
         Problem.CONFLICT,
         "Plan " + repair.id + " has only a part of its amendments. Send the rest, or discard it");
-    for (Ruling.Reinstate reinstated : repair.rulingsOf(Ruling.Reinstate.class)) {
-      long revoked = docket.stateOf(reinstated.principal()).lastRevokedBy();
-      require(
-          revoked < repair.id || repair.phase() != Phase.PLAN,
-          Problem.CONFLICT,
-          "Repair "
-              + revoked
-              + " has revoked "
-              + reinstated.principal()
-              + " since. Discard this plan, and reinstate again if you mean to");
-    }
+
     require(
         repair.phase() != Phase.WITHHELD || !docket.questions().hold(repair),
         Problem.CONFLICT,
@@ -103,6 +114,7 @@ final class CourseOrders {
           repair.phase() == Phase.PLAN,
           Problem.CONFLICT,
           "Repair " + repair.id + " has been approved, and cannot be discarded. Stop it instead");
+      requireSeen(repair, command.ordersSeen());
       repair.record("discard", command.author(), now);
       docket.discard(repair);
     }

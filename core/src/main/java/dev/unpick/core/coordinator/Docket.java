@@ -273,6 +273,16 @@ final class Docket {
     move(plan, Phase.QUEUED);
   }
 
+  /** Whether others have published since a queued repair was shown, so that it may have grown. */
+  boolean mayHaveOutgrown(Repair repair) {
+    return repair.phase() == Phase.QUEUED
+        && repair.approvedDraft != null
+        && repair.approvedDraft.after() != books().lastDone
+        // Either of these means that it has already published, in a lost history.
+        && !repair.isWithheld()
+        && !repair.endedBefore;
+  }
+
   /** Has an open repair's outside effects wait, or not. */
   void hold(Repair repair, Repair.Hold hold) {
     if (repair.hold != hold) {

@@ -8,14 +8,15 @@ import dev.unpick.model.Json;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Refusal;
+import dev.unpick.model.api.RepairView;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Spaces;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.function.ToLongFunction;
 
 /** Takes operators' commands. Each takes effect once, however often it is sent. */
 final class Orders {
@@ -36,11 +37,11 @@ final class Orders {
       Reversals reversals,
       Moments moments,
       Catalog catalog,
-      ToLongFunction<Repair> outsideCount) {
+      Function<Repair, RepairView> views) {
     this.docket = docket;
     known =
         staging.shelf(Spaces.CONTROL, 'k', key -> new Encoder().text(key).toBytes(), Codec.NUMBER);
-    courses = new CourseOrders(docket, reversals, outsideCount);
+    courses = new CourseOrders(docket, reversals, views);
     principals = new PrincipalOrders(docket, moments, courses, catalog, known);
     verdicts = new VerdictOrders(staging, docket, catalog);
   }

@@ -24,13 +24,14 @@ enum Phase {
   STOPPED;
 
   /**
-   * A plan becomes done, or a done repair withheld, only when a partition shows that this happened
-   * in a history which the coordinator has lost.
+   * A queued repair is a plan again if its approval lapses. A plan becomes done, or a done repair
+   * withheld, only when a partition shows that this happened in a history which the coordinator has
+   * lost.
    */
   Set<Phase> successors() {
     return switch (this) {
       case PLAN -> EnumSet.of(QUEUED, DISCARDED, DONE);
-      case QUEUED -> EnumSet.of(STARTING, DISCARDED);
+      case QUEUED -> EnumSet.of(STARTING, PLAN, DISCARDED);
       case STARTING -> EnumSet.of(PUBLISHING, QUEUED, DISCARDED);
       case PUBLISHING -> EnumSet.of(DONE, WITHHELD, STOPPING);
       case WITHHELD -> EnumSet.of(DONE, TAKING_BACK);

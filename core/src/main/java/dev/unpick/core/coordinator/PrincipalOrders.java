@@ -148,7 +148,13 @@ final class PrincipalOrders {
 
   /** An order that repeats an approved one leaves its limit as it is. */
   private Repair approveIfPlan(Repair repair, Control.Author author, long now) {
-    return repair.phase() == Phase.PLAN ? courses.approve(repair, null, author, now) : repair;
+    if (repair.phase() != Phase.PLAN) {
+      return repair;
+    }
+    CourseOrders.requireNoneAdded(
+        repair,
+        repair.orders.stream().filter(order -> !order.principal().equals(author.principal())));
+    return courses.approve(repair, null, author, now);
   }
 
   Repair reinstate(Control.Reinstate command, long now) {

@@ -64,6 +64,12 @@ final class Repair {
   long order;
   @Nullable Long outsideLimit;
 
+  /** What its approver was shown, or a later draft that was no larger. */
+  RepairView.@Nullable Draft approvedDraft;
+
+  /** The later repairs that have ended or restored some of its rulings. */
+  List<Long> reversedBy = new ArrayList<>();
+
   /** Where the partitions were when its revocation was ordered. Null in an earlier format. */
   Ruling.@Nullable Moment moment;
 

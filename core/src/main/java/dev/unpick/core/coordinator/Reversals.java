@@ -1,5 +1,6 @@
 package dev.unpick.core.coordinator;
 
+import dev.unpick.core.revocation.PrincipalState;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Refusal;
@@ -8,6 +9,7 @@ import dev.unpick.model.history.Ruling;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
  * Takes a finished repair's rulings back, with a new repair. That only names them, so it is small
@@ -24,12 +26,57 @@ final class Reversals {
 
   /** Ends a repair whose values are all published. */
   void finish(Repair repair, List<RepairView.Share> shares, long now) {
+    for (long id : reversedBy(repair).distinct().toList()) {
+      // A revocation of release 0.3.0 names no repair.
+      Repair earlier = docket.find(id);
+      if (earlier != null && id != repair.id) {
+        earlier.reversedBy.add(repair.id);
+        docket.save(earlier);
+      }
+    }
     docket.finish(repair, shares, now);
     if (repair.kind == Repair.Kind.TAKE_BACK) {
       docket.release(docket.findOrThrow(Objects.requireNonNull(repair.follows)));
     } else if (repair.phase().isStopped()) {
       takeBack(repair, now);
     }
+  }
+
+  /** The repairs whose rulings one ends or restores. Ask before its own are in force. */
+  private Stream<Long> reversedBy(Repair repair) {
+    if (repair.kind == Repair.Kind.TAKE_BACK) {
+      return Stream.ofNullable(repair.follows);
+    }
+    return repair.rulings.stream()
+        .flatMap(
+            ruling ->
+                switch (ruling) {
+                  case Ruling.Recall recall -> Stream.of(recall.repair());
+                  case Ruling.Reinstate(String principal) ->
+                      docket.stateOf(principal).inForce().stream()
+                          .map(PrincipalState.InForce::repair);
+                  default -> Stream.empty();
+                });
+  }
+
+  /** What later repairs have done to one's rulings, but for those that were taken back in turn. */
+  List<RepairView.Reversal> of(Repair repair) {
+    // Releases before 0.5.0 noted only a reopening.
+    return Stream.concat(repair.reversedBy.stream(), Stream.ofNullable(repair.reopenedBy))
+        .distinct()
+        .map(docket::findOrThrow)
+        .filter(later -> later.phase().isPublished() && later.phase() != Phase.STOPPED)
+        .map(later -> new RepairView.Reversal(later.id, describe(later), later.orders.getFirst()))
+        .toList();
+  }
+
+  private static String describe(Repair later) {
+    return switch (later.rulings.getFirst()) {
+      case Ruling.TakeBack back when back.stopped() -> "took it back";
+      case Ruling.Reinstate(String principal) -> "reinstated " + principal;
+      case Ruling.Revoke _ -> "revoked an author of its decisions";
+      default -> "took its decisions back";
+    };
   }
 
   /** Queues the reverse of a stopped repair. Its effects stay withheld until that is done. */

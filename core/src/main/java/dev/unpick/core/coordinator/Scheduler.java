@@ -29,6 +29,8 @@ final class Scheduler {
       List<Repair> plans = plans();
       plans.forEach(docket::draft);
       docket.keepDrafts(repair -> repair.equals(next) || plans.contains(repair));
+    } else if (docket.mayHaveOutgrown(next)) {
+      docket.draft(next);
     } else if (next.phase() == Phase.QUEUED) {
       docket.keepDrafts(next::equals);
       docket.start(next);

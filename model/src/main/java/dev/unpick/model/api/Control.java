@@ -99,17 +99,27 @@ public sealed interface Control extends Command {
    * @param outsideLimit the most outside effects that it may send or compensate; null for any
    *     number
    * @param ordersSeen how many orders the plan had when its approver read it; null if not known
+   * @param draftSeen its {@link RepairView#draft} then. The approval is refused, or lapses, if
+   *     another repair makes the plan outgrow that
    */
   record Apply(
-      Author author, long repair, @Nullable Long outsideLimit, @Nullable Integer ordersSeen)
+      Author author,
+      long repair,
+      @Nullable Long outsideLimit,
+      @Nullable Integer ordersSeen,
+      RepairView.@Nullable Draft draftSeen)
       implements Control {
     public Apply(Author author, long repair, @Nullable Long outsideLimit) {
-      this(author, repair, outsideLimit, null);
+      this(author, repair, outsideLimit, null, null);
     }
   }
 
   /** Drops a plan. Its principals stay blocked until they are unblocked. */
-  record Discard(Author author, long repair) implements Control {}
+  record Discard(Author author, long repair, @Nullable Integer ordersSeen) implements Control {
+    public Discard(Author author, long repair) {
+      this(author, repair, null);
+    }
+  }
 
   /**
    * Stops an approved repair. It is dropped if it has published nothing. Otherwise its outside

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param fences how often a key was fenced, and a live action had to wait for it
  * @param settled done, with every compensation answered and every follow-up done
  * @param questions all that it has asked, open or closed
+ * @param draft how much it would change, while it is planned
+ * @param reversals the later repairs that have ended or restored some of its rulings, oldest first
  */
 public record RepairView(
     long id,
@@ -37,7 +39,9 @@ public record RepairView(
     int fences,
     boolean settled,
     List<Share> partitions,
-    List<Question> questions) {
+    List<Question> questions,
+    @Nullable Draft draft,
+    List<Reversal> reversals) {
 
   /** Whether its outside effects wait for an answer. */
   public boolean waitsForAnswer() {
@@ -46,6 +50,11 @@ public record RepairView(
 
   public List<Question> openQuestions() {
     return questions.stream().filter(Question::open).toList();
+  }
+
+  /** Whether it is a plan again, because it outgrew its approval while it waited for its turn. */
+  public boolean hasLapsed() {
+    return orders.getLast().command().equals("lapse");
   }
 
   /** How many amendments it has. */
@@ -84,7 +93,9 @@ public record RepairView(
         fences,
         settled,
         partitions,
-        questions);
+        questions,
+        draft,
+        reversals);
   }
 
   /** A repair's stage. */
@@ -115,6 +126,26 @@ public record RepairView(
   }
 
   public record Order(String command, String principal, String reason, long atMicros) {}
+
+  /**
+   * A plan's counts, which an approval can quote.
+   *
+   * @param after stands for the repairs that were published before it was drafted
+   */
+  public record Draft(
+      long after, long undone, long reExecuted, long awaitingDecision, long outside) {
+    /** Whether it would change more, and live traffic is not all that can have caused that. */
+    public boolean hasOutgrown(Draft seen) {
+      return after != seen.after
+          && (undone > seen.undone
+              || reExecuted > seen.reExecuted
+              || awaitingDecision > seen.awaitingDecision
+              || outside > seen.outside);
+    }
+  }
+
+  /** A later repair, what it did in a few words, and its first order. */
+  public record Reversal(long repair, String what, Order order) {}
 
   public record Holdup(String partition, String why) {}
 

@@ -6,6 +6,7 @@ import dev.unpick.model.api.Question;
 import dev.unpick.model.api.RepairView;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -103,11 +104,17 @@ public interface Inspector {
 
   /**
    * A repair's audit report: its summary, its decisions, each affected action, the later decisions
-   * that answered its questions, and each outside effect.
+   * that answered its questions or took back any of those, and each outside effect.
    */
   default void audit(long repair, Consumer<AuditLine> sink) {
     sink.accept(summary(repair));
-    Page.forEach(paging -> decided(repair, paging), sink);
+    var own = new HashSet<ActionId>();
+    Page.forEach(
+        paging -> decided(repair, paging),
+        decision -> {
+          sink.accept(decision);
+          own.add(decision.action());
+        });
     var answered = new TreeMap<Long, Set<ActionId>>();
     Page.forEach(
         paging -> effects(repair, EffectFilter.ALL.detailed(), paging),
@@ -117,6 +124,14 @@ public interface Inspector {
             answered
                 .computeIfAbsent(affected.resolution().repair(), _ -> new HashSet<>())
                 .add(affected.action().id());
+          }
+        });
+    var given = new TreeMap<Long, Set<ActionId>>(Map.of(repair, own));
+    answered.forEach((later, actions) -> given.put(later, Set.copyOf(actions)));
+    given.forEach(
+        (giver, actions) -> {
+          for (RepairView.Reversal reversal : summary(giver).repair().reversals()) {
+            answered.computeIfAbsent(reversal.repair(), _ -> new HashSet<>()).addAll(actions);
           }
         });
     answered.forEach(

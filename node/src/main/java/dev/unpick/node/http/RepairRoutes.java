@@ -12,7 +12,6 @@ import dev.unpick.node.auth.Identity;
 import dev.unpick.node.auth.Permission;
 import dev.unpick.node.replica.Groups;
 import java.util.List;
-import java.util.function.BiFunction;
 
 /** The operator's orders to the coordinator. */
 final class RepairRoutes {
@@ -32,12 +31,8 @@ final class RepairRoutes {
     routes.post("/v1/reinstatements", Permission.OPERATE, this::reinstate);
     routes.post("/v1/unblocks", Permission.OPERATE, this::unblock);
     routes.post("/v1/repairs/:id/apply", Permission.OPERATE, this::apply);
-    routes.post(
-        "/v1/repairs/:id/discard",
-        Permission.OPERATE,
-        exchange -> end(exchange, Control.Discard::new));
-    routes.post(
-        "/v1/repairs/:id/stop", Permission.OPERATE, exchange -> end(exchange, Control.Stop::new));
+    routes.post("/v1/repairs/:id/discard", Permission.OPERATE, this::discard);
+    routes.post("/v1/repairs/:id/stop", Permission.OPERATE, this::stop);
     routes.get(
         "/v1/repairs/:id",
         Permission.INSPECT,
@@ -99,12 +94,20 @@ final class RepairRoutes {
             exchange.author(order.reason()),
             exchange.pathNumber("id"),
             order.outsideLimit(),
-            order.ordersSeen()));
+            order.ordersSeen(),
+            order.draftSeen()));
   }
 
-  private RepairView end(Exchange exchange, BiFunction<Control.Author, Long, Control> order) {
-    String reason = exchange.body(Orders.Discard.class).reason();
-    return one(order.apply(exchange.author(reason), exchange.pathNumber("id")));
+  private RepairView discard(Exchange exchange) {
+    Orders.Discard order = exchange.body(Orders.Discard.class);
+    return one(
+        new Control.Discard(
+            exchange.author(order.reason()), exchange.pathNumber("id"), order.ordersSeen()));
+  }
+
+  private RepairView stop(Exchange exchange) {
+    String reason = exchange.body(Orders.Stop.class).reason();
+    return one(new Control.Stop(exchange.author(reason), exchange.pathNumber("id")));
   }
 
   private Orders.Listing list(Exchange exchange) {

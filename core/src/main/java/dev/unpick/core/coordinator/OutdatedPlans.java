@@ -1,0 +1,47 @@
+package dev.unpick.core.coordinator;
+
+import dev.unpick.model.api.Control;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.history.Ruling;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Ends the plans and the approvals that other repairs have made untrue. */
+record OutdatedPlans(Docket docket) {
+  /** Call it for each open repair in each step. */
+  void review(Repair repair, @Nullable Course course, long now) {
+    if (docket.mayHaveOutgrown(repair) && course != null && course.hasCaughtUp()) {
+      compare(repair, course.draft(), now);
+    }
+    if (repair.phase() == Phase.PLAN
+        && repair.kind == Repair.Kind.ORDERED
+        && repair.rulings.getFirst() instanceof Ruling.Reinstate(String principal)) {
+      long revokedBy = docket.stateOf(principal).lastRevokedBy();
+      if (revokedBy > repair.id) {
+        String why =
+            "Repair %d has revoked %s since. Reinstate again if you mean to."
+                .formatted(revokedBy, principal);
+        repair.record("discard", because(why), now);
+        docket.discard(repair);
+      }
+    }
+  }
+
+  private void compare(Repair queued, RepairView.Draft draft, long now) {
+    if (draft.hasOutgrown(Objects.requireNonNull(queued.approvedDraft))) {
+      String why =
+          "Another repair made it grow after it was approved. Read it, and apply it again.";
+      queued.record("lapse", because(why), now);
+      queued.approvedDraft = null;
+      queued.outsideLimit = null;
+      docket.move(queued, Phase.PLAN);
+    } else {
+      queued.approvedDraft = draft;
+      docket.save(queued);
+    }
+  }
+
+  private static Control.Author because(String reason) {
+    return new Control.Author("$unpick", reason, "");
+  }
+}
