@@ -12,6 +12,7 @@ import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.store.Batch;
+import dev.unpick.model.store.Spaces;
 import dev.unpick.testkit.MemoryCluster;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
@@ -37,7 +38,10 @@ final class Simulation {
   private static final int RETRY_ROUNDS = 50;
 
   /** A usual run enters handlers a thousand times. */
-  private static final int MAX_HANDLER_STEPS = 400_000;
+  private static final int SPARE_STEPS = 200_000;
+
+  /** Each action that is recorded, and each revision that is published, allows this many more. */
+  private static final int STEPS_PER_RUN = 10;
 
   /**
    * Decoding an input and running its handler once. Clients retry without backing off, so this much
@@ -78,6 +82,7 @@ final class Simulation {
   private final StateEqualsSerialReplay replay;
   private final List<Checker> checkers;
   private long handlerSteps;
+  private long allowedSteps = SPARE_STEPS;
 
   Simulation(long seed, Set<Feature> features) {
     dice = new Dice(seed, "run");
@@ -180,7 +185,7 @@ final class Simulation {
   }
 
   private void committed(int group, Batch batch) {
-    if (handlerSteps > MAX_HANDLER_STEPS) {
+    if (handlerSteps > allowedSteps) {
       throw new Violation(
           EverythingEnds.class, "The work has no bound, at " + cluster.timeline().now() + repairs);
     }
@@ -190,6 +195,8 @@ final class Simulation {
           .forEach(done -> checkers.forEach(checker -> checker.repairDone(done)));
     } else {
       Batch whole = replicas.committed(group, batch);
+      long revisions = whole.puts().stream().filter(put -> put.space() == Spaces.REVISED).count();
+      allowedSteps += STEPS_PER_RUN * (batch.records().size() + revisions);
       checkers.forEach(checker -> checker.committed(group, whole));
     }
   }
