@@ -13,8 +13,9 @@ import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
-import java.time.format.DateTimeParseException;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -30,6 +31,7 @@ import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuil
 import org.apache.hc.client5.http.impl.routing.DefaultRoutePlanner;
 import org.apache.hc.client5.http.protocol.HttpClientContext;
 import org.apache.hc.client5.http.ssl.DefaultClientTlsStrategy;
+import org.apache.hc.client5.http.utils.DateUtils;
 import org.apache.hc.core5.http.ClassicHttpResponse;
 import org.apache.hc.core5.http.ContentType;
 import org.apache.hc.core5.http.Header;
@@ -55,6 +57,14 @@ final class HttpConnector implements Connector {
   private static final String CONNECTED = "unpick.connected";
 
   private static final Duration MAX_RETRY_AFTER = Duration.ofDays(1);
+
+  private static final DateTimeFormatter[] DATES = {
+    DateTimeFormatter.RFC_1123_DATE_TIME,
+    DateUtils.FORMATTER_RFC1123,
+    DateUtils.FORMATTER_RFC1036,
+    DateTimeFormatter.ofPattern("EEE MMM ppd HH:mm:ss yyyy", Locale.ENGLISH)
+        .withZone(ZoneOffset.UTC)
+  };
 
   private final String base;
   private final Duration timeout;
@@ -107,7 +117,6 @@ final class HttpConnector implements Connector {
               .disableAutomaticRetries()
               .disableRedirectHandling()
               .disableCookieManagement()
-              .disableContentCompression()
               .addExecInterceptorAfter(
                   ChainElement.CONNECT.name(),
                   CONNECTED,
@@ -225,18 +234,13 @@ final class HttpConnector implements Connector {
 
   /** Retry-After is a number of seconds or a date. Anything else leaves the usual back-off. */
   private long micros(String retryAfter) {
-    try {
-      Duration wait =
-          retryAfter.matches("\\d{1,18}")
-              ? Duration.ofSeconds(Long.parseLong(retryAfter))
-              : Duration.between(
-                  clock.instant(),
-                  DateTimeFormatter.RFC_1123_DATE_TIME.parse(retryAfter, Instant::from));
-      return Math.clamp(
-          TimeUnit.MICROSECONDS.convert(wait), 0, TimeUnit.MICROSECONDS.convert(MAX_RETRY_AFTER));
-    } catch (DateTimeParseException _) {
-      return 0;
-    }
+    Instant date = DateUtils.parseDate(retryAfter, DATES);
+    Duration wait =
+        retryAfter.matches("\\d{1,18}(\\.\\d{1,9})?")
+            ? Duration.parse("PT" + retryAfter + "S")
+            : date == null ? Duration.ZERO : Duration.between(clock.instant(), date);
+    return Math.clamp(
+        TimeUnit.MICROSECONDS.convert(wait), 0, TimeUnit.MICROSECONDS.convert(MAX_RETRY_AFTER));
   }
 
   @Override

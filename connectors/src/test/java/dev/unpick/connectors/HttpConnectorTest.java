@@ -19,6 +19,7 @@ import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -127,7 +128,15 @@ class HttpConnectorTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"7, 7", "'Tue, 01 Jan 2030 00:01:00 GMT', 60", "999999999999999999, 86400", "-1, 0"})
+  @CsvSource({
+    "7, 7",
+    "'Tue, 01 Jan 2030 00:01:00 GMT', 60",
+    "'Tuesday, 01-Jan-30 00:01:00 GMT', 60",
+    "Tue Jan  1 00:01:00 2030, 60",
+    "2.0, 2",
+    "999999999999999999, 86400",
+    "-1, 0"
+  })
   void retryAfterIsSecondsOrADate(String header, long seconds) {
     status = 429;
     retryAfter = header;
@@ -175,5 +184,21 @@ class HttpConnectorTest {
           .hasMessageContaining("SECRET")
           .hasMessageNotContaining("hunter2");
     }
+  }
+
+  @Test
+  void aCompressedAnswerIsRead() {
+    server.removeContext("/");
+    server.createContext(
+        "/",
+        exchange -> {
+          exchange.getResponseHeaders().set("Content-Encoding", "gzip");
+          exchange.sendResponseHeaders(200, 0);
+          try (var out = new GZIPOutputStream(exchange.getResponseBody())) {
+            out.write(body.getBytes(UTF_8));
+          }
+        });
+
+    assertThat(sender.attempt(Verb.SEND, "p", PAYLOAD)).isEqualTo(Outcome.done(body));
   }
 }
