@@ -452,4 +452,32 @@ class ApiTest {
           .hasMessageContaining("retired");
     }
   }
+
+  @Test
+  void theQuotesAroundAKeyAreNoPartOfIt() throws Exception {
+    String sell = "{'input':{'count':2,'item':'quoted'},'service':'shop','handler':'sell'%s}";
+    String keyed = sell.formatted(",'idempotencyKey':'q'");
+    JsonNode first = ok(post(agent, "invoke", sell.formatted(""), "Idempotency-Key", "\"q\""));
+
+    assertThat(ok(post(agent, "invoke", keyed))).isEqualTo(first);
+    assertThat(ok(post(agent, "invoke", keyed, "Idempotency-Key", "\"q\""))).isEqualTo(first);
+    assertThat(item("quoted").at("/fields/sold").asInt()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"/health/live", "/health/ready", "/v1/schema", "/console/"})
+  void headIsAnsweredAsGetIs(String path) throws Exception {
+    var response = shop.send(agent, "HEAD", path, "");
+
+    assertThat(response.statusCode()).isEqualTo(200);
+    assertThat(response.body()).isEmpty();
+  }
+
+  @Test
+  void aKeyThatIsOnRecordWithQuotesIsStillFound() throws Exception {
+    String sell = "{'input':{'count':2,'item':'kept'},'service':'shop','handler':'sell'}";
+    JsonNode first = ok(post(agent, "invoke", sell, "Idempotency-Key", "\"\\\"old\\\"\""));
+
+    assertThat(ok(post(agent, "invoke", sell, "Idempotency-Key", "\"old\""))).isEqualTo(first);
+  }
 }

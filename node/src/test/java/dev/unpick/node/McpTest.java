@@ -205,4 +205,29 @@ class McpTest {
           .containsOnly(503);
     }
   }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          shop-call-sell | 'input':{'item':'a','count':1,'tags':null},WRITE
+          shop-call-sell | 'input':{'item':'b','count':2.0},WRITE
+          shop-call-sell | 'input':{'item':'c','count':1e1},WRITE
+          shop-edit      | 'table':'items','key':'d','op':'insert','fields':{},'clear':[],WRITE
+          shop-edit      | 'table':'items','key':'d','op':'delete','fields':{},'clear':null,WRITE
+          shop-get       | 'table':'items','key':'d','select':null
+          decisions_list | 'cursor':''
+          decisions_list | 'cursor':null
+          """)
+  void aToolTakesWhatClientsFillIn(String tool, String arguments) throws Exception {
+    String write = "'receipts':[],'idempotencyKey':'" + arguments.hashCode() + "'";
+    String call = "{RPC,'id':1,'method':'tools/call','params':{'name':'%s','arguments':{%s}}}";
+
+    JsonNode answer =
+        json(post("2025-11-25", null, call.formatted(tool, arguments.replace("WRITE", write))));
+
+    assertThat(answer.at("/result/isError")).as("%s", answer).hasToString("false");
+  }
 }

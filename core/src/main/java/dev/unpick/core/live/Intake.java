@@ -14,6 +14,7 @@ import dev.unpick.model.Limits;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Command;
+import dev.unpick.model.api.IdempotencyKeys;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Receipt;
 import dev.unpick.model.api.Refusal;
@@ -43,7 +44,7 @@ final class Intake {
     }
 
     Origin.Request origin() {
-      String key = write.idempotencyKey();
+      String key = IdempotencyKeys.unquoted(write.idempotencyKey());
       int fingerprint = key.isEmpty() ? 0 : (int) Hashes.of(Hashes.of(0, handler), input);
       boolean isSave = write instanceof Command.Edit it && it.edit().kind() == EditInput.Kind.SAVE;
       Command.Posting posting = write instanceof Command.Invoke invoke ? invoke.posting() : null;

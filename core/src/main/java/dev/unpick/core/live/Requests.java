@@ -176,6 +176,11 @@ public final class Requests {
         key.isEmpty()
             ? null
             : Repeats.first(parts.history(), request.principal(), key, keys.liveAfter(now));
+    String asSent = arrival.write().idempotencyKey();
+    if (first == null && !asSent.equals(key)) {
+      // Records from before 0.5.0 have their keys' quotes.
+      first = Repeats.first(parts.history(), request.principal(), asSent, keys.liveAfter(now));
+    }
     if (first == null) {
       return null;
     }

@@ -1,5 +1,7 @@
 package dev.unpick.node.http;
 
+import static dev.unpick.model.api.IdempotencyKeys.unquoted;
+
 import dev.unpick.client.RefusedException;
 import dev.unpick.client.wire.Batches;
 import dev.unpick.client.wire.Op;
@@ -133,7 +135,8 @@ public final class DataRoutes {
       }
       request.op = op;
       if (headerKey != null) {
-        if (request.idempotencyKey != null && !request.idempotencyKey.equals(headerKey)) {
+        if (request.idempotencyKey != null
+            && !unquoted(request.idempotencyKey).equals(unquoted(headerKey))) {
           throw new IllegalArgumentException(
               "idempotencyKey differs from the Idempotency-Key header");
         }

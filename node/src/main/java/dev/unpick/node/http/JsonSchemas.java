@@ -3,6 +3,7 @@ package dev.unpick.node.http;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.JavaType;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -20,7 +21,7 @@ import java.util.UUID;
  * The JSON Schema of a record. It asks the one mapper for names and for what is required, so the
  * two cannot disagree. A type that it does not know, or a record inside itself, is left open.
  */
-final class JsonSchemas {
+public final class JsonSchemas {
   private static final Map<String, List<Class<?>>> SCALARS =
       Map.of(
           "string",
@@ -45,6 +46,18 @@ final class JsonSchemas {
 
   static ObjectNode of(Class<?> type) {
     return describe(Json.MAPPER.constructType(type), List.of());
+  }
+
+  /** Lets a schema take null too, which many clients send for what they leave out. */
+  public static ObjectNode orNull(ObjectNode schema) {
+    JsonNode type = schema.get("type");
+    if (type != null) {
+      schema.putArray("type").add(type).add("null");
+    }
+    if (schema.get("enum") instanceof ArrayNode values) {
+      values.addNull();
+    }
+    return schema;
   }
 
   private static ObjectNode describe(JavaType type, List<JavaType> enclosing) {
@@ -87,6 +100,8 @@ final class JsonSchemas {
         properties.set(property.getName(), member);
         if (property.isRequired()) {
           required.add(property.getName());
+        } else {
+          orNull(member);
         }
       }
     }

@@ -64,6 +64,7 @@ public final class Routes {
     this.credentials = credentials;
     this.rates = rates;
     router = Router.router(vertx);
+    router.head().handler(context -> context.reroute(HttpMethod.GET, context.request().uri()));
     router.errorHandler(
         400, context -> Responses.refuse(context.response(), Responses.MALFORMED_TARGET));
     router.errorHandler(404, Routes::refuseAsUnknown);

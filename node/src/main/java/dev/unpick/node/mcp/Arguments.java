@@ -2,6 +2,7 @@ package dev.unpick.node.mcp;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.model.Json;
+import dev.unpick.node.http.JsonSchemas;
 import java.util.List;
 
 /** Builds the JSON Schema of a tool's arguments. */
@@ -11,11 +12,12 @@ final class Arguments {
 
   Arguments required(String name, ObjectNode type) {
     schema.withArrayProperty("required").add(name);
-    return optional(name, type);
+    schema.withObjectProperty("properties").set(name, type);
+    return this;
   }
 
   Arguments optional(String name, ObjectNode type) {
-    schema.withObjectProperty("properties").set(name, type);
+    schema.withObjectProperty("properties").set(name, JsonSchemas.orNull(type));
     return this;
   }
 

@@ -1,6 +1,9 @@
 package dev.unpick.node.mcp;
 
 import com.fasterxml.jackson.core.type.TypeReference;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.LongNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.client.wire.ProblemDetails;
 import dev.unpick.model.Json;
@@ -34,10 +37,42 @@ record Tool(
 
   Outcome call(Identity identity, @Nullable Map<String, Object> given) {
     try {
-      return new Outcome(
-          body.apply(identity, Json.MAPPER.valueToTree(given == null ? Map.of() : given)), false);
+      ObjectNode tree = Json.MAPPER.valueToTree(given == null ? Map.of() : given);
+      tree.properties().removeIf(it -> isOptional(it.getKey()) && isBlank(it.getValue()));
+      return new Outcome(body.apply(identity, (ObjectNode) withIntegers(tree, arguments)), false);
     } catch (RuntimeException e) {
       return new Outcome(Json.write(ProblemDetails.of(Responses.explain(e))), true);
     }
+  }
+
+  private boolean isOptional(String name) {
+    return arguments.path("required").valueStream().noneMatch(it -> it.asText().equals(name));
+  }
+
+  /** Some clients fill in each argument that their model has left out. */
+  private static boolean isBlank(JsonNode value) {
+    return value.isNull() || (value.isEmpty() && value.asText().isEmpty());
+  }
+
+  /** To JSON Schema, 2.0 and 1e3 are integers. */
+  private static JsonNode withIntegers(JsonNode value, JsonNode schema) {
+    JsonNode type = schema.path("type");
+    if (value instanceof ObjectNode object) {
+      for (var member : object.properties()) {
+        JsonNode named = schema.path("properties").path(member.getKey());
+        member.setValue(
+            withIntegers(
+                member.getValue(), named.isObject() ? named : schema.path("additionalProperties")));
+      }
+    } else if (value instanceof ArrayNode array) {
+      for (int i = 0; i < array.size(); i++) {
+        array.set(i, withIntegers(array.get(i), schema.path("items")));
+      }
+    } else if (type.path(0).asText(type.asText()).equals("integer")
+        && value.canConvertToLong()
+        && value.canConvertToExactIntegral()) {
+      return LongNode.valueOf(value.longValue());
+    }
+    return value;
   }
 }
