@@ -185,6 +185,10 @@ final class Dispatcher {
       }
       return !growth.isFull();
     }
+    if (entry.stage == Stage.GATHERING && reconciler.mayPostAgain(entry)) {
+      reconciler.abandon(entry, now);
+      return !growth.isFull();
+    }
     if (entry.stage == Stage.WITHHELD
         && !reconciler.isWithheld(entry)
         && hasBecomeLate(entry, now)) {

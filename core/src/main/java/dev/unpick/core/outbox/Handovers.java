@@ -152,6 +152,9 @@ final class Handovers {
             + " has passed to "
             + match.taker();
     giver.movedBy = round.repair;
+    if (!round.byPayload && !isOnlyAWord && giver.isRight()) {
+      listings.replaced(giver);
+    }
     reconciler.reconcile(giver, now);
     return holding;
   }

@@ -106,6 +106,15 @@ final class Listings {
           entry.held != null || (entry.operation != null && entry.operation.mayHaveArrived());
       status = stands ? Status.RE_EXECUTED : Status.UNDONE;
     }
+    return raise(listing, status);
+  }
+
+  /** Another action is to replace what an entry had sent. That may fail, so it is not undone. */
+  void replaced(Entry entry) {
+    entry.listings = entry.listings.stream().map(it -> raise(it, Status.RE_EXECUTED)).toList();
+  }
+
+  private Entry.Listing raise(Entry.Listing listing, Status status) {
     if (status.rank() <= listing.status().rank()) {
       return listing;
     }

@@ -387,7 +387,7 @@ public final class Outbox {
     mailboxes.links().flush(now);
   }
 
-  /** Compensations that will change a result, and that their receivers have yet to answer once. */
+  /** A repair's postings, and its steps that will change a result, that have yet to be answered. */
   public long awaitedResults() {
     return book.awaited() + (dispatcher.isWaking(Stage.WITHHELD) ? 1 : 0);
   }

@@ -122,7 +122,7 @@ final class Questions {
           case null ->
               switch (carrier.stage) {
                 case HELD -> "Held until its action is final in repair " + carrier.holder;
-                case GATHERING -> "Waiting for the repair's follow-ups";
+                case GATHERING -> "Waiting for the repair's postings and follow-ups";
                 case AWAITING_TWINS -> "Waiting to see whether it has only moved to another action";
                 case WITHHELD -> "Withheld until its repair is approved";
                 case BEHIND -> "Waiting for another correction of the same message";

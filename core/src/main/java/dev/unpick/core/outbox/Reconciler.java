@@ -279,6 +279,9 @@ final class Reconciler {
     if (operation == null && entry.left) {
       return Stage.SETTLED;
     }
+    if (awaitsOtherPostings(entry)) {
+      return Stage.GATHERING;
+    }
     if (causeOf(entry) != null) {
       return Stage.PARKED;
     }
@@ -301,6 +304,30 @@ final class Reconciler {
       return operation.failures <= MAX_PASSING_FAILURES ? Stage.RETRYING : Stage.FAILING;
     }
     return entry.listings.isEmpty() ? Stage.READY : Stage.READY_FOR_REPAIR;
+  }
+
+  /**
+   * A repair's postings leave in no order, so a handler may refuse one only because another is yet
+   * to come. It is tried again once they have all been answered, and only then goes to a person.
+   */
+  boolean mayPostAgain(Entry entry) {
+    return isRefusedPosting(entry) && entry.epoch <= releasedEpoch.get();
+  }
+
+  private boolean awaitsOtherPostings(Entry entry) {
+    return isRefusedPosting(entry)
+        && entry.epoch > releasedEpoch.get()
+        && entry.stage != Stage.PARKED
+        && !entry.isLeftAlone();
+  }
+
+  private boolean isRefusedPosting(Entry entry) {
+    return entry.operation != null && entry.operation.cause == Cause.REFUSED && isPosting(entry);
+  }
+
+  boolean isPosting(Entry entry) {
+    Kinds.Declared declared = kinds.of(entry);
+    return declared != null && declared.isInside();
   }
 
   /** A move sends nothing, but its result's handler may, and no limit would count that. */
@@ -389,21 +416,22 @@ final class Reconciler {
             && stage != Stage.BEHIND
             && !entry.listings.isEmpty()
             && (operation == null || !operation.pending);
+    boolean imminent =
+        unanswered
+            && (stage.isInLane() || stage == Stage.DELAYED || stage == Stage.AWAITING_TWINS)
+            && (operation == null || operation.failures < MAX_AWAITED_FAILURES);
     boolean awaited = false;
     boolean slow = false;
     if (results.concerns(entry) && !holdsItsResult(entry)) {
       // While a rebooking follows a void, the result waits, so that it changes only once.
-      boolean imminent =
-          unanswered
-              && (stage.isInLane() || stage == Stage.DELAYED || stage == Stage.AWAITING_TWINS)
-              && (operation == null || operation.failures < MAX_AWAITED_FAILURES);
       // Once a receiver has put it off, only its own repair's corrections wait, and not for long.
       boolean isPutOff = operation != null && operation.failures > 0;
       awaited = imminent ? !isPutOff : !results.align(entry);
       slow = moving && stage != Stage.WITHHELD && !entry.listings.isEmpty() && mayEndSoon(entry);
     }
     book.countSlow(entry, slow ? entry.listings.getLast().repair() : 0);
-    book.count(entry, unanswered || awaited, awaited);
+    boolean posts = imminent && (operation != null || !entry.isRight()) && isPosting(entry);
+    book.count(entry, unanswered || awaited, awaited || posts);
     if (!awaited && !results.keepsAnswer(entry)) {
       entry.answer = "";
     }

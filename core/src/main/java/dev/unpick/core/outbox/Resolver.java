@@ -319,7 +319,11 @@ final class Resolver {
     Operation operation = Objects.requireNonNull(carrier.operation);
     operation.doubt = Operation.NO_DOUBT;
     operation.pending = false;
-    if (reconciler.groupOf(carrier).stream().anyMatch(member -> !member.detours.isEmpty())) {
+    // A receiver that remembers keys may have stored an error under this one, and would repeat it.
+    boolean isKeySpent =
+        operation.attempts > 0 && operation.keyLifetimeMicros > 0 && !reconciler.isPosting(carrier);
+    if (isKeySpent
+        || reconciler.groupOf(carrier).stream().anyMatch(member -> !member.detours.isEmpty())) {
       reconciler.abandon(carrier, now);
     } else {
       send(carrier, now);

@@ -15,6 +15,7 @@ import dev.unpick.model.api.OutboxCommand.Resolution;
 import dev.unpick.model.api.Outcome;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.history.Status;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -403,5 +404,35 @@ class PeoplesWordsTest {
 
     assertThat(rig.soon()).isEmpty();
     assertThat(rig.parked()).hasSize(gained - 1);
+  }
+
+  @Test
+  void aLostStepGoesUnderANewKey_sinceAReceiverMayKeepItsErrorForTheOld() {
+    EffectId id = rig.delivered(effect(CHARGE, "ann", "99"));
+    rig.repair(id, null);
+    Attempt spoilt = rig.next();
+    rig.answer(spoilt, Outcome.unknown("HTTP 500"));
+    assertThat(rig.after(Duration.ofHours(1))).isEmpty();
+
+    say("LOST");
+    Attempt fresh = rig.next();
+
+    assertThat(fresh.payload()).isEqualTo(spoilt.payload());
+    assertThat(fresh.key()).isNotEqualTo(spoilt.key());
+  }
+
+  @Test
+  void whatAnotherActionHasYetToTakeBackIsNotListedAsUndone() {
+    EffectId bots = rig.delivered(effect(CHARGE, "ann", "999"));
+    EffectId clerks = rig.request(null);
+    rig.repair(bots, null);
+    rig.revise(clerks, effect(CHARGE, "ann", "10"));
+
+    rig.answer(rig.next(), REFUSED);
+
+    assertThat(rig.view(bots).status()).isEqualTo(Status.RE_EXECUTED);
+    assertThat(rig.view(bots).note()).contains(clerks.toString());
+    assertThat(rig.view(clerks).status()).isEqualTo(Status.AWAITING_DECISION);
+    assertThat(text(rig.view(clerks).sent())).isEqualTo("999");
   }
 }
