@@ -1,6 +1,6 @@
 // Finding an agent, seeing what it did, and revoking it.
 
-import { get, newKey, post, session } from "./api.js";
+import { get, keyedPost, session } from "./api.js";
 import { bars, shade, timeChart } from "./charts.js";
 import { card, empty, field, form, h, pager, problem, put, region, select, table } from "./dom.js";
 import { count, duration, iso, link, moment, plural, sum, time } from "./format.js";
@@ -130,8 +130,7 @@ function selector({ services }, changed) {
 function revokeCard(principal, { since, until, place, prefix }) {
   if (!session.mayOperate) return card("Revoke", empty("Only an operator can revoke."));
   const reason = h("input", { name: "reason", required: true, maxlength: 1000 });
-  let key;
-  let keyed;
+  const send = keyedPost("revocations");
   const revoke = async () => {
     const [service, handler] = place.value.split(".");
     const target = {
@@ -143,8 +142,7 @@ function revokeCard(principal, { since, until, place, prefix }) {
       keyPrefix: prefix.value || undefined,
     };
     const order = { targets: [target], reason: reason.value, apply: false };
-    if (JSON.stringify(order) !== keyed) [key, keyed] = [newKey(), JSON.stringify(order)];
-    location.hash = link("repair", { id: (await post("revocations", order, key)).id });
+    location.hash = link("repair", { id: (await send(order)).id });
   };
   return card(
     "Revoke",

@@ -15,6 +15,12 @@ function add(amendment) {
   location.hash = link("amend");
 }
 
+/** Lines may have been added while these were on their way. */
+function remove(sent) {
+  const lines = (sessionStorage.getItem(draftKey()) ?? "").split("\n");
+  sessionStorage.setItem(draftKey(), lines.filter((line) => !sent.has(line.trim())).join("\n"));
+}
+
 /** A member that an amendment names keeps that value in later repairs, so it names no other. */
 export function amendButtons(action, input) {
   if (!session.mayOperate) return false;
@@ -69,13 +75,14 @@ export function amendPage() {
   const reason = h("input", { name: "reason", required: true, maxlength: 1000 });
   const send = keyedPost("amendments");
   const draft = async () => {
+    const sent = lines.value.split("\n");
     const order = {
-      amendments: lines.value.split("\n").flatMap(amendment),
+      amendments: sent.flatMap(amendment),
       reason: reason.value,
       plan: plan.valueAsNumber || undefined,
     };
     const { id } = await send(order);
-    sessionStorage.removeItem(draftKey());
+    remove(new Set(sent.map((line) => line.trim())));
     location.hash = link("repair", { id });
   };
   return h(

@@ -103,12 +103,33 @@ export function post(path, body, key) {
   return send(path, { method: "POST", headers, body: JSON.stringify(body) });
 }
 
-/** Posts for one form. An order that is sent again unchanged has the same key. */
+/**
+ * Posts for one form. An order that has had no answer is repeated under its key and with its first
+ * reason, also after a reload.
+ */
 export function keyedPost(path) {
-  const keys = new Map();
-  return (order) => {
+  const name = `unpick-unanswered ${path} of ${session.identity.principal}`;
+  let last = JSON.parse(sessionStorage.getItem(name));
+  const answered = () => {
+    last = null;
+    sessionStorage.removeItem(name);
+  };
+  return async ({ reason, ...order }) => {
     const text = JSON.stringify(order);
-    keys.set(text, keys.get(text) ?? newKey());
-    return post(path, order, keys.get(text));
+    if (last?.text === text) doubted.add(last.key);
+    else last = { text, reason, key: newKey() };
+    try {
+      sessionStorage.setItem(name, JSON.stringify(last));
+    } catch {
+      // It is too long for the tab to keep. This page still has it.
+    }
+    try {
+      const answer = await post(path, { ...order, reason: last.reason }, last.key);
+      answered();
+      return answer;
+    } catch (error) {
+      if (!error.inDoubt) answered();
+      throw error;
+    }
   };
 }

@@ -71,18 +71,27 @@ export function select(attributes, options, chosen) {
   );
 }
 
-/** A form that runs `submit` once at a time, and shows what it throws. */
+/** Shows a failure above every page, until it is dismissed. */
+function announce(message) {
+  const dismiss = h("button", { onclick: () => notice.remove() }, "Dismiss");
+  const notice = h("p.banner.bad", { role: "alert" }, `${message} `, dismiss);
+  document.querySelector("main").before(notice);
+}
+
+/** A form that runs `submit` once at a time, and shows what it throws, even after it has gone. */
 export function form(tag, submit, ...children) {
   const errors = h("div");
   const onsubmit = async (event) => {
     event.preventDefault();
     const button = element.querySelector("[type=submit]");
+    const page = document.querySelector("main h1")?.textContent;
     button.disabled = true;
     try {
       put(errors);
       await submit();
     } catch (error) {
-      put(errors, problem(error));
+      if (element.isConnected) put(errors, problem(error));
+      else announce(`${page}: “${button.textContent}” failed. ${error.message}`);
     } finally {
       button.disabled = false;
     }

@@ -67,6 +67,10 @@ final class Browser implements AutoCloseable {
     driver.get(address.toString());
   }
 
+  void reload() {
+    driver.navigate().refresh();
+  }
+
   void type(String name, String text) {
     act(
         By.cssSelector("[name='" + name + "']"),

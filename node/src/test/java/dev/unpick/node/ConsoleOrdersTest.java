@@ -40,6 +40,21 @@ class ConsoleOrdersTest {
       };
       """;
 
+  /** The next order is carried out, and its answer waits until the test lets it through. */
+  private static final String HOLDING_AN_ANSWER =
+      """
+      const real = fetch;
+      window.saved = new Promise((saved) => {
+        window.fetch = async (url, options) => {
+          const answer = await real(url, options);
+          if (options.method !== "POST") return answer;
+          window.fetch = real;
+          saved();
+          return new Promise((done) => (window.answer = () => done(answer)));
+        };
+      });
+      """;
+
   /** A small repair is taken back at once, so a finished one poses as one that is stopping. */
   private static final String POSING_AS_STOPPING =
       """
@@ -269,5 +284,60 @@ class ConsoleOrdersTest {
     visit("repair?id=" + plan);
     browser.sees("Patch shop.sell");
     assertThat(browser.text()).containsPattern("since \\d+ Sep.* until \\d+ May");
+  }
+
+  @Test
+  void aRevocationThatFailsAfterItsPageWasLeftIsReported() throws Exception {
+    start(Shop.SERVICES);
+    insert("pricer", "tea");
+    visit("agent?name=pricer");
+    browser.type("reason", "wrong");
+    browser.run(HOLDING_AN_ORDER);
+    browser.click("Block it and draft a plan");
+    browser.click("Decisions");
+    browser.sees("Nothing awaits a decision");
+
+    browser.run("window.refuse()");
+
+    browser.sees("pricer: “Block it and draft a plan” failed. Somebody else was quicker");
+  }
+
+  @Test
+  void anAmendmentThatIsAddedWhileTheListIsOnItsWayStays() throws Exception {
+    start(Shop.SERVICES);
+    ActionId later = insert("ann", "jam");
+    draftWithoutAnAnswer(insert("ann", "tea"));
+    visit("action?id=" + later);
+    browser.click("Undo it…");
+    browser.sees("Amend actions");
+
+    browser.run("window.answer()");
+    browser.sees("The plan is ready");
+    visit("amend");
+    browser.sees("Amend actions");
+
+    assertThat(listedAmendments().lines()).containsExactly(undo(later));
+  }
+
+  @Test
+  void amendmentsThatAreSentAgainAfterAReloadMakeOnePlan() throws Exception {
+    start(Shop.SERVICES);
+    draftWithoutAnAnswer(insert("ann", "tea"));
+
+    browser.reload();
+    browser.type("reason", "in other words");
+    browser.click("Draft a plan");
+
+    browser.sees("The plan is ready");
+    assertThat(await(colleague.list(Long.MAX_VALUE, 10))).hasSize(1);
+  }
+
+  private static void draftWithoutAnAnswer(ActionId action) {
+    visit("amend");
+    browser.type("amendments", undo(action));
+    browser.type("reason", "wrong");
+    browser.run(HOLDING_AN_ANSWER);
+    browser.click("Draft a plan");
+    browser.run("return window.saved");
   }
 }

@@ -223,10 +223,11 @@ class McpTest {
           """)
   void aToolTakesWhatClientsFillIn(String tool, String arguments) throws Exception {
     String write = "'receipts':[],'idempotencyKey':'" + arguments.hashCode() + "'";
-    String call = "{RPC,'id':1,'method':'tools/call','params':{'name':'%s','arguments':{%s}}}".formatted(tool, arguments);
+    String call =
+        "{RPC,'id':1,'method':'tools/call','params':{'name':'%s','arguments':{%s}}}"
+            .formatted(tool, arguments);
 
-    JsonNode answer =
-        json(post("2025-11-25", null, call.replace("WRITE", write)));
+    JsonNode answer = json(post("2025-11-25", null, call.replace("WRITE", write)));
 
     assertThat(answer.at("/result/isError")).as("%s", answer).hasToString("false");
   }
