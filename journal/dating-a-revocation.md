@@ -40,8 +40,25 @@ shows it to be later. The coordinator stores those positions every 5 s (`Moments
 | Have the question raise each partition's dates to the order's | Nothing to store, but one fast clock would misdate all services. |
 | Ask about all that a silent partition had not reported | No clock at all. But a revoked agent's real slips would stand until somebody answers, at every outage. |
 
-**What is left.** A request at a silent partition that is dated after every clock that the coordinator's nodes have heard is undone. That is checked when the partition is back, and a faster clock turns it into a question.
-It can be earlier work only if a majority of that group restarted with a faster clock, took the request, restarted with a right one, and reached none of the coordinator's nodes in all that time.
+**What that left.** A request at a silent partition that was dated after every clock heard was undone. `OrderDates` checked that when the partition was back, and a faster clock turned it into a question.
+It was still earlier work if a majority of that group restarted with a faster clock, took the request, restarted with a right one, and reached none of the coordinator's nodes in all that time.
 
 **Why the checks missed it.** The oracle takes the order's date from the record, and so did the simulator. `SlipsAreToldFromEarlierWork` now holds it to the true order of events. `GroupsTest` now kills a node whose clock is ahead,
 and `SelectiveRevocationTest` blocks plainly first.
+
+## No clock decides
+
+That last case undid sound work, unasked, and leaves the same record as a real slip. So 0.5.0 takes the option that was rejected above: all that a silent partition
+had not reported is asked about. Three designs with clocks had each left a smaller hole, and each had needed more code.
+
+The price is that a real slip there stands until somebody answers. It is paid only by a revocation with a start, an end or a filter, only for requests outside those, and only in an outage.
+A partition that has never reported is asked about from its start, where it was from ten minutes before the order.
+
+| Stored by an earlier release | Now |
+|---|---|
+| A revocation in force, or being published | Keeps its date. To drop it would change what is undone with no repair. |
+| A plan with a date and a silent partition | Loses the date, and is drafted again. |
+| A block from before positions were noted | A later narrowed revocation asks about the requests from ten minutes before it. |
+
+`RevokedAgentsAreBlocked` had called a request a slip by its date, and demanded its undoing unless clocks jumped. It now goes by the true order of events and by the partitions' answers, and accepts a
+question only where there was no answer.

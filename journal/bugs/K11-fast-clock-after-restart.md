@@ -10,7 +10,5 @@
   Reports now carry the partition's time, or its last action's if that is later. No repair publishes before a silent partition is back, so `OrderDates` can compare its clock with the one that dated the order.
   If it is faster, the date is dropped, also for later orders under the same block, and what it had not reported is asked about. The plan is drafted again.
   `SelectiveRevocationTest.norIfItsClockHadJumpedAheadUnheard` shows it, and was an expected failure. The simulator's `RevokedAgentsAreBlocked` accepts a question for an undo only where clocks jump and the date was dropped.
-- **Still open:** The clock jumps, is put right again, and the partition stays unheard until the real time has passed its last date (`norIfThatClockWasPutRightAgainUnheard`, which is expected to fail).
-  A real slip, under a clock that was always right, leaves the same record and the same reports. Only to ask about every slip at a silent partition would mend it. That was not done: it gives up a promise under an ordinary
-  fault, that such slips are undone, for a case that takes two unheard restarts of a majority with other clocks. To trust a date only if the leader that gave it is the one that reports back has the same cost after any handover.
+- **Closed in 0.5.0:** A clock that jumped and was put right again, unheard, still had earlier work undone. Now [no clock decides](../dating-a-revocation.md#no-clock-decides), and the classes named here are gone.
 - **Without the fix:** With an unheard clock taken to be right, the test fails.

@@ -81,24 +81,29 @@ final class ReturningPartitionTest {
   }
 
   @Test
-  void whatSlipsInIsUndoneThoughTheRangeHasEnded_andWorkBeforeTheOrderStays() {
+  void whatSlipsInIsAskedAboutThoughTheRangeHasEnded_andWorkBeforeTheOrderStays() {
     RepairView repair = missARevocation();
     slipIn();
 
     unpick.finish(repair);
 
-    assertThat(unpick.get(price, "tea")).isEqualTo(400);
-    assertThat(unpick.get(price, "tea/large")).isEqualTo(900);
+    assertOnlyTheSlipIsAskedAbout();
   }
 
   @Test
-  void aSecondOrderUndoesWhatSlippedInAfterAFirstThatWasDiscarded() {
+  void aSecondOrderAsksAboutWhatSlippedInAfterAFirstThatWasDiscarded() {
     shop.stop(0);
     unpick.discard(revokeTheMistake(false));
     slipIn();
 
     unpick.finish(revokeTheMistake(true));
 
+    assertOnlyTheSlipIsAskedAbout();
+  }
+
+  private void assertOnlyTheSlipIsAskedAbout() {
+    assertThat(unpick.decisions()).hasSize(1);
+    unpick.decide(unpick.decisions().getFirst().undo());
     assertThat(unpick.get(price, "tea")).isEqualTo(400);
     assertThat(unpick.get(price, "tea/large")).isEqualTo(900);
   }

@@ -51,7 +51,7 @@ public final class Coordinator implements Machine {
   private final Register<Long> losingEpoch;
   private final Reports reports;
   private final Moments moments;
-  private final OrderDates dates;
+
   private final Orders orders;
   private final Reversals reversals;
   private final Redos redos;
@@ -79,7 +79,7 @@ public final class Coordinator implements Machine {
     trail = new AuditTrail(staging);
     reports = new Reports(staging, catalog);
     moments = new Moments(staging, reports, now);
-    dates = new OrderDates(docket, reports);
+
     reversals = new Reversals(docket);
     orders =
         new Orders(
@@ -278,7 +278,7 @@ public final class Coordinator implements Machine {
   private void step(long now) {
     steppedAt = now;
     news = false;
-    dates.check(now);
+
     schedule();
     for (Repair repair : docket.open()) {
       if (repair.blockedMicros == 0 && notBlocked(repair).isEmpty()) {

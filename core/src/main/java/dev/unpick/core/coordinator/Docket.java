@@ -176,25 +176,7 @@ final class Docket {
   }
 
   Repair create(List<? extends Ruling> rulings, String command, Control.Author author, long now) {
-    return create(rulings, command, author, now, now);
-  }
 
-  /** One that nobody ordered as such. Its kind names its first order. */
-  Repair create(Repair.Kind kind, List<? extends Ruling> rulings, Control.Author author, long now) {
-    Repair repair =
-        create(rulings, kind.name().toLowerCase(Locale.ROOT).replace('_', '-'), author, now);
-    repair.kind = kind;
-    save(repair);
-    return repair;
-  }
-
-  /** What its revoked principals do from the time {@code ordered} on has slipped in. */
-  Repair create(
-      List<? extends Ruling> rulings,
-      String command,
-      Control.Author author,
-      long now,
-      long ordered) {
     var repair = new Repair();
     Books books = amend();
     repair.id = ++books.lastRepair;
@@ -207,7 +189,7 @@ final class Docket {
         repair.rulingsOf(Ruling.Revoke.class).stream()
             .map(Ruling.Revoke::principal)
             .distinct()
-            .map(principal -> stateOf(principal).block(repair.id, ordered))
+            .map(principal -> stateOf(principal).block(repair.id, now))
             .toList();
     revocations.append(blocked);
     repair.blockVersion = blocked.isEmpty() ? 0 : revocations.version();
@@ -217,14 +199,30 @@ final class Docket {
     return repair;
   }
 
+  /** One that nobody ordered as such. Its kind names its first order. */
+  Repair create(Repair.Kind kind, List<? extends Ruling> rulings, Control.Author author, long now) {
+    Repair repair =
+        create(rulings, kind.name().toLowerCase(Locale.ROOT).replace('_', '-'), author, now);
+    repair.kind = kind;
+    save(repair);
+    return repair;
+  }
+
   /** What it ends or brings back can change while it waits, so this is asked again at its end. */
   private void noteExpiry(Repair repair, RevocationDelta delta) {
     long horizon = books().horizon;
-    if (delta.changed().stream().anyMatch(revocation -> revocation.earliestMicros() < horizon)
+    if (delta.changed().stream().anyMatch(revocation -> reachOf(revocation) < horizon)
         || repair.rulingsOf(Ruling.OnHandler.class).stream()
             .anyMatch(each -> each.patch().sinceMicros() < horizon)) {
       repair.expiredBeforeMicros = horizon;
     }
+  }
+
+  /** Requests may have slipped in ever since its principal was first blocked. */
+  private long reachOf(Ruling.Revoke revocation) {
+    PrincipalState state = stateOf(revocation.principal());
+    return Math.min(
+        revocation.earliestMicros(), state.isBlocked() ? state.blockedMicros() : Long.MAX_VALUE);
   }
 
   /** A principal's decisions and amendments come and go with its requests. */

@@ -3,7 +3,6 @@ package dev.unpick.core.coordinator;
 import dev.unpick.core.control.Report;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
-import dev.unpick.core.state.Timestamps;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
@@ -60,8 +59,6 @@ final class Moments {
     return new Ruling.Moment(
         answers.isEmpty() ? null : new TreeMap<>(answers),
         prior.isEmpty() ? null : prior,
-        answers.keySet().containsAll(reports.partitions())
-            ? null
-            : now - Timestamps.MAX_SKEW_MICROS);
+        answers.keySet().containsAll(reports.partitions()) ? null : 0L);
   }
 }

@@ -4,6 +4,7 @@ import static dev.unpick.core.coordinator.Orders.require;
 
 import dev.unpick.core.revocation.PrincipalState;
 import dev.unpick.core.state.Shelf;
+import dev.unpick.core.state.Timestamps;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Deployment;
 import dev.unpick.model.Hashes;
@@ -67,16 +68,16 @@ final class PrincipalOrders {
     String content = "revoke " + Hashes.of(0, Json.write(command.revocations()));
     Repair repair = twin(content);
     if (repair == null || !standsWhole(repair)) {
-      long ordered = command.dateAt(now);
+
       Ruling.Moment moment = moments.of(Objects.requireNonNullElse(command.cuts(), Map.of()), now);
       List<Ruling.Revoke> stamped =
-          command.revocations().stream().map(each -> stamp(each, ordered, moment)).toList();
+          command.revocations().stream().map(each -> stamp(each, now, moment)).toList();
       var blockedSince = new TreeMap<String, Long>();
       stamped.stream()
           .map(each -> docket.stateOf(each.principal()))
           .filter(PrincipalState::isBlocked)
           .forEach(state -> blockedSince.put(state.principal(), firstBlock(state)));
-      repair = docket.create(stamped, "revoke", command.author(), now, ordered);
+      repair = docket.create(stamped, "revoke", command.author(), now);
       repair.moment = moment;
       repair.blockedSince = blockedSince;
       docket.save(repair);
@@ -91,21 +92,15 @@ final class PrincipalOrders {
     if (!state.isBlocked()) {
       return revocation.orderedAt(ordered, moment);
     }
-    Ruling.Revoke stamped =
-        revocation.orderedAt(Math.min(state.blockedMicros(), ordered), blockedAt(state));
-    return docket.findOrThrow(firstBlock(state)).misdated ? OrderDates.undated(stamped) : stamped;
+    return revocation.orderedAt(Math.min(state.blockedMicros(), ordered), blockedAt(state));
   }
 
   /** The moment of the first order since a principal was last unblocked. */
   private Ruling.Moment blockedAt(PrincipalState state) {
     Repair first = docket.findOrThrow(firstBlock(state));
-    return first.moment != null
-        ? first.moment
-        : first.rulingsOf(Ruling.Revoke.class).stream()
-            .filter(earlier -> earlier.principal().equals(state.principal()))
-            .map(earlier -> new Ruling.Moment(null, earlier.priorClocks(), earlier.unsureMicros()))
-            .findFirst()
-            .orElse(Ruling.Moment.UNKNOWN);
+    // An earlier release, or a lost record, leaves only its time. What is near that is asked about.
+    long earliest = Math.max(0, state.blockedMicros() - Timestamps.MAX_SKEW_MICROS);
+    return Objects.requireNonNullElse(first.moment, new Ruling.Moment(null, null, earliest));
   }
 
   private long firstBlock(PrincipalState state) {

@@ -73,11 +73,6 @@ final class Repair {
   /** Where the partitions were when its revocation was ordered. Null in an earlier format. */
   Ruling.@Nullable Moment moment;
 
-  /**
-   * A partition that did not answer then has since shown a faster clock than any that was known.
-   */
-  boolean misdated;
-
   /** For each of its principals that was blocked already, the repair that began that. */
   TreeMap<String, Long> blockedSince = new TreeMap<>();
 

@@ -21,7 +21,8 @@ final class RepairPhases {
   /** The members that a repair no longer has. */
   private static final List<String> GONE =
       List.of(
-          "discarded stopped unpublished overLimit epoch takesBack probesAfter indexed".split(" "));
+          "discarded stopped unpublished overLimit epoch takesBack probesAfter indexed misdated"
+              .split(" "));
 
   private RepairPhases() {}
 
@@ -48,6 +49,7 @@ final class RepairPhases {
 
   private static ObjectNode convert(ObjectNode repair, JsonNode books) {
     long id = repair.path("id").asLong();
+    dropDates(repair, phase(repair, id, books));
     repair.put("phase", phase(repair, id, books)).put("kind", kind(repair));
     repair.put("hold", hold(repair, id, books));
     // Those that are approved from now on count from 1.
@@ -67,6 +69,17 @@ final class RepairPhases {
       repair.remove("reopenedBy");
     }
     return repair.remove(GONE);
+  }
+
+  /** Format 3 cancelled by its date what a silent partition had done. Such a plan now asks. */
+  private static void dropDates(ObjectNode repair, String phase) {
+    for (JsonNode ruling : repair.path("rulings")) {
+      if (List.of("PLAN", "QUEUED", "STARTING").contains(phase)
+          && ruling.has("unsureMicros")
+          && ((ObjectNode) ruling).remove("orderedMicros") != null) {
+        repair.put("epoch", 0).put("order", 0);
+      }
+    }
   }
 
   private static String phase(JsonNode repair, long id, JsonNode books) {

@@ -2,7 +2,6 @@ package dev.unpick.lab.simulate;
 
 import dev.unpick.model.Position;
 import dev.unpick.model.api.Caller;
-import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.codec.HistoryCodec;
 import dev.unpick.model.history.Action;
@@ -23,12 +22,13 @@ import java.util.stream.Stream;
 
 /**
  * Once a revocation is reported complete, nothing new is recorded for its principals. What slipped
- * in after the order is undone by its repair, whatever range it names.
+ * in after the order is undone by its repair, whatever range it names, unless its partition had not
+ * answered the order. {@link SlipsAreToldFromEarlierWork} demands a question for those.
  */
 final class RevokedAgentsAreBlocked implements Checker {
   private final Repairs repairs;
   private final Replicas replicas;
-  private final boolean clocksJump;
+
   private final Map<String, Long> unblockedAfter = new TreeMap<>();
 
   private final Map<String, Long> unblockedBy = new TreeMap<>();
@@ -39,26 +39,15 @@ final class RevokedAgentsAreBlocked implements Checker {
   /** For each request, how many repairs had been ordered when it was committed. */
   private final Map<Position, Integer> ordersBefore = new HashMap<>();
 
-  /** By an order's reason, what the fastest clock showed when it was sent. */
-  private final Map<String, Long> dates = new HashMap<>();
-
   /** By reinstatement. */
   private final Map<Long, Lifted> lifted = new TreeMap<>();
 
   /** The revocations with no end that a reinstatement ended, and their principal's work since. */
   private record Lifted(String principal, Set<Long> revocations, List<Action> newWork) {}
 
-  RevokedAgentsAreBlocked(Repairs repairs, Replicas replicas, boolean clocksJump) {
-    this.clocksJump = clocksJump;
+  RevokedAgentsAreBlocked(Repairs repairs, Replicas replicas) {
     this.replicas = replicas;
     this.repairs = repairs;
-  }
-
-  @Override
-  public void ordered(Control order) {
-    if (order instanceof Control.Revoke revoke) {
-      dates.merge(revoke.author().reason(), revoke.dateAt(0), Math::max);
-    }
   }
 
   @Override
@@ -88,9 +77,7 @@ final class RevokedAgentsAreBlocked implements Checker {
     if (!repair.orders().getFirst().command().equals("revoke")) {
       return;
     }
-    long ordered =
-        Math.max(
-            repair.createdMicros(), dates.getOrDefault(repair.orders().getFirst().reason(), 0L));
+
     for (MemoryStore store : replicas.stores()) {
       var archive = new Archive(store);
       var undone = new HashSet<Position>();
@@ -100,16 +87,15 @@ final class RevokedAgentsAreBlocked implements Checker {
               undone.add(revised.action().position());
             }
           });
-      for (Action action : archive.actions(ordered - 1, Integer.MAX_VALUE)) {
+      for (Action action :
+          archive.actions(Math.max(0, repair.expiredBeforeMicros() - 1), Integer.MAX_VALUE)) {
         boolean slippedIn =
-            action.wallMicros() >= ordered
-                && action.origin() instanceof Origin.Request request
+            action.origin() instanceof Origin.Request request
+                && (ordersBefore.getOrDefault(action.position(), 0) >= repair.id()
+                    || followsAnAnswer(repair, request, action.position()))
                 && names(repair, new Caller(request.principal(), request.via()));
         require(
-            !slippedIn
-                || undone.contains(action.position())
-                || wasReportedBefore(repair, action)
-                || isAskedInstead(repair, action),
+            !slippedIn || undone.contains(action.position()) || mayBeAskedAbout(repair, action),
             () ->
                 "It slipped in after the order of repair "
                     + repair.id()
@@ -119,31 +105,28 @@ final class RevokedAgentsAreBlocked implements Checker {
     }
   }
 
-  /** Only a clock that jumps can spoil an order's date. */
-  private boolean isAskedInstead(RepairView repair, Action action) {
-    return clocksJump
-        && repair.rulings().stream()
-            .anyMatch(
-                ruling ->
-                    ruling instanceof Ruling.Revoke order
-                        && order.orderedMicros() == null
-                        && order.mayHaveSlipped(action));
+  private static boolean followsAnAnswer(RepairView repair, Origin.Request request, Position at) {
+    return repair.rulings().stream()
+        .anyMatch(
+            ruling ->
+                ruling instanceof Ruling.Revoke order
+                    && request.isBy(order.principal())
+                    && order.cuts() != null
+                    && at.clock() > order.cuts().getOrDefault(at.partition(), Long.MAX_VALUE));
   }
 
-  /** The oracle takes the order's word for that, so this holds it to the true order of events. */
-  private boolean wasReportedBefore(RepairView repair, Action action) {
-    Position position = action.position();
-    return Objects.requireNonNull(ordersBefore.get(position)) < repair.id()
-        && repair.rulings().stream()
-            .anyMatch(
-                ruling ->
-                    ruling instanceof Ruling.Revoke order
-                        && Stream.of(order.cuts(), order.priorClocks())
-                            .anyMatch(
-                                known ->
-                                    known != null
-                                        && known.getOrDefault(position.partition(), 0L)
-                                            >= position.clock()));
+  /** Nothing can tell a slip from earlier work at a partition that did not answer. */
+  private static boolean mayBeAskedAbout(RepairView repair, Action action) {
+    return repair.rulings().stream()
+        .noneMatch(
+            ruling ->
+                ruling instanceof Ruling.Revoke order
+                    && action.origin() instanceof Origin.Request request
+                    && request.isBy(order.principal())
+                    && ((order.only() == null && order.spans(action.wallMicros()))
+                        || (order.cuts() != null
+                            && order.cuts().containsKey(action.position().partition()))
+                        || !order.mayHaveSlipped(action)));
   }
 
   private void follow(long repair, Ruling ruling) {

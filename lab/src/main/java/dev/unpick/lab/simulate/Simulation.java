@@ -110,7 +110,7 @@ final class Simulation {
             new NoSavedWriteIsLost(cluster),
             new PublishedHistoryIsFinal(repairs),
             new OnlyTheClosureChanges(replicas, repairs),
-            new RevokedAgentsAreBlocked(repairs, replicas, features.contains(Feature.CLOCK_SKEW)),
+            new RevokedAgentsAreBlocked(repairs, replicas),
             slips,
             new LimitsHold(cluster, repairs),
             new LiveWritesContinue(repairs, application.releases().getFirst()),

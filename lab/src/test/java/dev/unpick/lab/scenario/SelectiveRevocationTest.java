@@ -5,7 +5,6 @@ import static dev.unpick.lab.scenario.Shop.STOCK;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.unpick.knownbugs.KnownBug;
 import dev.unpick.lab.scenario.Shop.Amount;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
@@ -60,7 +59,7 @@ class SelectiveRevocationTest extends Scenario {
         new Ruling.Revoke("A", 0, Long.MAX_VALUE).narrowedTo(new Selector("shop", "reprice", null));
     var order = new Control.Revoke(unpick.author(), List.of(revocation), false);
     RepairView plan = unpick.order(order);
-    assertThat(unpick.order(order.notBefore(shop.wallClock())).id()).isEqualTo(plan.id());
+    assertThat(unpick.order(order).id()).isEqualTo(plan.id());
     unpick.discard(plan);
     var again = new Control.Revoke(unpick.author(), List.of(revocation), true);
     unpick.finish(unpick.order(again));
@@ -103,8 +102,8 @@ class SelectiveRevocationTest extends Scenario {
   void norIfThatClockWasPutRightAgainUnheard() {
     revokeAfterAJump(Duration.ofMinutes(2), Duration.ZERO);
 
-    Long stock = unpick.get(STOCK, "tea");
-    KnownBug.stillBreaks(() -> assertThat(stock).isEqualTo(95));
+    assertThat(unpick.get(STOCK, "tea")).isEqualTo(95);
+    assertThat(unpick.decisions()).hasSize(1);
   }
 
   @Test
@@ -114,13 +113,11 @@ class SelectiveRevocationTest extends Scenario {
     a.call(Shop.REPRICE, new Amount("tea", 1000));
     a.call(Shop.TAKE, new Amount("tea", 5));
     var all = new Ruling.Revoke("A", 0, Long.MAX_VALUE);
-    long time = cluster.timeline().now() + TimeUnit.MINUTES.toMicros(1);
-    unpick.discard(
-        unpick.order(new Control.Revoke(unpick.author(), List.of(all), false).notBefore(time)));
+
+    unpick.discard(unpick.order(new Control.Revoke(unpick.author(), List.of(all), false)));
 
     var narrowed = all.narrowedTo(new Selector("shop", "reprice", null));
-    unpick.finish(
-        unpick.order(new Control.Revoke(unpick.author(), List.of(narrowed), true).notBefore(time)));
+    unpick.finish(unpick.order(new Control.Revoke(unpick.author(), List.of(narrowed), true)));
 
     assertThat(unpick.get(PRICE, "tea")).isEqualTo(10);
     assertThat(unpick.get(STOCK, "tea")).isEqualTo(95);

@@ -21,7 +21,7 @@ final class RevokedAgentsAreBlockedTest {
   private final TestCluster unpick = TestCluster.of(Service.named("shop").tables(table).build());
   private final Replicas replicas = new Replicas(unpick.cluster().catalog());
   private final Checker checker =
-      new RevokedAgentsAreBlocked(new Repairs(unpick.cluster()), replicas, false);
+      new RevokedAgentsAreBlocked(new Repairs(unpick.cluster()), replicas);
 
   private Batch write() {
     long clock = unpick.as("bot").insert(table, "a", Map.of()).action().position().clock();

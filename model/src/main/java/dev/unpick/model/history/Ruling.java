@@ -30,14 +30,16 @@ public sealed interface Ruling {
   /**
    * Cancels the requests by or through a principal or grant, with {@code since <= time < until}.
    *
-   * @param orderedMicros when the principal was ordered blocked. What has slipped in since is
-   *     cancelled too. Null if the range covers that anyway
+   * @param orderedMicros when the principal was ordered blocked. What is dated later at a partition
+   *     with no cut is cancelled too. Null if the range covers that anyway, and since 0.5.0 also if
+   *     some partition has no cut
    * @param cuts the clock values with which partitions answered once the order had been given. What
    *     is later has slipped in, and nothing else has, whatever it is dated
    * @param priorClocks how far the other partitions had last reported. What is no later has not
    *     slipped in, whatever a wrong clock dated it
    * @param unsureMicros set if some did not answer. A request that they had not reported may have
-   *     slipped in too. If one had never reported, that holds from this time on
+   *     slipped in too. If one had never reported, that holds from this time on, which is 0 unless
+   *     an earlier release blocked the principal
    * @param only narrows the range, but not what has slipped in
    * @param lastClock set once the principal is unblocked. Nothing later is covered
    */
@@ -92,7 +94,7 @@ public sealed interface Ruling {
           principal,
           sinceMicros,
           untilMicros,
-          endless && sinceMicros <= micros ? null : micros,
+          (endless && sinceMicros <= micros) || noted.unsureMicros() != null ? null : micros,
           noted.cuts(),
           noted.priorClocks(),
           noted.unsureMicros(),
@@ -103,14 +105,13 @@ public sealed interface Ruling {
     /** It concerns nothing below this clock value. That is never below an action's time. */
     public long earliestClock(int partition) {
       Long known = knownClock(partition);
-      return Math.min(earliestMicros(), known == null ? Long.MAX_VALUE : known);
+      Long slips = known == null ? unsureMicros : known;
+      return Math.min(earliestMicros(), slips == null ? Long.MAX_VALUE : slips);
     }
 
-    /** It concerns nothing before this time, unless a clock was far out. */
+    /** It cancels nothing before this time, unless a clock was far out. */
     public long earliestMicros() {
-      long ordered = Objects.requireNonNullElse(orderedMicros, sinceMicros);
-      return Math.min(
-          Math.min(sinceMicros, ordered), Objects.requireNonNullElse(unsureMicros, ordered));
+      return Math.min(sinceMicros, Objects.requireNonNullElse(orderedMicros, sinceMicros));
     }
 
     /** Whether a time is in its range. */
