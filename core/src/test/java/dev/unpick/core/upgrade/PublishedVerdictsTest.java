@@ -14,6 +14,7 @@ import dev.unpick.model.Catalog;
 import dev.unpick.model.Json;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.Control;
+import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.codec.Keys;
@@ -84,6 +85,31 @@ final class PublishedVerdictsTest {
     for (long id = 1; id <= 30; id++) {
       assertThat(index.repairOf(new ActionId(1, Position.live(1000 * id + 999, 1)))).isEqualTo(id);
     }
+  }
+
+  @Test
+  void soAreTheirPhases_andNoRepairIsConvertedTwice() {
+    var puts = new ArrayList<Batch.Put>();
+    puts.add(put(Spaces.META, new byte[] {'B'}, "{\"lastRepair\":12}"));
+    String json = "{\"id\":%s,\"discarded\":true,\"cascades\":[\"" + "x".repeat(1 << 20) + "\"]}";
+    for (long id = 1; id <= 12; id++) {
+      puts.add(put(Spaces.REPAIRS, Keys.of(id), json.formatted(id)));
+    }
+    store.apply(new Batch(1, store.lastBatch(), puts, List.of(), List.of(), 0));
+
+    for (long term = 1; ValueFormat.isOutdated(store); term++) {
+      var staging = new Staging(store, term, 16);
+      Upgrade.stage(Catalog.COORDINATOR, catalog, staging);
+      assertThat(staging.heldBytes()).isLessThan(6 << 20);
+      store.apply(requireNonNull(staging.seal()));
+    }
+
+    var coordinator = new Coordinator(catalog, Settings.defaults("test"), store, 99, 100);
+    coordinator.submit(1, new Control.ListRepairs(13, 12), 100);
+    var answer = (Output.Respond) coordinator.drain(100).outputs().getFirst();
+    assertThat(((Reply.Repairs) answer.reply()).repairs())
+        .hasSize(12)
+        .allMatch(repair -> repair.state() == RepairView.State.DISCARDED);
   }
 
   private static Batch.Put repair(long id, long order, ActionId... undone) {

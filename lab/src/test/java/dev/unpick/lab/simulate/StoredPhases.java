@@ -1,0 +1,166 @@
+package dev.unpick.lab.simulate;
+
+import dev.unpick.core.Settings;
+import dev.unpick.core.inspect.Viewer;
+import dev.unpick.model.ActionId;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.Json;
+import dev.unpick.model.api.Control;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.history.Ruling;
+import dev.unpick.model.store.Batch;
+import dev.unpick.model.view.Amendment;
+import dev.unpick.model.view.AmendmentOrder;
+import dev.unpick.model.view.Page;
+import dev.unpick.model.view.TimeRange;
+import dev.unpick.sdk.Context;
+import dev.unpick.sdk.EffectKind;
+import dev.unpick.sdk.Endpoint;
+import dev.unpick.sdk.Field;
+import dev.unpick.sdk.Handler;
+import dev.unpick.sdk.Service;
+import dev.unpick.sdk.Table;
+import dev.unpick.testkit.Group;
+import dev.unpick.testkit.TestCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * Writes clusters whose repairs are in many phases, with the release that it is compiled against.
+ */
+final class StoredPhases {
+  record Count(String key, long count) {}
+
+  static final Table TILLS = Table.of("shop", "till");
+  static final Field<Long> TAKEN = TILLS.counter("taken");
+  static final Endpoint<Count> TAKE = new Endpoint<>("shop", "take", Count.class, "key");
+  static final Endpoint<Count> REPEAT = new Endpoint<>("shop", "repeat", Count.class, "key");
+  static final EffectKind<Count> CARD =
+      EffectKind.through("cards", "card", Count.class)
+          .reversedBy(sent -> new Count(sent.key(), -sent.count()));
+
+  final TestCluster unpick =
+      TestCluster.of(
+          new Catalog()
+              .add(
+                  Service.named("shop")
+                      .tables(TILLS)
+                      .effect(CARD)
+                      .handler(Handler.of(TAKE, 1, StoredPhases::take))
+                      .handler(Handler.of(REPEAT, 1, StoredPhases::repeat))
+                      .build(),
+                  1)
+              .add(Service.named("other").build(), 1),
+          Settings.defaults("test"));
+  private final Group shop = unpick.cluster().group(1);
+  private final Group bystander = unpick.cluster().group(2);
+
+  private static void take(Context context, Count input) {
+    context.row(TILLS, input.key()).upsert().add(TAKEN, input.count());
+    context.effect("pay", CARD, input.key(), input);
+  }
+
+  private static void repeat(Context context, Count input) {
+    for (int index = 0; index < input.count(); index++) {
+      context.call("take-" + index, TAKE, new Count(input.key(), 1));
+    }
+  }
+
+  /** The argument is a folder. */
+  public static void main(String[] args) throws IOException {
+    for (String name : List.of("phases", "crash-loop", "dated-plan")) {
+      var stored = new StoredPhases();
+      List<List<Batch>> logs = StoredRepair.logsOf(stored.unpick.cluster());
+      switch (name) {
+        case "phases" -> stored.phases();
+        case "crash-loop" -> stored.crashLoop();
+        default -> stored.datedPlan();
+      }
+      StoredRepair.write(stored.unpick.cluster(), logs, Path.of(args[0], name + ".gz"));
+    }
+  }
+
+  /**
+   * Each principal has taken 5 at a till of its own name, which says what becomes of its repair.
+   */
+  private void phases() {
+    for (String name :
+        List.of(
+            "discarded",
+            "withheld",
+            "stopped",
+            "stopping",
+            "plan",
+            "second",
+            "first",
+            "starting")) {
+      unpick.as(name).call(TAKE, new Count(name, 5));
+    }
+    ActionId sale = unpick.as("clerk").call(TAKE, new Count("reopened", 5)).action();
+    long amendment = unpick.amend(Amendment.undo(sale)).id();
+    unpick.finish(unpick.order(new Control.Reopen(unpick.author(), amendment)));
+    unpick.discard(unpick.plan("discarded"));
+    withhold("withheld");
+    unpick.stop(withhold("stopped"));
+    long stopping = withhold("stopping").id();
+    unpick.plan("plan");
+    long second = unpick.plan("second").id();
+    bystander.stop(0);
+    unpick.startRevoking("starting");
+    unpick.startRevoking("first");
+    unpick.order(new Control.Apply(unpick.author(), second, null));
+    unpick.order(new Control.Stop(unpick.author(), stopping));
+  }
+
+  private RepairView withhold(String principal) {
+    shop.holdRepair(true);
+    RepairView plan = revoke(principal, Long.MAX_VALUE);
+    unpick.order(new Control.Apply(unpick.author(), plan.id(), 0L));
+    shop.holdRepair(false);
+    unpick.cluster().timeline().runFor(Duration.ofSeconds(1));
+    return plan;
+  }
+
+  private RepairView revoke(String principal, long untilMicros) {
+    var range = List.of(new Ruling.Revoke(principal, 0, untilMicros));
+    return unpick.order(new Control.Revoke(unpick.author(), range, false));
+  }
+
+  /** Release 0.4.0 throws at the end, as does each of its new leaders. */
+  private void crashLoop() {
+    var operator = unpick.cluster().inspector(Viewer.operator("operator"));
+    unpick.as("clerk").call(REPEAT, new Count("till", 1));
+    List<Amendment> amendments =
+        Page.all(page -> operator.exportHistory("shop", TimeRange.ALL, page)).stream()
+            .map(
+                each ->
+                    Amendment.replace(
+                        each.action().id(), Json.MAPPER.createObjectNode().put("count", 2)))
+            .toList();
+    var rogue = new Control.Author("rogue", "a test", "");
+    long plan = operator.amend(rogue, new AmendmentOrder(amendments, "a test", null, null)).id();
+    bystander.stop(0);
+    unpick.order(new Control.Apply(unpick.author(), plan, null));
+    unpick.cluster().timeline().runFor(Duration.ofSeconds(1));
+    unpick.startRevoking("rogue");
+    try {
+      unpick.order(new Control.Stop(unpick.author(), plan));
+      unpick.cluster().timeline().runFor(Duration.ofSeconds(1));
+    } catch (RuntimeException crash) {
+      System.err.println("The leader has crashed: " + crash);
+    }
+  }
+
+  /** A sound sale is dated after an order, by a clock that nobody has heard. */
+  private void datedPlan() {
+    unpick.as("clerk").call(TAKE, new Count("till", 1));
+    long until = unpick.cluster().timeline().now();
+    unpick.cluster().network().hold((_, _) -> true);
+    shop.skew(Duration.ofMinutes(1));
+    unpick.as("clerk").call(TAKE, new Count("till", 5));
+    shop.stop(0);
+    unpick.order(new Control.Apply(unpick.author(), revoke("clerk", until).id(), null));
+  }
+}
