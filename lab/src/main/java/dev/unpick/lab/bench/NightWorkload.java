@@ -1,5 +1,6 @@
 package dev.unpick.lab.bench;
 
+import java.util.function.Function;
 import dev.unpick.lab.load.Schedule;
 import dev.unpick.lab.load.Span;
 import dev.unpick.lab.tidewell.BadNight;
@@ -29,6 +30,11 @@ public final class NightWorkload implements Workload {
    * @param ordinaryActions in the evening and the night, beside the damage
    */
   public NightWorkload(Firm firm, BadNight night, long ordinaryActions, long dawnMicros) {
+    this(firm, night, night::setUp, ordinaryActions, dawnMicros);
+  }
+
+  /** For a firm that has more rows than the night knows of. The function creates them all. */
+  NightWorkload(Firm firm, BadNight night, Function<Span, Schedule> opening, long ordinaryActions, long dawnMicros) {
     this.firm = firm;
     this.night = night;
     this.nightSpan = Span.ending(dawnMicros, BadNight.LENGTH);
@@ -38,7 +44,7 @@ public final class NightWorkload implements Workload {
         new Everyday(firm, "trade-order")
             .history(ordinaryActions, new Span(evening.fromMicros(), dawnMicros), BadNight.GAP);
     Schedule goodWork = Schedule.all(ordinary, night.evening(evening));
-    history.add(new Phase("Opening the firm", night.setUp(setUp), setUp, SET_UP));
+    history.add(new Phase("Opening the firm", opening.apply(setUp), setUp, SET_UP));
     history.add(new Phase("The evening", goodWork, evening, BadNight.GAP));
     history.add(
         new Phase(

@@ -19,7 +19,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 
 /**
- * Revokes the pricing agent and times what follows, as the operator's client sees it: each figure
+ * Revokes an agent and times what follows, as the operator's client sees it: each figure
  * includes the poll that learned of it.
  */
 public final class RepairClock {
@@ -38,10 +38,14 @@ public final class RepairClock {
   private long settledMicros;
 
   RepairClock(Operator operator, Terminal terminal, long sinceMicros, boolean apply) {
+    this(operator, terminal, Firm.PRICING_AGENT, sinceMicros, apply);
+  }
+
+  RepairClock(Operator operator, Terminal terminal, String agent, long sinceMicros, boolean apply) {
     this.operator = operator;
     this.terminal = terminal;
     String since = Instant.EPOCH.plus(sinceMicros, ChronoUnit.MICROS).toString();
-    var target = new Orders.Target(Firm.PRICING_AGENT, since, null);
+    var target = new Orders.Target(agent, since, null);
     var order = new Orders.Revoke(List.of(target), "It wrote wrong prices all night", apply);
     this.startMicros = Span.nowMicros();
     this.view = UnpickClient.await(operator.revoke(order));

@@ -62,6 +62,11 @@ abstract class Scenario extends TerminalCommand {
   /** What to do between the load and the cluster's start. */
   void afterLoading(Testbed bed) throws IOException, InterruptedException {}
 
+  
+
+  /** What to do between the end of the traffic and the check. */
+  void afterTraffic(Trial trial, Terminal terminal) {}
+
   final Figures repair(BenchApp app, Terminal terminal) throws IOException, InterruptedException {
     var workload = new AppWorkload(app, options);
     return repair(workload.layout(), workload, terminal);
@@ -90,7 +95,8 @@ abstract class Scenario extends TerminalCommand {
       if (options.mirror != null) {
         trial.mirrorTo(options.mirror);
       }
-      trial.startTraffic(options.rate, Duration.ofSeconds(options.warmUpSeconds));
+      
+ trial.startTraffic(options.rate, Duration.ofSeconds(options.warmUpSeconds));
       var profiler = new Profiler(options.profiler, trial.bed());
       profiler.tell("start");
       Duration cpuBefore = trial.bed().nodesCpuTime();
@@ -112,7 +118,8 @@ abstract class Scenario extends TerminalCommand {
       if (!options.noReferences) {
         figures.put("fresh_write_s", References.freshWriteSeconds(traffic, repaired, terminal));
       }
-      terminal.say("Not yet checked: " + figures.timings());
+      afterTraffic(trial, terminal);
+ terminal.say("Not yet checked: " + figures.timings());
       return trial.check(options.plant);
     }
   }

@@ -1,5 +1,7 @@
 package dev.unpick.lab.load;
 
+import java.util.function.Predicate;
+
 /**
  * Tasks in time. A schedule has no state: any thread may ask for any window, in any order, and
  * windows that touch give each task exactly once. So it needs no memory, however long it is.
@@ -23,6 +25,10 @@ public interface Schedule {
         part.between(from, to, sink);
       }
     };
+  }
+
+  default Schedule only(Predicate<Task> wanted) {
+    return (from, to, sink) -> between(from, to, (due, task) -> { if (wanted.test(task)) { sink.accept(due, task); } });
   }
 
   /** These tasks, marked as aimed at damaged rows. */

@@ -73,6 +73,11 @@ public final class Firm {
     return regions;
   }
 
+  /** The same firm, with all of its rows in the first region. */
+  public Firm inOneRegion() {
+    return new Firm(1, size, seed);
+  }
+
   /** Creates the rows. None of its tasks depends on another. */
   public Schedule setUp(Span span) {
     return Schedule.all(
@@ -145,6 +150,13 @@ public final class Firm {
   /** The pricing agent sets the bad zone's price for a kilo. */
   public Task spoilTariff(long pence) {
     return Task.readAndSet(PRICING_AGENT, regions.getFirst().tariffs().perKilo, BAD_ZONE, pence);
+  }
+
+  /** An agent writes a note on a standing order. Nothing reads it. */
+  public Task strayNote(String agent, int number) {
+    SplittableRandom random = random(agent, number);
+    Located order = standingOrder(random);
+    return Task.set(agent, order.region().orders().note, order.key(), note(random));
   }
 
   /** A seed of its own for each use. */
