@@ -25,6 +25,9 @@ final class Outbound {
   private static final long MAX_MESSAGES_BYTES =
       Math.min(MAX_BACKLOG_BYTES, Runtime.getRuntime().maxMemory() / 64);
 
+  /** A request is refused while this many await their answers. Each group has only a few open. */
+  static final int MAX_PENDING = 1 << 16;
+
   private static final long REDIAL_NANOS = Duration.ofMillis(20).toNanos();
 
   // Silence is counted in sweeps, not in time, so that a pause of this process blames no peer.
@@ -58,8 +61,8 @@ final class Outbound {
   void request(long id, ByteBuffer frame, Links.Reply reply, long deadlineNanos) {
     String refusal;
     synchronized (this) {
-      refusal = refusal();
-      if (refusal == null) {
+      refusal = pending.size() < MAX_PENDING ? refusal() : "too many requests await an answer";
+ if (refusal == null) {
         pending.put(id, new Pending(reply, deadlineNanos));
         write(frame);
         return;
