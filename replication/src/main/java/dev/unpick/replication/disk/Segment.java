@@ -39,6 +39,7 @@ final class Segment implements Closeable {
   // machine shares. So small appends go into zeros that were written ahead of them.
   private static final int SMALL_APPEND_BYTES = 64 << 10;
   private static final int ZEROS_AHEAD_BYTES = 1 << 20;
+ private static final int LEAST_ZEROS_BYTES = 16 << 10;
 
   /** The JDK keeps a direct buffer as large as a thread's largest write. */
   private static final int SLICE_BYTES = 1 << 20;
@@ -148,9 +149,8 @@ final class Segment implements Closeable {
     return bytes() + sizeOf(payloads) <= fileBytes;
   }
 
-  /** Whether it is in real use, by records that are small enough to gain from zeros ahead. */
-  synchronized boolean isFillingSlowly() {
-    return bytes() > ZEROS_AHEAD_BYTES / 4 && bytes() / count < SMALL_APPEND_BYTES / 2;
+  /** Whether it is a quarter full, of records that are small enough to gain from zeros ahead. */
+synchronized boolean isFillingSlowly(long fullBytes) { return bytes() > Math.max(fullBytes, ZEROS_AHEAD_BYTES) / 4 && bytes() / count < SMALL_APPEND_BYTES / 2;
   }
 
   /** Returns once the records are on disk. */
@@ -198,10 +198,11 @@ final class Segment implements Closeable {
 
   /**
    * Writing them makes one append slow. A majority hides that, unless every replica does it for the
-   * same entry.
+   * same entry. A log gets more as it grows, since a node may have thousands that hardly do.
    */
-  private static int zerosAhead() {
-    return ThreadLocalRandom.current().nextInt(ZEROS_AHEAD_BYTES / 2, ZEROS_AHEAD_BYTES);
+  private int zerosAhead() {
+    int most = Math.clamp(4 * bytes(), LEAST_ZEROS_BYTES, ZEROS_AHEAD_BYTES);
+    return ThreadLocalRandom.current().nextInt(most / 2, most);
   }
 
   /** Cuts the file, so that no part of a dropped or torn record can ever be read again. */

@@ -136,7 +136,7 @@ public final class SegmentLog implements Closeable {
     }
     last.append(payloads);
     nextIndex = last.nextIndex();
-    if (last.isFillingSlowly()) {
+    if (last.isFillingSlowly(segmentBytes)) {
       spare.prepare();
     }
   }
