@@ -1,5 +1,6 @@
 package dev.unpick.core;
 
+import dev.unpick.core.revocation.GossipPeers;
 import dev.unpick.core.control.ControlCodec;
 import dev.unpick.core.control.Directive;
 import dev.unpick.core.control.Lineage;
@@ -100,7 +101,9 @@ final class Liaison {
     return revocations.current().isBlocked(principal);
   }
 
-  void hear(int peer, Frame.Gossip frame, long now) {
+  void gossipWith(GossipPeers peers) { gossip.use(peers); }
+
+ void hear(int peer, Frame.Gossip frame, long now) {
     gossip.receive(peer, frame, now);
     parts.clock().advance(revocations.lastClock());
   }
@@ -141,6 +144,7 @@ final class Liaison {
     Directive.Standing before = repairs.standing();
     Directive.Standing standing = directive.standing();
     revocations.take(directive.revocations());
+ gossip.advertise();
     parts.clock().advance(revocations.lastClock());
     if (revocations.version() < standing.blockVersion() || !mandate.follows(stamp.get())) {
       news = true;

@@ -1,5 +1,6 @@
 package dev.unpick.core;
 
+import dev.unpick.core.revocation.GossipPeers;
 import dev.unpick.core.coordinator.Coordinator;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.partition.Workers;
@@ -60,7 +61,10 @@ public interface Machine {
    */
   default void resumed(long lineage, long now) {}
 
-  /** Takes a command. Exactly one {@link Output.Respond} with its ticket follows, now or later. */
+  /** Spares it asking every partition who is revoked. A host calls it at the start, if at all. */
+ default void gossipWith(GossipPeers peers) {}
+
+/** Takes a command. Exactly one {@link Output.Respond} with its ticket follows, now or later. */
   void submit(long ticket, Command command, long now);
 
   /** Takes what another machine, or this one, sent. Loss, repeats and any order are all safe. */

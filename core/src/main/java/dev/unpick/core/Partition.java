@@ -1,5 +1,6 @@
 package dev.unpick.core;
 
+import dev.unpick.core.revocation.GossipPeers;
 import dev.unpick.core.control.ControlCodec;
 import dev.unpick.core.control.Inquiry;
 import dev.unpick.core.control.Lineage;
@@ -112,8 +113,9 @@ final class Partition implements Machine, Outbox.Host, Repairs.Host {
     }
   }
 
-  @Override
-  public void submit(long ticket, Command command, long now) {
+  @Override public void gossipWith(GossipPeers peers) { liaison.gossipWith(peers); }
+
+@Override public void submit(long ticket, Command command, long now) {
     if (!letIn(now) && !(command instanceof Query)) {
       doorstep.hold(ticket, command, now);
     } else {

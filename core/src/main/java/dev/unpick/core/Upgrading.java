@@ -1,5 +1,6 @@
 package dev.unpick.core;
 
+import dev.unpick.core.revocation.GossipPeers;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.api.Command;
 import java.util.LinkedHashMap;
@@ -21,6 +22,7 @@ final class Upgrading implements Machine {
 
   private long lastNow;
   private long lineage;
+ private @Nullable GossipPeers peers;
   private @Nullable Machine machine;
 
   Upgrading(Staging conversion, LongFunction<Machine> openAt) {
@@ -33,8 +35,9 @@ final class Upgrading implements Machine {
     this.lineage = lineage;
   }
 
-  @Override
-  public void submit(long ticket, Command command, long now) {
+  @Override public void gossipWith(GossipPeers peers) { this.peers = peers; }
+
+@Override public void submit(long ticket, Command command, long now) {
     if (machine == null) {
       waiting.put(ticket, command);
     } else {
@@ -88,6 +91,7 @@ final class Upgrading implements Machine {
       Machine opened = openAt.apply(lastNow);
       machine = opened;
       opened.resumed(lineage, lastNow);
+ if (peers != null) { opened.gossipWith(peers); }
       waiting.forEach((ticket, command) -> opened.submit(ticket, command, lastNow));
       waiting.clear();
     } else {
