@@ -232,7 +232,9 @@ final class Consensus {
     }
   }
 
-  @Nullable Said nextSaid() {
+  boolean hasSaidAnything() { return !said.isEmpty(); }
+
+@Nullable Said nextSaid() {
     return said.poll();
   }
 

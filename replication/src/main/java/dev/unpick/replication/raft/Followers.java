@@ -169,8 +169,11 @@ final class Followers {
         if (follower.ticksSinceSent >= HEARTBEAT_TICKS) {
           catchUp(follower);
         }
-      } else if (follower.stalled
-          || follower.ticksSinceSent >= HEARTBEAT_TICKS
+      } else if (hasNothingToLearn(follower) || follower.ticksSinceHeard >= LONELY_TICKS) {
+        if (follower.ticksSinceSent >= HEARTBEAT_TICKS) {
+          beatInSleep(follower);
+        }
+ } else if (follower.stalled || follower.ticksSinceSent >= HEARTBEAT_TICKS
           || (isQuiet && follower.toldCommitIndex < consensus.state().commitIndex())) {
         beat(follower);
       }
@@ -342,6 +345,35 @@ final class Followers {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private boolean hasNothingToLearn(Follower follower) {
+    long last = consensus.last().index();
+    return !follower.stalled && follower.toldCommitIndex == last && matchIndex(follower.name) == last;
+  }
+
+  /**
+   * It only keeps both sides' timers from running out, and confirms no read. A follower that has
+   * anything else to say gets an ordinary heartbeat.
+   */
+  private void beatInSleep(Follower follower) {
+    follower.ticksSinceSent = 0;
+    boolean wasInStep = hasNothingToLearn(follower);
+    lock.request(
+        follower.name,
+        new Message.Heartbeat(term, consensus.last().index()),
+        answer -> {
+          if (answer instanceof Message.Refusal) {
+            lock.sleepOn();
+          } else if (answer instanceof Message.Appended appended && isCurrent() && progress(follower.name) != null) {
+            if (appended.matched() && wasInStep) {
+              follower.ticksSinceHeard = 0;
+              lock.sleepOn();
+            } else {
+              beat(follower);
+            }
+          }
+        });
   }
 
   private void beat(Follower follower) {

@@ -38,6 +38,7 @@ final class GroupLock {
   private final Object tasks = new Object();
   private List<Runnable> effects = new ArrayList<>();
   private int runningTasks;
+ private boolean asleep;
   private volatile boolean stopped;
 
   GroupLock(
@@ -57,8 +58,9 @@ final class GroupLock {
         return false;
       }
       try {
-        step.run();
-        afterEach.run();
+        asleep = false;
+ step.run();
+ if (!asleep) { afterEach.run(); }
       } catch (IOException | RuntimeException | Error e) {
         // The step is half done, so nothing that it has said may leave.
         stopped = true;
@@ -77,7 +79,10 @@ final class GroupLock {
     return true;
   }
 
-  /** Inside a step: runs this on the same thread, once the step is over. */
+  /** Inside a step that has changed nothing but timers: nothing follows up on it. */
+ void sleepOn() { asleep = true; }
+
+ /** Inside a step: runs this on the same thread, once the step is over. */
   void then(Runnable effect) {
     effects.add(effect);
   }

@@ -105,7 +105,9 @@ final class Membership {
     }
   }
 
-  void tick() {
+  boolean isIdle() { return order == null; }
+
+void tick() {
     roundTicks++;
     if (order != null && !passedOn && handoverTicks >= 0 && ++handoverTicks > MAX_HANDOVER_TICKS) {
       finish("No other replica took over from the leader");

@@ -9,6 +9,10 @@ import java.util.Map;
 /** What replicas say to each other. Each request has one response, or a {@link Refusal}. */
 @SuppressWarnings("ArrayRecordComponent")
 sealed interface Message {
+ /** Without the {@link InLineage} around it. */
+ default Message unsealed() { return this instanceof InLineage sealed ? sealed.request() : this; }
+
+
   /**
    * Entries from the leader, or none.
    *
@@ -26,6 +30,15 @@ sealed interface Message {
 
   /** The index is where the logs match or, if they do not, where the follower's ends. */
   record Appended(long term, boolean matched, long index) implements Message {}
+
+  /**
+   * From a leader that has nothing to send, or whose follower has long been silent.
+   * The answer is an {@link Appended}, which matches if the follower's log ends at the index too, synced and committed.
+   */
+  record Heartbeat(long term, long index) implements Message {}
+
+  /** One node's {@link Heartbeats} to another, or their answers in the same order. */
+  record Bundle(List<Wire.Addressed> messages) implements Message {}
 
   /** Any request from a replica whose group has been resumed. Without it, the lineage is zero. */
   record InLineage(long lineage, Message request) implements Message {}

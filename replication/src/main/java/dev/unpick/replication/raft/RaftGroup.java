@@ -63,6 +63,7 @@ final class RaftGroup implements ReplicatedLog {
   private final Pedigree pedigree;
   private final DiskProver prover;
   private final Leading leading;
+ private final Sleep sleep;
   private boolean mayBlock;
   private volatile LogStatus status;
 
@@ -93,7 +94,8 @@ final class RaftGroup implements ReplicatedLog {
     elections = new Elections(host, lock, consensus, writes, gate, serials, applier);
     handover = new Handover(host.self(), lock, consensus, elections);
     membership = new Membership(host.self(), lock, consensus, handover);
-    var fetch = new SnapshotFetch(name, listener, found.snapshots(), directory.resolve("fetching"));
+    sleep = new Sleep(lock, consensus, writes, gate, elections, handover, membership);
+ var fetch = new SnapshotFetch(name, listener, found.snapshots(), directory.resolve("fetching"));
     snapshotter =
         new Snapshotter(
             name, host, lock, consensus, writes, applier, found.snapshots(), fetch, listener);
@@ -154,7 +156,8 @@ final class RaftGroup implements ReplicatedLog {
   void tick() {
     lock.step(
         () -> {
-          prover.tick();
+          boolean wasAsleep = sleep.isAsleep();
+ prover.tick();
           elections.tick();
           snapshotter.tick();
           writes.tick();
@@ -162,6 +165,7 @@ final class RaftGroup implements ReplicatedLog {
           leading.tick();
           handover.tick();
           membership.tick();
+ if (wasAsleep && sleep.isAsleep()) { lock.sleepOn(); }
         });
   }
 
@@ -172,7 +176,7 @@ final class RaftGroup implements ReplicatedLog {
   /** Responds once, on any thread. */
   void handle(String peer, Message message, Consumer<Message> respond) {
     long lineage = message instanceof Message.InLineage sealed ? sealed.lineage() : 0;
-    Message request = message instanceof Message.InLineage sealed ? sealed.request() : message;
+    Message request = message.unsealed();
     Promises.Owed<Message> response = promises.owe(respond, GONE);
     lock.step(
         () -> {
@@ -181,7 +185,8 @@ final class RaftGroup implements ReplicatedLog {
           }
           switch (request) {
             case Message.Append append -> whenDurable(response, append(peer, append));
-            case Message.AskVote ask -> whenDurable(response, elections.vote(peer, ask));
+            case Message.Heartbeat beat -> answerHeartbeat(peer, beat, response);
+ case Message.AskVote ask -> whenDurable(response, elections.vote(peer, ask));
             case Message.AskStatus ask -> answerStatus(peer, ask, response);
             case Message.ReadFile read -> snapshotter.serve(read, response::complete);
             case Message.ChangeMembers(List<String> wanted) ->
@@ -395,6 +400,11 @@ final class RaftGroup implements ReplicatedLog {
     }
     mayBlock = host.maySyncInline();
     return answer;
+  }
+
+  private void answerHeartbeat(String peer, Message.Heartbeat beat, Promises.Owed<Message> response) {
+    Message answer = sleep.hear(peer, beat);
+    lock.then(() -> response.complete(answer));
   }
 
   private void whenDurable(Promises.Owed<Message> response, Message answer) {

@@ -96,7 +96,9 @@ final class WriteQueue {
     return cachedBytes > host.entryCache().share() / 2;
   }
 
-  /** Whether the disk has been at one batch for seconds. */
+  boolean isIdle() { return open == null && running == null; }
+
+/** Whether the disk has been at one batch for seconds. */
   boolean isHung() {
     return running != null && running.ticksRunning >= HUNG_TICKS;
   }

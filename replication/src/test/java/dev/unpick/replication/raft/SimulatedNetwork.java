@@ -35,7 +35,11 @@ final class SimulatedNetwork {
   final Set<RaftGroup> frozen = new HashSet<>();
   final Set<String> knowThatItHasRun = new HashSet<>();
 
-  boolean sharesSyncs;
+  
+/** How many requests of each kind have left. */
+final Map<Class<?>, Integer> sent = new HashMap<>();
+
+boolean sharesSyncs;
   int lossPercent;
   int delayMillis = 2;
 
@@ -90,7 +94,8 @@ final class SimulatedNetwork {
     var appends = new LargeAppends();
     largeAppends.put(self, appends);
     return new Host() {
-      private final GroupCommit groupCommit = new GroupCommit(sharedLog, this::execute);
+      private final Heartbeats heartbeats = new Heartbeats((peer, _, request, answer) -> send(peer, request, answer));
+ private final GroupCommit groupCommit = new GroupCommit(sharedLog, this::execute);
 
       @Override
       public EntryCache entryCache() {
@@ -113,8 +118,10 @@ final class SimulatedNetwork {
       }
 
       @Override
-      public void request(String peer, String group, Message request, Consumer<Message> answer) {
-        var once = new CompletableFuture<Message>();
+      public void request(String peer, String group, Message request, Consumer<Message> answer) { heartbeats.request(peer, group, request, answer); }
+
+ private void send(String peer, Message request, Consumer<Message> answer) { sent.merge(request.unsealed().getClass(), 1, Integer::sum);
+ var once = new CompletableFuture<Message>();
         var _ = once.thenAccept(answer);
         if (request instanceof Message.ReadFile) {
           // A fetch blocks its thread, and there is only one.
@@ -203,7 +210,7 @@ final class SimulatedNetwork {
               ? new Message.Refusal("down")
               : new Message.Absent(knowThatItHasRun.contains(to)));
     } else {
-      group.handle(from, copy(limited(request, to)), respond);
+      Heartbeats.receive(new Wire.Addressed("test", copy(limited(request, to))), respond, (each, answer) -> group.handle(from, each.message(), answer));
     }
   }
 
