@@ -1,5 +1,7 @@
 package dev.unpick.node.replica;
 
+import java.util.Collections;
+import java.util.ArrayDeque;
 import dev.unpick.connectors.Connectors;
 import dev.unpick.core.Machine;
 import dev.unpick.core.partition.Workers;
@@ -119,7 +121,8 @@ final class HostedGroups implements Groups {
                 new HeapRoom(config.settings().actionBytes(), HeapRoom.USUAL_PATIENCE)),
             new Culprits(config.data()),
             Inbox.Rooms.ofHeap(Runtime.getRuntime().maxMemory()),
-            admin::survey);
+            FileThreads.pool(),
+ admin::survey);
     links.serve(Lane.COMMANDS, router);
     links.serve(Lane.MESSAGES, courier);
     links.serve(Lane.ADMIN, admin);
@@ -241,9 +244,18 @@ final class HostedGroups implements Groups {
           replicas.entrySet().stream().map(it -> retire(it.getKey(), it.getValue())).toList(),
           StopLimits.HANDOVERS);
       dispatcher.close(StopLimits.ATTEMPTS);
-      awaitAll(replicas.values().stream().map(Replica::snapshot).toList(), StopLimits.SNAPSHOTS);
+      awaitAll(snapshotAll(), StopLimits.SNAPSHOTS);
       halt();
     }
+  }
+
+  /** Only so many at a time, since each takes several threads. */
+  private List<CompletableFuture<Boolean>> snapshotAll() {
+    var lanes = new ArrayDeque<>(Collections.nCopies(FileThreads.COUNT, CompletableFuture.completedFuture(true)));
+    for (Replica replica : replicas.values()) {
+      lanes.add(lanes.remove().thenComposeAsync(_ -> replica.snapshot(), WORKERS));
+    }
+    return List.copyOf(lanes);
   }
 
   /** Stops with no handover and no snapshot. */

@@ -1,5 +1,7 @@
 package dev.unpick.node.replica;
 
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CountDownLatch;
 import dev.unpick.core.history.Schema;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Command;
@@ -48,13 +50,7 @@ final class Replica implements LocalReplica, Whereabouts {
   private final Supplier<Locator> locator;
   private final ReplicaFolder folder;
 
-  /**
-   * It opens and closes the files. In between, the work is done in the slot. It must not be
-   * virtual: replicas that load classes together would pin every carrier, and can then wait for
-   * ever for a monitor that an unmounted thread is to have next. See journal/outside-check.md.
-   */
-  private final Thread thread;
-
+  private final CountDownLatch ended = new CountDownLatch(1);
   private final ReplicaThreads.Slot slot;
   private final Inbox inbox;
   private final Stall stall;
@@ -79,13 +75,13 @@ final class Replica implements LocalReplica, Whereabouts {
     this.services = services;
     this.locator = locator;
     folder = new ReplicaFolder(GroupsConfig.replicaFolder(services.config().data(), group));
-    thread = Thread.ofPlatform().daemon().name("group-" + group).unstarted(this::run);
+    
     inbox = new Inbox(services.inboxRooms(), slot::wake);
     stall = new Stall(slot.thread());
   }
 
   void start() {
-    thread.start();
+    services.fileThreads().execute(this::open);
   }
 
   @Override
@@ -199,7 +195,6 @@ final class Replica implements LocalReplica, Whereabouts {
 
   void stop() {
     stopped = true;
-    LockSupport.unpark(thread);
     slot.wake();
     RunningReplica current = running;
     if (current != null && stall.problem() != null) {
@@ -209,7 +204,7 @@ final class Replica implements LocalReplica, Whereabouts {
 
   /** A thread that is stuck gets only a moment, since a restart is the cure for it. */
   boolean awaitStop(Duration limit) throws InterruptedException {
-    return thread.join(stall.problem() == null ? limit : RETRY);
+    return ended.await((stall.problem() == null ? limit : RETRY).toNanos(), TimeUnit.NANOSECONDS);
   }
 
   /** Once a second, from one thread. */
@@ -280,35 +275,58 @@ final class Replica implements LocalReplica, Whereabouts {
 
   /** Whether it has moved to other nodes, and has stopped. */
   boolean hasLeft() {
-    return removed && !thread.isAlive();
+    return removed && ended.getCount() == 0;
   }
 
-  private void run() {
-    while (!stopped) {
-      try (var replica = new RunningReplica(group, services, inbox, slot::wake)) {
-        try {
-          others = locator.get().locate(group).others();
-          replica.open(this);
-          checkTables(replica);
-          superseded = false;
-          unreadable = null;
-          running = replica;
-          failure = null;
-          slot.run(() -> stopped || superseded ? ReplicaThreads.DONE : replica.turn());
-        } finally {
-          running = null;
-        }
-      } catch (IOException | RuntimeException | Error e) {
-        superseded = false;
-        recover(e);
+  /** From here until it closes, the work is done in the slot, and it needs no other thread. */
+  private void open() {
+    if (stopped) {
+      if (removed) {
+        putAside(folder::putAsideMoved, "it has moved to other nodes, and these may be deleted");
       }
-      if (superseded && !putAside(folder::keep, "it has gone on without this log")) {
-        pause();
+      ended.countDown();
+      return;
+    }
+    var replica = new RunningReplica(group, services, inbox, slot::wake);
+    try {
+      others = locator.get().locate(group).others();
+      replica.open(this);
+      checkTables(replica);
+    } catch (IOException | RuntimeException | Error e) {
+      closeSoon(replica, e);
+      return;
+    }
+    superseded = false;
+    unreadable = null;
+    running = replica;
+    failure = null;
+    var _ = slot.start(() -> stopped || superseded ? ReplicaThreads.DONE : replica.turn()).whenComplete((_, error) -> closeSoon(replica, error));
+  }
+
+  /** Recovery may wait for the group without end, and so gets a thread of its own. */
+  private void closeSoon(RunningReplica replica, @Nullable Throwable error) {
+    running = null;
+    Runnable rest = () -> reopen(replica, error);
+    if (stopped) {
+      services.fileThreads().execute(rest);
+    } else {
+      Thread.ofPlatform().daemon().name("group-" + group).start(rest);
+    }
+  }
+
+  private void reopen(RunningReplica replica, @Nullable Throwable error) {
+    try (replica) {
+      if (error != null) {
+        throw error;
       }
+    } catch (Throwable e) {
+      superseded = false;
+      recover(e);
     }
-    if (removed) {
-      putAside(folder::putAsideMoved, "it has moved to other nodes, and these may be deleted");
+    if (superseded && !putAside(folder::keep, "it has gone on without this log")) {
+      pause();
     }
+    open();
   }
 
   /** Otherwise a follower would pass for sound, and a rolling restart go on to the last node. */
@@ -399,9 +417,6 @@ final class Replica implements LocalReplica, Whereabouts {
   }
 
   private void pause() {
-    long deadline = System.nanoTime() + RETRY.toNanos();
-    while (!stopped && System.nanoTime() - deadline < 0) {
-      LockSupport.parkNanos(deadline - System.nanoTime());
-    }
+    Waiting.until(() -> stopped, RETRY);
   }
 }

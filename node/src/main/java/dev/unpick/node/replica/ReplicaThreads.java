@@ -86,15 +86,15 @@ final class ReplicaThreads implements AutoCloseable {
     }
 
     /**
-     * Has the thread take turns until one returns {@link #DONE} or throws, and waits for that.
+     * Has the thread take turns until one returns {@link #DONE} or throws.
      *
      * @param turn returns the nanoseconds until the next one is due
-     */
-    void run(LongSupplier turn) {
+ * @return completes on that thread, exceptionally with what the last turn threw
+ */ CompletableFuture<?> start(LongSupplier turn) {
       var turns = new Turns(this, turn);
       loop.running.add(turns);
       LockSupport.unpark(loop.thread);
-      turns.end.join().run();
+      return turns.end;
     }
   }
 
@@ -102,8 +102,7 @@ final class ReplicaThreads implements AutoCloseable {
     final Slot slot;
     final LongSupplier turn;
 
-    /** Running it throws what the last turn threw. */
-    final CompletableFuture<Runnable> end = new CompletableFuture<>();
+    final CompletableFuture<Slot> end = new CompletableFuture<>();
 
     long dueNanos = System.nanoTime();
 
@@ -120,22 +119,18 @@ final class ReplicaThreads implements AutoCloseable {
       try {
         long sleep = turn.getAsLong();
         if (sleep == DONE) {
-          finish(() -> {});
+          slot.loop.running.remove(this);
+ end.complete(slot);
         } else {
           dueNanos = System.nanoTime() + sleep;
         }
       } catch (RuntimeException | Error e) {
-        finish(
-            () -> {
-              throw e;
-            });
+        slot.loop.running.remove(this);
+ end.completeExceptionally(e);
       }
     }
 
-    private void finish(Runnable outcome) {
-      slot.loop.running.remove(this);
-      end.complete(outcome);
-    }
+    
   }
 
   private final class Loop {

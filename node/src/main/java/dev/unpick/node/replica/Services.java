@@ -1,5 +1,6 @@
 package dev.unpick.node.replica;
 
+import java.util.concurrent.Executor;
 import dev.unpick.core.Machine;
 import dev.unpick.core.Settings;
 import dev.unpick.core.partition.Workers;
@@ -34,6 +35,7 @@ record Services(
     RepairWorkers workers,
     Culprits culprits,
     Inbox.Rooms inboxRooms,
+ Executor fileThreads,
     IntFunction<CompletableFuture<Survey>> survey) {
 
   /** {@link Machine#open}, or a test's stand-in. */

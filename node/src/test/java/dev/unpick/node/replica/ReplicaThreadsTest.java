@@ -31,16 +31,14 @@ class ReplicaThreadsTest {
       ReplicaThreads.Slot sleeper = threads.assign(true);
       var turns = new AtomicInteger();
       var asleep = new Semaphore(0);
-      Runnable sleep =
-          () ->
-              sleeper.run(
+      var ended = sleeper.start(
                   () -> {
                     asleep.release();
                     return turns.incrementAndGet() == 2
                         ? ReplicaThreads.DONE
                         : TimeUnit.DAYS.toNanos(1);
                   });
-      var ended = CompletableFuture.runAsync(sleep, Thread::startVirtualThread);
+      
       asleep.acquireUninterruptibly();
 
       var failure = new StackOverflowError();
@@ -48,11 +46,7 @@ class ReplicaThreadsTest {
               () ->
                   threads
                       .assign(false)
-                      .run(
-                          () -> {
-                            throw failure;
-                          }))
-          .isSameAs(failure);
+                      .start(() -> { throw failure; }).join()).cause().isSameAs(failure);
       assertThat(turns).hasValue(1);
 
       sleeper.wake();
