@@ -1,6 +1,5 @@
 package dev.unpick.core;
 
-import dev.unpick.core.revocation.GossipPeers;
 import dev.unpick.core.control.ControlCodec;
 import dev.unpick.core.control.Directive;
 import dev.unpick.core.control.Lineage;
@@ -13,6 +12,7 @@ import dev.unpick.core.partition.SentPostings;
 import dev.unpick.core.recovery.Recovery;
 import dev.unpick.core.repair.Repairs;
 import dev.unpick.core.revocation.Gossip;
+import dev.unpick.core.revocation.GossipPeers;
 import dev.unpick.core.revocation.RevocationLog;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Shelf;
@@ -101,9 +101,11 @@ final class Liaison {
     return revocations.current().isBlocked(principal);
   }
 
-  void gossipWith(GossipPeers peers) { gossip.use(peers); }
+  void gossipWith(GossipPeers peers) {
+    gossip.use(peers);
+  }
 
- void hear(int peer, Frame.Gossip frame, long now) {
+  void hear(int peer, Frame.Gossip frame, long now) {
     gossip.receive(peer, frame, now);
     parts.clock().advance(revocations.lastClock());
   }
@@ -144,7 +146,7 @@ final class Liaison {
     Directive.Standing before = repairs.standing();
     Directive.Standing standing = directive.standing();
     revocations.take(directive.revocations());
- gossip.advertise();
+    gossip.advertise();
     parts.clock().advance(revocations.lastClock());
     if (revocations.version() < standing.blockVersion() || !mandate.follows(stamp.get())) {
       news = true;

@@ -1,9 +1,9 @@
 package dev.unpick.core;
 
-import dev.unpick.core.revocation.GossipPeers;
 import dev.unpick.core.coordinator.Coordinator;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.partition.Workers;
+import dev.unpick.core.revocation.GossipPeers;
 import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.ValueFormat;
 import dev.unpick.core.upgrade.Upgrade;
@@ -62,9 +62,9 @@ public interface Machine {
   default void resumed(long lineage, long now) {}
 
   /** Spares it asking every partition who is revoked. A host calls it at the start, if at all. */
- default void gossipWith(GossipPeers peers) {}
+  default void gossipWith(GossipPeers peers) {}
 
-/** Takes a command. Exactly one {@link Output.Respond} with its ticket follows, now or later. */
+  /** Takes a command. Exactly one {@link Output.Respond} with its ticket follows, now or later. */
   void submit(long ticket, Command command, long now);
 
   /** Takes what another machine, or this one, sent. Loss, repeats and any order are all safe. */

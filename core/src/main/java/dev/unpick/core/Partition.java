@@ -1,6 +1,5 @@
 package dev.unpick.core;
 
-import dev.unpick.core.revocation.GossipPeers;
 import dev.unpick.core.control.ControlCodec;
 import dev.unpick.core.control.Inquiry;
 import dev.unpick.core.control.Lineage;
@@ -26,6 +25,7 @@ import dev.unpick.core.partition.SentPostings;
 import dev.unpick.core.query.Queries;
 import dev.unpick.core.recovery.Recovery;
 import dev.unpick.core.repair.Repairs;
+import dev.unpick.core.revocation.GossipPeers;
 import dev.unpick.core.state.Backlog;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Position;
@@ -113,9 +113,13 @@ final class Partition implements Machine, Outbox.Host, Repairs.Host {
     }
   }
 
-  @Override public void gossipWith(GossipPeers peers) { liaison.gossipWith(peers); }
+  @Override
+  public void gossipWith(GossipPeers peers) {
+    liaison.gossipWith(peers);
+  }
 
-@Override public void submit(long ticket, Command command, long now) {
+  @Override
+  public void submit(long ticket, Command command, long now) {
     if (!letIn(now) && !(command instanceof Query)) {
       doorstep.hold(ticket, command, now);
     } else {

@@ -22,7 +22,7 @@ final class Upgrading implements Machine {
 
   private long lastNow;
   private long lineage;
- private @Nullable GossipPeers peers;
+  private @Nullable GossipPeers peers;
   private @Nullable Machine machine;
 
   Upgrading(Staging conversion, LongFunction<Machine> openAt) {
@@ -35,9 +35,13 @@ final class Upgrading implements Machine {
     this.lineage = lineage;
   }
 
-  @Override public void gossipWith(GossipPeers peers) { this.peers = peers; }
+  @Override
+  public void gossipWith(GossipPeers peers) {
+    this.peers = peers;
+  }
 
-@Override public void submit(long ticket, Command command, long now) {
+  @Override
+  public void submit(long ticket, Command command, long now) {
     if (machine == null) {
       waiting.put(ticket, command);
     } else {
@@ -91,7 +95,9 @@ final class Upgrading implements Machine {
       Machine opened = openAt.apply(lastNow);
       machine = opened;
       opened.resumed(lineage, lastNow);
- if (peers != null) { opened.gossipWith(peers); }
+      if (peers != null) {
+        opened.gossipWith(peers);
+      }
       waiting.forEach((ticket, command) -> opened.submit(ticket, command, lastNow));
       waiting.clear();
     } else {

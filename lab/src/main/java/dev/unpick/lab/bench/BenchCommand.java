@@ -9,7 +9,7 @@ import picocli.CommandLine.Command;
     subcommands = {
       Night.class,
       Old.class,
- Wide.class,
+      Wide.class,
       FanOut.class,
       HotRow.class,
       Chain.class,

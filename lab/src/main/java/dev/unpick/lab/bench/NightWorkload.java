@@ -1,6 +1,5 @@
 package dev.unpick.lab.bench;
 
-import java.util.function.Function;
 import dev.unpick.lab.load.Schedule;
 import dev.unpick.lab.load.Span;
 import dev.unpick.lab.tidewell.BadNight;
@@ -13,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** The bad night, among as much ordinary history as is asked for. */
@@ -34,7 +34,12 @@ public final class NightWorkload implements Workload {
   }
 
   /** For a firm that has more rows than the night knows of. The function creates them all. */
-  NightWorkload(Firm firm, BadNight night, Function<Span, Schedule> opening, long ordinaryActions, long dawnMicros) {
+  NightWorkload(
+      Firm firm,
+      BadNight night,
+      Function<Span, Schedule> opening,
+      long ordinaryActions,
+      long dawnMicros) {
     this.firm = firm;
     this.night = night;
     this.nightSpan = Span.ending(dawnMicros, BadNight.LENGTH);

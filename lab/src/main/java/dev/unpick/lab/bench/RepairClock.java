@@ -19,8 +19,8 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 
 /**
- * Revokes an agent and times what follows, as the operator's client sees it: each figure
- * includes the poll that learned of it.
+ * Revokes an agent and times what follows, as the operator's client sees it: each figure includes
+ * the poll that learned of it.
  */
 public final class RepairClock {
   private static final Duration POLL = Duration.ofMillis(20);

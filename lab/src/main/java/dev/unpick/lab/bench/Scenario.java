@@ -62,8 +62,6 @@ abstract class Scenario extends TerminalCommand {
   /** What to do between the load and the cluster's start. */
   void afterLoading(Testbed bed) throws IOException, InterruptedException {}
 
-  
-
   /** What to do between the end of the traffic and the check. */
   void afterTraffic(Trial trial, Terminal terminal) {}
 
@@ -95,8 +93,8 @@ abstract class Scenario extends TerminalCommand {
       if (options.mirror != null) {
         trial.mirrorTo(options.mirror);
       }
-      
- trial.startTraffic(options.rate, Duration.ofSeconds(options.warmUpSeconds));
+
+      trial.startTraffic(options.rate, Duration.ofSeconds(options.warmUpSeconds));
       var profiler = new Profiler(options.profiler, trial.bed());
       profiler.tell("start");
       Duration cpuBefore = trial.bed().nodesCpuTime();
@@ -119,7 +117,7 @@ abstract class Scenario extends TerminalCommand {
         figures.put("fresh_write_s", References.freshWriteSeconds(traffic, repaired, terminal));
       }
       afterTraffic(trial, terminal);
- terminal.say("Not yet checked: " + figures.timings());
+      terminal.say("Not yet checked: " + figures.timings());
       return trial.check(options.plant);
     }
   }

@@ -95,8 +95,8 @@ public final class Trial implements AutoCloseable {
   /** Starts the nodes and the clients, for traffic up to a rate. */
   public Traffic startCluster(int peakRate) {
     long start = Span.nowMicros();
- bed.start(terminal);
- figures.put("ready_s", Span.since(start).seconds());
+    bed.start(terminal);
+    figures.put("ready_s", Span.since(start).seconds());
     traffic = new Traffic(bed, workload.firm(), peakRate);
     return traffic;
   }

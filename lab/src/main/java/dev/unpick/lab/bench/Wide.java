@@ -1,8 +1,5 @@
 package dev.unpick.lab.bench;
 
-import dev.unpick.terminal.RepairText;
-import dev.unpick.model.api.Tally;
-import dev.unpick.model.api.RepairView;
 import dev.unpick.lab.load.ClientGateway;
 import dev.unpick.lab.load.Gateway;
 import dev.unpick.lab.load.LoadGenerator;
@@ -10,7 +7,10 @@ import dev.unpick.lab.load.Schedule;
 import dev.unpick.lab.load.Span;
 import dev.unpick.lab.tidewell.BadNight;
 import dev.unpick.lab.tidewell.Firm;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.api.Tally;
 import dev.unpick.terminal.CommandFailure;
+import dev.unpick.terminal.RepairText;
 import dev.unpick.terminal.Terminal;
 import java.io.IOException;
 import java.time.Duration;
@@ -23,7 +23,8 @@ import picocli.CommandLine.Command;
 /** What partitions cost when there are many, and most have nothing to do with the damage. */
 @Command(
     name = "wide",
-    description = "200 services with 1,000 partitions. One region has the night, and all have traffic.")
+    description =
+        "200 services with 1,000 partitions. One region has the night, and all have traffic.")
 final class Wide extends Scenario {
   private static final int REGIONS = 40;
   private static final int PARTITIONS = 5;
@@ -47,7 +48,10 @@ final class Wide extends Scenario {
         new NightWorkload(
             firm,
             night,
-            span -> Schedule.all(night.setUp(span), firm.setUp(span).only(task -> !damaged.contains(task.write().service()))),
+            span ->
+                Schedule.all(
+                    night.setUp(span),
+                    firm.setUp(span).only(task -> !damaged.contains(task.write().service()))),
             night.ordinaryActionsIn(Objects.requireNonNullElse(options.history, 0L)),
             options.endMicros);
     Layout layout = options.layout();
@@ -67,7 +71,10 @@ final class Wide extends Scenario {
               .mapToObj(number -> tinyRepair("stray-agent-" + number, gateway, trial, terminal))
               .sorted()
               .toList();
-      trial.figures().put("tiny_repair_s", seconds.get(TINY_REPAIRS / 2)).put("slowest_tiny_repair_s", seconds.getLast());
+      trial
+          .figures()
+          .put("tiny_repair_s", seconds.get(TINY_REPAIRS / 2))
+          .put("slowest_tiny_repair_s", seconds.getLast());
     }
   }
 
@@ -84,7 +91,8 @@ final class Wide extends Scenario {
   private double tinyRepair(String agent, Gateway gateway, Trial trial, Terminal terminal) {
     Firm firm = options.firm();
     for (int number = 0; number < TINY_ACTIONS; number++) {
-      if (gateway.perform(firm.strayNote(agent, number), "note-" + number).join() instanceof Gateway.Refused refusal) {
+      if (gateway.perform(firm.strayNote(agent, number), "note-" + number).join()
+          instanceof Gateway.Refused refusal) {
         throw new CommandFailure("A write of " + agent + " was refused: " + refusal.detail());
       }
     }

@@ -28,7 +28,15 @@ public interface Schedule {
   }
 
   default Schedule only(Predicate<Task> wanted) {
-    return (from, to, sink) -> between(from, to, (due, task) -> { if (wanted.test(task)) { sink.accept(due, task); } });
+    return (from, to, sink) ->
+        between(
+            from,
+            to,
+            (due, task) -> {
+              if (wanted.test(task)) {
+                sink.accept(due, task);
+              }
+            });
   }
 
   /** These tasks, marked as aimed at damaged rows. */

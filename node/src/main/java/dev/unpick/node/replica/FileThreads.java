@@ -18,7 +18,14 @@ final class FileThreads {
 
   /** It has no threads while it has no work. */
   static Executor pool() {
-    var pool = new ThreadPoolExecutor(COUNT, COUNT, 1, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), Thread.ofPlatform().name("replica-files-", 0).daemon().factory());
+    var pool =
+        new ThreadPoolExecutor(
+            COUNT,
+            COUNT,
+            1,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().name("replica-files-", 0).daemon().factory());
     pool.allowCoreThreadTimeOut(true);
     return pool;
   }

@@ -1,7 +1,5 @@
 package dev.unpick.node.replica;
 
-import java.util.Collections;
-import java.util.ArrayDeque;
 import dev.unpick.connectors.Connectors;
 import dev.unpick.core.Machine;
 import dev.unpick.core.partition.Workers;
@@ -27,7 +25,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -122,7 +122,7 @@ final class HostedGroups implements Groups {
             new Culprits(config.data()),
             Inbox.Rooms.ofHeap(Runtime.getRuntime().maxMemory()),
             FileThreads.pool(),
- admin::survey);
+            admin::survey);
     links.serve(Lane.COMMANDS, router);
     links.serve(Lane.MESSAGES, courier);
     links.serve(Lane.ADMIN, admin);
@@ -251,7 +251,9 @@ final class HostedGroups implements Groups {
 
   /** Only so many at a time, since each takes several threads. */
   private List<CompletableFuture<Boolean>> snapshotAll() {
-    var lanes = new ArrayDeque<>(Collections.nCopies(FileThreads.COUNT, CompletableFuture.completedFuture(true)));
+    var lanes =
+        new ArrayDeque<>(
+            Collections.nCopies(FileThreads.COUNT, CompletableFuture.completedFuture(true)));
     for (Replica replica : replicas.values()) {
       lanes.add(lanes.remove().thenComposeAsync(_ -> replica.snapshot(), WORKERS));
     }

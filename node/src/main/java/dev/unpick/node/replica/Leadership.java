@@ -147,7 +147,7 @@ final class Leadership {
               turn::claim,
               () -> driver != null && driver.isOvertime());
       machine.resumed(resumedAtMillis(), services.clock().micros());
- machine.gossipWith(services.courier().roster().join(replica.group()));
+      machine.gossipWith(services.courier().roster().join(replica.group()));
       var pacer =
           new Pacer(System.nanoTime(), Pacer.usualGapNanos(services.config().replicasPerCore()));
       driver =
@@ -307,7 +307,7 @@ final class Leadership {
     private void dropMachine(String reason) {
       inbox.close();
       serving = false;
- services.courier().roster().leave(replica.group());
+      services.courier().roster().leave(replica.group());
       turn.abandon();
       room.abandon();
       MachineDriver dropped = driver;

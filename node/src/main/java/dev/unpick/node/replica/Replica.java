@@ -1,7 +1,5 @@
 package dev.unpick.node.replica;
 
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.CountDownLatch;
 import dev.unpick.core.history.Schema;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Command;
@@ -17,7 +15,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -75,7 +74,7 @@ final class Replica implements LocalReplica, Whereabouts {
     this.services = services;
     this.locator = locator;
     folder = new ReplicaFolder(GroupsConfig.replicaFolder(services.config().data(), group));
-    
+
     inbox = new Inbox(services.inboxRooms(), slot::wake);
     stall = new Stall(slot.thread());
   }
@@ -300,7 +299,9 @@ final class Replica implements LocalReplica, Whereabouts {
     unreadable = null;
     running = replica;
     failure = null;
-    var _ = slot.start(() -> stopped || superseded ? ReplicaThreads.DONE : replica.turn()).whenComplete((_, error) -> closeSoon(replica, error));
+    var _ =
+        slot.start(() -> stopped || superseded ? ReplicaThreads.DONE : replica.turn())
+            .whenComplete((_, error) -> closeSoon(replica, error));
   }
 
   /** Recovery may wait for the group without end, and so gets a thread of its own. */

@@ -89,8 +89,9 @@ final class ReplicaThreads implements AutoCloseable {
      * Has the thread take turns until one returns {@link #DONE} or throws.
      *
      * @param turn returns the nanoseconds until the next one is due
- * @return completes on that thread, exceptionally with what the last turn threw
- */ CompletableFuture<?> start(LongSupplier turn) {
+     * @return completes on that thread, exceptionally with what the last turn threw
+     */
+    CompletableFuture<?> start(LongSupplier turn) {
       var turns = new Turns(this, turn);
       loop.running.add(turns);
       LockSupport.unpark(loop.thread);
@@ -120,17 +121,15 @@ final class ReplicaThreads implements AutoCloseable {
         long sleep = turn.getAsLong();
         if (sleep == DONE) {
           slot.loop.running.remove(this);
- end.complete(slot);
+          end.complete(slot);
         } else {
           dueNanos = System.nanoTime() + sleep;
         }
       } catch (RuntimeException | Error e) {
         slot.loop.running.remove(this);
- end.completeExceptionally(e);
+        end.completeExceptionally(e);
       }
     }
-
-    
   }
 
   private final class Loop {

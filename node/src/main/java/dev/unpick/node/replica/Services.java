@@ -1,6 +1,5 @@
 package dev.unpick.node.replica;
 
-import java.util.concurrent.Executor;
 import dev.unpick.core.Machine;
 import dev.unpick.core.Settings;
 import dev.unpick.core.partition.Workers;
@@ -9,6 +8,7 @@ import dev.unpick.model.store.Store;
 import dev.unpick.node.transport.Courier;
 import dev.unpick.replication.Replication;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
@@ -35,7 +35,7 @@ record Services(
     RepairWorkers workers,
     Culprits culprits,
     Inbox.Rooms inboxRooms,
- Executor fileThreads,
+    Executor fileThreads,
     IntFunction<CompletableFuture<Survey>> survey) {
 
   /** {@link Machine#open}, or a test's stand-in. */

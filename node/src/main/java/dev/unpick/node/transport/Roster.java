@@ -17,9 +17,9 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 
 /**
- * Finds out, once for all of a node's leaders, where each partition is led and which version of
- * the revocation log it has. That takes one question to each node, and only while a leader here
- * goes without the coordinator. Thread-safe.
+ * Finds out, once for all of a node's leaders, where each partition is led and which version of the
+ * revocation log it has. That takes one question to each node, and only while a leader here goes
+ * without the coordinator. Thread-safe.
  */
 public final class Roster {
   static final long URGENT_ROUND_NANOS = 40_000_000;
@@ -34,7 +34,8 @@ public final class Roster {
 
   private static final Codec<Map<Integer, Line>> CODEC =
       new Codec<>(
-          (out, lines) -> out.map(lines, Encoder::count, (o, line) -> o.signed(line.version).text(line.leader)),
+          (out, lines) ->
+              out.map(lines, Encoder::count, (o, line) -> o.signed(line.version).text(line.leader)),
           in -> in.map(Decoder::count, i -> new Line(i.signed(), i.text())));
 
   private final String self;
@@ -56,7 +57,11 @@ public final class Roster {
   private long urgentRoundNanos;
 
   /** The function gets another node's {@link #answer}. */
-  Roster(String self, Leaders leaders, Function<String, CompletableFuture<byte[]>> ask, LongSupplier nanos) {
+  Roster(
+      String self,
+      Leaders leaders,
+      Function<String, CompletableFuture<byte[]>> ask,
+      LongSupplier nanos) {
     this.self = self;
     this.leaders = leaders;
     this.ask = ask;
@@ -108,9 +113,12 @@ public final class Roster {
     for (var each : everybody ? nodes : nodes.stream().limit(NODES_PER_ROUND).toList()) {
       String node = each.getKey();
       if (asking.add(node)) {
-        var _ = ask.apply(node).thenApply(CODEC::decode).exceptionally(_ -> Map.of())
-            .thenAccept(lines -> take(node, round, each.getValue(), lines))
-            .whenComplete((_, _) -> asking.remove(node));
+        var _ =
+            ask.apply(node)
+                .thenApply(CODEC::decode)
+                .exceptionally(_ -> Map.of())
+                .thenAccept(lines -> take(node, round, each.getValue(), lines))
+                .whenComplete((_, _) -> asking.remove(node));
       }
     }
   }
@@ -123,7 +131,8 @@ public final class Roster {
     return byNode;
   }
 
-  private synchronized void take(String node, long round, List<Integer> expected, Map<Integer, Line> lines) {
+  private synchronized void take(
+      String node, long round, List<Integer> expected, Map<Integer, Line> lines) {
     for (int group : expected) {
       Line line = lines.getOrDefault(group, Line.UNKNOWN);
       if (line.version == NOT_LED) {
@@ -141,7 +150,10 @@ public final class Roster {
       byVersion.put(each.getValue().version, each.getKey());
     }
     holders.put(node, byVersion);
-    allHeardIn = leaders.exists(heardIn.size() + 1) ? 0 : heardIn.values().stream().min(Long::compare).orElse(0L);
+    allHeardIn =
+        leaders.exists(heardIn.size() + 1)
+            ? 0
+            : heardIn.values().stream().min(Long::compare).orElse(0L);
   }
 
   private final class Member implements GossipPeers {
@@ -156,7 +168,9 @@ public final class Roster {
     @Override
     public List<Integer> mayKnowMoreThan(long version) {
       synchronized (Roster.this) {
-        return holders.values().stream().flatMap(byVersion -> byVersion.tailMap(version, false).values().stream()).toList();
+        return holders.values().stream()
+            .flatMap(byVersion -> byVersion.tailMap(version, false).values().stream())
+            .toList();
       }
     }
 

@@ -29,7 +29,8 @@ final class Searches {
   /** If it returns true, the caller searches and then calls {@link #end}. */
   synchronized boolean begin(int group) {
     Pause pause = pauses.get(group);
-    return (pause == null || nanos.getAsLong() - pause.sinceNanos >= pause.nanos) && open.add(group);
+    return (pause == null || nanos.getAsLong() - pause.sinceNanos >= pause.nanos)
+        && open.add(group);
   }
 
   synchronized void end(int group, boolean found) {

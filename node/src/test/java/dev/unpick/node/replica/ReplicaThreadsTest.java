@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -31,14 +30,15 @@ class ReplicaThreadsTest {
       ReplicaThreads.Slot sleeper = threads.assign(true);
       var turns = new AtomicInteger();
       var asleep = new Semaphore(0);
-      var ended = sleeper.start(
-                  () -> {
-                    asleep.release();
-                    return turns.incrementAndGet() == 2
-                        ? ReplicaThreads.DONE
-                        : TimeUnit.DAYS.toNanos(1);
-                  });
-      
+      var ended =
+          sleeper.start(
+              () -> {
+                asleep.release();
+                return turns.incrementAndGet() == 2
+                    ? ReplicaThreads.DONE
+                    : TimeUnit.DAYS.toNanos(1);
+              });
+
       asleep.acquireUninterruptibly();
 
       var failure = new StackOverflowError();
@@ -46,7 +46,13 @@ class ReplicaThreadsTest {
               () ->
                   threads
                       .assign(false)
-                      .start(() -> { throw failure; }).join()).cause().isSameAs(failure);
+                      .start(
+                          () -> {
+                            throw failure;
+                          })
+                      .join())
+          .cause()
+          .isSameAs(failure);
       assertThat(turns).hasValue(1);
 
       sleeper.wake();

@@ -39,7 +39,7 @@ final class Segment implements Closeable {
   // machine shares. So small appends go into zeros that were written ahead of them.
   private static final int SMALL_APPEND_BYTES = 64 << 10;
   private static final int ZEROS_AHEAD_BYTES = 1 << 20;
- private static final int LEAST_ZEROS_BYTES = 16 << 10;
+  private static final int LEAST_ZEROS_BYTES = 16 << 10;
 
   /** The JDK keeps a direct buffer as large as a thread's largest write. */
   private static final int SLICE_BYTES = 1 << 20;
@@ -150,7 +150,9 @@ final class Segment implements Closeable {
   }
 
   /** Whether it is a quarter full, of records that are small enough to gain from zeros ahead. */
-synchronized boolean isFillingSlowly(long fullBytes) { return bytes() > Math.max(fullBytes, ZEROS_AHEAD_BYTES) / 4 && bytes() / count < SMALL_APPEND_BYTES / 2;
+  synchronized boolean isFillingSlowly(long fullBytes) {
+    return bytes() > Math.max(fullBytes, ZEROS_AHEAD_BYTES) / 4
+        && bytes() / count < SMALL_APPEND_BYTES / 2;
   }
 
   /** Returns once the records are on disk. */

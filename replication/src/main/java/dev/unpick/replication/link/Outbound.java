@@ -62,7 +62,7 @@ final class Outbound {
     String refusal;
     synchronized (this) {
       refusal = pending.size() < MAX_PENDING ? refusal() : "too many requests await an answer";
- if (refusal == null) {
+      if (refusal == null) {
         pending.put(id, new Pending(reply, deadlineNanos));
         write(frame);
         return;

@@ -232,9 +232,11 @@ final class Consensus {
     }
   }
 
-  boolean hasSaidAnything() { return !said.isEmpty(); }
+  boolean hasSaidAnything() {
+    return !said.isEmpty();
+  }
 
-@Nullable Said nextSaid() {
+  @Nullable Said nextSaid() {
     return said.poll();
   }
 

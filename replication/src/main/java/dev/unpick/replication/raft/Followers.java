@@ -173,7 +173,8 @@ final class Followers {
         if (follower.ticksSinceSent >= HEARTBEAT_TICKS) {
           beatInSleep(follower);
         }
- } else if (follower.stalled || follower.ticksSinceSent >= HEARTBEAT_TICKS
+      } else if (follower.stalled
+          || follower.ticksSinceSent >= HEARTBEAT_TICKS
           || (isQuiet && follower.toldCommitIndex < consensus.state().commitIndex())) {
         beat(follower);
       }
@@ -349,7 +350,9 @@ final class Followers {
 
   private boolean hasNothingToLearn(Follower follower) {
     long last = consensus.last().index();
-    return !follower.stalled && follower.toldCommitIndex == last && matchIndex(follower.name) == last;
+    return !follower.stalled
+        && follower.toldCommitIndex == last
+        && matchIndex(follower.name) == last;
   }
 
   /**
@@ -365,7 +368,9 @@ final class Followers {
         answer -> {
           if (answer instanceof Message.Refusal) {
             lock.sleepOn();
-          } else if (answer instanceof Message.Appended appended && isCurrent() && progress(follower.name) != null) {
+          } else if (answer instanceof Message.Appended appended
+              && isCurrent()
+              && progress(follower.name) != null) {
             if (appended.matched() && wasInStep) {
               follower.ticksSinceHeard = 0;
               lock.sleepOn();

@@ -38,7 +38,7 @@ final class GroupLock {
   private final Object tasks = new Object();
   private List<Runnable> effects = new ArrayList<>();
   private int runningTasks;
- private boolean asleep;
+  private boolean asleep;
   private volatile boolean stopped;
 
   GroupLock(
@@ -59,8 +59,10 @@ final class GroupLock {
       }
       try {
         asleep = false;
- step.run();
- if (!asleep) { afterEach.run(); }
+        step.run();
+        if (!asleep) {
+          afterEach.run();
+        }
       } catch (IOException | RuntimeException | Error e) {
         // The step is half done, so nothing that it has said may leave.
         stopped = true;
@@ -80,9 +82,11 @@ final class GroupLock {
   }
 
   /** Inside a step that has changed nothing but timers: nothing follows up on it. */
- void sleepOn() { asleep = true; }
+  void sleepOn() {
+    asleep = true;
+  }
 
- /** Inside a step: runs this on the same thread, once the step is over. */
+  /** Inside a step: runs this on the same thread, once the step is over. */
   void then(Runnable effect) {
     effects.add(effect);
   }

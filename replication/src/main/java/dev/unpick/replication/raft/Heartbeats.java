@@ -38,7 +38,9 @@ final class Heartbeats implements Cork.Flushable {
       return;
     }
     synchronized (this) {
-      byPeer.computeIfAbsent(peer, _ -> new ArrayList<>()).add(new Waiting(new Wire.Addressed(group, request), answer));
+      byPeer
+          .computeIfAbsent(peer, _ -> new ArrayList<>())
+          .add(new Waiting(new Wire.Addressed(group, request), answer));
     }
     if (!Cork.holds(this)) {
       flush();
@@ -57,7 +59,9 @@ final class Heartbeats implements Cork.Flushable {
 
   /** Hands a request, or each in a bundle, to its group. No group keeps the others waiting. */
   static void receive(
-      Wire.Addressed request, Consumer<Message> respond, BiConsumer<Wire.Addressed, Consumer<Message>> groups) {
+      Wire.Addressed request,
+      Consumer<Message> respond,
+      BiConsumer<Wire.Addressed, Consumer<Message>> groups) {
     if (!(request.message() instanceof Message.Bundle(List<Wire.Addressed> all))) {
       groups.accept(request, respond);
       return;
@@ -78,7 +82,12 @@ final class Heartbeats implements Cork.Flushable {
         new Message.Bundle(all.stream().map(Waiting::request).toList()),
         answer -> {
           for (int i = 0; i < all.size(); i++) {
-            all.get(i).answer.accept(answer instanceof Message.Bundle bundle ? bundle.messages().get(i).message() : answer);
+            all.get(i)
+                .answer
+                .accept(
+                    answer instanceof Message.Bundle bundle
+                        ? bundle.messages().get(i).message()
+                        : answer);
           }
         });
   }

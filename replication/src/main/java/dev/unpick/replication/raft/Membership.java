@@ -105,9 +105,11 @@ final class Membership {
     }
   }
 
-  boolean isIdle() { return order == null; }
+  boolean isIdle() {
+    return order == null;
+  }
 
-void tick() {
+  void tick() {
     roundTicks++;
     if (order != null && !passedOn && handoverTicks >= 0 && ++handoverTicks > MAX_HANDOVER_TICKS) {
       finish("No other replica took over from the leader");

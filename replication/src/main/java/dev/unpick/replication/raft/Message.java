@@ -9,9 +9,10 @@ import java.util.Map;
 /** What replicas say to each other. Each request has one response, or a {@link Refusal}. */
 @SuppressWarnings("ArrayRecordComponent")
 sealed interface Message {
- /** Without the {@link InLineage} around it. */
- default Message unsealed() { return this instanceof InLineage sealed ? sealed.request() : this; }
-
+  /** Without the {@link InLineage} around it. */
+  default Message unsealed() {
+    return this instanceof InLineage sealed ? sealed.request() : this;
+  }
 
   /**
    * Entries from the leader, or none.
@@ -32,8 +33,9 @@ sealed interface Message {
   record Appended(long term, boolean matched, long index) implements Message {}
 
   /**
-   * From a leader that has nothing to send, or whose follower has long been silent.
-   * The answer is an {@link Appended}, which matches if the follower's log ends at the index too, synced and committed.
+   * From a leader that has nothing to send, or whose follower has long been silent. The answer is
+   * an {@link Appended}, which matches if the follower's log ends at the index too, synced and
+   * committed.
    */
   record Heartbeat(long term, long index) implements Message {}
 

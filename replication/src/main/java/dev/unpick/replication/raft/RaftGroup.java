@@ -63,7 +63,7 @@ final class RaftGroup implements ReplicatedLog {
   private final Pedigree pedigree;
   private final DiskProver prover;
   private final Leading leading;
- private final Sleep sleep;
+  private final Sleep sleep;
   private boolean mayBlock;
   private volatile LogStatus status;
 
@@ -95,7 +95,7 @@ final class RaftGroup implements ReplicatedLog {
     handover = new Handover(host.self(), lock, consensus, elections);
     membership = new Membership(host.self(), lock, consensus, handover);
     sleep = new Sleep(lock, consensus, writes, gate, elections, handover, membership);
- var fetch = new SnapshotFetch(name, listener, found.snapshots(), directory.resolve("fetching"));
+    var fetch = new SnapshotFetch(name, listener, found.snapshots(), directory.resolve("fetching"));
     snapshotter =
         new Snapshotter(
             name, host, lock, consensus, writes, applier, found.snapshots(), fetch, listener);
@@ -157,7 +157,7 @@ final class RaftGroup implements ReplicatedLog {
     lock.step(
         () -> {
           boolean wasAsleep = sleep.isAsleep();
- prover.tick();
+          prover.tick();
           elections.tick();
           snapshotter.tick();
           writes.tick();
@@ -165,7 +165,9 @@ final class RaftGroup implements ReplicatedLog {
           leading.tick();
           handover.tick();
           membership.tick();
- if (wasAsleep && sleep.isAsleep()) { lock.sleepOn(); }
+          if (wasAsleep && sleep.isAsleep()) {
+            lock.sleepOn();
+          }
         });
   }
 
@@ -186,7 +188,7 @@ final class RaftGroup implements ReplicatedLog {
           switch (request) {
             case Message.Append append -> whenDurable(response, append(peer, append));
             case Message.Heartbeat beat -> answerHeartbeat(peer, beat, response);
- case Message.AskVote ask -> whenDurable(response, elections.vote(peer, ask));
+            case Message.AskVote ask -> whenDurable(response, elections.vote(peer, ask));
             case Message.AskStatus ask -> answerStatus(peer, ask, response);
             case Message.ReadFile read -> snapshotter.serve(read, response::complete);
             case Message.ChangeMembers(List<String> wanted) ->
@@ -402,7 +404,8 @@ final class RaftGroup implements ReplicatedLog {
     return answer;
   }
 
-  private void answerHeartbeat(String peer, Message.Heartbeat beat, Promises.Owed<Message> response) {
+  private void answerHeartbeat(
+      String peer, Message.Heartbeat beat, Promises.Owed<Message> response) {
     Message answer = sleep.hear(peer, beat);
     lock.then(() -> response.complete(answer));
   }

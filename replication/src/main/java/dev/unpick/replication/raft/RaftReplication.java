@@ -128,10 +128,13 @@ public final class RaftReplication implements Replication {
   }
 
   private void handle(String peer, byte[] bytes, Consumer<byte[]> respond) {
-    Heartbeats.receive(Wire.decode(bytes), response -> respond.accept(Wire.encode("", response)), (request, answer) -> deliver(peer, request, answer));
- }
+    Heartbeats.receive(
+        Wire.decode(bytes),
+        response -> respond.accept(Wire.encode("", response)),
+        (request, answer) -> deliver(peer, request, answer));
+  }
 
- private void deliver(String peer, Wire.Addressed request, Consumer<Message> answer) {
+  private void deliver(String peer, Wire.Addressed request, Consumer<Message> answer) {
     RaftGroup group = groups.get(request.group());
     if (group == null && !mayHold.test(request.group())) {
       answer.accept(new Message.Absent(hasRun.test(request.group())));
@@ -144,7 +147,7 @@ public final class RaftReplication implements Replication {
 
   private final class ThisProcess implements Host {
     private final Heartbeats heartbeats = new Heartbeats(this::send);
- private final LargeAppends largeAppends = new LargeAppends();
+    private final LargeAppends largeAppends = new LargeAppends();
     private final EntryCache entryCache = EntryCache.ofHeap(() -> groups.size());
 
     @Override
@@ -168,9 +171,12 @@ public final class RaftReplication implements Replication {
     }
 
     @Override
-    public void request(String peer, String group, Message request, Consumer<Message> answer) { heartbeats.request(peer, group, request, answer); }
+    public void request(String peer, String group, Message request, Consumer<Message> answer) {
+      heartbeats.request(peer, group, request, answer);
+    }
 
- private void send(String peer, String group, Message request, Consumer<Message> answer) { Lane lane = request instanceof Message.ReadFile ? Lane.SNAPSHOTS : Lane.RAFT;
+    private void send(String peer, String group, Message request, Consumer<Message> answer) {
+      Lane lane = request instanceof Message.ReadFile ? Lane.SNAPSHOTS : Lane.RAFT;
       Duration timeout =
           switch (request.unsealed()) {
             case Message.AskVote _ -> VOTE_LIFETIME;

@@ -5,7 +5,14 @@ package dev.unpick.replication.raft;
  * Heartbeats}, without a call into MicroRaft or any follow-up. Nobody agrees on that, and nothing
  * is remembered, so there is no wake-up to miss. Only under the group's lock.
  */
-record Sleep(GroupLock lock, Consensus consensus, WriteQueue writes, DiskGate gate, Elections elections, Handover handover, Membership membership) {
+record Sleep(
+    GroupLock lock,
+    Consensus consensus,
+    WriteQueue writes,
+    DiskGate gate,
+    Elections elections,
+    Handover handover,
+    Membership membership) {
   boolean isAsleep() {
     return consensus.leader() != null
         && writes.isIdle()
@@ -18,7 +25,11 @@ record Sleep(GroupLock lock, Consensus consensus, WriteQueue writes, DiskGate ga
 
   Message hear(String peer, Message.Heartbeat beat) {
     long last = consensus.last().index();
-    boolean inStep = isAsleep() && peer.equals(consensus.leader()) && beat.term() == consensus.term() && beat.index() == last;
+    boolean inStep =
+        isAsleep()
+            && peer.equals(consensus.leader())
+            && beat.term() == consensus.term()
+            && beat.index() == last;
     if (inStep) {
       elections.reassure();
       lock.sleepOn();

@@ -1,7 +1,5 @@
 package dev.unpick.replication.raft;
 
-import dev.unpick.replication.raft.Message.Bundle;
-import dev.unpick.replication.raft.Message.Heartbeat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.unpick.replication.LogStatus;
@@ -12,10 +10,12 @@ import dev.unpick.replication.raft.Message.Append;
 import dev.unpick.replication.raft.Message.Appended;
 import dev.unpick.replication.raft.Message.AskStatus;
 import dev.unpick.replication.raft.Message.AskVote;
+import dev.unpick.replication.raft.Message.Bundle;
 import dev.unpick.replication.raft.Message.ChangeMembers;
 import dev.unpick.replication.raft.Message.CheckSnapshot;
 import dev.unpick.replication.raft.Message.Chunk;
 import dev.unpick.replication.raft.Message.Done;
+import dev.unpick.replication.raft.Message.Heartbeat;
 import dev.unpick.replication.raft.Message.InLineage;
 import dev.unpick.replication.raft.Message.ReadFile;
 import dev.unpick.replication.raft.Message.Refusal;
@@ -47,8 +47,7 @@ final class Wire {
   private Wire() {}
 
   static byte[] encode(String group, Message message) {
-    ByteBuffer out =
-        text(ByteBuffer.allocate(mostBytes(group, message)), group);
+    ByteBuffer out = text(ByteBuffer.allocate(mostBytes(group, message)), group);
     write(out, message);
     // A few spare bytes cost less than a copy of an entry.
     return out.remaining() <= FIXED_BYTES
@@ -61,8 +60,11 @@ final class Wire {
       case InLineage(long lineage, Message request) ->
           write(out.put((byte) 13).putLong(lineage), request);
       case Heartbeat(long term, long index) -> out.put((byte) 16).putLong(term).putLong(index);
- case Bundle(List<Addressed> messages) -> { out.put((byte) 17).putInt(messages.size()); messages.forEach(each -> write(text(out, each.group), each.message)); }
- case Superseded(long lineage) -> out.put((byte) 14).putLong(lineage);
+      case Bundle(List<Addressed> messages) -> {
+        out.put((byte) 17).putInt(messages.size());
+        messages.forEach(each -> write(text(out, each.group), each.message));
+      }
+      case Superseded(long lineage) -> out.put((byte) 14).putLong(lineage);
       case Absent(boolean hasRun) -> flag(out.put((byte) 15), hasRun);
       case Append append -> {
         position(out.put((byte) 0).putLong(append.term()), append.previous());
@@ -100,9 +102,11 @@ final class Wire {
   }
 
   static Addressed decode(byte[] bytes) {
-    return addressed(ByteBuffer.wrap(bytes)); }
+    return addressed(ByteBuffer.wrap(bytes));
+  }
 
- private static Addressed addressed(ByteBuffer in) { return new Addressed(text(in), read(in));
+  private static Addressed addressed(ByteBuffer in) {
+    return new Addressed(text(in), read(in));
   }
 
   private static Message read(ByteBuffer in) {
@@ -124,15 +128,17 @@ final class Wire {
       case 13 -> new InLineage(in.getLong(), read(in));
       case 14 -> new Superseded(in.getLong());
       case 15 -> new Absent(flag(in));
- case 16 -> new Heartbeat(in.getLong(), in.getLong());
- case 17 -> new Bundle(Stream.generate(() -> addressed(in)).limit(in.getInt()).toList());
+      case 16 -> new Heartbeat(in.getLong(), in.getLong());
+      case 17 -> new Bundle(Stream.generate(() -> addressed(in)).limit(in.getInt()).toList());
       default -> throw new IllegalArgumentException("No message has the tag " + tag);
     };
   }
 
-  private static int mostBytes(String group, Message message) { return 2 + group.length() + FIXED_BYTES + varyingBytes(message); }
+  private static int mostBytes(String group, Message message) {
+    return 2 + group.length() + FIXED_BYTES + varyingBytes(message);
+  }
 
- private static int varyingBytes(Message message) {
+  private static int varyingBytes(Message message) {
     return switch (message) {
       case Append append -> {
         int bytes = 0;
@@ -142,8 +148,9 @@ final class Wire {
         yield bytes;
       }
       case InLineage(_, Message request) -> 1 + Long.BYTES + varyingBytes(request);
-      case Bundle bundle -> bundle.messages().stream().mapToInt(each -> mostBytes(each.group, each.message)).sum();
- case Chunk chunk -> chunk.bytes().length;
+      case Bundle bundle ->
+          bundle.messages().stream().mapToInt(each -> mostBytes(each.group, each.message)).sum();
+      case Chunk chunk -> chunk.bytes().length;
 
       case Status(LogStatus status, _, Map<String, Long> serials, List<Reign> reigns) ->
           TEXT_BYTES * (3 + status.members().size() + status.waitingFor().size())

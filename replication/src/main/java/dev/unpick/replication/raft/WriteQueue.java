@@ -96,9 +96,11 @@ final class WriteQueue {
     return cachedBytes > host.entryCache().share() / 2;
   }
 
-  boolean isIdle() { return open == null && running == null; }
+  boolean isIdle() {
+    return open == null && running == null;
+  }
 
-/** Whether the disk has been at one batch for seconds. */
+  /** Whether the disk has been at one batch for seconds. */
   boolean isHung() {
     return running != null && running.ticksRunning >= HUNG_TICKS;
   }

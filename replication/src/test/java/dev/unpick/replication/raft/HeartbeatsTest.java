@@ -22,25 +22,37 @@ class HeartbeatsTest {
         new Heartbeats(
             (peer, group, request, answer) -> {
               requests.add(peer);
-              Heartbeats.receive(Wire.decode(Wire.encode(group, request)), response -> answer.accept(Wire.decode(Wire.encode("", response)).message()), HeartbeatsTest::answer);
+              Heartbeats.receive(
+                  Wire.decode(Wire.encode(group, request)),
+                  response -> answer.accept(Wire.decode(Wire.encode("", response)).message()),
+                  HeartbeatsTest::answer);
             });
 
     Cork.around(
         () -> {
           for (int number = 0; number < GROUPS; number++) {
             int group = number;
-            heartbeats.request("peer-" + group % 2, "group-" + group, new Message.InLineage(5, new Message.Heartbeat(1, group)), answer -> answers.put(group, answer));
+            heartbeats.request(
+                "peer-" + group % 2,
+                "group-" + group,
+                new Message.InLineage(5, new Message.Heartbeat(1, group)),
+                answer -> answers.put(group, answer));
           }
         });
 
     assertThat(requests).containsExactly("peer-0", "peer-1");
     assertThat(answers.remove(HUNG)).isInstanceOf(Message.Refusal.class);
-    assertThat(answers).hasSize(GROUPS - 1).allSatisfy((group, answer) -> assertThat(answer).isEqualTo(new Message.Appended(1, true, group)));
+    assertThat(answers)
+        .hasSize(GROUPS - 1)
+        .allSatisfy(
+            (group, answer) -> assertThat(answer).isEqualTo(new Message.Appended(1, true, group)));
   }
 
   private static void answer(Wire.Addressed request, Consumer<Message> respond) {
     if (!request.group().equals("group-" + HUNG)) {
-      respond.accept(new Message.Appended(1, true, ((Message.Heartbeat) request.message().unsealed()).index()));
+      respond.accept(
+          new Message.Appended(
+              1, true, ((Message.Heartbeat) request.message().unsealed()).index()));
     }
   }
 }

@@ -35,11 +35,10 @@ final class SimulatedNetwork {
   final Set<RaftGroup> frozen = new HashSet<>();
   final Set<String> knowThatItHasRun = new HashSet<>();
 
-  
-/** How many requests of each kind have left. */
-final Map<Class<?>, Integer> sent = new HashMap<>();
+  /** How many requests of each kind have left. */
+  final Map<Class<?>, Integer> sent = new HashMap<>();
 
-boolean sharesSyncs;
+  boolean sharesSyncs;
   int lossPercent;
   int delayMillis = 2;
 
@@ -94,8 +93,9 @@ boolean sharesSyncs;
     var appends = new LargeAppends();
     largeAppends.put(self, appends);
     return new Host() {
-      private final Heartbeats heartbeats = new Heartbeats((peer, _, request, answer) -> send(peer, request, answer));
- private final GroupCommit groupCommit = new GroupCommit(sharedLog, this::execute);
+      private final Heartbeats heartbeats =
+          new Heartbeats((peer, _, request, answer) -> send(peer, request, answer));
+      private final GroupCommit groupCommit = new GroupCommit(sharedLog, this::execute);
 
       @Override
       public EntryCache entryCache() {
@@ -118,10 +118,13 @@ boolean sharesSyncs;
       }
 
       @Override
-      public void request(String peer, String group, Message request, Consumer<Message> answer) { heartbeats.request(peer, group, request, answer); }
+      public void request(String peer, String group, Message request, Consumer<Message> answer) {
+        heartbeats.request(peer, group, request, answer);
+      }
 
- private void send(String peer, Message request, Consumer<Message> answer) { sent.merge(request.unsealed().getClass(), 1, Integer::sum);
- var once = new CompletableFuture<Message>();
+      private void send(String peer, Message request, Consumer<Message> answer) {
+        sent.merge(request.unsealed().getClass(), 1, Integer::sum);
+        var once = new CompletableFuture<Message>();
         var _ = once.thenAccept(answer);
         if (request instanceof Message.ReadFile) {
           // A fetch blocks its thread, and there is only one.
@@ -210,7 +213,10 @@ boolean sharesSyncs;
               ? new Message.Refusal("down")
               : new Message.Absent(knowThatItHasRun.contains(to)));
     } else {
-      Heartbeats.receive(new Wire.Addressed("test", copy(limited(request, to))), respond, (each, answer) -> group.handle(from, each.message(), answer));
+      Heartbeats.receive(
+          new Wire.Addressed("test", copy(limited(request, to))),
+          respond,
+          (each, answer) -> group.handle(from, each.message(), answer));
     }
   }
 

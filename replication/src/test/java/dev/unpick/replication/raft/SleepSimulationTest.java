@@ -13,7 +13,13 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Faults that strike a group while it sleeps. */
 class SleepSimulationTest extends SimulatedGroup {
-  enum Fault { KILL, POWER_CUT, CUT_OFF, PAUSE, WIPE }
+  enum Fault {
+    KILL,
+    POWER_CUT,
+    CUT_OFF,
+    PAUSE,
+    WIPE
+  }
 
   @Test
   void anIdleGroupSendsOnlyItsShareOfItsNodesHeartbeats() throws IOException {
@@ -86,7 +92,9 @@ class SleepSimulationTest extends SimulatedGroup {
       write(network.random.nextInt(2));
       network.runFor(network.random.nextInt(1000));
       network.lossPercent = network.random.nextInt(20);
-      strike(Fault.values()[network.random.nextInt(Fault.values().length)], network.random.nextBoolean() ? leader().name : follower());
+      strike(
+          Fault.values()[network.random.nextInt(Fault.values().length)],
+          network.random.nextBoolean() ? leader().name : follower());
       network.runFor(network.random.nextInt(5000));
       heal();
       cluster.leaders().forEach(Replica::confirm);
@@ -99,8 +107,11 @@ class SleepSimulationTest extends SimulatedGroup {
     network.runFor(5000);
     network.sent.clear();
     network.runFor(2000);
-    assertThat(network.sent).hasSize(1).containsEntry(Message.Bundle.class, 10 * (placed.size() - 1));
-    assertThat(cluster.replicas.keySet()).allMatch(name -> leader().name.equals(status(name).leader()));
+    assertThat(network.sent)
+        .hasSize(1)
+        .containsEntry(Message.Bundle.class, 10 * (placed.size() - 1));
+    assertThat(cluster.replicas.keySet())
+        .allMatch(name -> leader().name.equals(status(name).leader()));
   }
 
   private void strike(Fault fault, String name) throws IOException {
@@ -108,7 +119,9 @@ class SleepSimulationTest extends SimulatedGroup {
       case KILL -> cluster.kill(name);
       case POWER_CUT -> cluster.cutPower(name);
       case WIPE -> wipe(name);
-      case CUT_OFF -> placed.forEach(peer -> network.cut.addAll(List.of(List.of(name, peer), List.of(peer, name))));
+      case CUT_OFF ->
+          placed.forEach(
+              peer -> network.cut.addAll(List.of(List.of(name, peer), List.of(peer, name))));
       case PAUSE -> {
         network.frozen.add(cluster.replicas.get(name).log);
         strike(Fault.CUT_OFF, name);

@@ -1,17 +1,14 @@
 package dev.unpick.storage.file;
 
-import java.util.concurrent.SynchronousQueue;
-import java.util.concurrent.Executor;
-import java.util.ArrayDeque;
-import java.util.Queue;
-import java.util.HashSet;
-import java.util.Set;
 import dev.unpick.storage.error.StoreException;
-import java.util.List;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
@@ -28,10 +25,14 @@ public final class Background implements AutoCloseable {
 
   /** All stores share them. A task may wait for one of another lane, so only lanes have limits. */
   private static final Executor THREADS =
-      new ThreadPoolExecutor(0, Integer.MAX_VALUE, IDLE_SECONDS, TimeUnit.SECONDS, new SynchronousQueue<>(),
+      new ThreadPoolExecutor(
+          0,
+          Integer.MAX_VALUE,
+          IDLE_SECONDS,
+          TimeUnit.SECONDS,
+          new SynchronousQueue<>(),
           Thread.ofPlatform().name(IDLE_NAME).daemon().factory());
 
-  
   private final AtomicReference<@Nullable StoreException> failure = new AtomicReference<>();
 
   // These and the lanes are guarded by this object's lock.
