@@ -4,7 +4,7 @@ import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
-/** The bounded waits of a planned stop. */
+/** Bounded waits, such as those of a planned stop. */
 final class Waiting {
   private static final long POLL_NANOS = 2_000_000;
 

@@ -62,6 +62,24 @@ class LinksTest {
   }
 
   @Test
+  void requestsThatAwaitAnAnswerHaveALimit() throws IOException {
+    try (var _ = echo(null);
+        Links client = client("secret", null)) {
+      var oneTooMany = new CompletableFuture<CompletableFuture<byte[]>>();
+      // On the event loop, so that no answer is read meanwhile.
+      client.schedule(
+          0,
+          () -> {
+            for (int i = 0; i < Outbound.MAX_PENDING; i++) {
+              var _ = ask(client, "server", HELLO);
+            }
+            oneTooMany.complete(ask(client, "server", HELLO));
+          });
+      assertThatThrownBy(oneTooMany.join()::join).hasMessageContaining("too many requests");
+    }
+  }
+
+  @Test
   void aWrongSecretOrNameReachesNoService() throws IOException {
     try (var _ = echo(null);
         Links guesser = client("guess", null);
