@@ -46,7 +46,7 @@ public final class DiskStore implements Store, AutoCloseable {
 
   private final StoreFolder folder;
   private final boolean readOnly;
-  private final long slackBytes;
+  private long slackBytes;
   private final Path workspace;
   private final Background background = new Background();
   private final Background.Lane checkpointing = background.lane("checkpoint", 1);
@@ -65,8 +65,7 @@ public final class DiskStore implements Store, AutoCloseable {
     this.folder = folder;
     this.workspace = workspace;
     this.readOnly = readOnly;
-    slackBytes =
-        Math.min(SLACK_BYTES, options.values().cacheBytes() + options.history().bufferBytes());
+    slackBytes = slackOf(options);
     Path historyFolder = Folders.create(workspace.resolve("history"));
     Path valuesFolder = Folders.create(workspace.resolve("values"));
     Path latest = folder.latestCheckpoint();
@@ -204,6 +203,18 @@ public final class DiskStore implements Store, AutoCloseable {
               checkpointPermits.release();
             });
     return result;
+  }
+
+  /** Gives it more memory, or less. Its block cache stays the one that it was opened with. */
+  public void resize(StoreOptions options) {
+    requireWritable();
+    slackBytes = slackOf(options);
+    values.resize(options.values());
+    history.resize(options.history());
+  }
+
+  private static long slackOf(StoreOptions options) {
+    return Math.min(SLACK_BYTES, options.values().cacheBytes() + options.history().bufferBytes());
   }
 
   /** Waits until the history is in files and those are merged, as after a bulk load. */

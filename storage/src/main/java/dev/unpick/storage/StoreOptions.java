@@ -1,7 +1,9 @@
 package dev.unpick.storage;
 
 import dev.unpick.storage.history.History;
+import dev.unpick.storage.values.BlockCache;
 import dev.unpick.storage.values.Values;
+import org.jspecify.annotations.Nullable;
 
 /** How much memory one store may use. Three quarters of it is on the heap. */
 public record StoreOptions(Values.Budget values, History.Budget history) {
@@ -12,13 +14,18 @@ public record StoreOptions(Values.Budget values, History.Budget history) {
 
   /** Shares out one total. A store takes it only as it fills. */
   public static StoreOptions ofMemory(long bytes) {
+    return ofMemory(bytes, null);
+  }
+
+  /** The same, with its eighth for blocks taken from a cache that it shares. */
+  public static StoreOptions ofMemory(long bytes, @Nullable BlockCache blocks) {
     if (bytes < MIN_BYTES || bytes > MAX_BYTES) {
       throw new IllegalArgumentException(
           "A store needs between 1 MiB and 8 GiB of memory, not " + bytes + " bytes");
     }
     long percent = bytes / 100;
     return new StoreOptions(
-        new Values.Budget(27 * percent, 3 * percent, 25 * percent),
+        new Values.Budget(27 * percent, 3 * percent, 25 * percent, blocks),
         new History.Budget(18 * percent, 19 * percent, 8 * percent));
   }
 }

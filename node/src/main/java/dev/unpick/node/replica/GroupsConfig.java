@@ -41,7 +41,7 @@ public record GroupsConfig(
   public static final String CORES_PROPERTY = "unpick.cores";
 
   private static final long MIN_STORE_BYTES = 2 << 20;
-  private static final long MAX_STORE_BYTES = 512 << 20;
+  static final long MAX_STORE_BYTES = 512 << 20;
   private static final long SNAPSHOT_BYTES = 128 << 20;
 
   /** What a kept entry takes of the heap, without its data. */
@@ -49,7 +49,10 @@ public record GroupsConfig(
 
   private static final long MIN_SNAPSHOT_ENTRIES = 1024;
 
-  /** The usual set-up, in which this node's stores share a third of the heap. */
+  /**
+   * The usual set-up, in which this node's stores share a third of the heap. If they are many, half
+   * of that is in {@link NodeMemory}.
+   */
   public static GroupsConfig of(
       LinkConfig links,
       Path data,
@@ -58,7 +61,7 @@ public record GroupsConfig(
       Settings settings,
       Map<String, ConnectorConfig> connectors) {
     int replicas = Math.max(1, placement.groupsOn(links.self()).size());
-    long share = Runtime.getRuntime().maxMemory() / 3 / replicas;
+    long share = Runtime.getRuntime().maxMemory() / (replicas > MemoryPool.FEW ? 6 : 3) / replicas;
     return new GroupsConfig(
         links,
         data,

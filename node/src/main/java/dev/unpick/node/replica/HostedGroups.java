@@ -122,6 +122,7 @@ final class HostedGroups implements Groups {
             new Culprits(config.data()),
             Inbox.Rooms.ofHeap(Runtime.getRuntime().maxMemory()),
             FileThreads.pool(),
+            NodeMemory.of(config),
             admin::survey);
     links.serve(Lane.COMMANDS, router);
     links.serve(Lane.MESSAGES, courier);
@@ -139,6 +140,7 @@ final class HostedGroups implements Groups {
     started = true;
     Thread.ofPlatform().daemon().name("warm-up").start(this::warmUp);
     Chores.repeat(upkeep, Duration.ZERO, Duration.ofSeconds(1), this::keepUp);
+    Chores.repeat(upkeep, NodeMemory.ROUND, NodeMemory.ROUND, services.memory()::rebalance);
     scheduleScrub(config.scrubPeriod());
     // The links come up meanwhile. Until a clock is heard, revocations ask about recent work.
     for (int millis = 100; millis < 3000; millis += 100) {

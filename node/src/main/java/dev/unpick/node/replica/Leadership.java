@@ -115,6 +115,7 @@ final class Leadership {
     private final long beganNanos = System.nanoTime();
     private final LargeEntries.Turn turn = services.largeEntries().new Turn();
     private final HeapRoom.Share room = services.workers().newShare();
+    private final MemoryPool.Loan loan = services.memory().leaders().open(() -> {});
     private @Nullable MachineDriver driver;
     private @Nullable String successor;
     private long leaveAtNanos;
@@ -143,7 +144,10 @@ final class Leadership {
               services
                   .workers()
                   .forMachine(
-                      replica.group(), room, () -> replica.post(() -> resume(this::jobFinished))),
+                      replica.group(),
+                      room,
+                      loan,
+                      () -> replica.post(() -> resume(this::jobFinished))),
               turn::claim,
               () -> driver != null && driver.isOvertime());
       machine.resumed(resumedAtMillis(), services.clock().micros());
@@ -230,7 +234,7 @@ final class Leadership {
 
     @Override
     public long memory() {
-      return services.workers().memoryPerLeader();
+      return services.workers().memoryPerLeader() + loan.bytes();
     }
 
     @Override
@@ -310,6 +314,7 @@ final class Leadership {
       services.courier().roster().leave(replica.group());
       turn.abandon();
       room.abandon();
+      loan.close();
       MachineDriver dropped = driver;
       driver = null;
       if (dropped != null) {

@@ -103,7 +103,7 @@ final class RepairWorkers implements AutoCloseable {
   }
 
   /** For one machine. The callback follows each of its jobs, on the job's thread. */
-  Workers forMachine(int group, HeapRoom.Share share, Runnable finished) {
+  Workers forMachine(int group, HeapRoom.Share share, MemoryPool.Loan loan, Runnable finished) {
     return new Workers() {
       // More than can run, so that no thread waits for a merge, if there is memory for them.
       @Override
@@ -113,16 +113,18 @@ final class RepairWorkers implements AutoCloseable {
 
       @Override
       public long memory() {
-        return memoryPerLeader();
+        return memoryPerLeader() + loan.bytes();
       }
 
       @Override
       public void start(Runnable job) {
+        loan.use(1);
         add(ordinary, group, share, job, finished);
       }
 
       @Override
       public void startUrgent(Runnable job) {
+        loan.use(1);
         add(urgent, group, share, job, finished);
       }
 

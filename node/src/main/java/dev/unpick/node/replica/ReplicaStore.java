@@ -31,17 +31,24 @@ final class ReplicaStore implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaStore.class);
 
   private final Path folder;
-  private final StoreOptions options;
+  private final NodeMemory memory;
+  private StoreOptions options;
   private volatile @Nullable DiskStore store;
   private boolean loaded;
 
-  ReplicaStore(Path folder, long memoryBytes) {
+  ReplicaStore(Path folder, NodeMemory memory) {
     this.folder = folder;
-    this.options = StoreOptions.ofMemory(memoryBytes);
+    this.memory = memory;
+    options = memory.storeOptions(0);
   }
 
   DiskStore get() {
     return Objects.requireNonNull(store);
+  }
+
+  void resize(long lentBytes) {
+    options = memory.storeOptions(lentBytes);
+    get().resize(options);
   }
 
   boolean holdsBulkLoad() {
@@ -105,7 +112,7 @@ final class ReplicaStore implements AutoCloseable {
     Path trial = folder.resolveSibling("trial");
     try {
       DiskStore.install(checkpoint, trial);
-      DiskStore.open(trial, options).close();
+      DiskStore.open(trial, StoreOptions.ofMemory(memory.ownBytes())).close();
     } finally {
       Folders.delete(trial);
     }

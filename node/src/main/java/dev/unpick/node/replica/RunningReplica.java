@@ -60,6 +60,7 @@ final class RunningReplica implements AutoCloseable {
   /** The least that an entry counts for, so that enough of them bring a snapshot. */
   private final long leastEntryBytes;
 
+  private final MemoryPool.Loan loan;
   private final Rot rot;
   private final Understudy understudy;
   private volatile @Nullable ReplicatedLog log;
@@ -77,8 +78,8 @@ final class RunningReplica implements AutoCloseable {
     this.inbox = inbox;
     leadership = new Leadership(this, services, inbox);
     GroupsConfig config = services.config();
-    store =
-        new ReplicaStore(GroupsConfig.storeFolder(config.data(), group), config.storeMemoryBytes());
+    store = new ReplicaStore(GroupsConfig.storeFolder(config.data(), group), services.memory());
+    loan = services.memory().stores().open(() -> post(this::resize));
     rot = new Rot(name(), store);
     understudy =
         new Understudy(name(), now -> services.openMachine(group, store(), 1, now, Workers.INLINE));
@@ -281,6 +282,7 @@ final class RunningReplica implements AutoCloseable {
   void abandon() {
     events.close();
     room.abandon();
+    loan.close();
   }
 
   @Override
@@ -295,6 +297,10 @@ final class RunningReplica implements AutoCloseable {
     }
   }
 
+  private void resize() {
+    store.resize(loan.bytes());
+  }
+
   /** Returns false for a void batch. */
   private boolean apply(long index, Entry entry, int bytes) {
     if (store().lastBatch() < entry.leaderApplied()) {
@@ -302,6 +308,7 @@ final class RunningReplica implements AutoCloseable {
           new CorruptionException("The store lacks batch " + entry.leaderApplied()));
     }
     appliedIndex = index;
+    loan.use(bytes);
     bytesSinceSnapshot += Math.max(bytes + ENTRY_OVERHEAD_BYTES, leastEntryBytes);
     return store().apply(entry.batch());
   }

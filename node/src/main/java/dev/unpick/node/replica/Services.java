@@ -36,6 +36,7 @@ record Services(
     Culprits culprits,
     Inbox.Rooms inboxRooms,
     Executor fileThreads,
+    NodeMemory memory,
     IntFunction<CompletableFuture<Survey>> survey) {
 
   /** {@link Machine#open}, or a test's stand-in. */

@@ -25,6 +25,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
 class CulpritsTest {
+  private static final MemoryPool.Loan NO_LOAN = new MemoryPool(0, 1, 1).open(() -> {});
+
   private static final Piece ENDLESS = piece(1, "endless");
   private static final List<Stall.Culprit> STUCK = List.of(new Stall.Culprit(ENDLESS, "line 7"));
 
@@ -84,7 +86,7 @@ class CulpritsTest {
             Stream.of("a", "b", "c").map(it -> new Stall.Culprit(piece(1, it), "line 7")).toList());
 
     try (var workers = new RepairWorkers(1, new HeapRoom(1, HeapRoom.USUAL_PATIENCE))) {
-      Executor replays = workers.forMachine(1, workers.newShare(), () -> {})::startUrgent;
+      Executor replays = workers.forMachine(1, workers.newShare(), NO_LOAN, () -> {})::startUrgent;
       CompletableFuture.runAsync(() -> assertRefuses(culprits), replays).join();
     }
     assertAdmits(culprits, ENDLESS);
@@ -117,7 +119,7 @@ class CulpritsTest {
     Runnable hang = Hang.until(release);
     try (var workers = new RepairWorkers(1, new HeapRoom(1, HeapRoom.USUAL_PATIENCE))) {
       HeapRoom.Share leader = workers.newShare();
-      Workers ofGroup = workers.forMachine(1, leader, () -> {});
+      Workers ofGroup = workers.forMachine(1, leader, NO_LOAN, () -> {});
       for (int job = 0; job < 3; job++) {
         ofGroup.startUrgent(
             () -> {
@@ -126,7 +128,7 @@ class CulpritsTest {
             });
       }
       var ran = new CountDownLatch(1);
-      workers.forMachine(2, workers.newShare(), () -> {}).startUrgent(ran::countDown);
+      workers.forMachine(2, workers.newShare(), NO_LOAN, () -> {}).startUrgent(ran::countDown);
 
       while (workers.look().size() < 3) {
         Thread.sleep(1);

@@ -10,6 +10,8 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 final class HeapRoomTest {
+  private static final MemoryPool.Loan NO_LOAN = new MemoryPool(0, 1, 1).open(() -> {});
+
   private static final int ACTION = 100;
 
   private final HeapRoom room = new HeapRoom(ACTION, Duration.ofDays(1));
@@ -18,8 +20,8 @@ final class HeapRoomTest {
   @Test
   void anotherMachinesJobWaitsUntilALargeOneIsCommitted() throws Exception {
     try (var workers = new RepairWorkers(1, room)) {
-      Workers one = workers.forMachine(1, workers.newShare(), () -> {});
-      Workers other = workers.forMachine(2, workers.newShare(), () -> {});
+      Workers one = workers.forMachine(1, workers.newShare(), NO_LOAN, () -> {});
+      Workers other = workers.forMachine(2, workers.newShare(), NO_LOAN, () -> {});
       var claim = new CompletableFuture<Workers.Room>();
       one.start(() -> claim.complete(one.awaitRoom()));
       claim.get().shrinkTo(ACTION);

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.ports.Ports;
 import dev.unpick.replication.link.Address;
-import dev.unpick.replication.link.Cork;
 import dev.unpick.replication.link.Detours;
 import dev.unpick.replication.link.Lane;
 import dev.unpick.replication.link.LinkConfig;
@@ -25,21 +24,34 @@ class CourierTest {
   private static final int GROUPS = 10;
   private static final int MESSAGES = 5000;
 
-  private final Map<String, Address> addresses = Map.of("a", new Address("127.0.0.1", Ports.reserve()), "b", new Address("127.0.0.1", Ports.reserve()));
+  private final Map<String, Address> addresses =
+      Map.of(
+          "a",
+          new Address("127.0.0.1", Ports.reserve()),
+          "b",
+          new Address("127.0.0.1", Ports.reserve()));
 
   @Test
   void aNodeThatDoesNotAnswerIsAskedForOneReceiptForEachGroup() throws Exception {
     var arrived = new CountDownLatch(MESSAGES);
     var receipts = new AtomicInteger();
-    try (Links sender = open("a"); Links receiver = open("b")) {
-      receiver.serve(Lane.MESSAGES, (_, frame, _) -> {
+    try (Links sender = open("a");
+        Links receiver = open("b")) {
+      receiver.serve(
+          Lane.MESSAGES,
+          (_, frame, _) -> {
             receipts.addAndGet(frame[0] == Courier.WITH_RECEIPT ? 1 : 0);
             arrived.countDown();
           });
-      var courier = new Courier(new Detours(sender), new Leaders("a", _ -> List.of("b"), _ -> null, _ -> {}));
+      var courier =
+          new Courier(new Detours(sender), new Leaders("a", _ -> List.of("b"), _ -> null, _ -> {}));
 
       // On the event loop, so that no receipt times out meanwhile.
-      sender.schedule(0, () -> IntStream.range(0, MESSAGES).forEach(number -> courier.send(number % GROUPS, new byte[1])));
+      sender.schedule(
+          0,
+          () ->
+              IntStream.range(0, MESSAGES)
+                  .forEach(number -> courier.send(number % GROUPS, new byte[1])));
       arrived.await();
     }
     assertThat(receipts).hasValue(GROUPS);
@@ -63,6 +75,8 @@ class CourierTest {
   }
 
   private Links open(String name) throws IOException {
-    return Links.open(new LinkConfig(name, addresses.get(name), addresses, "secret", null), InstantSource.system());
+    return Links.open(
+        new LinkConfig(name, addresses.get(name), addresses, "secret", null),
+        InstantSource.system());
   }
 }

@@ -72,15 +72,24 @@ class RosterTest {
 
   private void start(List<String> nodes) {
     for (String node : nodes) {
-      var known = new Leaders(node, group -> group <= PARTITIONS ? List.of("gone", nodeOf(group)) : List.of(), group -> nodeOf(group).equals(node) ? leaders.get(group) : null, _ -> {});
+      var known =
+          new Leaders(
+              node,
+              group -> group <= PARTITIONS ? List.of("gone", nodeOf(group)) : List.of(),
+              group -> nodeOf(group).equals(node) ? leaders.get(group) : null,
+              _ -> {});
       rosters.put(node, new Roster(node, known, this::ask, () -> 1000 * micros));
     }
-    IntStream.rangeClosed(1, PARTITIONS).filter(group -> nodes.contains(nodeOf(group))).forEach(group -> leaders.put(group, new Leader(group)));
+    IntStream.rangeClosed(1, PARTITIONS)
+        .filter(group -> nodes.contains(nodeOf(group)))
+        .forEach(group -> leaders.put(group, new Leader(group)));
   }
 
   private CompletableFuture<byte[]> ask(String node) {
     messages++;
-    return rosters.containsKey(node) ? CompletableFuture.completedFuture(rosters.get(node).answer()) : CompletableFuture.failedFuture(new IOException("down"));
+    return rosters.containsKey(node)
+        ? CompletableFuture.completedFuture(rosters.get(node).answer())
+        : CompletableFuture.failedFuture(new IOException("down"));
   }
 
   private void runUntilAllServe() {
@@ -129,7 +138,9 @@ class RosterTest {
     @Override
     public boolean deliver(byte[] message) {
       Envelope envelope = Envelope.CODEC.decode(message);
-      envelope.frames().forEach(frame -> gossip.receive(envelope.from(), (Frame.Gossip) frame, micros));
+      envelope
+          .frames()
+          .forEach(frame -> gossip.receive(envelope.from(), (Frame.Gossip) frame, micros));
       return true;
     }
 

@@ -22,10 +22,17 @@ public final class BytePages {
   /** Pages to use again, since new ones would soon fill the old generation. For one thread. */
   public static final class Pool {
     private final List<byte[]> free = new ArrayList<>();
-    private final long maxPages;
+    private long maxPages;
 
     public Pool(long maxBytes) {
+      resize(maxBytes);
+    }
+
+    public void resize(long maxBytes) {
       maxPages = maxBytes / PAGE_BYTES;
+      while (free.size() > maxPages) {
+        free.removeLast();
+      }
     }
   }
 

@@ -17,12 +17,13 @@ final class Archive {
   final Shelf<IndexRun> runs;
 
   /** The owning thread's. */
-  final Lookups lookups;
+  Lookups lookups;
 
   final FileReaders others;
 
   private final Path folder;
-  private final long filterBytes;
+  private volatile long filterBytes;
+  private final Background.Lane warming;
 
   private final SegmentSealer sealer;
   private final Background.Lane sealing;
@@ -36,7 +37,7 @@ final class Archive {
   Archive(Path folder, HistoryState state, History.Budget budget, Background background) {
     this.folder = folder;
     filterBytes = budget.filterBytes();
-    Background.Lane warming = background.lane("warm", WARMING_THREADS);
+    warming = background.lane("warm", WARMING_THREADS);
     lookups = new Lookups(budget.cacheBytes(), warming);
     sealer = new SegmentSealer(folder, background.lane("train", 1));
     sealing = background.lane("seal", 1);
@@ -63,6 +64,15 @@ final class Archive {
     if (!segments.files().isEmpty()) {
       sealing.run(() -> sealer.resume(segments.files().getLast()));
     }
+    loadFilters();
+  }
+
+  /** Called by the owning thread between reads. */
+  void resize(History.Budget budget) {
+    filterBytes = budget.filterBytes();
+    lookups.close();
+    lookups = new Lookups(budget.cacheBytes(), warming);
+    others.resize(budget.cacheBytes());
     loadFilters();
   }
 

@@ -25,6 +25,7 @@ final class FileReaders {
   /** For each one in use, the files that have been retired since it was lent. */
   private final Map<Lookups, List<Retired>> lent = new HashMap<>();
 
+  private long ownersCacheBytes;
   private boolean closed;
 
   private static final class Retired {
@@ -38,8 +39,14 @@ final class FileReaders {
   }
 
   FileReaders(long ownersCacheBytes, Background.Lane warming, Consumer<HistoryFile> delete) {
-    factory = () -> new Lookups(Math.min(CACHE_BYTES, ownersCacheBytes), warming);
+    this.ownersCacheBytes = ownersCacheBytes;
+    factory = () -> new Lookups(Math.min(CACHE_BYTES, this.ownersCacheBytes), warming);
     this.delete = delete;
+  }
+
+  synchronized void resize(long bytes) {
+    ownersCacheBytes = bytes;
+    closeIdle();
   }
 
   synchronized Lookups lend() {
@@ -73,6 +80,10 @@ final class FileReaders {
 
   synchronized void close() {
     closed = true;
+    closeIdle();
+  }
+
+  private void closeIdle() {
     idle.forEach(Lookups::close);
     idle.clear();
   }

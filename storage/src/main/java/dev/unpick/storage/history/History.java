@@ -33,7 +33,7 @@ public final class History implements AutoCloseable {
   public record Budget(long bufferBytes, long filterBytes, long cacheBytes) {}
 
   private final Archive archive;
-  private final long bytesPerBuffer;
+  private long bytesPerBuffer;
   private final Gate gate;
 
   /** Oldest first. All but the last are frozen, and have their task in {@link #seals}. */
@@ -75,6 +75,19 @@ public final class History implements AutoCloseable {
             "The record at " + record.clock() + " is over 128 MiB, or has a term without a mask");
       }
       previous = record.clock();
+    }
+  }
+
+  /** What is over a smaller budget is written and freed now, since no write may come to do it. */
+  public void resize(Budget budget) {
+    long before = bytesPerBuffer;
+    bytesPerBuffer = budget.bufferBytes() / (MAX_FROZEN_BUFFERS + 1);
+    archive.resize(budget);
+    if (bytesPerBuffer < before) {
+      spare = null;
+      shedIfOver(0);
+      dropSealed(0);
+      spare = null;
     }
   }
 

@@ -1,12 +1,12 @@
 package dev.unpick.storage.values;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.CompressionType;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
-import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
 import org.rocksdb.WriteOptions;
 
@@ -18,8 +18,6 @@ final class RocksSettings implements AutoCloseable {
   private static final int COMPACTED_LEVEL0_FILES = 10;
   private static final int FILTER_BITS_PER_KEY = 10;
   private static final int MAX_OPEN_FILES = 512;
-  private static final long LEAST_SHARD_BYTES = 1 << 20;
-  private static final int MOST_SHARD_BITS = 4;
 
   /** Each checkpoint copies RocksDB's own manifest. */
   private static final long MAX_MANIFEST_BYTES = 1 << 20;
@@ -29,15 +27,15 @@ final class RocksSettings implements AutoCloseable {
   /** The host has the log, and {@link RocksWriter} does the waiting. */
   final WriteOptions writing = new WriteOptions().setDisableWAL(true).setNoSlowdown(true);
 
-  private final LRUCache cache;
+  private final BlockCache cache;
   private final BloomFilter filter = new BloomFilter(FILTER_BITS_PER_KEY);
 
-  RocksSettings(long memoryBytes) {
-    cache = new LRUCache(memoryBytes / 2, shardBits(memoryBytes / 2), false, 0.8);
+  RocksSettings(long memoryBytes, @Nullable BlockCache shared) {
+    cache = shared != null ? shared : new BlockCache(memoryBytes / 2);
     // Indexes and filters are partitioned and cached, or their memory would grow with the rows.
     var tables =
         new BlockBasedTableConfig()
-            .setBlockCache(cache)
+            .setBlockCache(cache.acquire())
             .setFilterPolicy(filter)
             .setIndexType(IndexType.kTwoLevelIndexSearch)
             .setPartitionFilters(true)
@@ -49,7 +47,7 @@ final class RocksSettings implements AutoCloseable {
         new Options()
             .setCreateIfMissing(true)
             .setTableFormatConfig(tables)
-            .setWriteBufferSize(memoryBytes / 4)
+            .setWriteBufferSize(memtableBytes(memoryBytes))
             .setMaxWriteBufferNumber(MEMTABLES)
             // Each compaction rewrites the whole level below, and a repair fills memtables all the
             // time.
@@ -77,16 +75,13 @@ final class RocksSettings implements AutoCloseable {
             .setStatsPersistPeriodSec(0);
   }
 
-  /** A repair's workers read at once, and each shard has one lock. */
-  private static int shardBits(long cacheBytes) {
-    return Math.clamp(
-        Long.SIZE - 1 - Long.numberOfLeadingZeros(cacheBytes / LEAST_SHARD_BYTES),
-        0,
-        MOST_SHARD_BITS);
+  static long memtableBytes(long memoryBytes) {
+    return memoryBytes / 4;
   }
 
   @Override
   public void close() {
-    List.of(options, writing, filter, cache).forEach(object -> object.close());
+    List.of(options, writing, filter).forEach(object -> object.close());
+    cache.release();
   }
 }

@@ -26,7 +26,7 @@ public final class RocksTables {
             .filter(name -> name.endsWith(".sst"))
             .sorted()
             .toList();
-    try (var settings = new RocksSettings(LEAST_MEMORY_BYTES);
+    try (var settings = new RocksSettings(LEAST_MEMORY_BYTES, null);
         RocksDB database = RocksDB.openReadOnly(settings.options, checkpoint.toString())) {
       List<String> named =
           database.getLiveFilesMetaData().stream()

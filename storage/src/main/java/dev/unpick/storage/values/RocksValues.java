@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -36,7 +37,7 @@ final class RocksValues implements AutoCloseable {
   RocksValues(Path folder, Values.Budget budget, boolean readOnly) {
     this.folder = folder;
     storedKeys = new StoredKeys(budget.filterBytes());
-    settings = new RocksSettings(budget.rocksBytes());
+    settings = new RocksSettings(budget.rocksBytes(), budget.blocks());
     try {
       database =
           readOnly
@@ -99,6 +100,19 @@ final class RocksValues implements AutoCloseable {
         clear(space.getKey(), space.getValue(), batch);
         writeEntries(space.getKey(), space.getValue(), batch);
       }
+    } catch (RocksDBException e) {
+      throw failure(e);
+    }
+  }
+
+  /** For the writing thread. It holds from the next memtable and filter on. */
+  void resize(Values.Budget budget) {
+    storedKeys.resize(budget.filterBytes());
+    try {
+      database.setOptions(
+          MutableColumnFamilyOptions.builder()
+              .setWriteBufferSize(RocksSettings.memtableBytes(budget.rocksBytes()))
+              .build());
     } catch (RocksDBException e) {
       throw failure(e);
     }

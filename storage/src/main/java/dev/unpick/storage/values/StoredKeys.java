@@ -22,9 +22,13 @@ final class StoredKeys {
 
   private final Map<Integer, long[]> filters = new ConcurrentHashMap<>();
   private final ArrayDeque<Integer> filteredSpaces = new ArrayDeque<>();
-  private final int filterWords;
+  private int filterWords;
 
   StoredKeys(long budgetBytes) {
+    resize(budgetBytes);
+  }
+
+  void resize(long budgetBytes) {
     filterWords = (int) (budgetBytes / MAX_FILTERS / Long.BYTES) + 1;
   }
 

@@ -23,12 +23,14 @@ public final class Values implements AutoCloseable {
    * @param cacheBytes all generations together
    * @param filterBytes Bloom filters of repairs' spaces
    * @param rocksBytes RocksDB's memtables and block cache, which are outside the heap
+   * @param blocks null for a block cache of its own
    */
-  public record Budget(long cacheBytes, long filterBytes, long rocksBytes) {}
+  public record Budget(
+      long cacheBytes, long filterBytes, long rocksBytes, @Nullable BlockCache blocks) {}
 
   private final RocksValues rocks;
   private final Background.Lane flushing;
-  private final long bytesPerGeneration;
+  private long bytesPerGeneration;
   private final Gate gate;
 
   /** Newest first. All but the first are frozen. */
@@ -47,6 +49,18 @@ public final class Values implements AutoCloseable {
     bytesPerGeneration = budget.cacheBytes() / GENERATIONS;
     pool = new BytePages.Pool(bytesPerGeneration);
     generations.add(new Generation(pool));
+  }
+
+  /** What is over a smaller budget is flushed and freed now, since no write may come to do it. */
+  public void resize(Budget budget) {
+    boolean shrinks = budget.cacheBytes() / GENERATIONS < bytesPerGeneration;
+    bytesPerGeneration = budget.cacheBytes() / GENERATIONS;
+    pool.resize(bytesPerGeneration);
+    flushing.run(() -> rocks.resize(budget));
+    if (shrinks && generations.stream().mapToLong(Generation::bytes).sum() > budget.cacheBytes()) {
+      freeze();
+      keep(1);
+    }
   }
 
   /** Waits if flushing has fallen behind. */

@@ -44,7 +44,7 @@ class RocksValuesTest {
   @BeforeEach
   void open() {
     RocksLibrary.load();
-    rocks = new RocksValues(folder, new Values.Budget(0, 0, 4 * MEMTABLE_BYTES), false);
+    rocks = new RocksValues(folder, new Values.Budget(0, 0, 4 * MEMTABLE_BYTES, null), false);
   }
 
   @AfterEach
