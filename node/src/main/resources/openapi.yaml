@@ -862,6 +862,15 @@ paths:
         "503":
           description: Not ready
           content: {application/json: {schema: {$ref: "#/components/schemas/Health"}}}
+  /health/groups:
+    get:
+      operationId: standings
+      summary: The groups that this node leads, and those in which it follows a leader
+      security: []
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Standings"}}}
   /health/groups/{group}:
     get:
       operationId: standing
@@ -1108,5 +1117,6 @@ components:
     NoteToken: {x-record: dev.unpick.client.wire.Orders$NoteToken}
     Audit: {x-record: dev.unpick.client.wire.Orders$Audit}
     AuditEntry: {x-record: dev.unpick.model.api.AuditEntry}
+    Standings: {x-record: dev.unpick.client.wire.Topology$Standings}
     Probe: {x-record: dev.unpick.client.wire.Topology$Probe}
     Problem: {x-record: dev.unpick.client.wire.ProblemDetails}

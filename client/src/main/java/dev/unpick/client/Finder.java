@@ -1,11 +1,8 @@
 package dev.unpick.client;
 
 import dev.unpick.client.wire.Topology;
-import dev.unpick.model.Json;
 import java.net.URI;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -21,13 +18,11 @@ final class Finder {
   /** How long no reachable node must claim to lead before a follower is asked to pass things on. */
   private static final long SETTLE_AFTER = TimeUnit.SECONDS.toNanos(1);
 
-  private static final long PROBE_MILLIS = 1000;
-
   private final int group;
   private final Link link;
   private final Supplier<List<URI>> replicas;
   private final Runnable onFound;
-  private final Set<URI> probing = new HashSet<>();
+
   private @Nullable URI target;
   private long lostAt;
   private long nextRound = System.nanoTime();
@@ -64,17 +59,11 @@ final class Finder {
       return;
     }
     nextRound = now + (target == null ? ROUND_WHEN_LOST : ROUND_IN_DOUBT);
-    for (URI node : replicas.get()) {
-      if (probing.add(node)) {
-        link.probe(node, "/health/groups/" + group, PROBE_MILLIS)
-            .map(answer -> Json.read(answer.body().toString(), Topology.Probe.class).standing())
-            .andThen(_ -> probing.remove(node))
-            .onSuccess(standing -> hear(node, standing));
-      }
-    }
+    replicas.get().forEach(node -> link.to(node).ask(this));
   }
 
-  private void hear(URI node, Topology.Standing standing) {
+  void hear(URI node, Topology.Standings standings) {
+    Topology.Standing standing = standings.in(group);
     boolean usable =
         switch (standing) {
           case LEADER -> true;

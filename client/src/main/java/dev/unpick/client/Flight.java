@@ -18,7 +18,7 @@ final class Flight {
   final URI node;
   final long sentAt;
 
-  private final Lane lane;
+  final Lane lane;
   private final @Nullable Pending<?>[] unanswered;
   private int awaited;
   private @Nullable OpenStream stream;

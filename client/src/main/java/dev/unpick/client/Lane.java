@@ -49,8 +49,6 @@ final class Lane {
   /** A lane that has sent this many batches is worth a stream. */
   private static final int BATCHES_BEFORE_STREAM = 8;
 
-  private static final long REOPEN_AFTER = TimeUnit.MILLISECONDS.toNanos(500);
-
   private final UnpickClient client;
   private final Link link;
   private final Finder finder;
@@ -62,7 +60,7 @@ final class Lane {
   private final Queue<Pending<?>> again = new ArrayDeque<>();
   private final List<Flight> flights = new ArrayList<>();
   private @Nullable OpenStream stream;
-  private long streamOpenedAt = System.nanoTime() - REOPEN_AFTER;
+
   private int batchesAlone;
   private long lastSent;
   private int lastSize;
@@ -170,16 +168,11 @@ final class Lane {
   /** Null until one is ready. */
   private @Nullable OpenStream streamTo(URI target, long now) {
     if (stream != null && stream.isSpent(target, now)) {
-      stream.retire();
       stream = null;
       batchesAlone = 0;
     }
-    if (stream == null
-        && ++batchesAlone > BATCHES_BEFORE_STREAM
-        && now - streamOpenedAt >= REOPEN_AFTER) {
-      streamOpenedAt = now;
-      stream = new OpenStream(this, target);
-      stream.open(link);
+    if (stream == null && ++batchesAlone > BATCHES_BEFORE_STREAM) {
+      stream = link.to(target).nextStream(now);
     }
     return stream != null && stream.isReady() ? stream : null;
   }

@@ -16,6 +16,8 @@ import io.vertx.core.internal.VertxInternal;
 import io.vertx.core.net.impl.ConnectionBase;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,7 @@ final class Link {
 
   private final ContextInternal context;
   private final HttpClient http;
+  private final Map<URI, NodeLink> nodes = new HashMap<>();
 
   record Answer(int status, Buffer body) {}
 
@@ -37,6 +40,11 @@ final class Link {
             new HttpClientOptions().setConnectTimeout(CONNECT_MILLIS).setMaxChunkSize(1 << 20),
             new PoolOptions().setHttp1MaxSize(CONNECTIONS_PER_NODE),
             authority);
+  }
+
+  /** Call it on this link's thread. */
+  NodeLink to(URI node) {
+    return nodes.computeIfAbsent(node, _ -> new NodeLink(this, node));
   }
 
   void run(Runnable task) {

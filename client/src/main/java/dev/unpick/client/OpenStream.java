@@ -14,15 +14,16 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One request to a node that stays open and carries a lane's flights, which then cost no headers
- * and share their answers' packets. It takes none until the node's greeting has come, so behind a
- * proxy that holds back either side it is never used. Used on its link's thread only.
+ * One request to a node that stays open and carries lanes' flights, which then cost no headers and
+ * share their answers' packets. It takes none until the node's greeting has come, so behind a proxy
+ * that holds back either side it is never used. Used on its link's thread only.
  */
 final class OpenStream {
   /** Well before the node would close it, perhaps just as a flight leaves. */
   private static final long IDLE = TimeUnit.SECONDS.toNanos(60);
 
-  private final Lane lane;
+  final long openedAt = System.nanoTime();
+
   private final URI node;
   private final ResultReader results = new ResultReader(this::answer);
 
@@ -38,8 +39,7 @@ final class OpenStream {
 
   private record Carried(Flight flight, long firstIndex) {}
 
-  OpenStream(Lane lane, URI node) {
-    this.lane = lane;
+  OpenStream(URI node) {
     this.node = node;
   }
 
@@ -99,13 +99,14 @@ final class OpenStream {
 
   /** A result for a flight that was abandoned is dropped. */
   private void answer(Lines.Result result) {
-    if (result.forwarded()) {
-      lane.misdirected();
-    }
+
     for (int at = 0; at < flights.size(); at++) {
       Carried carried = flights.get(at);
       long slot = result.index() - carried.firstIndex;
       if (slot >= 0 && slot < carried.flight.size()) {
+        if (result.forwarded()) {
+          carried.flight.lane.misdirected();
+        }
         carried.flight.answer((int) slot, result.outcome());
         return;
       }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import java.net.URI;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * What a client needs to send each request straight to its leader.
@@ -29,4 +30,15 @@ public record Topology(Map<String, Service> services, List<List<URI>> groups) {
   }
 
   public record Probe(Standing standing) {}
+
+  /** The groups in which a node has each standing. In all others it has none. */
+  @JsonIgnoreProperties(ignoreUnknown = true)
+  public record Standings(Set<Integer> leads, Set<Integer> follows) {
+    public Standing in(int group) {
+      if (leads.contains(group)) {
+        return Standing.LEADER;
+      }
+      return follows.contains(group) ? Standing.FOLLOWER : Standing.NONE;
+    }
+  }
 }

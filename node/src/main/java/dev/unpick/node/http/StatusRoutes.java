@@ -1,5 +1,9 @@
 package dev.unpick.node.http;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toCollection;
+
 import dev.unpick.client.wire.ClusterStatus;
 import dev.unpick.client.wire.Topology;
 import dev.unpick.core.inspect.BacklogReport;
@@ -32,6 +36,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -84,6 +89,7 @@ final class StatusRoutes {
         .handler(
             context ->
                 health(context, groups.localStatus().stream().allMatch(ReplicaStatus::ready)));
+    routes.router().get("/health/groups").handler(this::standings);
     routes.router().get("/health/groups/:group").handler(this::standing);
     routes.get(
         "/v1/node",
@@ -119,6 +125,21 @@ final class StatusRoutes {
     return replica.healthy() && replica.leader() != null
         ? Topology.Standing.FOLLOWER
         : Topology.Standing.NONE;
+  }
+
+  private void standings(RoutingContext context) {
+    Map<Topology.Standing, Set<Integer>> all =
+        groups.localStatus().stream()
+            .collect(
+                groupingBy(
+                    this::standing, mapping(ReplicaStatus::group, toCollection(TreeSet::new))));
+    Responses.json(
+        context.response(),
+        200,
+        Json.write(
+            new Topology.Standings(
+                all.getOrDefault(Topology.Standing.LEADER, Set.of()),
+                all.getOrDefault(Topology.Standing.FOLLOWER, Set.of()))));
   }
 
   private @Nullable Object scrape(Exchange exchange) {

@@ -1,8 +1,8 @@
 package dev.unpick.node.replica;
 
-import java.time.Duration;
 import dev.unpick.storage.StoreOptions;
 import dev.unpick.storage.values.BlockCache;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param stores lent by the bytes that a replica applies
  * @param leaders lent by the repair jobs that a leader starts
  */
-record NodeMemory(long ownBytes, @Nullable BlockCache blocks, MemoryPool stores, MemoryPool leaders) {
+record NodeMemory(
+    long ownBytes, @Nullable BlockCache blocks, MemoryPool stores, MemoryPool leaders) {
   static final Duration ROUND = Duration.ofMillis(250);
 
   private static final int REMEMBERED_ROUNDS = 16;
@@ -23,12 +24,14 @@ record NodeMemory(long ownBytes, @Nullable BlockCache blocks, MemoryPool stores,
     return new NodeMemory(
         config.storeMemoryBytes(),
         pools ? new BlockCache(heap / 16) : null,
-        new MemoryPool(heap / 6, Math.max(LEAST_LOAN_BYTES, config.storeMemoryBytes()), REMEMBERED_ROUNDS),
+        new MemoryPool(
+            heap / 6, Math.max(LEAST_LOAN_BYTES, config.storeMemoryBytes()), REMEMBERED_ROUNDS),
         new MemoryPool(heap / 12, LEAST_LOAN_BYTES, REMEMBERED_ROUNDS));
   }
 
   StoreOptions storeOptions(long lentBytes) {
-    return StoreOptions.ofMemory(Math.min(ownBytes + lentBytes, GroupsConfig.MAX_STORE_BYTES), blocks);
+    return StoreOptions.ofMemory(
+        Math.min(ownBytes + lentBytes, GroupsConfig.MAX_STORE_BYTES), blocks);
   }
 
   void rebalance() {

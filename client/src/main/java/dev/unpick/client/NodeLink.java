@@ -1,0 +1,71 @@
+package dev.unpick.client;
+
+import dev.unpick.model.Json;
+import dev.unpick.client.wire.Topology;
+import java.net.URI;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What all of a link's lanes share of one node, so that probes and connections do not grow with the
+ * partitions. Used on the link's thread only.
+ */
+final class NodeLink {
+  /** Each lane has its own until there are more lanes. */
+  static final int MAX_STREAMS = 16;
+
+  private static final long REOPEN_AFTER = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long PROBE_MILLIS = 1000;
+  
+/** It grows with the finders in doubt, since a node that keeps many waiting is mostly just busy. */
+private static final long PROBE_PAUSE_MILLIS = 10;
+
+  private final Link link;
+  private final URI node;
+  private final @Nullable OpenStream[] streams = new OpenStream[MAX_STREAMS];
+  private int turn;
+  private Set<Finder> asking = new HashSet<>();
+  private boolean probing;
+
+  NodeLink(Link link, URI node) {
+    this.link = link;
+    this.node = node;
+  }
+
+  /** It may not be ready yet, or be spent already if the node has only just failed. */
+  OpenStream nextStream(long now) {
+    turn = (turn + 1) % MAX_STREAMS;
+    OpenStream stream = streams[turn];
+    if (stream == null || (stream.isSpent(node, now) && now - stream.openedAt >= REOPEN_AFTER)) {
+      if (stream != null) {
+        stream.retire();
+      }
+      stream = new OpenStream(node);
+      streams[turn] = stream;
+      stream.open(link);
+    }
+    return stream;
+  }
+
+  /** The finder hears the answer to a probe that leaves after this call, if there is one. */
+  void ask(Finder finder) {
+    asking.add(finder);
+    if (!probing) {
+      probe();
+    }
+  }
+
+  private void probe() {
+    probing = !asking.isEmpty();
+    if (probing) {
+      Set<Finder> finders = asking;
+      asking = new HashSet<>();
+      link.probe(node, "/health/groups", PROBE_MILLIS)
+          .map(answer -> Json.read(answer.body().toString(), Topology.Standings.class))
+          .onSuccess(standings -> finders.forEach(finder -> finder.hear(node, standings)))
+          .onComplete(_ -> link.later(PROBE_PAUSE_MILLIS + Math.min(finders.size(), 4 * PROBE_PAUSE_MILLIS), this::probe));
+    }
+  }
+}
