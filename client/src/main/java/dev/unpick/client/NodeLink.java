@@ -1,7 +1,7 @@
 package dev.unpick.client;
 
-import dev.unpick.model.Json;
 import dev.unpick.client.wire.Topology;
+import dev.unpick.model.Json;
 import java.net.URI;
 import java.util.HashSet;
 import java.util.Set;
@@ -18,9 +18,11 @@ final class NodeLink {
 
   private static final long REOPEN_AFTER = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long PROBE_MILLIS = 1000;
-  
-/** It grows with the finders in doubt, since a node that keeps many waiting is mostly just busy. */
-private static final long PROBE_PAUSE_MILLIS = 10;
+
+  /**
+   * It grows with the finders in doubt, since a node that keeps many waiting is mostly just busy.
+   */
+  private static final long PROBE_PAUSE_MILLIS = 10;
 
   private final Link link;
   private final URI node;
@@ -65,7 +67,11 @@ private static final long PROBE_PAUSE_MILLIS = 10;
       link.probe(node, "/health/groups", PROBE_MILLIS)
           .map(answer -> Json.read(answer.body().toString(), Topology.Standings.class))
           .onSuccess(standings -> finders.forEach(finder -> finder.hear(node, standings)))
-          .onComplete(_ -> link.later(PROBE_PAUSE_MILLIS + Math.min(finders.size(), 4 * PROBE_PAUSE_MILLIS), this::probe));
+          .onComplete(
+              _ ->
+                  link.later(
+                      PROBE_PAUSE_MILLIS + Math.min(finders.size(), 4 * PROBE_PAUSE_MILLIS),
+                      this::probe));
     }
   }
 }

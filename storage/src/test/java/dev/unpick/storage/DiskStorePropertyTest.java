@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.model.store.MemoryStore;
 import dev.unpick.storage.file.Folders;
+import dev.unpick.storage.values.BlockCache;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,13 +15,14 @@ import net.jqwik.api.ShrinkingMode;
 
 class DiskStorePropertyTest {
   private static final int BATCHES = 300;
+  private static final BlockCache BLOCKS = new BlockCache(1 << 20);
 
   @Property(tries = 12, shrinking = ShrinkingMode.OFF)
   void answersLikeTheMemoryStoreAcrossCheckpointsAndRestarts(@ForAll long seed) throws IOException {
     var random = new SplittableRandom(~seed);
     var work = new RandomWork(seed);
     var reference = new MemoryStore();
-    var options = StoreOptions.ofMemory(1 << random.nextInt(20, 24));
+    var options = StoreOptions.ofMemory(1 << random.nextInt(20, 24), seed % 2 == 0 ? null : BLOCKS);
     Path folder = Files.createTempDirectory("store");
     DiskStore store = DiskStore.open(folder, options);
     try {
@@ -37,6 +39,8 @@ class DiskStorePropertyTest {
           store = DiskStore.open(folder, options);
           assertThat(store.checkpointIndex()).isEqualTo(checkpointed);
           work.assertSameOnSample(store, work.reference(checkpointed), 300);
+        } else if (random.nextInt(20) == 0) {
+          store.resize(StoreOptions.ofMemory(1 << random.nextInt(20, 25)));
         }
       }
       work.play(store, BATCHES);
