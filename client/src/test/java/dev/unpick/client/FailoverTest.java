@@ -15,11 +15,13 @@ import java.net.ServerSocket;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -67,6 +69,38 @@ class FailoverTest {
       await(write("both", "warm"));
     }
     first.received.clear();
+  }
+
+  @Test
+  void hundredsOfPartitionsShareTheirNodesStreamsAndProbes() {
+    int partitions = 600;
+    var both = List.of(first.url(), second.url());
+    first.topology =
+        new Topology(
+            Map.of("wide", new Topology.Service(1, partitions, Map.of())),
+            Collections.nCopies(1 + partitions, both));
+    second.topology = first.topology;
+    try (UnpickClient wide = UnpickClient.builder(both, "token").threads(1).connect()) {
+      Runnable writeEverywhere =
+          () ->
+              IntStream.range(0, 3 * partitions)
+                  .mapToObj(
+                      key -> wide.write("token", Request.delete("wide", "table", "key-" + key)))
+                  .gather(Gatherers.windowFixed(40))
+                  .forEach(some -> some.forEach(UnpickClient::await));
+      while (first.streamed.get() < 3 * partitions) {
+        writeEverywhere.run();
+      }
+      assertThat(first.streams).hasValueLessThan(partitions / 4);
+
+      first.frozen = true;
+      IntStream.range(0, 3 * partitions)
+          .mapToObj(key -> wide.write("token", Request.delete("wide", "table", "key-" + key)))
+          .toList()
+          .forEach(UnpickClient::await);
+
+      assertThat(second.probes).hasValueLessThan(partitions / 2);
+    }
   }
 
   @Test

@@ -18,14 +18,20 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** A node that misbehaves as a test tells it to. */
 final class FakeNode implements AutoCloseable {
+  /** It has the same standing in each. */
+  static final int GROUPS = 1000;
+
   static final String SAVED = "\"action\":\"1-1\"";
 
   /** Leaves the request unanswered, and its connection open. */
@@ -51,13 +57,14 @@ final class FakeNode implements AutoCloseable {
   /** The connections that are open have stopped carrying anything. New ones work. */
   final AtomicInteger stuckStreams = new AtomicInteger();
 
+  final AtomicInteger probes = new AtomicInteger();
   final AtomicInteger streams = new AtomicInteger();
   final AtomicInteger streamed = new AtomicInteger();
 
   private final HttpServer server;
 
   FakeNode() throws IOException {
-    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), GROUPS);
     server.createContext("/", this::serve);
     server.createContext(Batches.STREAM_PATH, this::stream);
     server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
@@ -80,6 +87,7 @@ final class FakeNode implements AutoCloseable {
             .map(line -> Json.read(line, JsonNode.class))
             .toList();
     received.addAll(requests);
+    probes.addAndGet(path.startsWith("/health/groups") ? 1 : 0);
     if (frozen) {
       return;
     }
@@ -97,7 +105,14 @@ final class FakeNode implements AutoCloseable {
     if (!path.equals("/v1/batch")) {
       send(
           exchange,
-          Json.write(path.equals("/v1/routes") ? topology : new Topology.Probe(standing)));
+          Json.write(
+              switch (path) {
+                case "/v1/routes" -> topology;
+                case "/health/groups" ->
+                    new Topology.Standings(
+                        groupsIf(Topology.Standing.LEADER), groupsIf(Topology.Standing.FOLLOWER));
+                default -> new Topology.Probe(standing);
+              }));
     }
     boolean complete = true;
     for (int index = requests.size() - 1; index >= 0; index--) {
@@ -148,5 +163,11 @@ final class FakeNode implements AutoCloseable {
   @Override
   public void close() {
     server.stop(0);
+  }
+
+  private Set<Integer> groupsIf(Topology.Standing wanted) {
+    return standing == wanted
+        ? IntStream.range(0, GROUPS).boxed().collect(Collectors.toSet())
+        : Set.of();
   }
 }

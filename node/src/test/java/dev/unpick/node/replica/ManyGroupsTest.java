@@ -18,8 +18,10 @@ class ManyGroupsTest {
 
   @Test
   void groupsThatShareThreadsAndCachesOutliveAStopAndAKill() throws IOException {
-    try (var cluster = new CounterCluster(root, Collections.nCopies(GROUPS, CounterCluster.THREE)).startAll()) {
-      IntStream.range(0, GROUPS).forEach(group -> CounterCluster.await("it has a count", () -> cluster.add(group) > 0));
+    try (var cluster =
+        new CounterCluster(root, Collections.nCopies(GROUPS, CounterCluster.THREE)).startAll()) {
+      IntStream.range(0, GROUPS)
+          .forEach(group -> CounterCluster.await("it has a count", () -> cluster.add(group) > 0));
       cluster.stop("b");
       cluster.start("b");
       cluster.awaitHealthy();
@@ -27,7 +29,8 @@ class ManyGroupsTest {
 
       for (int group : IntStream.range(0, GROUPS).toArray()) {
         CounterCluster.await("it has kept its count", () -> cluster.read(group) > 0);
-        assertThat(GroupsConfig.logFolder(cluster.data("b"), group).resolve("snapshots")).isNotEmptyDirectory();
+        assertThat(GroupsConfig.logFolder(cluster.data("b"), group).resolve("snapshots"))
+            .isNotEmptyDirectory();
       }
     }
   }

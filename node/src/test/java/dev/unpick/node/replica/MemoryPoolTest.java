@@ -11,7 +11,8 @@ class MemoryPoolTest {
 
   private final MemoryPool pool = new MemoryPool(TOTAL, 2 << 20, 16);
   private int changes;
-  private final List<MemoryPool.Loan> loans = Stream.generate(() -> pool.open(() -> changes++)).limit(1000).toList();
+  private final List<MemoryPool.Loan> loans =
+      Stream.generate(() -> pool.open(() -> changes++)).limit(1000).toList();
 
   @Test
   void theBusyFewGetTheMemory_andGiveItUpToTheNext() {
