@@ -38,6 +38,10 @@ import org.jspecify.annotations.Nullable;
 /** The coordinator's leader. It is on no live write's path. */
 public final class Coordinator implements Machine {
   private static final long STEP_MICROS = 2_000;
+
+  /** A step visits every partition, and must leave time for taking their reports. */
+  private static final long STEP_MICROS_PER_PARTITION = 10;
+
   private static final long QUIET_STEP_MICROS = 50_000;
   private static final int MAX_LISTED = 1000;
 
@@ -268,7 +272,9 @@ public final class Coordinator implements Machine {
   @Override
   public Ready drain(long now) {
     if (Math.abs(now - steppedAt)
-        >= (news || !courses.isEmpty() ? STEP_MICROS : QUIET_STEP_MICROS)) {
+        >= (news || !courses.isEmpty()
+            ? Math.max(STEP_MICROS, STEP_MICROS_PER_PARTITION * catalog.partitionCount())
+            : QUIET_STEP_MICROS)) {
       step(now);
     }
     vetting.check().stampMessages();
@@ -303,7 +309,11 @@ public final class Coordinator implements Machine {
     if (courses.isEmpty()) {
       depot.clear();
     } else {
-      depot.run(reports.partitions(), partition -> reports.isSilent(partition, now), now);
+      depot.run(
+          reports.partitions(),
+          reports::peersOf,
+          partition -> reports.isSilent(partition, now),
+          now);
     }
   }
 

@@ -14,11 +14,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The latest report of each partition. Idle ones are stored, so that an outage holds nobody up. */
@@ -29,9 +28,12 @@ final class Reports {
   private final Catalog catalog;
   private final Shelf<Integer, Report> stored;
   private final Register<Long> enlisted;
-  private final TreeMap<Integer, Report> latest = new TreeMap<>();
+  private final Map<Integer, Report> latest = new HashMap<>();
   private final Map<Integer, Long> heardAt = new HashMap<>();
   private final Set<Integer> unsaved = new TreeSet<>();
+  private List<Integer> partitions = List.of();
+  private @Nullable Long furthestClock;
+  private int lastSpeaker;
   private long savedAt;
 
   Reports(Staging staging, Catalog catalog) {
@@ -50,10 +52,12 @@ final class Reports {
 
   /** Those of the catalog, and any that a newer cluster file has added and that have spoken. */
   List<Integer> partitions() {
-    int count = Math.max(catalog.partitionCount(), latest.isEmpty() ? 0 : latest.lastKey());
-    return Stream.iterate(1, partition -> partition + 1)
-        .limit(Math.max(count, enlisted.get()))
-        .toList();
+    int count =
+        Math.max(Math.max(catalog.partitionCount(), lastSpeaker), Math.toIntExact(enlisted.get()));
+    if (partitions.size() != count) {
+      partitions = IntStream.rangeClosed(1, count).boxed().toList();
+    }
+    return partitions;
   }
 
   /**
@@ -86,7 +90,21 @@ final class Reports {
   }
 
   long furthestClock() {
-    return latest.values().stream().mapToLong(Report::clock).max().orElse(0);
+    if (furthestClock == null) {
+      furthestClock = latest.values().stream().mapToLong(Report::clock).max().orElse(0);
+    }
+    return furthestClock;
+  }
+
+  /** Those with which a partition has exchanged packets of an open repair. */
+  Set<Integer> peersOf(int partition) {
+    var peers = new TreeSet<Integer>();
+    Report report = latest.get(partition);
+    for (Report.Progress draft : report == null ? List.<Report.Progress>of() : report.drafts()) {
+      peers.addAll(draft.sent().keySet());
+      peers.addAll(draft.received().keySet());
+    }
+    return peers;
   }
 
   boolean isSilent(int partition, long now) {
@@ -97,6 +115,8 @@ final class Reports {
     Report last = latest.get(partition);
     if (last == null || report.version().replaces(last.version())) {
       latest.put(partition, report);
+      lastSpeaker = Math.max(lastSpeaker, partition);
+      furthestClock = null;
       heardAt.put(partition, now);
       if (report.drafts().stream().anyMatch(draft -> draft.applying() && draft.isIdle())) {
         unsaved.add(partition);

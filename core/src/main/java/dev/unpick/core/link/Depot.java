@@ -6,7 +6,9 @@ import dev.unpick.model.Quota;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 
 /**
@@ -69,15 +71,19 @@ public final class Depot {
     bytes = 0;
   }
 
-  /** Delivers parcels and asks for new ones, if it is time. */
-  public void run(List<Integer> partitions, IntPredicate silent, long now) {
+  /**
+   * Delivers parcels and asks for new ones, if it is time. The function gives those with which a
+   * partition repairs.
+   */
+  public void run(
+      List<Integer> partitions, IntFunction<Set<Integer>> peers, IntPredicate silent, long now) {
     if (Math.abs(now - roundAt) < ROUND_MICROS) {
       return;
     }
     roundAt = now;
     deliver(silent);
-    List<Integer> absent = partitions.stream().filter(silent::test).toList();
     for (int partition : partitions) {
+      List<Integer> absent = peers.apply(partition).stream().filter(silent::test).toList();
       if (!absent.isEmpty() && !silent.test(partition)) {
         ask(partition, absent);
       }
