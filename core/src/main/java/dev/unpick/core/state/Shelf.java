@@ -334,8 +334,11 @@ public final class Shelf<K, V> {
     return youngBytes;
   }
 
-  /** The argument says that the leader's shelves together hold too much. */
-  void trim(boolean crowded) {
+  /**
+   * The argument says that the leader's shelves together hold too much. Returns whether this one
+   * did.
+   */
+  boolean trim(boolean crowded) {
     passing = null;
     boolean full = youngBytes > capacityBytes || (crowded && youngBytes + oldBytes > LEAST_BYTES);
     // The old generation stays until the store can answer for all of it.
@@ -348,5 +351,6 @@ public final class Shelf<K, V> {
       youngBytes = 0;
       open.slots.forEach(slot -> cached(slot.key));
     }
+    return full;
   }
 }

@@ -25,6 +25,9 @@ public final class Staging {
 
   private static final int FILTER_PART = 16;
 
+  /** While nothing is loaded or changed, the caches are looked at only this often. */
+  private static final int IDLE_SEALS = 32;
+
   private final Store store;
   private final int cacheEntries;
   private final LongSupplier memory;
@@ -36,6 +39,9 @@ public final class Staging {
   private List<Batch.Append> records = new ArrayList<>();
   private final Encoder scratch = new Encoder();
   private long heldBytes;
+  private long heldAtTrim;
+  private int sealsSinceTrim;
+  private boolean mayBeFull;
   private long recordedBytes;
   private long rewrittenBytes;
   private long expireBefore;
@@ -243,7 +249,9 @@ public final class Staging {
       expireBefore = 0;
       changed = false;
     }
-    trim();
+    if (batch != null || mayBeFull || heldBytes != heldAtTrim || ++sealsSinceTrim >= IDLE_SEALS) {
+      trim();
+    }
     scratch.clear();
     return batch;
   }
@@ -255,7 +263,12 @@ public final class Staging {
       young += shelf.youngBytes();
     }
     boolean crowded = young > memory.getAsLong() / CACHES_PART / 2;
-    shelves.forEach(shelf -> shelf.trim(crowded));
+    mayBeFull = false;
+    for (Shelf<?, ?> shelf : shelves) {
+      mayBeFull |= shelf.trim(crowded);
+    }
+    heldAtTrim = heldBytes;
+    sealsSinceTrim = 0;
   }
 
   /** The most that one shelf's {@link KeyFilter} may grow by. */
