@@ -123,6 +123,7 @@ final class HostedGroups implements Groups {
             Inbox.Rooms.ofHeap(Runtime.getRuntime().maxMemory()),
             FileThreads.pool(),
             NodeMemory.of(config),
+            config.replicasPerCore(),
             admin::survey);
     links.serve(Lane.COMMANDS, router);
     links.serve(Lane.MESSAGES, courier);

@@ -152,8 +152,7 @@ final class Leadership {
               () -> driver != null && driver.isOvertime());
       machine.resumed(resumedAtMillis(), services.clock().micros());
       machine.gossipWith(services.courier().roster().join(replica.group()));
-      var pacer =
-          new Pacer(System.nanoTime(), Pacer.usualGapNanos(services.config().replicasPerCore()));
+      var pacer = Pacer.forMachine(System.nanoTime(), services.replicasPerCore());
       driver =
           new MachineDriver(
               machine, this, inbox, services.clock(), services.workers().budget(), pacer);

@@ -41,7 +41,6 @@ final class MachineDriver {
   /** Thousands of slow handlers in a row would outlast every request that waits for the thread. */
   private static final long OVERTIME_NANOS = 2_000_000_000;
 
-  private static final long BUSY_TICK_NANOS = 10_000_000;
   private static final long IDLE_TICK_NANOS = 100_000_000;
   private static final long IDLE_AFTER_NANOS = 1_000_000_000;
 
@@ -125,7 +124,7 @@ final class MachineDriver {
     tickets.expire(nowNanos);
     if (unsettled.size() >= MAX_UNSETTLED_DRAINS
         || unsettledBytes >= Math.min(MAX_UNSETTLED_BYTES, host.memory() / UNSETTLED_PART)) {
-      return BUSY_TICK_NANOS;
+      return Pacer.LEAST_TICK_NANOS;
     }
     long gathering = gatheringNanos(nowNanos);
     if (gathering > 0) {
@@ -136,7 +135,12 @@ final class MachineDriver {
     feed(now);
     if (nowNanos - nextTickNanos >= 0) {
       boolean idle = nowNanos - lastBusyNanos > IDLE_AFTER_NANOS && tickets.isEmpty();
-      nextTickNanos = nowNanos + (idle ? IDLE_TICK_NANOS : BUSY_TICK_NANOS);
+      // Idle leaders tick together, so that they share their thread's wake-up.
+      nextTickNanos =
+          nowNanos
+              + (idle
+                  ? IDLE_TICK_NANOS - Math.floorMod(nowNanos, IDLE_TICK_NANOS)
+                  : busyTickNanos(nowNanos));
       if (!retiring) {
         machine.tick(now);
         undrained = true;
@@ -200,6 +204,10 @@ final class MachineDriver {
 
   private boolean isRepairing(long nowNanos) {
     return nowNanos - lastSliceNanos < IDLE_AFTER_NANOS;
+  }
+
+  private long busyTickNanos(long nowNanos) {
+    return nowNanos - lastSliceNanos < IDLE_TICK_NANOS ? Pacer.LEAST_TICK_NANOS : pacer.tickNanos();
   }
 
   private void noteSlice() {
@@ -292,7 +300,7 @@ final class MachineDriver {
     long startNanos = System.nanoTime();
     if (batch != null || startNanos - lastOutputNanos < IDLE_OUTPUT_NANOS) {
       lastBusyNanos = startNanos;
-      nextTickNanos = startNanos + Math.min(nextTickNanos - startNanos, BUSY_TICK_NANOS);
+      nextTickNanos = startNanos + Math.min(nextTickNanos - startNanos, busyTickNanos(startNanos));
     }
     lastOutputNanos = startNanos;
     var drain = new Drain(ready.outputs());

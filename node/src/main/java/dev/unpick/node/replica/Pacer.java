@@ -17,8 +17,11 @@ final class Pacer {
   static final long BUSY_GAP_NANOS = 4_000_000;
   static final long MAX_YIELD_NANOS = 40_000_000;
   static final long REPAIR_GAP_NANOS = 4_000_000;
+  static final long LEAST_TICK_NANOS = 10_000_000;
   static final int SAVED_ENTRIES = 8;
 
+  private static final long MOST_TICK_NANOS = 50_000_000;
+  private static final long CORE_TICK_NANOS = 500_000;
   private static final long CORE_GAP_NANOS = 2_500_000;
 
   /**
@@ -41,6 +44,7 @@ final class Pacer {
   private static final long DELAY_LIFETIME_NANOS = 1_000_000_000;
 
   private final long usualGapNanos;
+  private long tickNanos = LEAST_TICK_NANOS;
 
   /** When the entries so far would have ended, had each waited for its gap. */
   private long paidUntilNanos;
@@ -57,6 +61,20 @@ final class Pacer {
     meanGapNanos = (double) usualGapNanos;
     lastNanos = nowNanos - usualGapNanos;
     paidUntilNanos = nowNanos - SAVED_ENTRIES * usualGapNanos;
+  }
+
+  static Pacer forMachine(long nowNanos, double replicasPerCore) {
+    var pacer = new Pacer(nowNanos, usualGapNanos(replicasPerCore));
+    pacer.tickNanos =
+        Math.clamp((long) (replicasPerCore * CORE_TICK_NANOS), LEAST_TICK_NANOS, MOST_TICK_NANOS);
+    return pacer;
+  }
+
+  /**
+   * Between the ticks of a leader with live traffic. Hundreds would spend more on those than on it.
+   */
+  long tickNanos() {
+    return tickNanos;
   }
 
   /** Shares out a machine's cores: about 400 entries a second to each, on any one replica. */

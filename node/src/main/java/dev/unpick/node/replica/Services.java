@@ -37,6 +37,7 @@ record Services(
     Inbox.Rooms inboxRooms,
     Executor fileThreads,
     NodeMemory memory,
+    double replicasPerCore,
     IntFunction<CompletableFuture<Survey>> survey) {
 
   /** {@link Machine#open}, or a test's stand-in. */

@@ -34,6 +34,11 @@ interface Host {
   /** Whether there are other replicas to share a sync with. */
   boolean sharesSyncs();
 
+  /** How many replicas the process has. */
+  default int replicas() {
+    return 1;
+  }
+
   GroupCommit groupCommit();
 
   LargeAppends largeAppends();

@@ -228,6 +228,11 @@ public final class RaftReplication implements Replication {
     }
 
     @Override
+    public int replicas() {
+      return groups.size();
+    }
+
+    @Override
     public GroupCommit groupCommit() {
       return groupCommit;
     }

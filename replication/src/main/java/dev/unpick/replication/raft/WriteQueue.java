@@ -28,6 +28,9 @@ final class WriteQueue {
   /** About how long an entry stays in the shared log alone. */
   private static final int TIDY_TICKS = 20;
 
+  /** Each is a sync, so with hundreds of replicas an entry stays longer. */
+  private static final int TIDIES_PER_TICK = 8;
+
   private static final int HUNG_TICKS = 5000 / RaftGroup.TICK_MILLIS;
 
   private static final class Batch {
@@ -111,7 +114,8 @@ final class WriteQueue {
     }
     if (host.sharesSyncs() && disk.isUntidy() && --ticksUntilTidy <= 0) {
       // At random, so that a majority is not busy with it at once.
-      ticksUntilTidy = TIDY_TICKS / 2 + host.random(TIDY_TICKS);
+      int period = Math.max(TIDY_TICKS, host.replicas() / TIDIES_PER_TICK);
+      ticksUntilTidy = period / 2 + host.random(period);
       add(disk::tidy);
     }
   }
