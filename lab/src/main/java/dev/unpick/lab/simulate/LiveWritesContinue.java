@@ -5,6 +5,7 @@ import dev.unpick.model.Limits;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
+import dev.unpick.node.http.Exchange;
 import java.util.concurrent.TimeUnit;
 
 /**

@@ -8,6 +8,7 @@ import dev.unpick.model.codec.HistoryCodec;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.store.Batch;
+import dev.unpick.node.http.Exchange;
 import dev.unpick.testkit.MemoryCluster;
 import java.util.HashMap;
 import java.util.Map;

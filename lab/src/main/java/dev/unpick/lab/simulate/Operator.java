@@ -1,6 +1,7 @@
 package dev.unpick.lab.simulate;
 
 import dev.unpick.model.api.Control;
+import dev.unpick.model.api.Question;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.history.Ruling;
@@ -187,6 +188,18 @@ final class Operator {
         order(
             outdated ? new Control.Discard(author(), id) : new Control.Apply(author(), id, null),
             _ -> {});
+      }
+    }
+  }
+
+  void closeQuestionsThatHoldEffects() {
+    for (Repairs.Life repair : waiting == 0 ? repairs.all() : List.<Repairs.Life>of()) {
+      for (Question question : repair.view.questions()) {
+        if (question.open() && question.holdsEffects()) {
+          cluster
+              .coordinator()
+              .submit(new Control.CloseQuestion(author(), question.key(), null), _ -> {});
+        }
       }
     }
   }

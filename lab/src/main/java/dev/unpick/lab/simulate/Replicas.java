@@ -1,11 +1,18 @@
 package dev.unpick.lab.simulate;
 
 import dev.unpick.model.Catalog;
+import dev.unpick.model.Position;
+import dev.unpick.model.Quota;
+import dev.unpick.model.history.Revised;
+import dev.unpick.model.store.Archive;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.MemoryStore;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Store;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -19,6 +26,17 @@ final class Replicas {
   Replicas(Catalog catalog) {
     stores = Stream.generate(MemoryStore::new).limit(catalog.partitionCount()).toList();
     watches = Stream.generate(RevisionWatch::new).limit(catalog.partitionCount()).toList();
+  }
+
+  /** Every action of a store with its revisions. */
+  static NavigableMap<Position, Revised> history(Store store) {
+    var history = new TreeMap<Position, Revised>();
+    var archive = new Archive(store);
+    archive
+        .actions(0, Quota.ofBytes(Long.MAX_VALUE))
+        .forEach(action -> history.put(action.position(), Revised.never(action)));
+    archive.forEachRevised(revised -> history.put(revised.action().position(), revised));
+    return history;
   }
 
   /** Returns the batch, with a put for each action whose revisions it may have changed. */

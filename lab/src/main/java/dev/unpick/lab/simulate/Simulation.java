@@ -77,6 +77,7 @@ final class Simulation {
   private final Replicas replicas;
   private final Clients clients;
   private final Desk desk;
+  private final Reviewer reviewer;
   private final Operator operator;
   private final EffectsHappenOnce effects;
   private final StateEqualsSerialReplay replay;
@@ -123,11 +124,13 @@ final class Simulation {
             new SourcesAreWhole(cluster, inspector, replicas),
             orders,
             new QuestionsAreListed(inspector, replicas, rollout),
+            new FixesByHandAreListed(application, cluster, inspector, replicas, repairs),
             new ReportsAreExact(cluster, inspector, replicas, repairs));
 
     clients =
         new Clients(new Dice(seed, "clients"), features, application, cluster, this::answered);
     desk = new Desk(new Dice(seed, "desk"), features, cluster, orders);
+    reviewer = new Reviewer(new Dice(seed, "reviewer"), inspector, repairs, orders);
     operator =
         new Operator(
             new Dice(seed, "operator"),
@@ -226,6 +229,9 @@ final class Simulation {
       operator.giveAnyOrder();
       comeToRest();
     }
+    reviewer.undoSomeFixes();
+    comeToRest();
+    reviewer.closeAll();
     if (!effectsOnTheirWay().isEmpty()) {
       receivers.requireBackOff(cluster.timeline());
     }
@@ -291,14 +297,14 @@ final class Simulation {
     boolean amidOrders = features.contains(Feature.EXPIRY_AMID_ORDERS);
     if (amidOrders) {
       for (int round = dice.between(1, 3); round > 0; round--) {
-        desk.clearInbox(effects::left);
+        clearInbox();
         cluster.timeline().jump(RETRY_PAUSE);
         comeToRest();
       }
       if (dice.percent(60)) {
         operator.revokeAndLeave();
         cluster.timeline().runFor(A_WHILE);
-        desk.clearInbox(effects::left);
+        clearInbox();
         cluster.timeline().runFor(A_WHILE);
       }
     }
@@ -308,6 +314,11 @@ final class Simulation {
       operator.regretOldOrders();
     }
     comeToRest();
+  }
+
+  private void clearInbox() {
+    reviewer.closeAll();
+    desk.clearInbox(effects::left);
   }
 
   /** Waits until a whole quiet spell has passed with nothing open before or after it. */
@@ -330,6 +341,7 @@ final class Simulation {
 
   private void await(BooleanSupplier condition) {
     for (long polls = PATIENCE.dividedBy(POLL); polls > 0 && !condition.getAsBoolean(); polls--) {
+      operator.closeQuestionsThatHoldEffects();
       operator.approveEverything();
       cluster.timeline().runFor(POLL);
     }

@@ -3,13 +3,11 @@ package dev.unpick.lab.simulate;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
-import dev.unpick.model.Quota;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Write;
-import dev.unpick.model.store.Archive;
 import dev.unpick.model.store.MemoryStore;
 import dev.unpick.model.view.Inspector;
 import dev.unpick.model.view.Sources;
@@ -19,10 +17,10 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -34,7 +32,7 @@ final class SourcesAreWhole implements Checker {
   private final MemoryCluster cluster;
   private final Inspector inspector;
   private final Replicas replicas;
-  private final List<TreeMap<Position, Revised>> histories = new ArrayList<>();
+  private final List<NavigableMap<Position, Revised>> histories = new ArrayList<>();
 
   SourcesAreWhole(MemoryCluster cluster, Inspector inspector, Replicas replicas) {
     this.cluster = cluster;
@@ -49,12 +47,7 @@ final class SourcesAreWhole implements Checker {
     }
     var all = new ArrayList<ActionId>();
     for (MemoryStore store : replicas.stores()) {
-      var history = new TreeMap<Position, Revised>();
-      var archive = new Archive(store);
-      archive
-          .actions(0, Quota.ofBytes(Long.MAX_VALUE))
-          .forEach(action -> history.put(action.position(), Revised.never(action)));
-      archive.forEachRevised(revised -> history.put(revised.action().position(), revised));
+      NavigableMap<Position, Revised> history = Replicas.history(store);
       histories.add(history);
       history.keySet().forEach(position -> all.add(new ActionId(histories.size(), position)));
     }
