@@ -61,7 +61,7 @@ tests:
         alertname: UnpickRepairOverLimit
         exp_alerts:
           - exp_labels: {severity: critical, repair: 7}
-            exp_annotations: {summary: "Repair 7 is over its limit, and its outside effects wait"}
+            exp_annotations: {summary: "Repair 7 needs approval, and its outside effects wait"}
   - interval: 1m
     input_series:
       - {series: 'unpick_repair_unapproved_seconds{instance="a", repair="7"}', values: 3540 3600}

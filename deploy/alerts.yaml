@@ -31,7 +31,7 @@ groups:
         expr: max without (instance) (unpick_repair_withheld_seconds)
         for: 1m
         labels: {severity: critical}
-        annotations: {summary: "Repair {{ $labels.repair }} is over its limit, and its outside effects wait"}
+        annotations: {summary: "Repair {{ $labels.repair }} needs approval, and its outside effects wait"}
       - alert: UnpickPlanForgotten
         expr: max without (instance) (unpick_repair_unapproved_seconds) >= 3600
         labels: {severity: warning}

@@ -58,9 +58,9 @@ function apply({ repair, actions, outsideCount }) {
   ];
   confirmWithReason(
     {
-      title: `${raises ? "Raise the limit of repair" : "Apply plan"} ${repair.id}`,
+      title: `${raises ? "Approve the outside effects of repair" : "Apply plan"} ${repair.id}`,
       body,
-      verb: raises ? "Raise" : "Apply",
+      verb: raises ? "Approve" : "Apply",
       reason: repair.orders[0].reason,
     },
     (reason, key) =>
@@ -131,7 +131,7 @@ function reopen({ repair }) {
   const body = h(
     "p",
     {},
-    "What this repair kept or undid gets its recorded results back, and awaits a decision again. Outside effects follow, which may mean sending them again. Decisions to replace stand, and amended actions get their own input back.",
+    "What this repair decided awaits a decision again, and amended actions get their own input back. Outside effects follow, which may mean sending them again.",
   );
   confirmWithReason(
     { title: "Take the decisions back", body, verb: "Take back" },
@@ -152,7 +152,7 @@ function commands(state, approved, principals, verdicts, held, latest) {
       !isAutomatic(repair) && !isTakeBack(repair) && button("button", "Stop…", () => stop(repair)),
       state === "needs-approval" &&
         !held &&
-        button("button.primary", "Raise the limit…", () => apply(latest())),
+        button("button.primary", "Approve the effects…", () => apply(latest())),
     ];
   if (state === "done" || state === "discarded" || state === "stopped")
     return [
@@ -186,7 +186,7 @@ function story({ repair, actions, outsideCount }) {
       return "Applying. A row is right once its actions are published, and until then it may be wrong.";
     case "needs-approval":
       if (isHeld(repair)) return "Its outside effects wait until its question is closed.";
-      return `It needs ${plural(outsideCount, "outside effect")}, and ${count(repair.outsideLimit)} were approved. Its values are ${repair.doneMicros > 0 ? "published" : "being published"}, and its effects wait. Raise the limit, or stop it.`;
+      return `It needs ${plural(outsideCount, "outside effect")}${outsideCount > (repair.outsideLimit ?? Infinity) ? `, and ${count(repair.outsideLimit)} were approved` : ""}. Its values are ${repair.doneMicros > 0 ? "published" : "being published"}, and its effects wait. Approve them, or stop it.`;
     case "stopping":
       return "Stopping. Its outside effects wait, while its changes are being taken back.";
     case "stopped":
@@ -200,7 +200,7 @@ function story({ repair, actions, outsideCount }) {
   }
 }
 
-function warnings(repair) {
+function warnings({ repair, relapses }) {
   const banner = (text) => h("p.banner.warn", {}, text);
   const reopened = reopening(repair);
   const last = repair.orders.at(-1);
@@ -214,6 +214,11 @@ function warnings(repair) {
     repair.notBlocked.length > 0 &&
       banner(
         `Not yet blocked in ${repair.notBlocked.join(", ")}. Whatever slips in there is repaired with the rest.`,
+      ),
+    relapses > 0 &&
+      !["discarded", "stopping", "stopped"].includes(repair.state) &&
+      banner(
+        `It returns ${plural(relapses, "action")} in doubt to values that had been put right, so its outside effects need a second approval.`,
       ),
     repair.expiredBeforeMicros > 0 &&
       banner(
@@ -429,7 +434,7 @@ function overview(page, latest, open) {
       repair.rulings.every((ruling) => ruling["@type"] === "TakeBack") || isApproved(repair);
     buttons.show(repair.state, approved, principals, summary.verdicts, isHeld(repair));
     put(lead, story(summary));
-    put(warned, warnings(repair));
+    put(warned, warnings(summary));
     asked.show(repair.questions);
     numbers.show({ ...summary, repair: null }, questions(summary, backlogs), isStopped(repair));
     published.show(services);

@@ -39,16 +39,7 @@ final class VerdictLogTest {
             HistoryCodec.VERDICT.encode(new Verdict(ID, choice, input, seen)));
     revised =
         revised.plus(
-            new Revision(
-                repair,
-                OFFERED,
-                read,
-                Run.CANCELLED,
-                null,
-                false,
-                new Trigger.Ruled(),
-                List.of(),
-                null));
+            new Revision(repair, OFFERED, read, Run.CANCELLED, null, false, new Trigger.Ruled()));
   }
 
   private Ruled without(long repair) {

@@ -80,7 +80,7 @@ class AlertRulesTest {
       assertThat(client.inspect(olga).backlogs().troubles())
           .singleElement()
           .asString()
-          .contains("over its limit");
+          .contains("needed approval");
     }
   }
 }

@@ -188,19 +188,19 @@ class ConsoleFactsTest {
       long repair = Postbox.outgrowALimit(shop, client);
       signIn(shop);
       browser.click("Cluster");
-      browser.sees("Repair " + repair + " has been over its limit");
+      browser.sees("Repair " + repair + " has needed approval");
       browser.click("Repairs");
       browser.click("Revoke bot");
       browser.sees("needs approval", "It needs 2 outside effects, and 1 were approved");
 
-      browser.click("Raise the limit…");
+      browser.click("Approve the effects…");
       browser.sees("This lets 2 outside effects go out");
       browser.type("limit", "1");
-      browser.click("Raise");
+      browser.click("Approve");
       browser.sees("past the limit of 1");
       Postbox.awaitTotal(shop, client, 3);
       browser.type("limit", "2");
-      browser.click("Raise");
+      browser.click("Approve");
 
       browser.sees("Every compensation has been answered", "2 compensated");
       assertThat(browser.text()).containsPattern("was right [0-9.]+ m?s after approval");

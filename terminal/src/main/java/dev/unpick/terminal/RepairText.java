@@ -131,8 +131,10 @@ public final class RepairText {
       case NEEDS_APPROVAL ->
           repair.waitsForAnswer()
               ? "its values are published, and its outside effects wait for an answer"
-              : "over its limit of %s outside effects. It publishes its values, and those effects wait"
-                  .formatted(repair.outsideLimit());
+              : sum(repair, Tally::relapses) > 0
+                  ? "needs approval. It publishes its values, and its outside effects wait"
+                  : "over its limit of %s outside effects. It publishes its values, and those effects wait"
+                      .formatted(repair.outsideLimit());
       case DONE ->
           "done at "
               + Words.time(repair.doneMicros())
@@ -248,6 +250,12 @@ public final class RepairText {
       lines.add(
           "History before %s has expired, so nothing earlier is repaired."
               .formatted(Words.time(repair.expiredBeforeMicros())));
+    }
+    if (summary.relapses() > 0) {
+      lines.add(
+          ("It returns %s in doubt to values that had been put right, so its outside effects need"
+                  + " a second approval.")
+              .formatted(Words.count(summary.relapses(), "action")));
     }
     if (summary.wouldSucceed() > 0) {
       lines.add(

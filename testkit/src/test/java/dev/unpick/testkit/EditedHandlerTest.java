@@ -263,14 +263,16 @@ final class EditedHandlerTest {
 
   @Test
   void anActionRevisedByAnEarlierRepairIsCheckedToo() {
-    orderAtABadPrice();
+    unpick.as("ann").insert(product, "tea", Map.of("price", 400));
+    unpick.as("other").set(price, "tea", 7L);
+    unpick.as("pricer").set(price, "tea", 1L);
+    unpick.as("ann").call(place, new Order("17", "tea"));
     unpick.revoke("pricer");
     upgradeTo(this::withFee);
 
-    unpick.reinstate("pricer");
+    unpick.revoke("other");
 
-    assertThat(unpick.get(total, "17")).isEqualTo(400);
-    assertThat(unpick.decisions()).hasSize(1);
+    assertAsked();
   }
 
   @Test

@@ -356,12 +356,16 @@ final class PostingsTest {
     relay.as("vandal").call(post, new Entry("shut", 1));
     relay.as("till").call(charge, new Entry("bob", -99));
     relay.revoke("vandal");
-    relay.revoke("bot");
+    ActionId call =
+        relay.revised().keySet().stream()
+            .filter(id -> !id.position().isLive())
+            .findFirst()
+            .orElseThrow();
 
-    assertThat(choicesIn(relay)).containsExactly("keep");
-    relay.decide(relay.decisions().getFirst().keep());
+    assertThatThrownBy(() -> relay.amend(Amendment.undo(call)))
+        .hasMessageContaining("amend that action");
     relay.revoke("till");
-    assertThat(relay.get(balance, "bob")).isZero();
+    assertThat(relay.get(balance, "bob")).isEqualTo(100);
   }
 
   @Test

@@ -392,8 +392,7 @@ public final class DecisionCommand {
 
   @Command(
       name = "reopen",
-      description =
-          "Take back a repair's decisions to keep and undo, so that they are asked again.")
+      description = "Take back a repair's decisions and amendments. Its questions are asked again.")
   static final class Reopen extends RepairCommand.OneRepair {
     @Mixin private ReasonOption reason = new ReasonOption();
 
@@ -406,7 +405,7 @@ public final class DecisionCommand {
         terminal.say(
             "It leaves "
                 + Words.count(reopened.remaining(), "decision")
-                + " standing: those to replace or run, and any whose actions have expired.");
+                + " standing, whose actions have expired.");
       }
       return reopened;
     }

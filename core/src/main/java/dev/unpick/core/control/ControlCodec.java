@@ -100,6 +100,7 @@ public final class ControlCodec {
     return new Report.Sent(in.number(), in.list(i -> new Report.Span(i.number(), i.position())));
   }
 
+  /** The count of refused requests is complemented if one of relapses follows. */
   private static void writeTally(Encoder out, Tally tally) {
     out.map(
             tally.actions(),
@@ -109,17 +110,27 @@ public final class ControlCodec {
         .map(tally.messages(), Encoder::count, Encoder::number)
         .number(tally.executions())
         .number(tally.published())
-        .number(tally.wouldSucceed());
+        .number(tally.relapses() == 0 ? tally.wouldSucceed() : ~tally.wouldSucceed());
+    if (tally.relapses() != 0) {
+      out.number(tally.relapses());
+    }
   }
 
   private static Tally readTally(Decoder in) {
+    var actions = in.map(Decoder::text, i -> new Tally.Actions(i.number(), i.number(), i.number()));
+    var outside = in.map(Decoder::text, ControlCodec::readOutside);
+    var messages = in.map(Decoder::count, Decoder::number);
+    long executions = in.number();
+    long published = in.number();
+    long last = in.number();
     return new Tally(
-        in.map(Decoder::text, i -> new Tally.Actions(i.number(), i.number(), i.number())),
-        in.map(Decoder::text, ControlCodec::readOutside),
-        in.map(Decoder::count, Decoder::number),
-        in.number(),
-        in.number(),
-        in.number());
+        actions,
+        outside,
+        messages,
+        executions,
+        published,
+        last < 0 ? ~last : last,
+        last < 0 ? in.number() : 0);
   }
 
   public static void writeOutside(Encoder out, Tally.Outside fate) {

@@ -1,5 +1,6 @@
 package dev.unpick.core.control;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import dev.unpick.core.question.ListSize;
 import dev.unpick.core.revocation.RevocationLog;
 import dev.unpick.model.Position;
@@ -91,12 +92,10 @@ public record Directive(
    * @param inForce their revocations after this repair
    * @param changed the revocations that it adds or ends
    * @param patches those that it makes or ends. Null for none
-   * @param takenBack the repairs whose runs no longer count. Null for none
-   * @param shaken those of which it takes back only some rulings. Null for none
-   * @param revokesToo set if either is because it revokes an author
    * @param redo null unless it also does earlier repairs again, whose rulings then come first
    * @param probe null unless it only looks for the effects that lost repairs had changed back here
    */
+  @JsonIgnoreProperties({"takenBack", "shaken", "revokesToo"}) // Release 0.4.0 stored these.
   public record Brief(
       long repair,
       @Nullable Integer from,
@@ -106,9 +105,6 @@ public record Directive(
       List<Ruling.Revoke> changed,
       List<VerdictLog.Entry> verdicts,
       @Nullable List<Ruling> patches,
-      @Nullable List<Long> takenBack,
-      @Nullable List<Long> shaken,
-      @Nullable Boolean revokesToo,
       @Nullable Redo redo,
       @Nullable Probe probe) {
     public int first() {
@@ -129,27 +125,19 @@ public record Directive(
    *
    * @param repairs in the order of publishing, with the brief's own last
    * @param givenBy the one whose verdicts the brief has
-   * @param reinstates whether any of them does
    * @param mayHaveLeft whether the outside effects that it changes may have been sent before
    * @param lostAfter by partition, the clock value after which it may have lost actions. Null
    *     unless the redo has no rulings, and only checks what rests on those
    */
+  @JsonIgnoreProperties("reinstates")
   public record Redo(
       long fromEpoch,
       List<Redone> repairs,
       long givenBy,
-      boolean reinstates,
       boolean mayHaveLeft,
       @Nullable Map<Integer, Long> lostAfter) {}
 
-  /**
-   * A repair, and the patches that it makes or ends.
-   *
-   * @param asked the handlers about whose actions it asked in this partition; null if not known
-   */
-  public record Redone(long repair, List<Ruling> patches, @Nullable List<String> asked) {
-    public boolean mayHaveAsked(String handler) {
-      return asked == null || asked.contains(handler);
-    }
-  }
+  /** A repair, and the patches that it makes or ends. */
+  @JsonIgnoreProperties("asked")
+  public record Redone(long repair, List<Ruling> patches) {}
 }

@@ -51,34 +51,6 @@ final class Briefs {
     return last;
   }
 
-  /** A redo's runs rest on all the repairs that it has done again. */
-  private List<Long> shaken() {
-    List<Long> shaken = withRedone().flatMap(Briefs::shakenBy).toList();
-    Stream<Long> redos =
-        Stream.concat(shaken.stream(), withRedone().flatMap(each -> each.voids.stream()))
-            .flatMap(id -> docket.findOrThrow(id).redoneBy.stream());
-    return Stream.concat(shaken.stream(), redos).distinct().toList();
-  }
-
-  /** The repairs of which one takes back some verdicts, while their other rulings stand. */
-  private static Stream<Long> shakenBy(Repair taker) {
-    boolean revokes = !taker.rulingsOf(Ruling.Revoke.class).isEmpty();
-    return taker.rulingsOf(Ruling.Recall.class).stream()
-        .filter(each -> revokes || (each.choice() == Ruling.Choice.TAKE_BACK))
-        .map(Ruling.Recall::repair)
-        .distinct()
-        .filter(id -> !taker.voids.contains(id));
-  }
-
-  /** Whether it takes back rulings of some repairs, and does more than that. */
-  private boolean revokesToo() {
-    return withRedone()
-            .anyMatch(each -> !each.voids.isEmpty() || shakenBy(each).findAny().isPresent())
-        && withRedone()
-            .anyMatch(
-                each -> !each.rulings.isEmpty() && each.rulingsOf(Ruling.TakeBack.class).isEmpty());
-  }
-
   private Directive.Brief make(int partition, int from) {
     RevocationDelta delta = docket.deltaOf(repair);
     Revocations after = docket.revocations().current().with(delta.after());
@@ -100,7 +72,7 @@ final class Briefs {
         end++) {
       for (VerdictLog.Entry entry : entries(source, end - first, after)) {
         count++;
-        chars += entry.verdict().input().length();
+        chars += entry.verdict().chars();
         if (entry.verdict().action().partition() == partition) {
           own.add(entry);
         }
@@ -116,21 +88,12 @@ final class Briefs {
         Stream.concat(delta.changed().stream(), redoneRevocations()).toList(),
         own,
         patchesOf(repair),
-        withRedone().flatMap(each -> each.voids.stream()).toList(),
-        shaken(),
-        revokesToo() ? true : null,
         repair.redo == null
             ? null
             : new Directive.Redo(
                 repair.redo.fromEpoch(),
-                withRedone()
-                    .map(
-                        each ->
-                            new Directive.Redone(
-                                each.id, patchesOf(each), askedBy(each, partition)))
-                    .toList(),
+                withRedone().map(each -> new Directive.Redone(each.id, patchesOf(each))).toList(),
                 source.id,
-                withRedone().anyMatch(each -> !each.rulingsOf(Ruling.Reinstate.class).isEmpty()),
                 repair.redo.mayHaveLeft(),
                 Redos.checksLosses(repair) ? repair.redo.lostAfter() : null),
         probeOf(partition));
@@ -148,19 +111,6 @@ final class Briefs {
 
   private Stream<Repair> withRedone() {
     return Stream.concat(redone.stream(), Stream.of(repair));
-  }
-
-  /** The counts of a repair that was interrupted leave out what it had published. */
-  private static @Nullable List<String> askedBy(Repair repair, int partition) {
-    if (repair.redo != null) {
-      return repair.rulings.isEmpty() ? List.of() : null;
-    }
-    return repair.shares.stream()
-        .filter(share -> share.partition() == partition)
-        .flatMap(share -> share.tally().actions().entrySet().stream())
-        .filter(each -> each.getValue().awaitingDecision() > 0)
-        .map(Map.Entry::getKey)
-        .toList();
   }
 
   private static List<Ruling> patchesOf(Repair repair) {
@@ -191,7 +141,7 @@ final class Briefs {
     if (author == null || covering(author, after).equals(UNCOVERED)) {
       return given;
     }
-    var review = new Ruling.Recall(source.id, index, index + 1, Ruling.Choice.REVIEW);
+    var review = new Ruling.Recall(source.id, index, index + 1, Ruling.Choice.REVIEW, true);
     var all = new ArrayList<>(given);
     all.addAll(docket.verdicts().recalled(review, order -> covering(order, after)));
     return all;

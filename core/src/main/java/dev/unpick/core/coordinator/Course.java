@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 
 /**
  * What this leader knows of one open epoch. Only whether it loses to live traffic is stored:
@@ -26,7 +27,7 @@ final class Course {
   private final Briefs briefs;
   private Frontier computed = new Frontier(Position.START, Map.of());
   private Position issued = Position.START;
-  private boolean overLimit;
+  private boolean needsApproval;
   private long movedAt;
 
   /**
@@ -68,9 +69,7 @@ final class Course {
     }
     // Every draft below the frontier is in these same reports, so the directive that lets an effect
     // past the limit be published also withholds it.
-    overLimit =
-        repair.hold == Repair.Hold.UNCOUNTED
-            || (repair.outsideLimit != null && outsideCount(shares()) > repair.outsideLimit);
+    needsApproval = repair.hold == Repair.Hold.UNCOUNTED || exceedsApproval(repair, shares());
     repair.fences = Math.max(repair.fences, Math.clamp(fences(), 0, Integer.MAX_VALUE));
     if (position.equals(Position.END)) {
       return true;
@@ -113,15 +112,24 @@ final class Course {
 
   /** The one test of whether an open repair's outside effects must wait for a person. */
   boolean needsApproval() {
-    return overLimit;
+    return needsApproval;
   }
 
   boolean hasIssuedFrontier() {
     return !issued.equals(Position.START);
   }
 
-  static long outsideCount(List<RepairView.Share> shares) {
-    return shares.stream().mapToLong(share -> share.tally().outsideCount()).sum();
+  /**
+   * Whether it has more outside effects than were approved, or any that a new relapse may cause.
+   */
+  static boolean exceedsApproval(Repair repair, List<RepairView.Share> shares) {
+    long outside = sum(shares, Tally::outsideCount);
+    return (repair.outsideLimit != null && outside > repair.outsideLimit)
+        || (outside > 0 && sum(shares, Tally::relapses) > repair.approvedRelapses);
+  }
+
+  static long sum(List<RepairView.Share> shares, ToLongFunction<Tally> count) {
+    return shares.stream().map(RepairView.Share::tally).mapToLong(count).sum();
   }
 
   List<RepairView.Share> shares() {
@@ -149,7 +157,7 @@ final class Course {
 
   RepairView.State state() {
     if (isApplying()) {
-      return overLimit ? RepairView.State.NEEDS_APPROVAL : RepairView.State.APPLYING;
+      return needsApproval ? RepairView.State.NEEDS_APPROVAL : RepairView.State.APPLYING;
     }
     return hasCaughtUp() && repair.cascades.isEmpty() && !repair.incomplete
         ? RepairView.State.PLANNED

@@ -5,6 +5,7 @@ import static dev.unpick.core.coordinator.Orders.require;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.RepairView;
+import dev.unpick.model.api.Tally;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -38,11 +39,11 @@ final class CourseOrders {
         "Another repair has made plan " + repair.id + " grow since you read it. Read it again");
     Long limit = command.outsideLimit();
     require(
-        limit == null || repair.kind == Repair.Kind.ORDERED,
+        limit == null || repair.kind == Repair.Kind.ORDERED || repair.isWithheld(),
         Problem.CONFLICT,
         "Repair " + repair.id + " completes another, and takes no limit");
     if (limit != null && (repair.phase().isOpen() || repair.isWithheld())) {
-      long count = Course.outsideCount(view.partitions());
+      long count = Course.sum(view.partitions(), Tally::outsideCount);
       require(
           count <= limit,
           Problem.CONFLICT,
@@ -90,9 +91,17 @@ final class CourseOrders {
         repair.phase() != Phase.WITHHELD || !docket.questions().hold(repair),
         Problem.CONFLICT,
         "A question holds the outside effects of repair " + repair.id + ". Close that first");
+    // Only an approval of effects that wait covers relapses, so none is let go unseen.
+    long relapses =
+        repair.isWithheld()
+            ? Course.sum(views.apply(repair).partitions(), Tally::relapses)
+            : repair.approvedRelapses;
     if (repair.phase() == Phase.PLAN
         || repair.phase() == Phase.WITHHELD
-        || (repair.phase().isApproved() && !Objects.equals(limit, repair.outsideLimit))) {
+        || (repair.phase().isApproved()
+            && !(Objects.equals(limit, repair.outsideLimit)
+                && relapses == repair.approvedRelapses))) {
+      repair.approvedRelapses = relapses;
       repair.outsideLimit = limit;
       repair.record("apply", author, now);
       switch (repair.phase()) {
@@ -151,14 +160,9 @@ final class CourseOrders {
     Repair repair = docket.findOrThrow(command.repair());
 
     require(
-        repair.phase().isPublished()
-            && !repair.isAutomatic()
-            && repair.verdicts() > repair.lastingVerdicts(),
+        repair.phase().isPublished() && !repair.isAutomatic() && repair.verdicts() > 0,
         Problem.CONFLICT,
-        "Repair "
-            + repair.id
-            + " has applied nobody's decision to keep or undo. A replacement cannot be taken"
-            + " back, nor can a run");
+        "Repair " + repair.id + " has applied nobody's decision or amendment");
     Phase earlier =
         repair.reopenedBy == null ? null : docket.findOrThrow(repair.reopenedBy).phase();
     require(

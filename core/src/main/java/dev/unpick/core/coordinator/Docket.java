@@ -247,13 +247,6 @@ final class Docket {
         if (!recalls.isEmpty() && other.earliestClock < books().horizon) {
           repair.expiredBeforeMicros = books().horizon;
         }
-        if (ruling instanceof Ruling.Revoke range
-            && range.only() == null
-            && other.hasOnlyVerdicts()
-            && !repair.voids.contains(id)
-            && Verdicts.recalls(other, Ruling.Choice.REVIEW, isCovered.negate()).isEmpty()) {
-          repair.voids.add(id); // All that it changed goes back, as if it were reopened.
-        }
       }
     }
     repair.rulings.addAll(reviews);
@@ -261,7 +254,7 @@ final class Docket {
 
   /** Adds a page of decisions that one of a repair's orders has given. */
   void addDecisions(Repair repair, List<Ruling.Verdict> page, int order) {
-    repair.add(List.of(Verdicts.marker(page)), order);
+    repair.add(List.of(new Ruling.Decide(page.size())), order);
     verdicts.putLast(repair, page);
     save(repair);
   }

@@ -70,6 +70,9 @@ final class Repair {
   /** The later repairs that have ended or restored some of its rulings. */
   List<Long> reversedBy = new ArrayList<>();
 
+  /** How many relapses it had when its outside effects were last let go. */
+  long approvedRelapses;
+
   /** Where the partitions were when its revocation was ordered. Null in an earlier format. */
   Ruling.@Nullable Moment moment;
 
@@ -104,9 +107,6 @@ final class Repair {
 
   /** The last repair that took its decisions back. */
   @Nullable Long reopenedBy;
-
-  /** The repairs whose runs no longer count once this one is done. */
-  List<Long> voids = new ArrayList<>();
 
   /** Only from value format 2: the earlier rulings that it ended, while it may be taken back. */
   List<Ruling> overruled = new ArrayList<>();
@@ -213,17 +213,6 @@ final class Repair {
   /** How many decisions and amendments it has. */
   long verdicts() {
     return rulings.stream().mapToLong(Ruling::verdicts).sum();
-  }
-
-  /** How many of them stand when it is stopped or reopened. */
-  long lastingVerdicts() {
-    return rulingsOf(Ruling.Decide.class).stream().mapToLong(Ruling.Decide::lasting).sum()
-        + rulingsOf(Ruling.Verdict.class).stream().filter(Ruling.Verdict::lasts).count();
-  }
-
-  boolean hasOnlyVerdicts() {
-    return rulingsOf(Ruling.OnPrincipal.class).isEmpty()
-        && rulingsOf(Ruling.OnHandler.class).isEmpty();
   }
 
   boolean isAutomatic() {

@@ -210,8 +210,8 @@ final class RepairQuestions {
 
   /** A redo cannot count the effects that were published before it. */
   private static boolean isWithinLimit(Repair repair) {
-    return repair.outsideLimit == null
-        || (repair.redo == null && Course.outsideCount(repair.shares) <= repair.outsideLimit);
+    return (repair.outsideLimit == null || repair.redo == null)
+        && !Course.exceedsApproval(repair, repair.shares);
   }
 
   /** History from here on is needed by an open question. */

@@ -81,8 +81,7 @@ final class Reversals {
 
   /** Queues the reverse of a stopped repair. Its effects stay withheld until that is done. */
   void takeBack(Repair repair, long now) {
-    long taken = repair.verdicts() - repair.lastingVerdicts();
-    List<Ruling> rulings = withoutVerdicts(repair, true, taken);
+    List<Ruling> rulings = withoutVerdicts(repair, true, repair.verdicts());
     for (Ruling ruling : repair.rulings) {
       switch (ruling) {
         case Ruling.Revoke revocation ->
@@ -92,10 +91,10 @@ final class Reversals {
           rulings.add(new Ruling.Restore(principal, repair.id));
         }
         case Ruling.Patch patch -> rulings.add(new Ruling.Unpatch(repair.id, patch));
-        case Ruling.Recall(long reopened, int from, int to, Ruling.Choice choice)
+        case Ruling.Recall(long reopened, int from, int to, Ruling.Choice choice, Boolean whole)
             when choice == Ruling.Choice.TAKE_BACK
                 && !Objects.requireNonNull(docket.find(reopened)).phase().isStopped() ->
-            rulings.add(new Ruling.Recall(reopened, from, to, Ruling.Choice.RESTORE));
+            rulings.add(new Ruling.Recall(reopened, from, to, Ruling.Choice.RESTORE, whole));
         default -> {}
       }
     }
@@ -108,14 +107,13 @@ final class Reversals {
     Repair reverse =
         docket.create(Repair.Kind.TAKE_BACK, rulings.stream().distinct().toList(), author, now);
     reverse.follows = repair.id;
-    reverse.voids.add(repair.id);
     docket.approve(reverse);
     docket.save(reverse);
   }
 
-  /** Queues a repair that takes back another's keeps, undos and amendments. */
+  /** Queues a repair that takes back another's decisions and amendments. */
   Repair reopen(Repair repair, Control.Author author, long now) {
-    long all = repair.verdicts() - repair.lastingVerdicts();
+    long all = repair.verdicts();
     long horizon = docket.books().horizon;
     long taken =
         repair.earliestClock >= Math.max(1, horizon)
@@ -130,9 +128,6 @@ final class Reversals {
     }
     Repair reverse = docket.create(withoutVerdicts(repair, false, taken), "decide", author, now);
     reverse.expiredBeforeMicros = taken < all ? horizon : 0;
-    if (repair.hasOnlyVerdicts() && taken == repair.verdicts()) {
-      reverse.voids.add(repair.id);
-    }
     repair.reopenedBy = reverse.id;
     docket.approve(reverse);
     docket.save(repair);
@@ -140,7 +135,7 @@ final class Reversals {
     return reverse;
   }
 
-  /** The rulings that take back all of a repair's verdicts that do not last. */
+  /** The rulings that take back all of a repair's verdicts. */
   private static List<Ruling> withoutVerdicts(Repair repair, boolean stopped, long taken) {
     var rulings = new ArrayList<Ruling>();
     rulings.add(new Ruling.TakeBack(repair.id, stopped, taken, repair.verdicts() - taken));

@@ -76,12 +76,6 @@ final class Verdicts {
     }
   }
 
-  /** The ruling that stands for a page of decisions. */
-  static Ruling.Decide marker(List<Ruling.Verdict> page) {
-    return new Ruling.Decide(
-        page.size(), (int) page.stream().filter(Ruling.Verdict::lasts).count());
-  }
-
   /** Rulings that between them name each verdict that some of a repair's orders gave. */
   static List<Ruling.Recall> recalls(
       Repair repair, Ruling.Choice choice, Predicate<@Nullable Authority> isWanted) {
@@ -95,7 +89,7 @@ final class Verdicts {
         to++;
       }
       if (repair.rulings.get(from).verdicts() > 0 && isWanted.test(repair.authorityOf(from))) {
-        recalls.add(new Ruling.Recall(repair.id, from, to, choice));
+        recalls.add(new Ruling.Recall(repair.id, from, to, choice, true));
       }
     }
     return recalls;
@@ -152,14 +146,21 @@ final class Verdicts {
   List<VerdictLog.Entry> recalled(Ruling.Recall recall, Function<Authority, String> review) {
     Repair source = repairs.apply(recall.repair());
     boolean reviews = recall.choice() == Ruling.Choice.REVIEW;
-    boolean all = reviews || source.rulings.get(recall.from()) instanceof Ruling.Amend;
+    boolean all =
+        recall.whole() != null
+            || reviews
+            || source.rulings.get(recall.from()) instanceof Ruling.Amend;
     String input =
         reviews ? review.apply(Objects.requireNonNull(source.authorityOf(recall.from()))) : "";
     int order = source.orderNumberOf(recall.from());
     return IntStream.range(recall.from(), recall.to())
         .boxed()
         .flatMap(index -> at(source, index).stream())
-        .filter(verdict -> all || !verdict.lasts())
+        .filter(
+            verdict ->
+                all
+                    || verdict.choice() == Ruling.Choice.KEEP
+                    || verdict.choice() == Ruling.Choice.UNDO)
         .map(verdict -> new Ruling.Verdict(verdict.action(), recall.choice(), input, 0))
         .map(verdict -> new VerdictLog.Entry(source.id, order, verdict))
         .toList();
@@ -187,7 +188,6 @@ final class Verdicts {
     var all = new ArrayList<Ruling>();
     long chars = 0;
     int unshown = 0;
-    int lasting = 0;
     for (int index = 0; index < repair.rulings.size(); index++) {
       Ruling ruling = repair.rulings.get(index);
       if (ruling instanceof Ruling.Verdict || ruling instanceof Ruling.Decide) {
@@ -196,20 +196,16 @@ final class Verdicts {
             && unshown == 0) {
           List<Ruling.Verdict> page = at(repair, index);
           all.addAll(page);
-          chars += page.stream().mapToLong(verdict -> verdict.input().length()).sum();
+          chars += page.stream().mapToLong(Ruling.Verdict::chars).sum();
         } else {
           unshown += ruling.verdicts();
-          lasting +=
-              ruling instanceof Ruling.Decide page
-                  ? page.lasting()
-                  : marker(at(repair, index)).lasting();
         }
       } else if (!(ruling instanceof Ruling.Recall)) {
         all.add(ruling);
       }
     }
     if (unshown > 0) {
-      all.add(new Ruling.Decide(unshown, lasting));
+      all.add(new Ruling.Decide(unshown));
     }
     return all;
   }
@@ -233,7 +229,7 @@ final class Verdicts {
           return new Reply.Verdicts(items, index + "." + offset);
         }
         Ruling.Verdict verdict = page.get(offset);
-        quota.spend(verdict.input().length());
+        quota.spend(verdict.chars());
         if (action == null || action.equals(verdict.action())) {
           items.add(new Reply.Verdicts.Given(verdict, repair.orderOf(index)));
         }

@@ -87,7 +87,7 @@ final class Amending {
             (_, own) ->
                 checked.size() == own.size() ? null : own.subList(checked.size(), own.size()));
         verdicts.addAll(checked);
-        chars += checked.stream().mapToLong(verdict -> verdict.input().length()).sum();
+        chars += checked.stream().mapToLong(Ruling.Verdict::chars).sum();
       }
       if (chars > MOST_INPUT_CHARS) {
         throw new Refusal(

@@ -117,7 +117,7 @@ public final class BacklogReport {
           note(
               seconds,
               Duration.ZERO,
-              name + (repair.detail().isEmpty() ? " has been over its limit" : " has been held"),
+              name + (repair.detail().isEmpty() ? " has needed approval" : " has been held"),
               "its outside effects wait until you "
                   + (repair.detail().isEmpty()
                       ? "apply it again with a higher one"

@@ -256,12 +256,15 @@ final class Deciding {
         spared);
   }
 
-  /** The first ones, as far as one order has room for their own changes. */
+  /** The first ones, as far as one order has room for their own changes and snapshots. */
   private static List<Query.Open> fitting(List<Query.Open> all) {
     var room = Quota.ofBytes(MOST_INPUT_CHARS);
     int count = 0;
     for (; count < all.size() && !room.isSpent(); count++) {
-      room.spend(Objects.requireNonNullElse(all.get(count).changes(), "").length());
+      Query.Open open = all.get(count);
+      room.spend(
+          Objects.requireNonNullElse(open.changes(), "").length()
+              + (open.saw() == null ? 0L : open.saw().toBytes().length));
     }
     return all.subList(0, count);
   }
@@ -271,10 +274,14 @@ final class Deciding {
     return switch (order.choice()) {
       case "keep" -> new Ruling.Verdict(action, Ruling.Choice.KEEP, "", open.seen());
       case "undo" -> new Ruling.Verdict(action, Ruling.Choice.UNDO, "", 0);
-      case "run" -> Ruling.Verdict.run(action, open.seen());
+      case "run" -> Ruling.Verdict.run(action, open.seen()).having(open.saw());
       default ->
           new Ruling.Verdict(
-              action, Ruling.Choice.EDIT, Objects.requireNonNullElse(open.changes(), changes), 0);
+              action,
+              Ruling.Choice.EDIT,
+              Objects.requireNonNullElse(open.changes(), changes),
+              0,
+              open.saw());
     };
   }
 

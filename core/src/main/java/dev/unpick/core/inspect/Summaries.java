@@ -80,6 +80,7 @@ final class Summaries {
         services.stream().mapToLong(RepairSummary.Impact::published).sum(),
         repair.partitions().stream().mapToLong(share -> share.tally().outsideCount()).sum(),
         repair.partitions().stream().mapToLong(share -> share.tally().wouldSucceed()).sum(),
+        repair.partitions().stream().mapToLong(share -> share.tally().relapses()).sum(),
         services,
         flows,
         silent);

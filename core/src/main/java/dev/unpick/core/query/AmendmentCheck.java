@@ -25,10 +25,12 @@ import java.util.Optional;
 final class AmendmentCheck {
   private final Evidence evidence;
   private final Parts parts;
+  private final Replacements replacements;
 
   AmendmentCheck(Evidence evidence) {
     this.evidence = evidence;
     parts = evidence.parts;
+    replacements = new Replacements(parts, true);
   }
 
   Query.Checked check(Query.CheckAmendments query) {
@@ -70,18 +72,20 @@ final class AmendmentCheck {
     }
     String input = stored.verdicts().sum().input(offered);
     evidence.budget.spendOn(input);
+    String changes;
     try {
-      return Ruling.Verdict.amend(id, changes(stored, input, amendment, false));
+      changes = changes(stored, input, amendment, false);
     } catch (IllegalArgumentException _) {
       // Only the action's code knows whether 450.0 is for a decimal or for a whole number.
-      return Ruling.Verdict.amend(id, changes(stored, input, amendment, true));
+      changes = changes(stored, input, amendment, true);
     }
+    return Ruling.Verdict.amend(id, changes)
+        .having(replacements.snapshot(action, stored.standing(), Changes.apply(input, changes), 0));
   }
 
   private String changes(Revised stored, String input, Amendment amendment, boolean keepWhole) {
     ObjectNode changes = Json.MAPPER.createObjectNode();
-    new Replacements(parts, true)
-        .check(stored, input, members -> change(members, amendment, keepWhole, changes));
+    replacements.check(stored, input, members -> change(members, amendment, keepWhole, changes));
     return Changes.withListsOf(input, changes);
   }
 

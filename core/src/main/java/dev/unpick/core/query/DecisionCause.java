@@ -40,8 +40,8 @@ public enum DecisionCause {
   private static final Option KEEP =
       new Option(
           "keep",
-          "Its recorded results stand, and a missing row that it wrote to is created with those"
-              + " fields. You are asked again if another repair changes what it read.");
+          "The results that it has now stand, and a missing row that it wrote to is created with"
+              + " those fields. You are asked again if another repair changes what it read.");
   private static final Option KEEP_WITHOUT_ROW =
       new Option("keep", "The row is created again, with only the fields that this edit set.");
   private static final Option KEEP_AS_RESTORED =
@@ -58,27 +58,27 @@ public enum DecisionCause {
       new Option(
           "replace",
           "It runs again at its own time with the input that you give, and what depends on it is"
-              + " repaired. This cannot be taken back.");
+              + " repaired.");
   private static final Option RUN =
       new Option(
           "run",
           "It runs, and the chain may grow twice as deep before you are asked again. Check first"
-              + " that it is no endless loop. This cannot be taken back.");
+              + " that it is no endless loop.");
   private static final Option RUN_AGAIN =
       new Option(
           "run",
           "It runs again at its own time, with the code that is active now, and what depends on it"
-              + " is repaired. This cannot be taken back.");
+              + " is repaired.");
   private static final Option RUN_AS_LOADED =
       new Option(
           "run",
           "That version has not been edited since. It runs again at its own time, and what depends"
-              + " on it is repaired. This cannot be taken back.");
+              + " on it is repaired.");
   private static final Option RUN_ON_WHAT_IS_LEFT =
       new Option(
           "run",
           "The write was wrong. It runs again at its own time without that, and what depends on it"
-              + " is repaired. This cannot be taken back.");
+              + " is repaired.");
   private static final Option KEEP_UNRUN =
       new Option("keep", "The chain stays as it is, and this call is not run now.");
   private static final Option HAPPENED =

@@ -11,7 +11,6 @@ import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.Query;
 import dev.unpick.model.history.Changes;
 import dev.unpick.model.history.Doubt;
-import dev.unpick.model.history.PastRuns;
 import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;
@@ -135,6 +134,8 @@ final class OpenDecisions {
             && cause != Doubt.Cause.READ_LOST;
     long codeClock = onActiveCode ? evidence.parts.code().releases().active().clock() + 1 : 0;
     String changes = patch.isEmpty() ? null : Changes.withListsOf(touch.after().input(), patch);
+    String input =
+        changes == null ? touch.after().input() : Changes.apply(touch.after().input(), changes);
     return new Query.Open(
         open.id(),
         open.clock(),
@@ -142,7 +143,8 @@ final class OpenDecisions {
         open.onlyAskedBy(),
         open.askedBy(),
         open.group(),
-        Json.write(patch).equals(changes) ? null : changes);
+        Json.write(patch).equals(changes) ? null : changes,
+        replacements.snapshot(touch.action(), touch.revision(), input, codeClock));
   }
 
   Query.Decisions show(List<String> ids) {
@@ -256,9 +258,7 @@ final class OpenDecisions {
 
   private Decision describe(Touch touch) {
     var comparison = new Comparison(evidence);
-    var past = PastRuns.of(touch.revised());
-    Run saw =
-        doubt(touch).cause() == Doubt.Cause.FIXED_BY_HAND ? past.lastUnsuspected() : past.last();
+    Run saw = touch.action().run();
     Run now = touch.after();
     Query.Open open = brief(touch);
     return new Decision(

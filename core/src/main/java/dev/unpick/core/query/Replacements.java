@@ -1,7 +1,9 @@
 package dev.unpick.core.query;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.unpick.core.exec.Code;
 import dev.unpick.core.exec.Edits;
+import dev.unpick.core.exec.Patches;
 import dev.unpick.core.exec.Program;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.model.ActionId;
@@ -12,9 +14,12 @@ import dev.unpick.model.api.Refusal;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Changes;
 import dev.unpick.model.history.Revised;
+import dev.unpick.model.history.Revision;
+import dev.unpick.model.history.Snapshot;
 import dev.unpick.sdk.Handler;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Checks changes to inputs. A bad one is refused here, before any is on record. */
 final class Replacements {
@@ -80,6 +85,20 @@ final class Replacements {
         }
       }
     }
+  }
+
+  /**
+   * What an order to run an action again stores. Null unless it is a fact.
+   *
+   * @param codeClock the clock value whose code the order gives it, or 0
+   */
+  @Nullable Snapshot snapshot(Action action, Revision shown, String input, long codeClock) {
+    long decided = codeClock != 0 ? codeClock : shown.verdicts().sum().codeClock();
+    Code code = parts.code();
+    boolean isFact =
+        code.forReplay(action, decided, input, _ -> true).isFact()
+            || code.with(Patches.NONE).forReplay(action, 0, input, _ -> true).isFact();
+    return isFact ? Snapshot.of(action, shown) : null;
   }
 
   /** An agent runs by a decision only what it could call today. */

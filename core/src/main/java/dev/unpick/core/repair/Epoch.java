@@ -23,12 +23,9 @@ import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Run;
-import dev.unpick.model.history.Status;
 import dev.unpick.model.store.Spaces;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -64,9 +61,6 @@ public final class Epoch {
   private final ReplaySerials serials;
   private final Requeue previews;
   private final Requeue beforeNewFields;
-
-  /** The actions that a repair revised, which this one takes back. A doubt may keep its run. */
-  private final Requeue takenBack;
 
   private final PatchScan patchScan;
   private final Notices notices;
@@ -122,12 +116,6 @@ public final class Epoch {
             after -> drafts.next(after, Cells.ALL),
             staging.register(space, '5', Codec.POSITION, Position.END));
     heedNewFields(staging.register(space, '6', Codec.NUMBER, 0L));
-    takenBack =
-        new Requeue(
-            drafts,
-            queue,
-            this::nextTakenBack,
-            staging.register(space, '{', Codec.POSITION, Position.END));
     patchScan = new PatchScan(parts, space, rulings, queue);
     var remote = new RemoteValues();
     var contexts = new JobContexts(parts, space, number, rulings, remote, applying, alone);
@@ -166,15 +154,6 @@ public final class Epoch {
   private void review(OpenKey key) {
     queue.review(key);
     publisher.review(key);
-  }
-
-  private @Nullable Position nextTakenBack(Position after) {
-    Position from = Position.max(after, Position.before(horizon.get()));
-    return rulings.snapshot().takenBack().stream()
-        .map(repair -> parts.listings().next(repair, from, Listings.bit(Status.RE_EXECUTED)))
-        .filter(Objects::nonNull)
-        .min(Comparator.naturalOrder())
-        .orElse(null);
   }
 
   /** A plan may bring back rows that lack a field which came after it was drafted. */
@@ -234,9 +213,7 @@ public final class Epoch {
   }
 
   private Position queuedFrom() {
-    Position requeued =
-        Position.min(
-            previews.lowMark(), Position.min(beforeNewFields.lowMark(), takenBack.lowMark()));
+    Position requeued = Position.min(previews.lowMark(), beforeNewFields.lowMark());
     Position sought = Position.min(sweeps.lowMark(), patchScan.lowMark());
     return Position.min(
         Position.min(queue.lowMark(), redoing.lowMark()), Position.min(sought, requeued));
@@ -249,7 +226,6 @@ public final class Epoch {
       if (first) {
         patchScan.begin(horizon);
         this.horizon.set(horizon);
-        takenBack.begin();
         Directive.Redo redo = drive.brief().redo();
         if (redo != null) {
           redoing.begin(redo, horizon);
@@ -343,7 +319,6 @@ public final class Epoch {
     }
     previews.queueSome(parts.settings().sliceSteps());
     beforeNewFields.queueSome(parts.settings().sliceSteps());
-    takenBack.queueSome(parts.settings().sliceSteps());
     boolean scanned = patchScan.work() || (!isFull() && redoing.work());
     long held = parts.staging().heldBytes();
     scanned |= correctsCalls() && stuckCalls.work(frontier.get(), now);

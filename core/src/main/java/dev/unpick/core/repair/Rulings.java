@@ -58,8 +58,7 @@ final class Rulings {
             'b',
             Codec.json(Directive.Brief.class),
             new Directive.Brief(
-                0, 0, 0, List.of(), List.of(), List.of(), List.of(), null, null, null, null, null,
-                null));
+                0, 0, 0, List.of(), List.of(), List.of(), List.of(), null, null, null));
     verdicts = staging.shelf(space, RulingSet.VERDICTS, Keys::of, HistoryCodec.VERDICTS);
     verdictCount = staging.register(space, 'V', Codec.NUMBER, 0L);
     index();
@@ -130,9 +129,6 @@ final class Rulings {
             List.of(),
             List.of(),
             next.patches(),
-            next.takenBack(),
-            next.shaken(),
-            next.revokesToo(),
             next.redo(),
             next.probe()));
     index();
@@ -210,7 +206,7 @@ final class Rulings {
             ? given.redo().repairs()
             : List.of(
                 new Directive.Redone(
-                    repair(), Objects.requireNonNullElse(given.patches(), List.of()), null))) {
+                    repair(), Objects.requireNonNullElse(given.patches(), List.of())))) {
       List<Ruling.OnHandler> own =
           each.patches().stream()
               .map(Ruling.OnHandler.class::cast)
@@ -222,18 +218,13 @@ final class Rulings {
         onHandlers.addAll(own);
       }
     }
-    Set<Long> takenBack = Set.copyOf(Objects.requireNonNullElse(given.takenBack(), List.of()));
     snapshot =
         new RulingSet(
             repair(),
             service,
             revocations,
             verdictCount.get() > 0,
-            takenBack,
-            Set.copyOf(Objects.requireNonNullElse(given.shaken(), List.of())),
             recoders,
-            given.redo() == null ? List.of() : given.redo().repairs(),
-            given.revokesToo() != null,
             !lostAfter().isEmpty());
   }
 

@@ -21,6 +21,7 @@ final class Tallies {
   private long executions;
   private long published;
   private long wouldSucceed;
+  private long relapses;
 
   Tallies(Staging staging, int space) {
     stored = staging.register(space, 't', ControlCodec.TALLY, Tally.EMPTY);
@@ -31,6 +32,7 @@ final class Tallies {
     executions = tally.executions();
     published = tally.published();
     wouldSucceed = tally.wouldSucceed();
+    relapses = tally.relapses();
   }
 
   void count(String handler, Visits.Counts more) {
@@ -42,6 +44,7 @@ final class Tallies {
             old.reExecuted() + more.reExecuted,
             old.awaitingDecision() + more.awaitingDecision));
     wouldSucceed += more.wouldSucceed;
+    relapses += more.relapses;
   }
 
   void count(Forecasts.Forecast forecast, int sign) {
@@ -82,7 +85,8 @@ final class Tallies {
             new TreeMap<>(messages),
             executions,
             published,
-            wouldSucceed);
+            wouldSucceed,
+            relapses);
     if (!tally.equals(stored.get())) {
       stored.set(tally);
     }

@@ -2,11 +2,8 @@ package dev.unpick.core.replay;
 
 import dev.unpick.model.Cells;
 import dev.unpick.model.history.Doubt;
-import dev.unpick.model.history.PastRuns;
 import dev.unpick.model.history.Reads;
-import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;
-import dev.unpick.model.history.Ruled;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Trigger;
 import dev.unpick.model.history.Write;
@@ -14,36 +11,107 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Makes the revisions that put one action to a person, and finds those that are answered. */
+/** Makes the revision that puts an action to a person, with the results of its {@link KeptRun}. */
 final class Doubts {
   private final Hearing hearing;
-  private final Revised stored;
-  private final Revision published;
-  private final Ruled ruled;
-  private final PastRuns past;
-  private final LogChange orders;
+  private final KeptRun keptRun;
+  private final String input;
   private final DraftSource source;
 
-  Doubts(Hearing hearing) {
+  Doubts(Hearing hearing, KeptRun keptRun, String input) {
     this.hearing = hearing;
-    stored = hearing.stored;
-    published = hearing.published;
-    ruled = hearing.ruled;
-    past = hearing.past;
-    orders = hearing.orders;
+    this.keptRun = keptRun;
+    this.input = input;
     source = hearing.source;
   }
 
+  Revision ask(Doubt.Cause cause, String detail) {
+    return ask(cause, detail, Reads.NONE);
+  }
+
+  /** The question is about the first value in which the kept run is wrong, unless its input is. */
+  Revision ask(Doubt.Cause cause, String detail, Reads attempted) {
+    Run kept = keptRun.get();
+    Trigger.Read wrong =
+        kept.input().equals(input) ? source.firstChange(kept.reads().uncited()) : null;
+    return revision(cause, nameOf(wrong), detail, kept, attempted);
+  }
+
+  /** The detail is a format, with a place for the name of the cell. */
+  Revision askAboutCitation(Trigger.Read cell, String detail, Reads attempted) {
+    String subject = nameOf(cell);
+    return revision(
+        Doubt.Cause.CITED_READ_CHANGED,
+        subject,
+        detail.formatted(subject),
+        keptRun.get(),
+        attempted);
+  }
+
+  /** The write may have been sound, and may even be back, at a later position. */
+  Revision askAboutLostWrite() {
+    Doubt earlier = hearing.published.doubt();
+    String subject =
+        hearing.trigger instanceof Trigger.Ruled && earlier != null
+            ? earlier.subject()
+            : nameOf(hearing.trigger);
+    return revision(
+        Doubt.Cause.READ_LOST,
+        subject,
+        "It had looked up " + subject + ", and that write is no longer before it",
+        keptRun.get(),
+        Reads.NONE);
+  }
+
+  private String nameOf(@Nullable Trigger trigger) {
+    return trigger instanceof Trigger.Read read
+        ? hearing
+            .setting
+            .catalog()
+            .ofPartition(read.partition())
+            .cellName(read.row().table(), read.cell())
+        : "";
+  }
+
+  private Revision revision(
+      Doubt.Cause cause, String subject, String detail, Run kept, Reads attempted) {
+    Run results = results(kept, attempted);
+    long seen = Doubt.seenOf(results);
+    Reads answered =
+        hearing.ruled.keeps(seen)
+            ? Reads.NONE
+            : new EarlierAnswers(hearing.stored, hearing.ruled, source)
+                .find(cause, results, hearing.citations().size());
+    Reads reads = answered == null ? results.reads() : results.reads().plus(answered);
+    Run run =
+        results.isCancelled()
+            ? Run.refused(Run.Status.FAILED, input, detail, reads)
+            : results.withReads(input, reads);
+    return hearing.revision(
+        answered == null ? run : KeptWrites.kept(run),
+        new Doubt(
+            cause, subject, detail, seen, answered != null, answered == null && relapses(results)),
+        false);
+  }
+
+  /** It is no relapse if an order about this very action brings a wrong value back. */
+  private boolean relapses(Run results) {
+    return !hearing.stored.revisions().isEmpty()
+        && results.isDone()
+        && hearing.orders.changesOnlyKeeps()
+        && !Outcomes.results(results).equals(Outcomes.results(hearing.published.run()))
+        && keptRun.bringsBackAWrongValue();
+  }
+
   /**
-   * Keeps the last real results. The reads become all that could settle the doubt: what that run
-   * saw, what the failed attempt saw, and whether the rows that it writes exist.
+   * The kept run's results on the present rows. The reads become all that could change them or
+   * settle the doubt: what any run of it saw, and whether the rows that it writes exist.
    */
-  Revision keepingLastRun(Doubt.Cause cause, String detail, String input, Reads attempted) {
-    Run last = past.last();
+  private Run results(Run kept, Reads attempted) {
     var writes = new ArrayList<Write>();
     var existence = new ArrayList<Reads.Local>();
     var ranges = new ArrayList<Reads.Guard>();
-    for (Write write : KeptWrites.of(last, hearing)) {
+    for (Write write : KeptWrites.of(kept, hearing)) {
       Cells cells = Cells.EMPTY;
       if (KeptWrites.dependsOnExistence(write)) {
         cells = Cells.of(source.cell(write.row(), 0));
@@ -57,61 +125,10 @@ final class Doubts {
     }
     Reads reads =
         source
-            .refresh(hearing.withCitations(last.reads()))
+            .refresh(hearing.withCitations(hearing.action.run().reads()))
             .plus(attempted)
-            .plus(new Reads(existence, ranges, List.of(), List.of()));
-    return ask(cause, detail, last.withWrites(writes).withReads(input, reads));
-  }
-
-  private Revision ask(Doubt.Cause cause, String detail, Run results) {
-    long seen = Doubt.seenOf(results);
-    boolean kept = ruled.keeps(seen);
-    Reads reads = results.reads();
-    Reads answered =
-        kept
-            ? null
-            : new EarlierAnswers(stored, ruled, source)
-                .find(cause, results, hearing.citations().size());
-    if (answered != null) {
-      kept = true;
-      reads = reads.plus(answered);
-    }
-    Run run =
-        results.isCancelled()
-            ? Run.refused(Run.Status.FAILED, results.input(), detail, reads)
-            : results.withReads(results.input(), reads);
-    return hearing.revision(
-        kept ? KeptWrites.kept(run) : run,
-        new Doubt(cause, subjectOf(cause, seen), detail, seen, kept),
-        false);
-  }
-
-  /** A replay could raise another doubt than the one that was answered, and so ask again. */
-  @Nullable Revision keptAsShown(String input) {
-    Doubt shown = published.doubt();
-    if (shown == null
-        || !ruled.keeps(shown.seen())
-        || !published.run().input().equals(input)
-        || published.run().reads().citations().size() != hearing.citations().size()
-        || source.firstChange(published.run().reads()) != null) {
-      return null;
-    }
-    return hearing.revision(KeptWrites.kept(published.run()), shown.onceKept(), false);
-  }
-
-  /** A question that comes back when a ruling ends is in the group that it had. */
-  private String subjectOf(Doubt.Cause cause, long seen) {
-    if (!orders.isNone() || !past.voids().isEmpty()) {
-      for (Revision revision : stored.revisions().reversed()) {
-        Doubt asked = revision.doubt();
-        if (asked != null
-            && !revision.isDormant()
-            && asked.cause() == cause
-            && (asked.seen() == seen || hearing.trigger instanceof Trigger.Ruled)) {
-          return asked.subject();
-        }
-      }
-    }
-    return hearing.subject();
+            .plus(new Reads(existence, ranges, List.of(), List.of()))
+            .plus(keptRun.dependencies());
+    return kept.withWrites(writes).withReads(input, reads);
   }
 }

@@ -1,13 +1,14 @@
 package dev.unpick.core.replay;
 
+import dev.unpick.core.exec.Code;
 import dev.unpick.core.exec.Patches;
 import dev.unpick.core.exec.Program;
 import dev.unpick.core.exec.Reproduction;
+import dev.unpick.core.exec.Source;
 import dev.unpick.model.Limits;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Doubt;
 import dev.unpick.model.history.Origin;
-import dev.unpick.model.history.PastRuns;
 import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;
@@ -16,10 +17,9 @@ import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Trigger;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** One action before the {@link Judge}: its past, its orders, and what has brought it in. */
+/** One action before the {@link Judge}: its record, its orders, and what has brought it in. */
 final class Hearing {
   final KeyView view;
   final Setting setting;
@@ -33,14 +33,8 @@ final class Hearing {
   final DraftSource source;
   final List<Patches.Entry> patches;
 
-  /** {@link Rework} may replace it. */
-  PastRuns past;
-
   /** The first difference that was found. */
   Trigger trigger = new Trigger.Ruled();
-
-  /** The cell that a question is about, if it is not the trigger's. */
-  Trigger.@Nullable Read blamed;
 
   /** The offered input is null if the action is a call that its parent has withdrawn. */
   Hearing(KeyView view, Revised stored, @Nullable String offered, DraftSource source) {
@@ -59,12 +53,6 @@ final class Hearing {
             rulings.service());
     ruled = orders.after().sum();
     patches = setting.code().patchesOf(action, ruled.codeClock());
-    // A shaken repair's other rulings stand, so its run is reworked.
-    Set<Long> ended =
-        orders.endedReruns().stream()
-            .filter(repair -> !rulings.shaken().contains(repair))
-            .collect(Collectors.toSet());
-    past = PastRuns.without(stored, offered, rulings.takenBack(), ended, orders.restored());
   }
 
   boolean isCancelled() {
@@ -79,27 +67,46 @@ final class Hearing {
             .anyMatch(each -> own.contains(each.madeBy()) || own.contains(each.endedBy()));
   }
 
-  /** Its last run may have come to hold again, which the reads of other code cannot tell. */
-  boolean runsLaterCode() {
-    return ruled.codeClock() != 0;
+  /** Whether a patch or a decision gives it other code than that of its time. */
+  boolean hasOtherCode() {
+    return ruled.codeClock() != 0 || isPatched();
+  }
+
+  boolean isPatched() {
+    return !patches.isEmpty() && setting.code().isPatched(action, ruled.codeClock());
   }
 
   /** A chain stops at the limit, and at each double of it, until somebody lets it run on. */
-  boolean isTooDeep(Origin.Called call) {
-    int above = call.depth() - 1;
+  boolean isTooDeep() {
+    int above = action.origin() instanceof Origin.Called call ? call.depth() - 1 : 0;
     return above >= Limits.REPLAY_DEPTH
         && (Integer.bitCount(above) == 1 || above > Limits.REPLAY_DEPTH_DOUBLED)
-        && ruled.run() == null;
+        && !ruled.letsRun();
   }
 
   Program load(String input) {
-    return setting
-        .code()
-        .forReplay(
-            action,
-            ruled.codeClock(),
-            input,
-            release -> !Reproduction.fails(setting.executor(), release, stored, source));
+    return load(setting.code(), ruled.codeClock(), input);
+  }
+
+  private Program load(Code code, long decided, String input) {
+    return code.forReplay(
+        action,
+        decided,
+        input,
+        release -> !Reproduction.fails(setting.executor(), release, stored, source));
+  }
+
+  /** The code of its time, whatever has been ordered. */
+  Program loadOwn(String input) {
+    return load(setting.code().with(Patches.NONE), 0, input);
+  }
+
+  /** Runs it on some data, which takes its serial numbers from a draft's source. */
+  Run execute(Program program, String input, Source data, DraftSource serials) {
+    Run run = setting.executor().run(action, input, program, data);
+    serials.pauseIfGuessed();
+    view.bench.executions++;
+    return run;
   }
 
   /** Whoever replaces an input vouches for it, so nothing is cited any more. */
@@ -109,32 +116,11 @@ final class Hearing {
 
   /** The reads of a run, with what the action cites now. */
   Reads withCitations(Reads reads) {
-    List<Reads.Remote> lookedUp = reads.remotes().stream().filter(read -> !read.cited()).toList();
-    return new Reads(reads.rows(), reads.guards(), reads.scans(), lookedUp).citing(citations());
-  }
-
-  String subject() {
-    if ((blamed == null ? trigger : blamed) instanceof Trigger.Read read) {
-      return setting
-          .catalog()
-          .ofPartition(read.partition())
-          .cellName(read.row().table(), read.cell());
-    }
-    return trigger instanceof Trigger.Ruled && published.doubt() != null
-        ? published.doubt().subject()
-        : "";
+    return reads.uncited().citing(citations());
   }
 
   Revision revision(Run run, @Nullable Doubt doubt, boolean wouldSucceed) {
     return new Revision(
-        setting.rulings().repair(),
-        offered,
-        orders.after(),
-        run,
-        doubt,
-        wouldSucceed,
-        trigger,
-        past.voids(),
-        past.reworked());
+        setting.rulings().repair(), offered, orders.after(), run, doubt, wouldSucceed, trigger);
   }
 }

@@ -26,7 +26,7 @@ public final class KeptWrites {
         return Reproduction.annotated(
             hearing.setting.executor(),
             hearing.action,
-            hearing.load(run.input()),
+            hearing.loadOwn(run.input()),
             run,
             hearing.source);
       }

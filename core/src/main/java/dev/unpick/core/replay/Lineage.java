@@ -45,7 +45,7 @@ final class Lineage {
             : new Revised(
                 own.action().with(adopt(first.position(), first.run())),
                 stays.stream()
-                    .map(stay -> stay.revision.withEach(run -> adopt(stay.position, run)))
+                    .map(stay -> stay.revision.with(adopt(stay.position, stay.revision.run())))
                     .toList(),
                 null);
   }

@@ -17,7 +17,7 @@ final class Outcomes {
   /** It has if it only read other cells, since later repairs go by those. */
   static boolean areSame(Revision one, Revision other) {
     return Objects.equals(one.offered(), other.offered())
-        && Objects.equals(one.doubt(), other.doubt())
+        && Objects.equals(one.doubt(), other.doubt() == null ? null : other.doubt().standing())
         && one.wouldSucceed() == other.wouldSucceed()
         && parts(one.run()).equals(parts(other.run()));
   }
@@ -25,6 +25,7 @@ final class Outcomes {
   /** All that a run saw and did, without what depends on the order of its steps. */
   private static Set<Object> parts(Run run) {
     Set<Object> parts = results(run);
+    parts.add(run.input());
     Reads reads = run.reads();
     parts.addAll(reads.guards());
     parts.addAll(reads.scans());
@@ -38,7 +39,7 @@ final class Outcomes {
   /** All that it did. */
   static Set<Object> results(Run run) {
     var parts = new HashSet<Object>(run.serials());
-    parts.add(List.of(run.status(), run.input(), run.isDone() ? run.answer() : "", run.effects()));
+    parts.add(List.of(run.status(), run.isDone() ? run.answer() : "", run.effects()));
     parts.add(run.calls().stream().map(Call::unplaced).toList());
     run.writes().forEach(write -> parts.add(write.effect()));
     return parts;

@@ -1,7 +1,15 @@
 package dev.unpick.core.replay;
 
+import static dev.unpick.model.history.Doubt.Cause.CALL_FAILED;
+import static dev.unpick.model.history.Doubt.Cause.CODE_UNKEPT;
+import static dev.unpick.model.history.Doubt.Cause.FACT_CHANGED;
+import static dev.unpick.model.history.Doubt.Cause.HANDLER_MISSING;
+import static dev.unpick.model.history.Doubt.Cause.NOW_REJECTED;
+import static dev.unpick.model.history.Doubt.Cause.NOW_THROWS;
+import static dev.unpick.model.history.Doubt.Cause.ROW_MISSING;
+import static dev.unpick.model.history.Doubt.Cause.TOO_DEEP;
+
 import dev.unpick.core.exec.Independence;
-import dev.unpick.core.exec.Patches;
 import dev.unpick.core.exec.Program;
 import dev.unpick.core.exec.Reproduction;
 import dev.unpick.model.Cells;
@@ -10,301 +18,264 @@ import dev.unpick.model.history.Bundle;
 import dev.unpick.model.history.Doubt;
 import dev.unpick.model.history.EditInput;
 import dev.unpick.model.history.Origin;
-import dev.unpick.model.history.PastRuns;
 import dev.unpick.model.history.Reads;
-import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Ruled;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Trigger;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Runs an action again whose input, reads or code have changed, or says why a person must decide.
+ * Works out what an action that is not cancelled becomes. The cases are those of "What becomes of
+ * each action" in docs/repair.md, in that order.
  */
 final class Rerun {
   private final Hearing hearing;
   private final Setting setting;
-  private final Revised stored;
   private final Action action;
-  private final Revision published;
-  private final LogChange orders;
+  private final Run recorded;
   private final Ruled ruled;
-  private final PastRuns past;
   private final DraftSource source;
-  private final List<Patches.Entry> patches;
+  private final String offered;
+  private final String input;
+  private final KeptRun kept;
   private final Doubts doubts;
 
   Rerun(Hearing hearing) {
     this.hearing = hearing;
     setting = hearing.setting;
-    stored = hearing.stored;
     action = hearing.action;
-    published = hearing.published;
-    orders = hearing.orders;
+    recorded = action.run();
     ruled = hearing.ruled;
-    past = hearing.past;
     source = hearing.source;
-    patches = hearing.patches;
-    doubts = new Doubts(hearing);
+    offered = Objects.requireNonNull(hearing.offered);
+    input = ruled.input(offered);
+    kept = new KeptRun(hearing);
+    doubts = new Doubts(hearing, kept, input);
   }
 
-  Revision of(String input) {
-    boolean replaced = ruled.isReplaced();
-    if (!replaced && action.origin() instanceof Origin.Request && !action.run().isDone()) {
+  Revision outcome() {
+    if (!ruled.isReplaced() && action.origin() instanceof Origin.Request && !recorded.isDone()) {
       return stayRefused();
     }
     if (action.handler().equals(Action.CITE)) {
       return bundle();
     }
-    Run last = past.last();
-    Run plain = past.lastUnsuspected();
-    List<Reads.Remote> citations = hearing.citations();
-    boolean knownChanged = hearing.trigger instanceof Trigger.Read && stored.revisions().isEmpty();
-    // A request that only stayed refused has the reads under which it would succeed.
-    // Under a patch, the last run may be of other code.
-    if (!knownChanged
-        && (patches.isEmpty() || standsOnItsCode())
-        && !action.failsUnseen(plain)
-        && (replaced ? plain.isDone() : !plain.isCancelled())
-        && plain.input().equals(input)) {
-      Reads reads = hearing.withCitations(plain.reads());
-      if (source.firstChange(reads) == null) {
-        return hearing.revision(plain.withReads(input, reads), null, false);
-      }
+    if (isAsRecorded()) {
+      return executed(recorded.withReads(input, hearing.withCitations(recorded.reads())));
     }
-    if (!replaced && action.origin() instanceof Origin.Called call && hearing.isTooDeep(call)) {
-      return doubts.keepingLastRun(
-          Doubt.Cause.TOO_DEEP,
-          "Over " + (call.depth() - 1) + " calls in a row exist only in the replay",
-          input,
-          Reads.NONE);
+    if (hearing.isTooDeep()) {
+      int above = ((Origin.Called) action.origin()).depth() - 1;
+      return doubts.ask(TOO_DEEP, "Over " + above + " calls in a row exist only in the replay");
     }
-    Trigger.Read cited = source.firstChange(citations);
+    Trigger.Read cited = source.firstChange(hearing.citations());
     if (cited != null) {
-      hearing.blamed = cited;
       // After an earlier repair, the citation may have been wrong long before this one.
-      hearing.trigger = stored.revisions().isEmpty() ? cited : hearing.trigger;
-      return doubts.keepingLastRun(
-          Doubt.Cause.CITED_READ_CHANGED,
-          "Its author had read " + hearing.subject() + ", which has changed",
-          input,
-          Reads.NONE);
+      hearing.trigger = hearing.stored.revisions().isEmpty() ? cited : hearing.trigger;
+      return doubts.askAboutCitation(
+          cited, "Its author had read %s, which has changed", Reads.NONE);
     }
-    if (wasGivenUp(last)) {
-      return doubts.keepingLastRun(Doubt.Cause.CALL_FAILED, last.answer(), input, Reads.NONE);
+    if (wasGivenUp()) {
+      return doubts.ask(CALL_FAILED, recorded.answer());
     }
     Program program = hearing.load(input);
     if (program instanceof Program.Missing(String reason)) {
-      return doubts.keepingLastRun(Doubt.Cause.HANDLER_MISSING, reason, input, Reads.NONE);
+      return doubts.ask(HANDLER_MISSING, reason);
     }
     if (restsOnALostWrite() && !program.isReadOnly()) {
-      // The write may have been sound, and may even be back, at a later position.
-      return doubts.keepingLastRun(
-          Doubt.Cause.READ_LOST,
-          "It had looked up " + hearing.subject() + ", and that write is no longer before it",
-          input,
-          Reads.NONE);
+      return doubts.askAboutLostWrite();
     }
-    if (program.isFact()
-        && (last.isDone() || neverHappened(last, input))
-        && !isGivenInput()
-        && !isGivenCode(plain, input)) {
-      if (last.isDone()) {
-        return doubts.keepingLastRun(
-            Doubt.Cause.FACT_CHANGED,
-            "It records a fact, and what it saw has changed",
-            input,
-            Reads.NONE);
-      }
-      Run trial = execute(program, input, source.forThrowaway());
-      if (trial.status() != Run.Status.REJECTED) {
-        return doubts.keepingLastRun(
-            Doubt.Cause.FACT_CHANGED,
-            "It would record a fact that was not recorded then. Replace its input to have it run",
-            input,
-            trial.reads());
-      }
+    Revision question = program.isFact() ? askAboutFact(program) : null;
+    if (question != null) {
+      return question;
     }
-
-    if (wouldGuess(program, plain, input)) {
-      return doubts.keepingLastRun(
-          Doubt.Cause.CODE_UNKEPT,
+    if (wouldGuess(program)) {
+      return doubts.ask(
+          CODE_UNKEPT,
           ("Release 0.3.0 ran it with other jars, and kept no copy. Version %1$d of %2$s still"
                + " reproduces its record, but an edit could show only now. If there was none, run"
                + " it, or answer for all its actions with a patch from %1$d to %1$d")
-              .formatted(action.version(), action.handler()),
-          input,
-          Reads.NONE);
+              .formatted(action.version(), action.handler()));
     }
+    return replay(program);
+  }
 
-    Run run = execute(program, input, source);
+  private boolean isAsRecorded() {
+    boolean knownChanged =
+        hearing.trigger instanceof Trigger.Read && hearing.stored.revisions().isEmpty();
+    return !knownChanged
+        && mayBeAsRecorded()
+        && source.firstChange(hearing.withCitations(recorded.reads())) == null;
+  }
+
+  private boolean mayBeAsRecorded() {
+    return !hearing.isPatched()
+        && !action.failsUnseen(recorded)
+        && (ruled.isReplaced() ? recorded.isDone() : !recorded.isCancelled())
+        && recorded.input().equals(input);
+  }
+
+  /** Null if the fact may run. */
+  private @Nullable Revision askAboutFact(Program program) {
+    if (kept.isAsSeen(input)) {
+      return null;
+    }
+    if (kept.exists()) {
+      return doubts.ask(FACT_CHANGED, "It records a fact, and what it saw has changed");
+    }
+    if (isOwedItsFirstRun()) {
+      return null;
+    }
+    Run trial = execute(program, source.forThrowaway());
+    return trial.status() == Run.Status.REJECTED
+        ? null
+        : doubts.ask(
+            FACT_CHANGED,
+            "It would record a fact that was not recorded then. Replace its input to have it run",
+            trial.reads());
+  }
+
+  /** Runs it on the present values. */
+  private Revision replay(Program program) {
+    Run run = execute(program, source);
     if (program.isReadOnly()
         && action.origin() instanceof Origin.Request
-        && last.changesNothing()) {
-      return hearing.revision(
-          run, null, false); // There is nothing to keep. Who cited its answer is asked.
+        && recorded.changesNothing()) {
+      return executed(run); // There is nothing to keep. Who cited its answer is asked.
     }
-    if (run.status() == Run.Status.FAILED && (last.isDone() || last.isCancelled())) {
-      return doubts.keepingLastRun(Doubt.Cause.NOW_THROWS, run.answer(), input, run.reads());
+    boolean failed = run.status() == Run.Status.FAILED;
+    if (failed && (kept.exists() || recorded.isCancelled())) {
+      return askAboutRefusal(NOW_THROWS, program, run);
     }
     if (action.failsUnseen(run)) {
-      return doubts.keepingLastRun(Doubt.Cause.CALL_FAILED, run.answer(), input, run.reads());
+      return doubts.ask(CALL_FAILED, run.answer(), run.reads());
     }
-    if (patches.isEmpty()
-        && !hearing.runsLaterCode()
-        && Reproduction.strays(setting.executor(), program, stored, source)) {
-      return doubts.keepingLastRun(Doubt.Cause.NOW_THROWS, Reproduction.STRAYS, input, run.reads());
+    if (strays(program)) {
+      return doubts.ask(NOW_THROWS, Reproduction.STRAYS, run.reads());
     }
-    if (run.status() == Run.Status.REJECTED && last.isDone()) {
-      boolean missing =
-          program instanceof Program.Edit edit && edit.kind() != EditInput.Kind.INSERT;
-      return doubts.keepingLastRun(
-          missing ? Doubt.Cause.ROW_MISSING : Doubt.Cause.NOW_REJECTED,
-          run.answer(),
-          input,
+    if (run.status() == Run.Status.REJECTED && kept.exists()) {
+      return program instanceof Program.Edit edit && edit.kind() != EditInput.Kind.INSERT
+          ? doubts.ask(ROW_MISSING, run.answer(), run.reads())
+          : askAboutRefusal(NOW_REJECTED, program, run);
+    }
+    Trigger.Read unchecked = uncheckedCitation(program, run);
+    if (unchecked != null) {
+      return doubts.askAboutCitation(
+          unchecked,
+          "Its author may have read %s. That was left unchecked as independent of what it did, and"
+              + " it would now do more",
           run.reads());
     }
+    return executed(source.place(run).withReads(input, dependencies(program, run)));
+  }
+
+  /** The reads of a replay, and any others that could make an earlier case fit. */
+  private Reads dependencies(Program program, Run run) {
+    Reads reads = run.reads().citing(hearing.citations());
+    if (ruled.codeClock() != 0 && mayBeAsRecorded()) {
+      reads = reads.plus(source.refresh(recorded.reads().uncited()));
+    }
+    boolean lacksKeptRun = (!run.isDone() || program.isFact()) && !kept.exists();
+    return lacksKeptRun ? reads.plus(kept.dependencies()) : reads;
+  }
+
+  private Revision executed(Run run) {
+    return hearing.revision(run, null, false);
+  }
+
+  private Revision askAboutRefusal(Doubt.Cause cause, Program program, Run refused) {
+    if (!program.isFact() && !strays(program)) {
+      kept.approach(offered, refused);
+    }
+    return doubts.ask(cause, refused.answer(), refused.reads());
+  }
+
+  private boolean strays(Program program) {
+    return !hearing.hasOtherCode()
+        && Reproduction.strays(setting.executor(), program, hearing.stored, source);
+  }
+
+  /** A cell that was left out of a citation as independent of less than the run does. */
+  private Trigger.@Nullable Read uncheckedCitation(Program program, Run run) {
     if (program instanceof Program.Handled<?> handled) {
       var independence = new Independence(handled.release(), setting.partition());
-      for (Reads.Remote citation : citations) {
-        long cells = independence.unchecked(citation, action.run(), run);
+      for (Reads.Remote citation : hearing.citations()) {
+        long cells = independence.unchecked(citation, recorded, run);
         if (cells != 0) {
-          hearing.blamed =
-              new Trigger.Read(
-                  citation.partition(), citation.row(), Cells.first(cells), citation.point());
-          return doubts.keepingLastRun(
-              Doubt.Cause.CITED_READ_CHANGED,
-              "Its author may have read "
-                  + hearing.subject()
-                  + ". That was left unchecked as independent of what it did, and it would now do"
-                  + " more",
-              input,
-              run.reads());
+          return new Trigger.Read(
+              citation.partition(), citation.row(), Cells.first(cells), citation.point());
         }
       }
     }
-    return hearing.revision(
-        source.place(run).withReads(input, run.reads().citing(citations)), null, false);
+    return null;
   }
 
   /** Whether code that only stands in for its own would meet other values, on nobody's word. */
-  private boolean wouldGuess(Program program, Run last, String input) {
+  private boolean wouldGuess(Program program) {
     return setting.code().needsStandIn(action)
         && !program.isReadOnly()
-        && !ruled.isReplaced()
-        && ruled.run() == null
-        && (last.isCancelled()
-            || !last.input().equals(input)
-            || source.firstChange(last.reads()) != null);
+        && !ruled.letsRun()
+        && (recorded.isCancelled()
+            || !recorded.input().equals(input)
+            || source.firstChange(recorded.reads()) != null);
   }
 
-  /** Its published run was made under today's patches and verdict, though its offer may differ. */
-  private boolean standsOnItsCode() {
-    return !hearing.isRecoded()
-        && past.voids().isEmpty()
-        && published.doubt() == null
-        && !published.run().isCancelled()
-        && orders.isNone();
-  }
-
-  /** An input is for the values of its time. In a redo, a later repair may have changed those. */
-  private boolean isGivenInput() {
-    return orders.newInputs().stream()
-        .anyMatch(
-            order ->
-                !(setting.rulings().precedesDoubts(order.repair(), action)
-                        || orders.isKeptAfter(order))
-                    || (Objects.equals(hearing.offered, published.offered())
-                        && source.firstChange(published.run().reads()) == null));
-  }
-
-  /** A patch runs a fact again. One that was in doubt or cancelled runs only on what it saw. */
-  private boolean isGivenCode(Run last, String input) {
-    return (past.voids().isEmpty()
-            && hearing.isRecoded()
-            && published.isExecuted()
-            && !setting.rulings().isOvertaken(patches.getLast().madeBy(), action))
-        || (!patches.isEmpty()
-            && last.input().equals(input)
-            && source.firstChange(last.reads()) == null);
-  }
-
-  /**
-   * A call that only a replay makes, or that was rejected, has recorded no fact. One that was sent
-   * live, and failed or was withdrawn while it waited, is owed its first run with that input.
-   */
-  private boolean neverHappened(Run last, String input) {
-    Run first = action.run();
-    boolean live = action.home().position().isLive();
+  /** So is a call that was sent live with this input, and failed or was withdrawn as it waited. */
+  private boolean isOwedItsFirstRun() {
     // Before 0.4.0, a withdrawn call's input was not recorded.
-    boolean asSent =
-        !live || first.isDone() || first.input().isEmpty() || first.input().equals(input);
-    boolean owed =
-        (live && first.isCancelled() && last.isCancelled()) || last.status() == Run.Status.FAILED;
-    return action.origin() instanceof Origin.Called
-        && !(owed && (asSent || ruled.isReplaced()))
-        && ruled.run() == null;
+    boolean asSent = recorded.input().isEmpty() || recorded.input().equals(input);
+    return !(action.origin() instanceof Origin.Called)
+        || (action.home().position().isLive()
+            && recorded.status() != Run.Status.REJECTED
+            && asSent);
   }
 
   /** Release 0.3.0 dropped a call that found no handler, and somebody may have made up for it. */
-  private boolean wasGivenUp(Run last) {
+  private boolean wasGivenUp() {
     return action.version() == 0
-        && action.run().status() == Run.Status.FAILED
-        && last.status() == Run.Status.FAILED
+        && recorded.status() == Run.Status.FAILED
         && action.position().clock() <= setting.code().releases().numberedThrough()
-        && !ruled.isReplaced()
-        && ruled.run() == null;
+        && !ruled.letsRun();
   }
 
   /** There is nothing to keep. Who cited its answer is asked. */
   private Revision bundle() {
-    Run first = action.run();
     long wrong =
-        first.reads().citations().stream()
+        recorded.reads().citations().stream()
             .filter(read -> source.firstChange(List.of(read)) != null)
             .count();
-    Reads reads = source.refresh(first.reads());
+    Reads reads = source.refresh(recorded.reads());
     source.pauseIfGuessed();
     String answer = wrong == 0 ? Bundle.INTACT : Bundle.spoilt(wrong, reads.remotes());
-    return hearing.revision(
+    return executed(
         new Run(
-            first.status(),
-            first.input(),
+            recorded.status(),
+            recorded.input(),
             answer,
             reads,
             List.of(),
             List.of(),
             List.of(),
-            List.of()),
-        null,
-        false);
+            List.of()));
   }
 
   /** Its client was told no, and has acted on that. */
   private Revision stayRefused() {
-    Run first = action.run();
-    Program program = hearing.load(first.input());
-    Run run =
-        program instanceof Program.Missing
-            ? null
-            : execute(program, first.input(), source.forThrowaway());
-    Reads reads = run == null ? source.refresh(first.reads()) : run.reads();
-    return hearing.revision(
-        first.withReads(first.input(), reads), null, run != null && run.isDone());
+    Program program = hearing.load(input);
+    Run run = program instanceof Program.Missing ? null : execute(program, source.forThrowaway());
+    Reads reads = run == null ? source.refresh(recorded.reads()) : run.reads();
+    return hearing.revision(recorded.withReads(input, reads), null, run != null && run.isDone());
   }
 
-  private Run execute(Program program, String input, DraftSource from) {
-    Run run = setting.executor().run(action, input, program, from);
-    from.pauseIfGuessed();
-    hearing.view.bench.executions++;
-    return run;
+  private Run execute(Program program, DraftSource from) {
+    return hearing.execute(program, input, from, from);
   }
 
   /** Once that is found, only a person's new input, or their word to run it, replays the action. */
   private boolean restsOnALostWrite() {
-    for (Revision revision : stored.revisions().reversed()) {
+    for (Revision revision : hearing.stored.revisions().reversed()) {
       if (revision.doubt() != null && revision.doubt().cause() == Doubt.Cause.READ_LOST) {
         Ruled then = revision.verdicts().sum();
         return setting.rulings().checksLosses()

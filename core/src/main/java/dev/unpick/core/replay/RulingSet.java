@@ -1,6 +1,5 @@
 package dev.unpick.core.replay;
 
-import dev.unpick.core.control.Directive;
 import dev.unpick.core.revocation.Revocations;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.Position;
@@ -18,11 +17,7 @@ import java.util.stream.Stream;
 /**
  * The rulings under which an epoch replays, at one moment.
  *
- * @param takenBack the repairs whose runs no longer count. It is only asked, and has no order
- * @param shaken those of which it takes back only some rulings, so that their runs may still count
- * @param recoders the repairs whose patches it makes or ends. It is only asked too
- * @param redone in a redo, the repairs whose rulings it applies as one, in their order
- * @param revokesToo either is because it revokes an author, so it may change more than they did
+ * @param recoders the repairs whose patches it makes or ends. It is only asked, and has no order
  * @param checksLosses it has no rulings, and checks the reads of what a resume or a restore has
  *     lost
  */
@@ -31,33 +26,13 @@ public record RulingSet(
     String service,
     Revocations revocations,
     boolean hasVerdicts,
-    Set<Long> takenBack,
-    Set<Long> shaken,
     Set<Long> recoders,
-    List<Directive.Redone> redone,
-    boolean revokesToo,
     boolean checksLosses) {
   /** Their tag in the epoch's space. There may be a million, so they are not held in memory. */
   public static final char VERDICTS = 'v';
 
   boolean revokes(Action action) {
     return revocations.revokes(service, action);
-  }
-
-  /** Whether a redone repair after this one may have put an action in doubt. */
-  boolean isOvertaken(long other, Action action) {
-    return redone.stream()
-        .dropWhile(each -> each.repair() != other)
-        .skip(1)
-        .anyMatch(each -> each.mayHaveAsked(action.handler()));
-  }
-
-  /** Whether it came before every such repair. */
-  boolean precedesDoubts(long other, Action action) {
-    return isOvertaken(other, action)
-        && redone.stream()
-            .takeWhile(each -> !each.mayHaveAsked(action.handler()))
-            .anyMatch(each -> each.repair() == other);
   }
 
   /**

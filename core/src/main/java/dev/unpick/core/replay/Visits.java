@@ -34,6 +34,7 @@ public final class Visits {
     public long reExecuted;
     public long awaitingDecision;
     public long wouldSucceed;
+    public long relapses;
 
     private void add(@Nullable Revision draft, int sign) {
       if (draft != null) {
@@ -42,6 +43,7 @@ public final class Visits {
         reExecuted += status == Status.RE_EXECUTED ? sign : 0;
         awaitingDecision += status == Status.AWAITING_DECISION ? sign : 0;
         wouldSucceed += draft.wouldSucceed() ? sign : 0;
+        relapses += draft.relapses() ? sign : 0;
       }
     }
   }

@@ -21,7 +21,7 @@ final class RepairPhases {
   /** The members that a repair no longer has. */
   private static final List<String> GONE =
       List.of(
-          "discarded stopped unpublished overLimit epoch takesBack probesAfter indexed misdated"
+          "discarded stopped unpublished overLimit epoch takesBack probesAfter indexed misdated voids"
               .split(" "));
 
   private RepairPhases() {}

@@ -7,6 +7,7 @@ import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.history.Releases;
 import dev.unpick.model.history.Ruling;
+import dev.unpick.model.history.Snapshot;
 import dev.unpick.model.view.ActionLabel;
 import dev.unpick.model.view.ActionRecord;
 import dev.unpick.model.view.AffectedAction;
@@ -259,6 +260,7 @@ public sealed interface Query extends Command {
    * @param askedBy the repair that raised it, or 0
    * @param group the id of its group, which says what may be chosen
    * @param changes the patch as its verdict takes it, if that differs from the one that was given
+   * @param saw what its verdict stores, if a patch was given and the action is a fact
    */
   record Open(
       String id,
@@ -267,9 +269,10 @@ public sealed interface Query extends Command {
       long onlyAskedBy,
       long askedBy,
       String group,
-      @Nullable String changes) {
+      @Nullable String changes,
+      @Nullable Snapshot saw) {
     public Open(String id, long clock, long seen, long onlyAskedBy, long askedBy, String group) {
-      this(id, clock, seen, onlyAskedBy, askedBy, group, null);
+      this(id, clock, seen, onlyAskedBy, askedBy, group, null, null);
     }
 
     /** In place of a repair, for a live call that failed. */

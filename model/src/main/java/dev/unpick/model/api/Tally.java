@@ -1,6 +1,8 @@
 package dev.unpick.model.api;
 
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Counts for one repair in one partition, drafted and published alike.
@@ -10,6 +12,7 @@ import java.util.Map;
  * @param messages by partition, the amendments and notices sent there
  * @param published how many of the actions are history
  * @param wouldSucceed refused requests that would now have succeeded
+ * @param relapses actions in doubt that go back to a value which had been put right
  */
 public record Tally(
     Map<String, Actions> actions,
@@ -17,8 +20,18 @@ public record Tally(
     Map<Integer, Long> messages,
     long executions,
     long published,
-    long wouldSucceed) {
-  public static final Tally EMPTY = new Tally(Map.of(), Map.of(), Map.of(), 0, 0, 0);
+    long wouldSucceed,
+    @Nullable Long relapses) {
+  public static final Tally EMPTY = new Tally(Map.of(), Map.of(), Map.of(), 0, 0, 0, 0L);
+
+  public Tally {
+    relapses = Objects.requireNonNullElse(relapses, 0L); // Earlier releases stored none.
+  }
+
+  @Override
+  public Long relapses() {
+    return Objects.requireNonNull(relapses);
+  }
 
   public record Actions(long undone, long reExecuted, long awaitingDecision) {
     public long total() {

@@ -9,6 +9,7 @@ import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.Run;
+import dev.unpick.model.history.Snapshot;
 import dev.unpick.model.history.Trigger;
 import dev.unpick.model.history.VerdictLog;
 import java.util.List;
@@ -21,11 +22,17 @@ public final class HistoryCodec {
   /** A log begins with this, where the single verdict of value format 2 has its partition. */
   private static final int LOG = 0;
 
-  /** In place of the tag of a trigger. A reworked revision follows, and then the trigger. */
+  /** In place of the tag of a trigger, release 0.4.0 put this and a revision that nothing reads. */
   private static final int REWORKED = 3;
 
   /** In place of its cause, release 0.4.0 marked a guess at a fix by hand with this. */
   private static final int DEBT = 127;
+
+  /** Added to the tag of a verdict's choice if a snapshot follows the verdict. */
+  private static final int WITH_SNAPSHOT = 64;
+
+  private static final int KEPT = 1;
+  private static final int RELAPSES = 2;
 
   private static final List<Doubt.Cause> CAUSES = List.of(Doubt.Cause.values());
   private static final List<Ruling.Choice> CHOICES = List.of(Ruling.Choice.values());
@@ -146,17 +153,14 @@ public final class HistoryCodec {
   }
 
   private static void writeRevision(Encoder out, Revision revision) {
-    boolean ruled = !revision.verdicts().entries().isEmpty() || !revision.voids().isEmpty();
+    boolean ruled = !revision.verdicts().entries().isEmpty();
     out.number(revision.repair()).optional(revision.offered(), Encoder::text).flag(ruled);
     if (ruled) {
       writeLog(out, revision.verdicts());
-      out.list(revision.voids(), Encoder::number);
+      out.number(0); // Release 0.4.0 had a list of repairs here.
     }
     RunCodec.write(out, revision.run());
     out.optional(revision.doubt(), HistoryCodec::writeDoubt).flag(revision.wouldSucceed());
-    if (revision.reworked() != null) {
-      writeRevision(out.number(REWORKED), revision.reworked());
-    }
     switch (revision.trigger()) {
       case Trigger.Ruled _ -> out.number(0);
       case Trigger.Amended _ -> out.number(1);
@@ -169,20 +173,22 @@ public final class HistoryCodec {
     long repair = in.number();
     String offered = in.optional(Decoder::text);
     VerdictLog verdicts = VerdictLog.NONE;
-    List<Long> voids = List.of();
     if (in.flag()) {
       int head = in.count();
       verdicts = readLog(in, head);
-      voids = head == LOG ? in.list(Decoder::number) : voids;
+      if (head == LOG) {
+        in.list(Decoder::number);
+      }
     }
     Run run = RunCodec.read(in);
     Doubt doubt = in.optional(HistoryCodec::readDoubt);
     boolean wouldSucceed = in.flag();
     int tag = in.count();
-    Revision reworked = tag == REWORKED ? readRevision(in) : null;
-    Trigger trigger = readTrigger(in, reworked == null ? tag : in.count());
-    return new Revision(
-        repair, offered, verdicts, run, doubt, wouldSucceed, trigger, voids, reworked);
+    if (tag == REWORKED) {
+      readRevision(in);
+      tag = in.count();
+    }
+    return new Revision(repair, offered, verdicts, run, doubt, wouldSucceed, readTrigger(in, tag));
   }
 
   private static void writeDoubt(Encoder out, Doubt doubt) {
@@ -190,7 +196,7 @@ public final class HistoryCodec {
         .text(doubt.subject())
         .text(doubt.detail())
         .fixed(doubt.seen())
-        .flag(doubt.kept());
+        .number(doubt.kept() ? KEPT : doubt.relapses() ? RELAPSES : 0);
   }
 
   private static Doubt readDoubt(Decoder in) {
@@ -198,13 +204,10 @@ public final class HistoryCodec {
     if (tag != DEBT && (tag < 0 || tag >= CAUSES.size())) {
       throw Decoder.unknown("cause", tag);
     }
-    var doubt =
-        new Doubt(
-            tag == DEBT ? Doubt.Cause.FIXED_BY_HAND : CAUSES.get(tag),
-            in.text(),
-            in.text(),
-            in.fixed(),
-            in.flag());
+    String subject = in.text();
+    String detail = in.text();
+    long seen = in.fixed();
+    int state = in.count();
     if (tag == DEBT) {
       // What the guess rested on, which nothing reads.
       in.row();
@@ -212,7 +215,8 @@ public final class HistoryCodec {
       in.position();
       in.flag();
     }
-    return doubt;
+    Doubt.Cause cause = tag == DEBT ? Doubt.Cause.FIXED_BY_HAND : CAUSES.get(tag);
+    return new Doubt(cause, subject, detail, seen, state == KEPT, state == RELAPSES);
   }
 
   private static Trigger readTrigger(Decoder in, int tag) {
@@ -227,9 +231,12 @@ public final class HistoryCodec {
   private static void writeVerdict(Encoder out, Ruling.Verdict verdict) {
     out.number(verdict.action().partition())
         .position(verdict.action().position())
-        .constant(verdict.choice())
+        .number(CHOICES.indexOf(verdict.choice()) | (verdict.saw() == null ? 0 : WITH_SNAPSHOT))
         .text(verdict.input())
         .fixed(verdict.seen());
+    if (verdict.saw() != null) {
+      Snapshot.CODEC.writer().accept(out, verdict.saw());
+    }
   }
 
   private static void writeLog(Encoder out, VerdictLog log) {
@@ -262,7 +269,17 @@ public final class HistoryCodec {
   }
 
   private static Ruling.Verdict readVerdict(Decoder in, int partition) {
+    var action = new ActionId(partition, in.position());
+    int tag = in.count();
+    int choice = tag & ~WITH_SNAPSHOT;
+    if (choice < 0 || choice >= CHOICES.size()) {
+      throw Decoder.unknown("choice", tag);
+    }
     return new Ruling.Verdict(
-        new ActionId(partition, in.position()), in.constant(CHOICES), in.text(), in.fixed());
+        action,
+        CHOICES.get(choice),
+        in.text(),
+        in.fixed(),
+        tag == choice ? null : Snapshot.CODEC.reader().apply(in));
   }
 }

@@ -57,7 +57,7 @@ public final class RunCodec {
                     .flag(r.cited()));
   }
 
-  private static Reads readReads(Decoder in) {
+  public static Reads readReads(Decoder in) {
     return new Reads(
         in.list(i -> new Reads.Local(i.row(), i.mask(), i.cells())),
         in.list(i -> new Reads.Guard(i.row(), i.count(), i.signed(), i.flag())),

@@ -6,14 +6,20 @@ import dev.unpick.model.codec.RunCodec;
 import java.nio.charset.StandardCharsets;
 
 /**
- * Why an action could not be replayed safely, and keeps its recorded results.
+ * Why an action could not be replayed safely, and has the results of its kept run.
  *
  * @param subject the field that changed, as {@code service.table.field}, or empty
  * @param detail a sentence for the decider, such as the handler's reason for rejecting it
  * @param seen a hash of the replay's input and reads; a decision to keep holds only for these
  * @param kept whether somebody has decided to keep it
+ * @param relapses whether its repair gives the action other results, which rest on a value that had
+ *     been put right
  */
-public record Doubt(Cause cause, String subject, String detail, long seen, boolean kept) {
+public record Doubt(
+    Cause cause, String subject, String detail, long seen, boolean kept, boolean relapses) {
+  public Doubt(Cause cause, String subject, String detail, long seen, boolean kept) {
+    this(cause, subject, detail, seen, kept, false);
+  }
 
   /** The only reasons for which an action waits for a person, in the order that they are tried. */
   public enum Cause {
@@ -54,6 +60,11 @@ public record Doubt(Cause cause, String subject, String detail, long seen, boole
     public boolean isAside() {
       return this == MAYBE_SLIPPED || this == RUN_LOST;
     }
+  }
+
+  /** The same question, where it stands from an earlier repair. */
+  public Doubt standing() {
+    return new Doubt(cause, subject, detail, seen, kept);
   }
 
   public Doubt onceKept() {

@@ -19,6 +19,10 @@ public record Reads(List<Local> rows, List<Guard> guards, List<Scan> scans, List
 
   /** The keys that existed in the range that a scan really covered, {@code to} excluded. */
   public record Scan(int table, String from, String to, List<String> keys) {
+    boolean startsLike(Scan other) {
+      return table == other.table && from.equals(other.from);
+    }
+
     /** What another scan finds if nothing has changed, or null if this one does not tell. */
     private @Nullable List<String> answer(
         int otherTable, String otherFrom, String otherTo, int limit) {
@@ -118,6 +122,11 @@ public record Reads(List<Local> rows, List<Guard> guards, List<Scan> scans, List
       }
     }
     return List.of();
+  }
+
+  /** Only what the handler itself read. */
+  public Reads uncited() {
+    return new Reads(rows, guards, scans, remotes.stream().filter(read -> !read.cited).toList());
   }
 
   /** These reads and those of another that are not among them. */

@@ -1,7 +1,5 @@
 package dev.unpick.model.history;
 
-import java.util.List;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,13 +8,10 @@ import org.jspecify.annotations.Nullable;
  * @param offered the input that its client or parent gives it; null if its parent withdrew it
  * @param verdicts all that has been ordered about it. {@link Revised#verdicts} says by which
  *     repairs
- * @param run what now counts. Under a doubt, that is the last real run's results, with the input
- *     and the reads of the replay
+ * @param run what now counts. Under a doubt, that is its kept run's results, with the input and the
+ *     reads of the replay
  * @param wouldSucceed whether a request that stays refused would have succeeded
  * @param trigger the first difference that brought it into the repair
- * @param voids the earlier repairs whose runs of it no longer count, since they are taken back
- * @param reworked what an earlier revision would have been without what this repair takes back, or
- *     with the code that it gives. It is of repair 0 if it stands for the first run
  */
 public record Revision(
     long repair,
@@ -25,18 +20,19 @@ public record Revision(
     Run run,
     @Nullable Doubt doubt,
     boolean wouldSucceed,
-    Trigger trigger,
-    List<Long> voids,
-    @Nullable Revision reworked) {
+    Trigger trigger) {
 
   /** A run that no repair has judged, or not as it is here. */
   public static Revision of(long repair, @Nullable String offered, VerdictLog verdicts, Run run) {
-    return new Revision(
-        repair, offered, verdicts, run, null, false, new Trigger.Ruled(), List.of(), null);
+    return new Revision(repair, offered, verdicts, run, null, false, new Trigger.Ruled());
   }
 
   public boolean awaitsDecision() {
     return doubt != null && !doubt.kept();
+  }
+
+  public boolean relapses() {
+    return doubt != null && doubt.relapses();
   }
 
   public boolean awaitsCode() {
@@ -67,11 +63,9 @@ public record Revision(
         offered,
         verdicts,
         run,
-        doubt,
+        doubt == null || other == repair ? doubt : doubt.standing(),
         wouldSucceed,
-        new Trigger.Amended(),
-        other == repair ? voids : List.of(),
-        other == repair ? reworked : null);
+        new Trigger.Amended());
   }
 
   /** Whether its handler really ran, so that its results are not those of an earlier run. */
@@ -92,19 +86,10 @@ public record Revision(
   }
 
   public Revision withDoubt(@Nullable Doubt other) {
-    return new Revision(
-        repair, offered, verdicts, run, other, wouldSucceed, trigger, voids, reworked);
+    return new Revision(repair, offered, verdicts, run, other, wouldSucceed, trigger);
   }
 
   public Revision with(Run other) {
-    return new Revision(
-        repair, offered, verdicts, other, doubt, wouldSucceed, trigger, voids, reworked);
-  }
-
-  /** With its own run changed, and the one that it has reworked. */
-  public Revision withEach(UnaryOperator<Run> change) {
-    Revision other = reworked == null ? null : reworked.withEach(change);
-    return new Revision(
-        repair, offered, verdicts, change.apply(run), doubt, wouldSucceed, trigger, voids, other);
+    return new Revision(repair, offered, verdicts, other, doubt, wouldSucceed, trigger);
   }
 }

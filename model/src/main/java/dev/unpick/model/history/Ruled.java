@@ -67,16 +67,38 @@ public record Ruled(
 
   /** Whether somebody vouches for its input. */
   public boolean isReplaced() {
-    return !edits.isEmpty() || (answer != null && !answer.isEmpty());
+    return inputs() > 0;
+  }
+
+  /** Whether somebody has given it an input, or said that it is to run. */
+  public boolean letsRun() {
+    return isReplaced() || run != null;
+  }
+
+  /** How many orders change its input. An answer counts as the first. */
+  public int inputs() {
+    return edits.size() + (answer == null || answer.isEmpty() ? 0 : 1);
   }
 
   /** The input to run with, given that of its client or parent. */
   public String input(String offered) {
+    return input(offered, inputs());
+  }
+
+  /** The same, under only the first few of the orders that change it. */
+  public String input(String offered, int orders) {
+    if (orders == 0) {
+      return offered;
+    }
     String input = answer == null || answer.isEmpty() ? offered : answer;
-    for (Verdict edit : edits) {
+    for (Verdict edit : edits.subList(0, edits.size() - (inputs() - orders))) {
       input = edit.choice() == Choice.EDIT ? Changes.apply(input, edit.input()) : edit.input();
     }
     return input;
+  }
+
+  public Ruled withoutKeeps() {
+    return new Ruled(undo, answer, edits, run, List.of());
   }
 
   /** The clock value whose code it runs, or 0 for its own. */

@@ -1,6 +1,7 @@
 package dev.unpick.model.history;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.unpick.model.ActionId;
@@ -225,12 +226,9 @@ public sealed interface Ruling {
    */
   record Amend(int actions) implements Ruling {}
 
-  /**
-   * Stands for a page of decisions.
-   *
-   * @param lasting how many of them {@linkplain Verdict#lasts outlast} a stop
-   */
-  record Decide(int actions, int lasting) implements Ruling {}
+  /** Stands for a page of decisions. */
+  @JsonIgnoreProperties("lasting") // Release 0.4.0 stored it.
+  record Decide(int actions) implements Ruling {}
 
   /**
    * Says which repair is taken back. The rulings after it carry that out.
@@ -241,8 +239,13 @@ public sealed interface Ruling {
    */
   record TakeBack(long repair, boolean stopped, long taken, long left) implements Ruling {}
 
-  /** Stands for a verdict about each that an earlier repair's rulings in a range gave. */
-  record Recall(long repair, int from, int to, Choice choice) implements Ruling {}
+  /**
+   * Stands for a verdict about each that an earlier repair's rulings in a range gave.
+   *
+   * @param whole null before release 0.5.0, when a take-back left the decisions to replace and run
+   */
+  record Recall(long repair, int from, int to, Choice choice, @Nullable Boolean whole)
+      implements Ruling {}
 
   /**
    * An order about one action. It joins the action's {@link VerdictLog}, and does not bring back an
@@ -252,8 +255,28 @@ public sealed interface Ruling {
    * @param seen for {@link Choice#KEEP}, the {@link Doubt#seen} that was shown. For a run, the
    *     clock value whose code it runs, if not its own. For an undo or an edit, 1 if it answers no
    *     question. Otherwise 0
+   * @param saw what its author saw, if it has a fact run again
    */
-  record Verdict(ActionId action, Choice choice, String input, long seen) implements Ruling {
+  record Verdict(
+      ActionId action,
+      Choice choice,
+      String input,
+      long seen,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Snapshot saw)
+      implements Ruling {
+    public Verdict(ActionId action, Choice choice, String input, long seen) {
+      this(action, choice, input, seen, null);
+    }
+
+    public Verdict having(@Nullable Snapshot snapshot) {
+      return new Verdict(action, choice, input, seen, snapshot);
+    }
+
+    /** What it counts towards the limits on an order and on a message. */
+    public int chars() {
+      return input.length() + (saw == null ? 0 : saw.toBytes().length);
+    }
+
     /** Lets a call run that is too deep. It replaces nothing, so the input stays its parent's. */
     public static Verdict run(ActionId action) {
       return run(action, 0);
@@ -304,16 +327,16 @@ public sealed interface Ruling {
       return choice == Choice.REPLACE && input.isEmpty();
     }
 
+    /** Whether it is somebody's change to the action's input. */
+    public boolean edits() {
+      return choice == Choice.EDIT || (choice == Choice.REPLACE && !runs());
+    }
+
     /** Whether it is somebody's answer to a question, and no amendment. */
     public boolean answers() {
       return choice == Choice.KEEP
           || runs()
           || ((choice == Choice.UNDO || choice == Choice.EDIT) && seen == 0);
-    }
-
-    /** Whether, as a decision, it stands when its repair is stopped or reopened. */
-    public boolean lasts() {
-      return choice != Choice.KEEP && choice != Choice.UNDO;
     }
 
     /** The choice as its decider gave it. */

@@ -113,15 +113,6 @@ public record VerdictLog(List<Entry> entries) {
     all.replaceAll(old -> old.isNamedBy(recall) ? change.apply(old) : old);
   }
 
-  /** This log, with each entry taken back or revoked as it is in a later one. */
-  public VerdictLog markedAs(VerdictLog later) {
-    var all = new ArrayList<>(entries);
-    for (Entry now : later.entries) {
-      all.replaceAll(old -> old.isNamedBy(now) && old.verdict.equals(now.verdict) ? now : old);
-    }
-    return new VerdictLog(List.copyOf(all));
-  }
-
   /**
    * Those that hold, oldest first. A question takes one answer, so one that was revoked does not
    * come back while another holds that was given meanwhile.

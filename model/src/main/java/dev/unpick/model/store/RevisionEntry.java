@@ -101,8 +101,6 @@ public record RevisionEntry(
         run.withReads(input, run.reads()),
         revision.doubt(),
         revision.wouldSucceed(),
-        revision.trigger(),
-        revision.voids(),
-        revision.reworked());
+        revision.trigger());
   }
 }

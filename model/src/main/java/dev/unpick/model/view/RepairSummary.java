@@ -12,6 +12,7 @@ import java.util.Map;
  * @param services those that it affects, in the cluster's order
  * @param flows how the damage travels between services
  * @param outsideCount how many outside effects it sends or compensates: what an approval limits
+ * @param relapses how many actions in doubt go back to a value that had been put right
  * @param withoutExamples the partitions that did not answer when asked for examples
  */
 public record RepairSummary(
@@ -21,6 +22,7 @@ public record RepairSummary(
     long published,
     long outsideCount,
     long wouldSucceed,
+    long relapses,
     List<Impact> services,
     List<Flow> flows,
     List<String> withoutExamples)

@@ -29,7 +29,7 @@ final class BacklogGauges {
     partition("decisions.oldest.seconds", "Its longest wait", it -> it.decisions().seconds());
     repair("repair.stalled.seconds", "Since its frontier moved", Wait.PROGRESS);
     repair("repair.unapproved.seconds", "Since an open plan's last order", Wait.APPROVAL);
-    repair("repair.withheld.seconds", "How long it has been over its limit", Wait.LIMIT);
+    repair("repair.withheld.seconds", "How long it has needed approval", Wait.LIMIT);
     repair("repair.question.seconds", "How long a question of it has been open", Wait.ANSWER);
   }
 

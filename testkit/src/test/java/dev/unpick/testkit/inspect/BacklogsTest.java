@@ -94,7 +94,7 @@ class BacklogsTest {
     assertThat(troublesAfter(Duration.ofMinutes(20)))
         .singleElement()
         .asString()
-        .startsWith("Repair 2 has been over its limit for 20 min");
+        .startsWith("Repair 2 has needed approval for 20 min");
 
     test.apply(repair);
     assertThat(backlogs().troubles()).isEmpty();

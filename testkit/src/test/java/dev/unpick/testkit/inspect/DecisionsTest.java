@@ -208,7 +208,7 @@ class DecisionsTest {
   }
 
   @Test
-  void takingAReplacementBackIsRefusedAndNotSilentlyIgnored() {
+  void aReplacementThatIsTakenBackIsAskedAgain() {
     remarks(1);
     test.revoke("pricer");
     DecisionOrder order =
@@ -216,8 +216,12 @@ class DecisionsTest {
             .withInput(json("{\"fields\":{\"note\":\"x\"}}"));
     long repair = requireNonNull(decide(inspector, order).repair());
 
-    assertThatThrownBy(() -> inspector.reopen(repair, "too hasty"))
-        .hasMessageContaining("A replacement cannot be taken back");
+    assertThat(test.decisions()).isEmpty();
+
+    assertThat(inspector.reopen(repair, "too hasty").remaining()).isZero();
+    test.settle();
+
+    assertThat(test.decisions()).hasSize(1);
   }
 
   @Test

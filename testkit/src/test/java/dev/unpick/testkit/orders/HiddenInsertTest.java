@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.core.inspect.Viewer;
-import dev.unpick.knownbugs.KnownBug;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.view.Amendment;
@@ -53,6 +52,6 @@ final class HiddenInsertTest {
 
     assertThat(unpick.decisions()).hasSize(1);
     var writes = requireNonNull(unpick.revised().get(asked)).current().writes();
-    KnownBug.stillBreaks(() -> assertThat(writes).isEmpty());
+    assertThat(writes).isEmpty();
   }
 }

@@ -2,7 +2,6 @@ package dev.unpick.testkit.orders;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.unpick.knownbugs.KnownBug;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
@@ -108,9 +107,6 @@ final class JoinedPlansTest {
     takeBack(repair, way);
 
     assertThat(depot.asked()).hasSize(1);
-    switch (way) {
-      case REOPENED -> depot.assertOwed(0);
-      case AUTHOR_REVOKED -> KnownBug.stillBreaks(() -> depot.assertOwed(0));
-    }
+    depot.assertOwed(0);
   }
 }

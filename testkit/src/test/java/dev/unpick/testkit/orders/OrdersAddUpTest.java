@@ -132,9 +132,11 @@ final class OrdersAddUpTest {
   void keepLeavesTheCodeThatRunGave() {
     depot.price("owner", 113);
     depot.price("bot", 913);
+    depot.price("rounder", 900);
     depot.cap("owner", 500);
     depot.cap("lax", 5000);
     depot.place();
+    unpick.revoke("rounder");
     depot.deploy(Depot.ledger(2));
     depot.decide("run");
     unpick.revoke("lax");
@@ -205,15 +207,19 @@ final class OrdersAddUpTest {
   }
 
   @Test
-  void aCallThatIsMadeAnewBringsNoRevokedPriceBack() {
+  void aCallThatIsMadeAnewChargesNoRevokedPriceUnasked() {
     depot.cap("owner", 50);
     depot.price("first", 0);
     depot.price("second", 40);
     depot.place();
     unpick.revoke("second");
 
-    unpick.revoke("first");
+    RepairView repair = depot.approve(depot.revocation("first"));
 
+    assertThat(repair.state()).isEqualTo(RepairView.State.NEEDS_APPROVAL);
+    assertThat(depot.asked()).containsExactly("now-rejected");
+    depot.decide("undo");
+    depot.approve(repair);
     depot.assertOwed(0);
     assertThat(depot.card()).containsExactly(40L, -40L);
   }

@@ -2,7 +2,6 @@ package dev.unpick.testkit.orders;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.unpick.knownbugs.KnownBug;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.view.PatchOrder;
@@ -114,6 +113,6 @@ final class RedoneOrdersTest {
     resume(point);
 
     assertThat(askedAboutActions()).containsExactly("now-rejected");
-    KnownBug.stillBreaks(() -> assertThat(depot.owed()).isEqualTo(70));
+    assertThat(depot.owed()).isEqualTo(70);
   }
 }

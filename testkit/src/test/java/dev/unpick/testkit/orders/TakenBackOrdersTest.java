@@ -4,28 +4,23 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.core.inspect.Viewer;
-import dev.unpick.knownbugs.KnownBug;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
-import dev.unpick.model.history.PastRuns;
-import dev.unpick.model.history.Revised;
-import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.Selector;
-import dev.unpick.model.store.Archive;
 import dev.unpick.model.view.Amendment;
 import dev.unpick.model.view.AmendmentOrder;
 import dev.unpick.model.view.PatchOrder;
 import dev.unpick.model.view.TimeRange;
 import dev.unpick.testkit.TestCluster;
-import java.util.ArrayList;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** Taking an order back ends its own runs, and leaves what standing repairs have done. */
-final class VoidRunsTest {
+/** An order that is taken back leaves what there would have been without it. */
+final class TakenBackOrdersTest {
   private final Depot depot = new Depot();
   private final TestCluster unpick = depot.unpick;
 
@@ -66,7 +61,7 @@ final class VoidRunsTest {
     unpick.revoke("till");
     unpick.revoke("bot");
 
-    unpick.reinstate("till");
+    depot.approve(depot.approve(depot.reinstatement("till")));
 
     assertThat(depot.card()).doesNotContain(70L);
     assertThat(depot.asked()).containsExactly("fact-changed");
@@ -178,12 +173,13 @@ final class VoidRunsTest {
     depot.cap("strict", 5);
     depot.place();
     RepairView mistake = depot.withhold(() -> depot.revocation("strict"));
+    assertThat(depot.owed()).isEqualTo(70);
     unpick.revoke("lax");
-    assertThat(depot.asked()).containsExactly("now-rejected");
 
     unpick.stop(mistake);
 
     depot.assertOwed(0);
+    assertThat(depot.asked()).isEmpty();
   }
 
   @Test
@@ -244,31 +240,6 @@ final class VoidRunsTest {
     unpick.stop(mistake);
 
     depot.assertOwed(1);
-  }
-
-  @Test
-  void aRevisionNamesEachVoidRepairOnce() {
-    ActionId charge = depot.charge("till", 5);
-    var given = new ArrayList<RepairView>();
-    for (int round = 0; round < 4; round++) {
-      RepairView first = unpick.amend(Depot.change(charge, "amount", 10 + round));
-      depot.reopen(unpick.amend(Depot.change(charge, "amount", 20 + round)));
-      depot.reopen(first);
-      given.add(unpick.amend(Amendment.undo(charge)));
-      given.add(unpick.amend(Depot.change(charge, "amount", 30 + round)));
-    }
-    given.reversed().forEach(depot::reopen);
-
-    var archive = new Archive(unpick.cluster().group(charge.partition()).store());
-    Revised revised = requireNonNull(archive.revised(charge.position()));
-    assertThat(revised.revisions())
-        .allSatisfy(revision -> assertThat(revision.voids()).doesNotHaveDuplicates());
-    PastRuns past = PastRuns.of(revised);
-    for (Revision passedOver : revised.revisions().reversed()) {
-      past = past.without(passedOver);
-    }
-    assertThat(past.voids()).hasSameSizeAs(revised.revisions());
-    depot.assertOwed(5);
   }
 
   @Test
@@ -342,7 +313,9 @@ final class VoidRunsTest {
     depot.reopen(unpick.amend(Amendment.undo(fact)));
     unpick.revoke("bot");
 
-    depot.reopen(withdrawal);
+    long reopening = requireNonNull(depot.operator.reopen(withdrawal.id(), "a test").repair());
+    unpick.advance(Duration.ofSeconds(1));
+    depot.approve(unpick.order(new Control.Show(reopening)));
 
     depot.assertOwed(999);
     assertThat(depot.asked()).containsExactly("fact-changed");
@@ -471,12 +444,13 @@ final class VoidRunsTest {
     ActionId price = depot.price("clerk", 10);
     depot.place();
     RepairView mistake = unpick.amend(Depot.change(price, "fields", Map.of("price", 0)));
-    unpick.amend(Depot.change(price, "fields", Map.of("price", 600)));
+    depot.approve(
+        depot.approve(depot.plan(null, Depot.change(price, "fields", Map.of("price", 600)))));
 
     depot.reopen(mistake);
 
     assertThat(depot.asked()).containsExactly("fact-changed");
-    KnownBug.stillBreaks(() -> depot.assertOwed(10));
+    depot.assertOwed(10);
   }
 
   @Test
@@ -490,7 +464,7 @@ final class VoidRunsTest {
 
     depot.reopen(mistake);
 
-    assertThat(depot.asked()).containsExactly("now-throws");
-    KnownBug.stillBreaks(() -> depot.assertOwed(10));
+    assertThat(depot.asked()).containsExactly("call-failed");
+    depot.assertOwed(0);
   }
 }

@@ -1,0 +1,262 @@
+package dev.unpick.core.replay;
+
+import dev.unpick.core.exec.Program;
+import dev.unpick.core.exec.Source;
+import dev.unpick.model.Cells;
+import dev.unpick.model.RowRef;
+import dev.unpick.model.Value;
+import dev.unpick.model.history.Doubt;
+import dev.unpick.model.history.Reads;
+import dev.unpick.model.history.Revision;
+import dev.unpick.model.history.Run;
+import dev.unpick.model.history.Snapshot;
+import dev.unpick.model.history.Write;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the run whose results an action keeps while it is in doubt. That depends only on its
+ * record, its orders in force and the present values. "What an action in doubt keeps" in
+ * docs/repair.md has the rule.
+ */
+final class KeptRun {
+  /**
+   * One way to run the action.
+   *
+   * @param recoded with the code of its patch or of a decision to run it, and not that of its time
+   * @param inputs with this many of the orders that change its input, oldest first
+   * @param seen the values to run on, where they are not those of the record
+   * @param updated the names of the tables and fields that are as they are now instead
+   */
+  private record Trial(
+      boolean recoded, int inputs, String offered, Reads seen, Set<String> updated) {
+    Trial withOffered(String other) {
+      return new Trial(recoded, inputs, other, seen, updated);
+    }
+
+    Trial withInputs(int count) {
+      return new Trial(recoded, count, offered, seen, updated);
+    }
+
+    Trial updating(String name) {
+      var more = new HashSet<>(updated);
+      more.add(name);
+      return new Trial(recoded, inputs, offered, seen, more);
+    }
+  }
+
+  private final Hearing hearing;
+  private final UnaryOperator<Source> present;
+  private final Run recorded;
+  private final Trial asRecorded;
+  private final Map<Trial, Run> tried = new LinkedHashMap<>();
+  private final Map<Reads, SeenValues> values = new HashMap<>();
+
+  /** Null until it is needed, which it is not for most actions. */
+  private @Nullable Trial best;
+
+  /** The replay that did not succeed. A trial that would see the same is not run. */
+  private @Nullable Run refused;
+
+  KeptRun(Hearing hearing) {
+    this(hearing, UnaryOperator.identity());
+  }
+
+  private KeptRun(Hearing hearing, UnaryOperator<Source> present) {
+    this.hearing = hearing;
+    this.present = present;
+    recorded = hearing.action.run();
+    asRecorded = new Trial(false, 0, recorded.input(), Reads.NONE, Set.of());
+  }
+
+  boolean exists() {
+    return run(best()).isDone();
+  }
+
+  private Trial best() {
+    if (best == null) {
+      best = underOwnOrders();
+    }
+    return best;
+  }
+
+  /** Step 1. It ends at the recorded run, whether or not that succeeded. */
+  private Trial underOwnOrders() {
+    for (boolean recoded : mayBeRecoded() ? List.of(true, false) : List.of(false)) {
+      for (int inputs = hearing.ruled.inputs(); inputs >= 0; inputs--) {
+        Trial trial = trial(recoded, inputs, Snapshots.last(hearing, recoded, inputs));
+        if (trial != null && run(trial).isDone()) {
+          return trial;
+        }
+      }
+    }
+    return asRecorded;
+  }
+
+  private boolean mayBeRecoded() {
+    return hearing.hasOtherCode() || hearing.ruled.run() != null;
+  }
+
+  /** Null if neither a snapshot nor the record has anything to run on. */
+  private @Nullable Trial trial(boolean recoded, int inputs, @Nullable Snapshot saw) {
+    if (saw != null) {
+      return new Trial(recoded, inputs, saw.offered(), saw.reads(), Set.of());
+    }
+    return recorded.isCancelled()
+        ? null
+        : new Trial(recoded, inputs, recorded.input(), Reads.NONE, Set.of());
+  }
+
+  /** Step 2: takes each present value with which the handler still succeeds. */
+  void approach(String offered, Run refusedNow) {
+    refused = refusedNow;
+    approach(offered);
+  }
+
+  private void approach(String offered) {
+    if (!exists() || program(best()).isFact()) {
+      return;
+    }
+    var changes = valuesOf(best()).changes(present.apply(hearing.source));
+    for (int pass = 0; pass < 2; pass++) {
+      take(best().withOffered(offered));
+      for (int inputs = best().inputs + 1; inputs <= hearing.ruled.inputs(); inputs++) {
+        take(best().withInputs(inputs));
+      }
+      changes.forEach(
+          (table, fields) -> {
+            if (!take(best().updating(table))) {
+              fields.forEach(field -> take(best().updating(field)));
+            }
+          });
+    }
+  }
+
+  private boolean take(Trial trial) {
+    boolean succeeds = run(trial).isDone();
+    best = succeeds ? trial : best;
+    return succeeds;
+  }
+
+  /** Whether a fact would get just what it has on its record, or on what its last order saw. */
+  boolean isAsSeen(String input) {
+    int inputs = hearing.ruled.inputs();
+    return Stream.of(Snapshots.last(hearing, true, inputs), null)
+        .map(saw -> trial(mayBeRecoded(), inputs, saw))
+        .filter(Objects::nonNull)
+        .anyMatch(
+            trial ->
+                input(trial).equals(input)
+                    && hearing.source.firstChange(run(trial).reads().uncited()) == null);
+  }
+
+  /** The kept run. If there is none, it is the recorded one, which then has no results. */
+  Run get() {
+    Trial trial = best();
+    if (trial.equals(asRecorded)) {
+      return recorded;
+    }
+    Run run = run(trial).serials().isEmpty() ? run(trial) : execute(trial, hearing.source);
+    return hearing.source.place(withKnownRows(run));
+  }
+
+  /** Whether it has a wrong input or value on which the published results do not rest. */
+  boolean bringsBackAWrongValue() {
+    Revision published = hearing.published;
+    String offeredBefore = published.offered();
+    SeenValues before = valuesOf(published.run());
+    Doubt doubt = published.doubt();
+    if (doubt != null
+        && offeredBefore != null
+        && published.run().isDone()
+        && !published.isExecuted()) {
+      SeenValues rightThen = before;
+      var earlier = new KeptRun(hearing, now -> rightThen.over(now, Set.of()));
+      if (doubt.cause() == Doubt.Cause.NOW_REJECTED || doubt.cause() == Doubt.Cause.NOW_THROWS) {
+        earlier.approach(offeredBefore);
+      }
+      offeredBefore = earlier.best().offered;
+      before = valuesOf(earlier.run(earlier.best()));
+    }
+    String offered = best().offered;
+    return !(offered.equals(hearing.offered) || offered.equals(offeredBefore))
+        || valuesOf(run(best()))
+            .differsFromBoth(before.over(hearing.source, Set.of()), hearing.source);
+  }
+
+  /** The present values of all that was read in finding it, beyond the record. */
+  Reads dependencies() {
+    Reads all = Reads.NONE;
+    for (Run run : tried.values()) {
+      all = all.plus(hearing.source.refresh(run.reads()));
+    }
+    return all;
+  }
+
+  /** An insert counts as replacing a row only if this run, or the recorded one, knew of it. */
+  private Run withKnownRows(Run run) {
+    Set<RowRef> known =
+        Stream.concat(
+                run.reads().rows().stream()
+                    .filter(it -> it.values().exists())
+                    .map(Reads.Local::row),
+                recorded.writes().stream().filter(it -> it.before().exists()).map(Write::row))
+            .collect(Collectors.toSet());
+    Cells existing = Cells.of(Value.Flag.TRUE);
+    return run.withWrites(
+        run.writes().stream()
+            .map(write -> known.contains(write.row()) ? write.withBefore(existing) : write)
+            .toList());
+  }
+
+  private Run run(Trial trial) {
+    return trial.equals(asRecorded)
+        ? recorded
+        : tried.computeIfAbsent(trial, _ -> execute(trial, hearing.source.forThrowaway()));
+  }
+
+  private Run execute(Trial trial, DraftSource now) {
+    String input = input(trial);
+    Source data = valuesOf(trial).over(present.apply(now), trial.updated);
+    if (refused != null
+        && trial.recoded == mayBeRecoded()
+        && input.equals(refused.input())
+        && valuesOf(refused).holdIn(data)) {
+      return refused;
+    }
+    Program program = program(trial);
+    return program instanceof Program.Missing
+        ? Run.CANCELLED
+        : hearing.execute(program, input, data, now);
+  }
+
+  private SeenValues valuesOf(Run run) {
+    return new SeenValues(hearing.setting, run.reads().uncited());
+  }
+
+  private SeenValues valuesOf(Trial trial) {
+    return values.computeIfAbsent(
+        trial.seen,
+        seen ->
+            new SeenValues(
+                hearing.setting,
+                new Snapshot(trial.offered, seen).over(recorded.reads().uncited())));
+  }
+
+  private String input(Trial trial) {
+    return hearing.ruled.input(trial.offered, trial.inputs);
+  }
+
+  private Program program(Trial trial) {
+    return trial.recoded ? hearing.load(input(trial)) : hearing.loadOwn(input(trial));
+  }
+}

@@ -1,0 +1,151 @@
+package dev.unpick.testkit.orders;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.unpick.model.ActionId;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.testkit.Group;
+import dev.unpick.testkit.TestCluster;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What an action in doubt keeps follows from its record and the orders in force. */
+final class KeptRunTest {
+  private final Depot depot = new Depot();
+  private final TestCluster unpick = depot.unpick;
+
+  /** Each repair revokes the principals that are joined by a plus. */
+  private void revokeInTurn(String repairs) {
+    List.of(repairs.split(" ")).forEach(names -> unpick.revoke(names.split("\\+")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"bot lax", "lax bot", "bot+lax"})
+  void aRejectedChargeKeepsTheRightPrice_andIsAskedAboutTheCap(String repairs) {
+    depot.cap("owner", 5);
+    depot.cap("lax", 5000);
+    depot.price("bot", 999);
+    depot.place();
+
+    revokeInTurn(repairs);
+
+    depot.assertOwed(70);
+    assertThat(depot.questions(null).getFirst().group())
+        .isEqualTo("now-rejected:bill:charge:bill.account.cap");
+  }
+
+  @Test
+  void anAmendmentThatOnlyTheRightPriceLetsSucceedIsKept() {
+    depot.cap("owner", 5);
+    depot.cap("lax", 1000);
+    depot.price("bot", 999);
+    ActionId purchase = unpick.as("till").call(Depot.BUY, new Depot.Purchase("ann", 1)).action();
+    unpick.revoke("bot");
+    unpick.amend(Depot.change(purchase, "count", 10));
+
+    unpick.revoke("lax");
+
+    assertThat(depot.owed()).isEqualTo(700);
+  }
+
+  @Test
+  void aRejectedAmendmentLeavesTheOneBeforeIt() {
+    depot.cap("owner", 500);
+    ActionId charge = depot.charge("till", 30);
+    unpick.amend(Depot.change(charge, "amount", 300));
+
+    unpick.amend(Depot.change(charge, "amount", 3000));
+
+    depot.assertOwed(300);
+    assertThat(depot.asked()).containsExactly("now-rejected");
+  }
+
+  private void placeAFactAfterTwoWrongPrices() {
+    depot.deploy(Depot.ledger(2).fact());
+    depot.price("first", 300);
+    depot.price("second", 999);
+    depot.cap("second", 5000);
+    depot.place();
+  }
+
+  @Test
+  void aReplacedFactKeepsWhatItsDeciderSaw_alsoWhenBothRepairsAreRedone() {
+    placeAFactAfterTwoWrongPrices();
+    Group ledger = unpick.cluster().group(depot.lastCall().partition());
+    Group.Point point = ledger.point();
+    unpick.revoke("second");
+    depot.replace("note", "seen");
+    unpick.revoke("first");
+    depot.assertOwed(300);
+
+    ledger.resumeFrom(point);
+    ledger.start();
+    unpick.advance(Duration.ofSeconds(3));
+    unpick.settle();
+
+    assertThat(depot.owed()).isEqualTo(300);
+    assertThat(depot.asked()).contains("fact-changed");
+  }
+
+  @Test
+  void aReplacedFactRunsOnItsRecordedValuesToo() {
+    placeAFactAfterTwoWrongPrices();
+    unpick.revoke("second");
+    depot.replace("note", "seen");
+    assertThat(depot.asked()).isEmpty();
+
+    unpick.reinstate("second");
+
+    depot.assertOwed(999);
+    assertThat(depot.note()).isEqualTo("seen");
+    assertThat(depot.asked()).isEmpty();
+  }
+
+  /** The first repair puts a price right, and the plan makes the handler reject the next. */
+  private RepairView planARelapse() {
+    depot.price("owner", 5000);
+    depot.cap("owner", 1000);
+    depot.price("first", 300);
+    depot.price("second", 999);
+    depot.place();
+    unpick.revoke("second");
+    RepairView plan = depot.revocation("first");
+    unpick.advance(Duration.ofSeconds(1));
+    return plan;
+  }
+
+  @Test
+  void aPlanSaysThatItReturnsToARevokedPrice_andChargesItOnlyOnASecondApproval() {
+    RepairView plan = planARelapse();
+    assertThat(depot.operator.summary(plan.id()).relapses()).isEqualTo(1);
+
+    assertThat(depot.approve(plan).state()).isEqualTo(RepairView.State.NEEDS_APPROVAL);
+    assertThat(depot.owed()).isEqualTo(999);
+    assertThat(depot.card()).containsExactly(999L, -999L, 300L);
+
+    assertThat(depot.approve(plan).state()).isEqualTo(RepairView.State.DONE);
+    depot.assertOwed(999);
+  }
+
+  @Test
+  void ifItsQuestionIsAnsweredFirst_theRevokedPriceIsNeverChargedAgain() {
+    RepairView plan = planARelapse();
+    depot.approve(plan);
+
+    depot.replace("amount", 1000);
+    depot.approve(plan);
+
+    assertThat(depot.card()).containsExactly(999L, -999L, 300L, -300L, 1000L);
+  }
+
+  @Test
+  void norIfItIsStopped() {
+    unpick.stop(depot.approve(planARelapse()));
+
+    assertThat(depot.owed()).isEqualTo(300);
+    assertThat(depot.card()).containsExactly(999L, -999L, 300L);
+  }
+}
