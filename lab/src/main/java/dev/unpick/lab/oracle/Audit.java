@@ -70,7 +70,7 @@ final class Audit {
     if (latest != null) {
       checkStatus(subject, latest, right);
       checkRevisions(subject);
-      checkFallback(subject, right);
+
       checkTrue(resultsRight, WRONG_RECORD, "its results are wrong", subject, right);
       checkTrue(readsRight, WRONG_RECORD, "its input or reads are wrong", subject, right);
     } else if (!resultsRight || !readsRight || !needsNoListing(subject, right)) {
@@ -93,20 +93,6 @@ final class Audit {
         subject,
         right);
     checkTrue(readsComeFirst(subject), WRONG_RECORD, "it read the future", subject, right);
-  }
-
-  private void checkFallback(Subject subject, Judgement right) {
-    long codeClock = rulings.verdicts.about(subject.id()).codeClock();
-    String fault =
-        hasLeft(subject)
-            ? null
-            : new FallbackAudit(rulings.moves.whole(subject, rulings), rulings, world)
-                .fault(
-                    rulings.patches.naming(subject, deployed, codeClock).lastOrder() != 0,
-                    subject.action().run().isDone() && deployed.isFact(subject));
-    if (fault != null) {
-      checkTrue(false, WRONG_RECORD, fault, subject, right);
-    }
   }
 
   private boolean needsNoListing(Subject subject, Judgement right) {
@@ -178,26 +164,11 @@ final class Audit {
           () -> "revised twice, out of order or by a repair not done: " + subject);
       findings.add(
           CHANGED_OUTSIDE_CLOSURE,
-          (changesSomething(revision, before) || endsLastRun(subject, revision, before)) ? 0 : 1,
+          changesSomething(revision, before) ? 0 : 1,
           () -> "needlessly revised by repair " + revision.repair() + ": " + subject);
       before = before.plus(revision);
       lastOrder = order;
     }
-  }
-
-  /** An action that stays cancelled is revised if it would now come back with another run. */
-  private boolean endsLastRun(Subject subject, Revision revision, Revised before) {
-    return revision.run().isCancelled()
-        && (revision.reworked() != null
-            || (!revision.voids().isEmpty() && rulings.moves.original(subject.id()) != null)
-            || before.revisions().stream()
-                .anyMatch(
-                    each ->
-                        revision.voids().contains(each.repair())
-                            && (Fallback.ran(each)
-                                || each.offered() == null
-                                || each.reworked() != null
-                                || !each.voids().isEmpty())));
   }
 
   private static boolean changesSomething(Revision revision, Revised before) {

@@ -135,19 +135,6 @@ final class Deployed {
             field -> field.table() == table && field.clock() >= subject.id().position().clock());
   }
 
-  boolean isFact(Subject subject) {
-    Handler<?> handler = choose(subject, 0, subject.action().run().input()).handler();
-    return handler != null && handler.isFact();
-  }
-
-  /** The cells of a row that are counters. */
-  List<Integer> counters(Subject subject, RowRef row) {
-    return catalog.ofPartition(subject.partition()).table(row.table()).fields().stream()
-        .filter(field -> field.type() == Field.Type.COUNTER)
-        .map(Field::number)
-        .toList();
-  }
-
   String serviceOf(Subject subject) {
     return catalog.ofPartition(subject.partition()).name();
   }

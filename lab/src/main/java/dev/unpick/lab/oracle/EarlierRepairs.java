@@ -28,7 +28,7 @@ final class EarlierRepairs {
   private final List<Store> stores;
   private final List<RepairView> repairs;
   private final Deployed deployed;
-  private final Moves moves;
+  private final Rulings all;
   private final Findings findings = new Findings();
 
   /** A partition's history up to a position, without the revisions of later repairs. */
@@ -61,8 +61,8 @@ final class EarlierRepairs {
       List<Store> stores,
       List<RepairView> repairs,
       Deployed deployed,
-      Moves moves) {
-    this.moves = moves;
+      Rulings all) {
+    this.all = all;
     this.catalog = catalog;
     this.stores = stores;
     this.repairs = repairs;
@@ -88,9 +88,7 @@ final class EarlierRepairs {
   }
 
   private void check(RepairView repair, Position last, Watched watched, Executor readers) {
-    var rulings =
-        new Rulings(
-            catalog, repairs.stream().filter(one -> one.order() <= repair.order()).toList(), moves);
+    Rulings rulings = all.asOf(repair);
     var world = new World(catalog, watched.afresh());
     // The replay of all the rulings has judged the live calls.
     var calls = new Calls(catalog, new Findings());

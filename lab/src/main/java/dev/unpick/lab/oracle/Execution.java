@@ -1,6 +1,7 @@
 package dev.unpick.lab.oracle;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.unpick.model.Catalog;
 import dev.unpick.model.Deployment;
 import dev.unpick.model.Json;
 import dev.unpick.model.JsonValues;
@@ -35,19 +36,22 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Runs one handler or edit on the replay's world, which it leaves unchanged. */
+/** Runs one handler or edit on a view of the replay's world, which it leaves unchanged. */
 final class Execution implements Context {
   /** All that one action may save on a node with the default memory. */
   private static final long ACTION_BYTES = (512 << 20) / 24;
 
   private record LookedUp(int partition, RowRef row, Position point) {}
 
-  private final World world;
+  private final View view;
+  private final Catalog catalog;
   private final Subject subject;
   private final Action action;
   private final Deployment service;
@@ -62,13 +66,14 @@ final class Execution implements Context {
   private int operations;
   private long readBytes;
 
-  Execution(World world, Subject subject, boolean byNumber, Predicate<String> declaresKind) {
+  Execution(View view, Subject subject, boolean byNumber, Predicate<String> declaresKind) {
     this.declaresKind = declaresKind;
     this.byNumber = byNumber;
-    this.world = world;
+    this.view = view;
+    this.catalog = view.world().catalog();
     this.subject = subject;
     this.action = subject.action();
-    this.service = world.catalog().ofPartition(subject.partition());
+    this.service = catalog.ofPartition(subject.partition());
   }
 
   /**
@@ -217,7 +222,7 @@ final class Execution implements Context {
   public String caller() {
     return switch (action.origin()) {
       case Origin.Request request -> request.principal();
-      case Origin.Called called -> world.catalog().ofPartition(called.source()).name();
+      case Origin.Called called -> catalog.ofPartition(called.source()).name();
       case Origin.Result _ -> service.name();
     };
   }
@@ -234,7 +239,8 @@ final class Execution implements Context {
                 table,
                 byNumber ? null : service.table(ref.table()),
                 ref,
-                world.rows(subject.partition()).get(ref),
+                view.row(ref),
+                (cell, floor) -> view.atLeast(ref, cell, floor),
                 this::count,
                 this::countRead));
   }
@@ -257,11 +263,21 @@ final class Execution implements Context {
     if (from.compareTo(to) >= 0) {
       return List.of();
     }
-    Rows stored = world.rows(subject.partition());
-    List<String> candidates = stored.keys(number, from, to);
+
+    UnaryOperator<List<String>> find = keys -> withOwnRows(keys, number, from, to, limit);
+    Function<List<String>, String> end =
+        find.andThen(found -> found.size() == limit ? found.getLast() + '\0' : to);
+    List<String> stored = view.keys(number, from, to, end);
+    String covered = end.apply(stored);
+    scans.add(new Reads.Scan(number, from, covered, View.below(stored, covered)));
+    return find.apply(stored).stream().<Row>map(key -> row(table, key)).toList();
+  }
+
+  /** The first keys of a range, after the handler's own inserts and deletes. */
+  private List<String> withOwnRows(
+      List<String> stored, int number, String from, String to, int limit) {
     // The handler cannot have deleted more rows than it has touched.
-    int enough = Math.min(candidates.size(), limit + rows.size());
-    var visible = new TreeSet<>(candidates.subList(0, enough));
+    var visible = new TreeSet<>(stored.subList(0, Math.min(stored.size(), limit + rows.size())));
     rows.forEach(
         (ref, row) -> {
           boolean inRange = ref.key().compareTo(from) >= 0 && ref.key().compareTo(to) < 0;
@@ -272,16 +288,13 @@ final class Execution implements Context {
             }
           }
         });
-    List<String> found = visible.stream().limit(limit).toList();
-    String end = found.size() == limit ? found.getLast() + '\0' : to;
-    scans.add(new Reads.Scan(number, from, end, List.copyOf(stored.keys(number, from, end))));
-    return found.stream().<Row>map(key -> row(table, key)).toList();
+    return visible.stream().limit(limit).toList();
   }
 
   @Override
   public RowView lookUp(Table table, String key) {
     count();
-    Deployment owner = world.catalog().serviceOrThrow(table.service());
+    Deployment owner = catalog.serviceOrThrow(table.service());
     int partition = owner.partitionOf(key);
     var row = new RowRef(owner.tableNumberOrThrow(table.name()), key);
     Position point = action.position();
@@ -298,7 +311,8 @@ final class Execution implements Context {
                     table,
                     byNumber ? null : owner.table(row.table()),
                     row,
-                    world.at(partition, row, at.point),
+                    view.lookUp(partition, row, at.point),
+                    null,
                     this::count,
                     this::countRead));
     require(lookUps.size() <= Limits.LOOKUPS, "too many look-ups");
@@ -308,7 +322,7 @@ final class Execution implements Context {
   @Override
   public <I extends Record> void call(String name, Endpoint<I> endpoint, I input) {
     count();
-    require(world.catalog().find(endpoint.service()).isPresent(), "a call to an unknown service");
+    require(catalog.find(endpoint.service()).isPresent(), "a call to an unknown service");
     require(byNumber || hasItsKeyField(endpoint), "a call by another key than its handler's");
     String json = Json.write(input);
     String key = Json.read(json, JsonNode.class).path(endpoint.keyField()).asText();
@@ -319,7 +333,7 @@ final class Execution implements Context {
 
   private boolean hasItsKeyField(Endpoint<?> endpoint) {
     List<String> keyFields =
-        world.catalog().serviceOrThrow(endpoint.service()).service().handlers().stream()
+        catalog.serviceOrThrow(endpoint.service()).service().handlers().stream()
             .filter(handler -> handler.endpoint().name().equals(endpoint.name()))
             .map(handler -> handler.endpoint().keyField())
             .toList();

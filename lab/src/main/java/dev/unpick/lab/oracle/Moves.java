@@ -12,10 +12,8 @@ import dev.unpick.model.store.Store;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -116,7 +114,7 @@ final class Moves {
       }
       for (Stay stay : stays) {
         if (stay.position.equals(at)) {
-          revisions.add(stay.revision.withEach(run -> seenFrom(here, run)));
+          revisions.add(stay.revision.with(seenFrom(here, stay.revision.run())));
         }
       }
     }
@@ -124,23 +122,6 @@ final class Moves {
         new Revised(
             here.with(seenFrom(here, original.run())), revisions, subject.recorded().writes());
     return new Subject(subject.partition(), recorded, subject.offered());
-  }
-
-  /** The subject with only what is recorded at its own position. */
-  Subject alone(Subject subject) {
-    for (Revised place : records.getOrDefault(homeOf(subject.id()), List.of())) {
-      if (place.action().position().equals(subject.action().position())) {
-        Set<Long> known =
-            subject.recorded().revisions().stream()
-                .map(Revision::repair)
-                .collect(Collectors.toSet());
-        List<Revision> own =
-            place.revisions().stream().filter(it -> known.contains(it.repair())).toList();
-        return new Subject(
-            subject.partition(), new Revised(place.action(), own, null), subject.offered());
-      }
-    }
-    return subject;
   }
 
   private static Run seenFrom(Action here, Run run) {

@@ -21,9 +21,9 @@ import org.jspecify.annotations.Nullable;
  * with what the engine made of it.
  *
  * <p>The replay is that of all the rulings together. From the engine's record of earlier repairs it
- * takes only what cannot be computed: the run that a doubt keeps, the reads that a decider saw, and
- * newly issued serial numbers. So a run after each repair checks every revision, and a run after
- * the last one checks all that now counts.
+ * takes only what cannot be computed: the reads that a decider saw, and newly issued serial
+ * numbers. So a run after each repair checks every revision, and a run after the last one checks
+ * all that now counts.
  *
  * <p>A {@link ParallelReplay} goes first, and the serial one runs only if that finds anything.
  */
@@ -50,7 +50,9 @@ public final class Oracle {
   private final Catalog catalog;
   private final List<Store> stores;
   private final List<RepairView> repairs;
-  private Rulings rulings;
+  private final Moves moves;
+  private Function<RepairView, List<GivenOrder>> ordersOf = Orders::recordedIn;
+  private long lastOfEarlierRelease;
   private Consumer<Effect> effects = _ -> {};
   private BiFunction<Long, Long, Presence> presence = (_, _) -> Presence.LOADED;
   private Consumer<List<String>> firstErrors = _ -> {};
@@ -61,7 +63,7 @@ public final class Oracle {
     this.catalog = catalog;
     this.stores = stores;
     this.repairs = repairs;
-    this.rulings = new Rulings(catalog, repairs, new Moves(stores));
+    moves = new Moves(stores);
   }
 
   /**
@@ -89,7 +91,15 @@ public final class Oracle {
    * Takes each repair's decisions and amendments from those who gave them, and not from its record.
    */
   public Oracle withOrders(Function<RepairView, List<GivenOrder>> orders) {
-    rulings = new Rulings(catalog, repairs, rulings.moves, orders);
+    ordersOf = orders;
+    return this;
+  }
+
+  /**
+   * Judges the repairs up to this one by their values only, since an earlier release drafted them.
+   */
+  public Oracle upgradedAfter(long repair) {
+    lastOfEarlierRelease = repair;
     return this;
   }
 
@@ -144,7 +154,7 @@ public final class Oracle {
    */
   public Report checkEarlier(Map<Long, Position> lastPositions) {
     return new EarlierRepairs(
-            catalog, stores, repairs, new Deployed(catalog, stores, presence), rulings.moves)
+            catalog, stores, repairs, new Deployed(catalog, stores, presence), rulings())
         .check(lastPositions);
   }
 
@@ -152,14 +162,16 @@ public final class Oracle {
   Report checkInParallel(int windowActions, Consumer<Effect> visitor, Executor threads) {
     var findings = new Findings();
     var world = new World(catalog, Watched.in(stores, windowActions, threads));
-    return new ParallelReplay(stores, world, view -> player(view, findings), findings, threads)
+    Rulings rulings = rulings();
+    return new ParallelReplay(
+            stores, world, view -> player(view, rulings, findings), findings, threads)
         .check(visitor, callsInFlight);
   }
 
   Report checkSerially(Executor readers) {
     var findings = new Findings();
     var world = new World(catalog, Watched.in(stores, WINDOW_ACTIONS, readers));
-    Player player = player(world, findings);
+    Player player = player(world, rulings(), findings);
     var closure = new Closure(catalog, findings);
     var feeds = new ArrayList<Feed>();
     stores.forEach(store -> feeds.add(new Feed(feeds.size() + 1, store, readers)));
@@ -177,7 +189,11 @@ public final class Oracle {
     return Audit.report(findings, List.of(player.audit()));
   }
 
-  private Player player(World world, Findings findings) {
+  private Rulings rulings() {
+    return new Rulings(catalog, repairs, moves, ordersOf, lastOfEarlierRelease);
+  }
+
+  private Player player(World world, Rulings rulings, Findings findings) {
     var deployed = new Deployed(catalog, stores, presence);
     return new Player(
         world,

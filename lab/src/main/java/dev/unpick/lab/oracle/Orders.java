@@ -6,22 +6,21 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.RepairView;
+import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.Ruling.Choice;
 import dev.unpick.model.history.Selector;
+import dev.unpick.model.history.Snapshot;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,10 +79,42 @@ final class Orders {
       return index;
     }
 
-    /** Those before the first whose repair is too late. */
-    Standing until(LongPredicate isTooLate) {
+    /** How many of them give it an input. A rebooking ends those before it. */
+    int inputs() {
+      return givers().size();
+    }
+
+    private List<Order> givers() {
+      int answer = Math.max(0, last(order -> order.is(Choice.ANSWERED)));
+      return orders.stream().skip(answer).filter(Order::givesInput).toList();
+    }
+
+    /** The same with only the oldest of those. */
+    Standing withInputs(int count) {
+      List<Order> taken = givers().subList(0, count);
       return new Standing(
-          orders.stream().takeWhile(order -> !isTooLate.test(order.repair)).toList());
+          orders.stream().filter(order -> !order.givesInput() || taken.contains(order)).toList());
+    }
+
+    Standing withoutRuns() {
+      return new Standing(orders.stream().filter(order -> !order.verdict.runs()).toList());
+    }
+
+    /**
+     * What the last to give it an input or a run saw of it. An order that stores nothing has seen
+     * what its repair found, if that is among the revisions.
+     */
+    @Nullable Snapshot saw(List<Revision> revisions) {
+      int index = last(Order::reruns);
+      if (index < 0 || orders.get(index).verdict.saw() != null) {
+        return index < 0 ? null : orders.get(index).verdict.saw();
+      }
+      for (Revision revision : revisions) {
+        if (revision.repair() == orders.get(index).repair && revision.offered() != null) {
+          return new Snapshot(revision.offered(), revision.run().reads());
+        }
+      }
+      return null;
     }
 
     private int undo() {
@@ -100,11 +131,6 @@ final class Orders {
     boolean isCancelled() {
       int answer = last(order -> order.is(Choice.ANSWERED));
       return undo() >= 0 || (answer >= 0 && !orders.get(answer).givesInput());
-    }
-
-    /** Whether it is cancelled, and not out of the blue. */
-    boolean isUndoneByDecision() {
-      return isCancelled() && (undo() < 0 || orders.get(undo()).verdict.seen() == 0);
     }
 
     boolean isReplaced() {
@@ -151,10 +177,6 @@ final class Orders {
                   .filter(order -> order.is(Choice.KEEP) && keeps(order.verdict.seen()))
                   .allMatch(order -> seen.contains(order.verdict.seen())));
     }
-
-    boolean hasInputFrom(long repair) {
-      return last(order -> order.givesInput() && order.repair == repair) >= 0;
-    }
   }
 
   private static final Standing NONE = new Standing(List.of());
@@ -164,29 +186,24 @@ final class Orders {
   /** By repair, those that are taking its decisions back. */
   private final Map<Long, Set<Long>> takers = new HashMap<>();
 
-  private final Map<Long, Ruling.TakeBack> takeBacks = new HashMap<>();
-
   /** By take-back, the clock value below which history had expired. */
   private final Map<Long, Long> horizons = new HashMap<>();
 
-  private final Set<Long> withOtherRulings = new HashSet<>();
+  private final LongPredicate isOfEarlierRelease;
 
   private final Moves moves;
 
   private final RevokedAuthors authors = new RevokedAuthors();
   private final BiPredicate<@Nullable Selector, ActionId> selects;
 
-  /** By repair, those of its orders whose authors are known. */
-  private final Map<Long, List<Order>> signed = new LinkedHashMap<>();
+  /** The orders whose authors are known. */
+  private final List<Order> signed = new ArrayList<>();
 
-  private final Map<Long, Set<Long>> disowned = new HashMap<>();
-
-  private final Map<Long, Set<Long>> shaken = new HashMap<>();
-
-  /** By action and repair, the repairs whose orders that one has ended or brought back. */
-  private final Map<ActionId, Map<Long, Set<Long>>> turned = new HashMap<>();
-
-  Orders(Moves moves, BiPredicate<@Nullable Selector, ActionId> selects) {
+  Orders(
+      Moves moves,
+      BiPredicate<@Nullable Selector, ActionId> selects,
+      LongPredicate isOfEarlierRelease) {
+    this.isOfEarlierRelease = isOfEarlierRelease;
     this.moves = moves;
     this.selects = selects;
   }
@@ -207,49 +224,27 @@ final class Orders {
 
   /** Call it for each repair that is done, in the order of publishing. */
   void add(RepairView repair, List<GivenOrder> orders) {
-    Map<Order, Boolean> stood = new LinkedHashMap<>();
-    signed.values().forEach(some -> some.forEach(order -> stood.put(order, stands(order))));
     var named = new HashSet<String>();
     for (Ruling ruling : repair.rulings()) {
       switch (ruling) {
         case Ruling.TakeBack back -> takeBack(repair, back);
         case Ruling.OnPrincipal ruled -> {
-          withOtherRulings.add(repair.id());
           authors.add(repair.id(), ruled);
           if (!(ruled instanceof Ruling.Unblock)) {
             named.add(ruled.principal());
           }
         }
-        case Ruling.OnHandler _ -> withOtherRulings.add(repair.id());
+
         default -> {}
       }
     }
-    for (Order order : stood.keySet()) {
+    for (Order order : signed) {
       if (!Collections.disjoint(named, order.given.names())
           && order.verdict.action().position().clock() >= repair.expiredBeforeMicros()) {
         order.revoked = isRevoked(order);
       }
     }
     orders.forEach(each -> add(new Order(repair.id(), each)));
-    disowned.put(
-        repair.id(),
-        signed.keySet().stream()
-            .filter(other -> disowners(other).contains(repair.id()))
-            .collect(Collectors.toSet()));
-    for (Order order : stood.keySet()) {
-      if (authors.revoking(order.given, _ -> true).contains(repair.id())) {
-        shaken.computeIfAbsent(repair.id(), _ -> new HashSet<>()).add(order.repair);
-      }
-    }
-    stood.forEach(
-        (order, before) -> {
-          if (before != stands(order)) {
-            turned
-                .computeIfAbsent(moves.nameOf(order.verdict.action()), _ -> new HashMap<>())
-                .computeIfAbsent(repair.id(), _ -> new HashSet<>())
-                .add(order.repair);
-          }
-        });
   }
 
   private void add(Order order) {
@@ -267,7 +262,7 @@ final class Orders {
     all.add(order);
     if (!order.given.names().isEmpty()) {
       order.revoked = isRevoked(order);
-      signed.computeIfAbsent(order.repair, _ -> new ArrayList<>()).add(order);
+      signed.add(order);
     }
   }
 
@@ -277,37 +272,8 @@ final class Orders {
         .isEmpty();
   }
 
-  /** The repairs whose orders about an action one has ended, or brought back. */
-  Set<Long> turnedBy(long repair, ActionId action) {
-    return turned.getOrDefault(moves.nameOf(action), Map.of()).getOrDefault(repair, Set.of());
-  }
-
-  /** The repairs that had nothing but orders which a repair revoked. */
-  Set<Long> disownedBy(long repair) {
-    return disowned.getOrDefault(repair, Set.of());
-  }
-
-  /** The repairs that had any order whose author a repair revoked. */
-  Set<Long> shakenBy(long repair) {
-    return shaken.getOrDefault(repair, Set.of());
-  }
-
-  private List<Long> disowners(long repair) {
-    List<Order> orders =
-        withOtherRulings.contains(repair) ? List.of() : signed.getOrDefault(repair, List.of());
-    var common = new ArrayList<Long>();
-    for (int index = 0; index < orders.size(); index++) {
-      List<Long> revoking = authors.revoking(orders.get(index).given, Objects::isNull);
-      if (index == 0) {
-        common.addAll(revoking);
-      }
-      common.retainAll(revoking);
-    }
-    return common;
-  }
-
   private void takeBack(RepairView repair, Ruling.TakeBack back) {
-    takeBacks.put(repair.id(), back);
+
     horizons.put(repair.id(), repair.expiredBeforeMicros());
     takers.computeIfAbsent(back.repair(), _ -> new HashSet<>()).add(repair.id());
   }
@@ -317,10 +283,14 @@ final class Orders {
     if (order.revoked || order.overruledBy.stream().anyMatch(this::stands)) {
       return false;
     }
-    return (order.reruns() && !order.amendment)
-        || takers.getOrDefault(order.repair, Set.of()).stream()
-            .allMatch(
-                taker -> takers.containsKey(taker) || clock < horizons.getOrDefault(taker, 0L));
+    // Up to release 0.4.0, a take-back left the decisions to replace and to run.
+    boolean lasted = order.reruns() && !order.amendment;
+    return takers.getOrDefault(order.repair, Set.of()).stream()
+        .allMatch(
+            taker ->
+                takers.containsKey(taker)
+                    || clock < horizons.getOrDefault(taker, 0L)
+                    || (lasted && isOfEarlierRelease.test(taker)));
   }
 
   Standing about(ActionId action) {
@@ -330,45 +300,6 @@ final class Orders {
 
   boolean names(ActionId action) {
     return !given.isEmpty() && given.containsKey(moves.nameOf(action));
-  }
-
-  /** Whether a repair gave an order about an action, or took one back, or brought one back. */
-  boolean isChangedBy(long repair, ActionId action) {
-    Set<Long> repairs = new HashSet<>(Set.of(repair));
-    for (var back = takeBacks.get(repair); back != null; back = takeBacks.get(back.repair())) {
-      repairs.add(back.repair());
-    }
-    return !turnedBy(repair, action).isEmpty()
-        || given.getOrDefault(moves.nameOf(action), List.of()).stream()
-            .anyMatch(
-                order ->
-                    order.repair == repair
-                        || (repairs.contains(order.repair)
-                            && (order.amendment || !order.reruns())));
-  }
-
-  /** The repair that one stops or reopens, or 0. */
-  long takenBackBy(long repair) {
-    Ruling.TakeBack back = takeBacks.get(repair);
-    return back == null ? 0 : back.repair();
-  }
-
-  /**
-   * The repair that has made all of one's runs void, and has not been stopped itself. Or else 0.
-   */
-  long voiderOf(long repair) {
-    return takers.getOrDefault(repair, Set.of()).stream()
-        .filter(taker -> voidsAll(taker) && !takers.containsKey(taker))
-        .findAny()
-        .or(() -> disowners(repair).stream().findFirst())
-        .orElse(0L);
-  }
-
-  /** Whether none of the runs of the repair that this one takes back count any longer. */
-  boolean voidsAll(long repair) {
-    Ruling.TakeBack back = takeBacks.get(repair);
-    return back != null
-        && (back.stopped() || (back.left() == 0 && !withOtherRulings.contains(back.repair())));
   }
 
   private static JsonNode changed(JsonNode old, JsonNode changes) {

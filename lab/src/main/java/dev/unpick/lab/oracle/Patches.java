@@ -46,10 +46,6 @@ final class Patches {
     }
   }
 
-  boolean hasOneOf(long repair) {
-    return all.stream().anyMatch(each -> each.repair == repair);
-  }
-
   /** The clock value is 0, unless a decision has let the action run on the code of that time. */
   Naming naming(Subject subject, Deployed deployed, long codeClock) {
     if (all.isEmpty()) {

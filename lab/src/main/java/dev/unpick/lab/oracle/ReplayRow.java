@@ -11,8 +11,10 @@ import dev.unpick.sdk.Rejection;
 import dev.unpick.sdk.Row;
 import dev.unpick.sdk.Table;
 import java.util.LinkedHashSet;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +25,7 @@ final class ReplayRow implements Row {
   private final @Nullable Table owners;
   private final RowRef ref;
   private final Cells stored;
+  private final @Nullable BiPredicate<Integer, Long> reaches;
   private final Runnable onOperation;
   private final IntConsumer onBytesRead;
   private final Set<Reads.Guard> guards = new LinkedHashSet<>();
@@ -33,18 +36,24 @@ final class ReplayRow implements Row {
   /** The values of the set cells, and the deltas of the others. */
   private Cells own = Cells.EMPTY;
 
-  /** Without the table as its owner has it, fields go by the numbers of their declaration. */
+  /**
+   * Without the table as its owner has it, fields go by the numbers of their declaration.
+   *
+   * @param reaches whether a stored counter reaches a floor. A row that is looked up has no guards
+   */
   ReplayRow(
       Table table,
       @Nullable Table owners,
       RowRef ref,
       Cells stored,
+      @Nullable BiPredicate<Integer, Long> reaches,
       Runnable onOperation,
       IntConsumer onBytesRead) {
     this.table = table;
     this.owners = owners;
     this.ref = ref;
     this.stored = stored;
+    this.reaches = reaches;
     this.onOperation = onOperation;
     this.onBytesRead = onBytesRead;
   }
@@ -84,7 +93,9 @@ final class ReplayRow implements Row {
   }
 
   Optional<Write> write() {
-    long addMask = own.differences(Cells.EMPTY) & ~assigned & ~Cells.EXISTENCE;
+    long filled = own.differences(Cells.EMPTY);
+    long emptied = isReplaced() ? assigned & ~filled : 0;
+    long addMask = (filled & ~assigned & ~Cells.EXISTENCE) | emptied;
     return (setMask | addMask) == 0
         ? Optional.empty()
         : Optional.of(new Write(ref, setMask, addMask, own, stored.only(setMask), false));
@@ -209,7 +220,7 @@ final class ReplayRow implements Row {
     if (Cells.has(setMask, cell)) {
       return own.get(cell).count() >= floor;
     }
-    boolean held = stored.get(cell).count() >= rest;
+    boolean held = Objects.requireNonNull(reaches).test(cell, rest);
     guards.add(new Reads.Guard(ref, cell, rest, held));
     return held;
   }

@@ -15,10 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The rulings in force after the repairs that are done. */
@@ -37,24 +35,24 @@ final class Rulings {
   /** The repairs that are stopped and taken back. They count as never ordered. */
   private final Set<Long> stopped = new HashSet<>();
 
-  private long last;
-  private long lastOrderedMicros;
+  private final List<RepairView> repairs;
+  private final long lastOfEarlierRelease;
+
   private final Catalog catalog;
 
   private final Function<RepairView, List<GivenOrder>> ordersOf;
-
-  Rulings(Catalog catalog, List<RepairView> repairs, Moves moves) {
-    this(catalog, repairs, moves, Orders::recordedIn);
-  }
 
   Rulings(
       Catalog catalog,
       List<RepairView> repairs,
       Moves moves,
-      Function<RepairView, List<GivenOrder>> ordersOf) {
+      Function<RepairView, List<GivenOrder>> ordersOf,
+      long lastOfEarlierRelease) {
+    this.repairs = repairs;
+    this.lastOfEarlierRelease = lastOfEarlierRelease;
     this.ordersOf = ordersOf;
     this.moves = moves;
-    verdicts = new Orders(moves, this::selects);
+    verdicts = new Orders(moves, this::selects, this::isOfEarlierRelease);
     this.catalog = catalog;
     for (RepairView repair : repairs) {
       if (repair.doneMicros() != 0
@@ -70,8 +68,7 @@ final class Rulings {
         .forEach(
             repair -> {
               orders.put(repair.id(), repair.order());
-              last = repair.id();
-              lastOrderedMicros = repair.createdMicros();
+
               add(repair);
             });
   }
@@ -197,28 +194,18 @@ final class Rulings {
         && request.key().startsWith(Objects.requireNonNullElse(only.keyPrefix(), ""));
   }
 
-  /** The place of the earliest repair whose work on an action another one takes back, if any. */
-  long reachOf(long repair, ActionId action) {
-    return Stream.of(
-            Set.of(verdicts.takenBackBy(repair)),
-            verdicts.turnedBy(repair, action),
-            verdicts.disownedBy(repair),
-            verdicts.shakenBy(repair))
-        .flatMap(Set::stream)
-        .filter(other -> other != 0)
-        .mapToLong(this::order)
-        .min()
-        .orElse(Long.MAX_VALUE);
+  boolean isOfEarlierRelease(long repair) {
+    return repair <= lastOfEarlierRelease;
   }
 
-  /** Whether an action surely ran before the last repair was ordered, however clocks differ. */
-  boolean isBeforeLastOrder(Action action) {
-    return action.position().clock() < lastOrderedMicros - TimeUnit.HOURS.toMicros(1);
-  }
-
-  /** Whether a repair is the last that is done. */
-  boolean isLast(long repair) {
-    return order(repair) > 0 && repair == last;
+  /** The same rulings as they were after one of the repairs. */
+  Rulings asOf(RepairView last) {
+    return new Rulings(
+        catalog,
+        repairs.stream().filter(one -> one.order() <= last.order()).toList(),
+        moves,
+        ordersOf,
+        lastOfEarlierRelease);
   }
 
   /** A repair's place among those that are done, from 1, or 0 if it is not done. */

@@ -9,14 +9,9 @@ import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Write;
 import dev.unpick.model.store.Store;
-import java.util.HashMap;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.function.BiConsumer;
-import java.util.function.Function;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Every partition's state as far as the replay has come, and the past of the watched rows. */
 final class World {
@@ -98,96 +93,6 @@ final class World {
       }
     }
     return true;
-  }
-
-  /** The same reads, with what they would see now. */
-  Reads now(int partition, Reads reads) {
-    Rows own = rows(partition);
-    return new Reads(
-        reads.rows().stream()
-            .map(it -> new Reads.Local(it.row(), it.mask(), own.get(it.row())))
-            .toList(),
-        reads.guards().stream()
-            .map(
-                it ->
-                    new Reads.Guard(
-                        it.row(),
-                        it.cell(),
-                        it.floor(),
-                        own.get(it.row()).get(it.cell()).count() >= it.floor()))
-            .toList(),
-        reads.scans().stream()
-            .map(
-                it ->
-                    new Reads.Scan(
-                        it.table(),
-                        it.from(),
-                        it.to(),
-                        List.copyOf(own.keys(it.table(), it.from(), it.to()))))
-            .toList(),
-        reads.remotes().stream()
-            .map(it -> it.with(it.mask(), at(it.partition(), it.row(), it.point())))
-            .toList());
-  }
-
-  /** Shows a visitor this world as some reads saw it. Null if they contradict each other. */
-  <T> @Nullable T asSeen(int partition, Reads reads, Function<World, T> visitor) {
-    Rows own = rows(partition);
-    var saved = new HashMap<RowRef, Cells>();
-    BiConsumer<RowRef, UnaryOperator<Cells>> change =
-        (row, how) -> {
-          saved.putIfAbsent(row, own.get(row));
-          own.put(row, how.apply(own.get(row)));
-        };
-    for (Reads.Scan scan : reads.scans()) {
-      List.copyOf(own.keys(scan.table(), scan.from(), scan.to()))
-          .forEach(
-              key ->
-                  change.accept(
-                      new RowRef(scan.table(), key), row -> row.with(0, Value.Missing.ABSENT)));
-      scan.keys()
-          .forEach(
-              key ->
-                  change.accept(
-                      new RowRef(scan.table(), key), row -> row.with(0, Value.Flag.TRUE)));
-    }
-    for (Reads.Guard guard : reads.guards()) {
-      long count = own.get(guard.row()).get(guard.cell()).count();
-      long then =
-          guard.held() ? Math.max(count, guard.floor()) : Math.min(count, guard.floor() - 1);
-      change.accept(guard.row(), row -> row.with(guard.cell(), Value.ofCount(then)));
-    }
-    reads
-        .rows()
-        .forEach(
-            read -> change.accept(read.row(), row -> overlaid(row, read.mask(), read.values())));
-    var then =
-        new World(
-            this,
-            (other, row, point) -> {
-              Cells cells = at(other, row, point);
-              for (Reads.Remote read : reads.remotes()) {
-                boolean same =
-                    read.partition() == other
-                        && read.row().equals(row)
-                        && read.point().equals(point);
-                cells = same ? overlaid(cells, read.mask(), read.values()) : cells;
-              }
-              return cells;
-            });
-    try {
-      return then.stillShows(partition, reads) ? visitor.apply(then) : null;
-    } finally {
-      saved.forEach(own::put);
-    }
-  }
-
-  private static Cells overlaid(Cells row, long mask, Cells values) {
-    Cells result = row;
-    for (long rest = mask; rest != 0; rest &= rest - 1) {
-      result = result.with(Cells.first(rest), values.get(Cells.first(rest)));
-    }
-    return result;
   }
 
   boolean stillShows(List<Reads.Remote> citations) {

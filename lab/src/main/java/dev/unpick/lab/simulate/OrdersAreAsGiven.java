@@ -79,7 +79,7 @@ final class OrdersAreAsGiven implements Checker {
         reached.computeIfAbsent(order.reason(), _ -> new HashSet<>()).add(verdict.action());
         orders.add(
             new GivenOrder(
-                inOwnWords(words, verdict),
+                inOwnWords(words, verdict).having(verdict.saw()),
                 words.decision == null,
                 Stream.concat(Stream.of(order.principal()), words.author.via().stream()).toList(),
                 order.atMicros(),
@@ -112,7 +112,7 @@ final class OrdersAreAsGiven implements Checker {
         : Ruling.Verdict.amend(amendment.action(), Json.write(changes));
   }
 
-  /** Only a hash of what was shown, and the time of the code that was active, are the engine's. */
+  /** Only what was shown, and the time of the code that was active, are the engine's. */
   private Ruling.Verdict inOwnWords(Sent words, Ruling.Verdict recorded) {
     ActionId action = recorded.action();
     if (words.decision == null) {

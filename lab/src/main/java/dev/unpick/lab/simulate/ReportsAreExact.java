@@ -85,13 +85,6 @@ final class ReportsAreExact implements Checker {
   /** Whether the path ends at an action that one of the repair's own rulings names. */
   private boolean isRuled(Why why) {
     ActionLabel last = why.steps().getLast().affected().action();
-    Revised revised = revised(last.id());
-    // Its run was one of a repair that this one takes back, or whose author it revokes.
-    if (revised != null
-        && revised.revisions().stream()
-            .anyMatch(each -> each.repair() == why.repair() && !each.voids().isEmpty())) {
-      return true;
-    }
     return why.repair() != 0
         && repairs.of(why.repair()).view.rulings().stream()
             .anyMatch(

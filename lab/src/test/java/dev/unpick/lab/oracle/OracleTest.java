@@ -16,7 +16,6 @@ import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Run;
-import dev.unpick.model.history.Trigger;
 import dev.unpick.model.history.VerdictLog;
 import dev.unpick.model.store.Archive;
 import dev.unpick.model.store.Batch;
@@ -143,18 +142,7 @@ final class OracleTest {
   void aNeedlessRevision() {
     Run run = spoiler.recorded(bystander).run();
     long repair = repairs.getFirst().id();
-    spoiler.revise(
-        bystander,
-        new Revision(
-            repair,
-            run.input(),
-            VerdictLog.NONE,
-            run,
-            null,
-            false,
-            new Trigger.Ruled(),
-            List.of(),
-            null));
+    spoiler.revise(bystander, Revision.of(repair, run.input(), VerdictLog.NONE, run));
 
     assertThat(check().changedOutsideClosure()).isEqualTo(1);
   }
@@ -182,14 +170,14 @@ final class OracleTest {
 
   @Test
   void aNeedlessDecision() {
-    spoiler.revise(billed, Spoiler.withDoubt(latest(billed), latest(cited).doubt()));
+    spoiler.revise(billed, latest(billed).withDoubt(latest(cited).doubt()));
 
     assertThat(check().needlessDecisions()).isEqualTo(1);
   }
 
   @Test
   void aMissingDecision() {
-    spoiler.revise(cited, Spoiler.withDoubt(latest(cited), null));
+    spoiler.revise(cited, latest(cited).withDoubt(null));
 
     assertThat(check().missingDecisions()).isEqualTo(1);
   }

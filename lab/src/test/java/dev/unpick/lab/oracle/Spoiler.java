@@ -4,7 +4,6 @@ import dev.unpick.model.ActionId;
 import dev.unpick.model.codec.HistoryCodec;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Action;
-import dev.unpick.model.history.Doubt;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.store.Archive;
@@ -31,18 +30,5 @@ record Spoiler(Store store) {
     Batch.Put forgotten = Forgery.forgetting(store, action.position());
     put(forgotten.space(), forgotten.key(), forgotten.value());
     put(Spaces.REVISED, Keys.of(action.position()), HistoryCodec.REVISED.encode(revised));
-  }
-
-  static Revision withDoubt(Revision r, @Nullable Doubt doubt) {
-    return new Revision(
-        r.repair(),
-        r.offered(),
-        r.verdicts(),
-        r.run(),
-        doubt,
-        false,
-        r.trigger(),
-        r.voids(),
-        r.reworked());
   }
 }
