@@ -84,6 +84,9 @@ final class Campaign {
         if (!features.contains(Feature.CHANGING_KINDS)) {
           WorkIsLinear.checkSome(seed, features);
         }
+        if (features.equals(runs.getFirst())) {
+          StateFollowsOrders.checkSome(seed, features);
+        }
       } catch (Violation e) {
         failed(seed, features, e.checker(), String.valueOf(e.getMessage()));
         return;

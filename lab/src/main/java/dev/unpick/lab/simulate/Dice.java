@@ -1,6 +1,8 @@
 package dev.unpick.lab.simulate;
 
 import dev.unpick.model.Hashes;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 
@@ -40,6 +42,12 @@ final class Dice {
 
   <T> T pick(List<T> choices) {
     return choices.get(below(choices.size()));
+  }
+
+  <T> List<T> shuffled(List<T> items) {
+    var copy = new ArrayList<>(items);
+    Collections.shuffle(copy, random);
+    return copy;
   }
 
   int oneOf(int... choices) {
