@@ -40,9 +40,9 @@ final class Trial {
     input = orders.input(Objects.requireNonNull(subject.offered()));
   }
 
-  /** Whether it has the code, the input and the reads that were recorded. */
+  /** Whether it has the input and the reads that were recorded, and no patch. */
   boolean isAsRecorded() {
-    return !hasOrderedCode()
+    return patches.inForce() == null
         && (first.isDone()
             || (isCall()
                 && !first.isCancelled()

@@ -181,10 +181,13 @@ final class Operator {
   void approveEverything() {
     for (Repairs.Life repair : waiting == 0 ? repairs.all() : List.<Repairs.Life>of()) {
       long id = repair.view.id();
+      boolean isLimited =
+          repair.view.outsideLimit() != null
+              || repair.view.state() == RepairView.State.NEEDS_APPROVAL;
       if (repair.isOpen()
           && repair.view.state() != RepairView.State.STOPPING
-          && (repair.appliedAt == Repairs.NEVER || repair.view.outsideLimit() != null)) {
-        boolean outdated = !triedToApply.add(id) && repair.view.outsideLimit() == null;
+          && (repair.appliedAt == Repairs.NEVER || isLimited)) {
+        boolean outdated = !triedToApply.add(id) && !isLimited;
         order(
             outdated ? new Control.Discard(author(), id) : new Control.Apply(author(), id, null),
             _ -> {});

@@ -33,6 +33,7 @@ import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Rows and questions depend only on the record and the orders in force. One history gets the same
@@ -252,7 +253,14 @@ final class StateFollowsOrders {
   }
 
   private void awaitRepairs() {
-    await(() -> !repairs.anyOpen());
+    Predicate<RepairView> isHeld = repair -> repair.state() == RepairView.State.NEEDS_APPROVAL;
+    while (repairs.anyOpen()) {
+      await(() -> !repairs.anyOpen() || repairs.views().stream().anyMatch(isHeld));
+      repairs.views().stream()
+          .filter(isHeld)
+          .findFirst()
+          .ifPresent(held -> send(new Control.Apply(author(), held.id(), null)));
+    }
   }
 
   private void comeToRest() {
