@@ -3,6 +3,7 @@ package dev.unpick.node.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.core.Output;
+import dev.unpick.core.control.Lineage.Stamp;
 import dev.unpick.core.link.Envelope;
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.link.Post;
@@ -105,6 +106,7 @@ class RosterTest {
     micros += 10_000;
     for (Leader leader : leaders.values()) {
       leader.gossip.tick(micros);
+      leader.post.stamp(_ -> new Envelope.Stamps(Stamp.NONE, List.of(), Stamp.NONE, Stamp.NONE));
       for (Output output : leader.post.drain(null).outputs()) {
         var send = (Output.Send) output;
         messages++;
