@@ -19,10 +19,14 @@ import dev.unpick.terminal.CommandFailure;
 import dev.unpick.terminal.Terminal;
 import dev.unpick.terminal.Words;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.apache.commons.io.file.PathUtils;
@@ -88,12 +92,16 @@ public final class Checker {
       Excuses excuses,
       Figures figures)
       throws IOException {
-    try (var opened = new Stores(bed)) {
+    try (var opened = new Stores(bed);
+        var errors = new PrintWriter(Files.newBufferedWriter(bed.folder().resolve("errors.txt")))) {
       List<Store> stores = fault == null ? opened.all() : fault.spoil(opened.all());
       terminal.progress("Replaying " + Words.count(opened.actionCount(), "action"));
       var outside = new OutsideAudit();
       outside.recall(stores, repairs);
-      Oracle oracle = Oracle.of(bed.catalog(), stores, repairs);
+      Oracle oracle =
+          Oracle.of(bed.catalog(), stores, repairs)
+              .upgradedAfter(lastBeforeUpgrade())
+              .onEveryError(errors::println);
       Report report =
           oracle.onEffect(outside.andThen(excuses)).onFirstErrors(this::warnOfErrors).check();
       terminal.progress("Checking acknowledgements, outside effects and the ledger");
@@ -109,6 +117,18 @@ public final class Checker {
       checkClaims(oracle, effects.receivers().claims(), figures);
       return effects;
     }
+  }
+
+  /** Whoever upgrades the nodes during a run creates a file while they are all down. */
+  private long lastBeforeUpgrade() throws IOException {
+    Path mark = bed.folder().resolve("upgraded");
+    long micros =
+        Files.exists(mark) ? Files.getLastModifiedTime(mark).to(TimeUnit.MICROSECONDS) : 0;
+    return repairs.stream()
+        .filter(repair -> repair.createdMicros() < micros)
+        .mapToLong(RepairView::id)
+        .max()
+        .orElse(0);
   }
 
   private void checkClaims(Oracle oracle, Map<Long, Position> claims, Figures figures) {

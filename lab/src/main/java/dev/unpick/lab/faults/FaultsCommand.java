@@ -43,7 +43,9 @@ public final class FaultsCommand extends TerminalCommand {
     Layout layout = Layout.tidewell(options.shape, null);
     List<Phase> phases = workload.history();
     // Nodes on other machines have only Tidewell's jar, and may be of an earlier release.
-    if (!options.site.isElsewhere()) {
+    if (options.site.isElsewhere()) {
+      EarlierNodes.understand();
+    } else {
       layout = layout.with(new Layout.Jar(new Couriers(), Map.of()), Couriers.PARTITIONS);
       phases = Couriers.addedTo(phases, options.seed);
     }

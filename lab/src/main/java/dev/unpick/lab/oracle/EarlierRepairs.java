@@ -29,7 +29,7 @@ final class EarlierRepairs {
   private final List<RepairView> repairs;
   private final Deployed deployed;
   private final Rulings all;
-  private final Findings findings = new Findings();
+  private final Findings findings;
 
   /** A partition's history up to a position, without the revisions of later repairs. */
   private record AsOf(Feed feed, Rulings rulings, Position last) implements Replay.Source {
@@ -61,7 +61,9 @@ final class EarlierRepairs {
       List<Store> stores,
       List<RepairView> repairs,
       Deployed deployed,
-      Rulings all) {
+      Rulings all,
+      Findings findings) {
+    this.findings = findings;
     this.all = all;
     this.catalog = catalog;
     this.stores = stores;

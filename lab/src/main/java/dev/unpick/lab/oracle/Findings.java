@@ -5,7 +5,9 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Counts errors by kind, and keeps the first few as examples. Any thread may use it. */
 final class Findings {
@@ -26,6 +28,17 @@ final class Findings {
   private final Map<Kind, Long> counts = new EnumMap<>(Kind.class);
   private final List<String> examples = new ArrayList<>();
 
+  private final @Nullable Consumer<String> listener;
+
+  Findings() {
+    this(null);
+  }
+
+  /** A listener hears of every error, one at a time. */
+  Findings(@Nullable Consumer<String> listener) {
+    this.listener = listener;
+  }
+
   void add(Kind kind, long count, Supplier<String> example) {
     if (count > 0) {
       record(kind, count, example);
@@ -34,8 +47,12 @@ final class Findings {
 
   private synchronized void record(Kind kind, long count, Supplier<String> example) {
     counts.merge(kind, count, Long::sum);
+    Supplier<String> text = () -> kind.name().toLowerCase(Locale.ROOT) + ": " + example.get();
     if (examples.size() < MAX_EXAMPLES) {
-      examples.add(kind.name().toLowerCase(Locale.ROOT) + ": " + example.get());
+      examples.add(text.get());
+    }
+    if (listener != null) {
+      listener.accept(text.get());
     }
   }
 

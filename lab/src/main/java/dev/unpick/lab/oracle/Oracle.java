@@ -56,6 +56,7 @@ public final class Oracle {
   private Consumer<Effect> effects = _ -> {};
   private BiFunction<Long, Long, Presence> presence = (_, _) -> Presence.LOADED;
   private Consumer<List<String>> firstErrors = _ -> {};
+  private @Nullable Consumer<String> everyError;
   private boolean thorough;
   private boolean callsInFlight;
 
@@ -130,6 +131,12 @@ public final class Oracle {
     return this;
   }
 
+  /** Hears of every error that a report counts. The report has only the first few. */
+  public Oracle onEveryError(Consumer<String> listener) {
+    everyError = listener;
+    return this;
+  }
+
   public Report check() {
     if (thorough) {
       return checkSerially(Runnable::run);
@@ -154,7 +161,12 @@ public final class Oracle {
    */
   public Report checkEarlier(Map<Long, Position> lastPositions) {
     return new EarlierRepairs(
-            catalog, stores, repairs, new Deployed(catalog, stores, presence), rulings())
+            catalog,
+            stores,
+            repairs,
+            new Deployed(catalog, stores, presence),
+            rulings(),
+            new Findings(everyError))
         .check(lastPositions);
   }
 
@@ -169,7 +181,7 @@ public final class Oracle {
   }
 
   Report checkSerially(Executor readers) {
-    var findings = new Findings();
+    var findings = new Findings(everyError);
     var world = new World(catalog, Watched.in(stores, WINDOW_ACTIONS, readers));
     Player player = player(world, rulings(), findings);
     var closure = new Closure(catalog, findings);
