@@ -3,6 +3,7 @@ package dev.unpick.lab.standin;
 import dev.unpick.core.outbox.Cause;
 import dev.unpick.core.outbox.EffectView;
 import dev.unpick.model.api.EffectId;
+import dev.unpick.sdk.Compensation;
 import dev.unpick.sdk.EffectKind;
 import java.util.List;
 import java.util.Map;
@@ -42,9 +43,20 @@ final class OpenQuestions {
     return settled.getOrDefault(token, 0L);
   }
 
-  /** Whether a question warns that its receiver holds this payload, or may. */
+  /**
+   * Whether a question warns that its receiver holds this payload, or may. One about a correction
+   * in doubt shows the message from before it, and what is right by now. The correction may have
+   * said something in between.
+   */
   static boolean warnsOf(EffectView question, EffectKind<?> kind, String payload) {
-    return question.cause() == Cause.MAYBE_SENT || is(kind, question.sent(), payload);
+    boolean mayBeCorrected =
+        question.cause() == Cause.OUTCOME_UNKNOWN
+            && kind.compensation() instanceof Compensation.Correction;
+    return question.cause() == Cause.MAYBE_SENT || mayBeCorrected || shows(question, kind, payload);
+  }
+
+  static boolean shows(EffectView question, EffectKind<?> kind, String payload) {
+    return is(kind, question.sent(), payload);
   }
 
   /** Whether a question says that this payload should stand. */

@@ -1,6 +1,5 @@
 package dev.unpick.lab.standin;
 
-import dev.unpick.core.outbox.Cause;
 import dev.unpick.core.outbox.EffectView;
 import dev.unpick.lab.standin.Accounts.Account;
 import dev.unpick.lab.standin.Accounts.Item;
@@ -12,7 +11,6 @@ import dev.unpick.model.history.Run;
 import dev.unpick.sdk.Compensation;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -193,16 +191,14 @@ final class ProviderCheck {
       List<String> tokens = account.courses.stream().map(course -> course.id.token()).toList();
       var warnings = new ArrayList<EffectView>();
       tokens.forEach(token -> warnings.addAll(questions.about(token)));
-      // One that does not know what was sent fits any payload, so it is used last.
-      warnings.sort(Comparator.comparing(question -> question.cause() == Cause.MAYBE_SENT));
       var wishes = new ArrayList<>(warnings);
       long spareTooMany = tokens.stream().mapToLong(questions::settled).sum();
       long spareTooFew = spareTooMany;
+      var unshown = new ArrayList<String>();
       for (Item item : account.items.values()) {
         for (long n = item.wanted; n < item.held; n++) {
-          if (!use(warnings, it -> OpenQuestions.warnsOf(it, account.kind, item.payload))
-              && spareTooMany-- <= 0) {
-            findings.wrong("An effect stands and should not", account.name + " " + item.payload);
+          if (!use(warnings, it -> OpenQuestions.shows(it, account.kind, item.payload))) {
+            unshown.add(item.payload);
           }
         }
         for (long n = item.held; n < item.wanted; n++) {
@@ -211,6 +207,12 @@ final class ProviderCheck {
             findings.missing(
                 "An effect should stand and does not", account.name + " " + item.payload);
           }
+        }
+      }
+      for (String payload : unshown) {
+        if (!use(warnings, it -> OpenQuestions.warnsOf(it, account.kind, payload))
+            && spareTooMany-- <= 0) {
+          findings.wrong("An effect stands and should not", account.name + " " + payload);
         }
       }
       if (amended.contains(account)) {
