@@ -18,6 +18,7 @@ import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
 import dev.unpick.core.upgrade.EarlierFailures;
+import dev.unpick.core.upgrade.EarlierUndos;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Limits;
 import dev.unpick.model.Position;
@@ -54,6 +55,7 @@ final class Liaison {
   private final RevocationLog revocations;
   private final Gossip gossip;
   private final EarlierFailures earlierFailures;
+  private final EarlierUndos earlierUndos;
   private final Shelf<Long, Ruling.Verdict> followUps;
   private final Register<Long> followUpsMade;
   private final Register<Long> followUpsTaken;
@@ -74,6 +76,7 @@ final class Liaison {
     revocations = parts.revocations();
     gossip = new Gossip(revocations, parts.post(), parts.id(), parts.catalog().partitionCount());
     earlierFailures = new EarlierFailures(parts);
+    earlierUndos = new EarlierUndos(parts);
     followUps =
         staging.shelf(
             Spaces.META, 'u', number -> Keys.of(number.longValue()), HistoryCodec.VERDICT);
@@ -114,6 +117,9 @@ final class Liaison {
     gossip.tick(now);
     parts.timestamps().tick();
     earlierFailures.tick(repairs.standing().horizon());
+    if (repairs.standing().openRepairs().isEmpty()) {
+      earlierUndos.tick();
+    }
   }
 
   /** The clock value before which history is gone. */

@@ -17,7 +17,9 @@ import dev.unpick.model.Json;
 import dev.unpick.model.api.AuditCommand;
 import dev.unpick.model.api.AuditEntry;
 import dev.unpick.model.api.OutboxCommand;
+import dev.unpick.model.api.Question;
 import dev.unpick.model.api.Reply;
+import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.HistoryCodec;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Action;
@@ -33,6 +35,7 @@ import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.DecisionGroup;
 import dev.unpick.model.view.DecisionOrder;
 import dev.unpick.model.view.Paging;
+import dev.unpick.model.view.QuestionItem;
 import dev.unpick.model.view.Sources;
 import dev.unpick.sdk.Context;
 import dev.unpick.sdk.EffectKind;
@@ -184,7 +187,6 @@ final class PostingsTest {
 
     assertThat(question().id()).isEqualTo("refused:shop:posting");
     olga.decide(DecisionOrder.ofGroup("happened", "It is undone", question().id()));
-    upgrade(unpick);
     assertThat(unpick.get(balance, "bob")).isIn(null, 0L);
     assertThat(open()).isEmpty();
   }
@@ -201,11 +203,12 @@ final class PostingsTest {
     assertThat(unpick.get(balance, "bob")).isEqualTo(99);
     upgrade(unpick);
 
-    assertThat(question().id()).isEqualTo("taken-back-twice:shop:posting");
-    olga.decide(DecisionOrder.ofGroup("send", "Nobody has made up for it", question().id()));
-    unpick.settle();
+    Question asked = postingsQuestion(unpick);
+    assertThat(unpick.listed(asked)).singleElement().matches(QuestionItem::undone);
+    unpick.as("clerk").call(post, new Entry("bob", -99));
+    unpick.close(asked);
+    assertThat(unpick.questions()).isEmpty();
     assertThat(unpick.get(balance, "bob")).isZero();
-    assertThat(open()).isEmpty();
   }
 
   @Test
@@ -240,14 +243,28 @@ final class PostingsTest {
 
     upgrade(moved);
 
-    List<DecisionGroup> asked =
-        moved.cluster().inspector(Viewer.operator("olga")).decisionGroups(DecisionFilter.OPEN);
-    KnownBug.stillBreaks(() -> assertThat(asked).isNotEmpty());
+    assertThat(moved.listed(postingsQuestion(moved))).singleElement().matches(QuestionItem::undone);
+  }
+
+  private static Question postingsQuestion(TestCluster cluster) {
+    return cluster.questions().stream()
+        .filter(each -> each.kind() == Question.Kind.UNDONE_POSTING)
+        .findFirst()
+        .orElseThrow();
   }
 
   /** As if an earlier release had stored everything so far. */
   private static void upgrade(TestCluster old) {
-    old.cluster().partitions().forEach(group -> rewrite(group, Outbox::upgraded));
+    old.cluster()
+        .partitions()
+        .forEach(
+            group ->
+                rewrite(
+                    group,
+                    staging -> {
+                      Outbox.upgraded(staging);
+                      staging.register(Spaces.META, '+', Codec.NUMBER, 0L).set(Long.MAX_VALUE);
+                    }));
     old.cluster().timeline().runFor(Duration.ofSeconds(3));
   }
 
@@ -391,10 +408,18 @@ final class PostingsTest {
     byte[] stored = HistoryCodec.REVISED.encode(Revised.never(old));
     rewrite(ledger, staging -> staging.put(Spaces.REVISED, Keys.of(old.position()), stored));
 
+    upgrade(relay);
     relay.revoke("bot");
 
-    List<String> choices = choicesIn(relay);
-    KnownBug.stillBreaks(() -> assertThat(choices).containsExactly("keep"));
+    ActionId id = relay.decisions().getFirst().action();
+    var undo = DecisionOrder.of("undo", "a test", List.of(id.toString()));
+    assertThatThrownBy(() -> relay.cluster().inspector(Viewer.operator("olga")).decide(undo))
+        .hasMessageContaining("amend that action");
+    assertThatThrownBy(() -> relay.amend(Amendment.undo(id)))
+        .hasMessageContaining("amend that action");
+    relay.decide(relay.decisions().getFirst().keep());
+    relay.revoke("till");
+    assertThat(relay.get(balance, "bob")).isZero();
   }
 
   /** A fee of 8 is recorded by a fact, which a posting calls unless the fee is 0. */

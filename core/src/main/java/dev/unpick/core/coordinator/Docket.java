@@ -196,6 +196,7 @@ final class Docket {
     noteExpiry(repair, deltaOf(repair));
 
     save(repair);
+    EarlierGrants.ask(this, repair, now);
     return repair;
   }
 

@@ -155,6 +155,11 @@ public final class History extends HistoryView {
     return replayed == null ? live : Position.max(live, replayed.position());
   }
 
+  /** Whether an action of this time was recorded by a release before 0.4.0. */
+  public boolean isUnmarked(long clock) {
+    return firstClock.get() < firstWithHeadings && clock < firstWithHeadings;
+  }
+
   @Override
   long headingsFrom() {
     return firstWithHeadings;

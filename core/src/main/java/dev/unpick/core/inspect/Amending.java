@@ -51,6 +51,7 @@ final class Amending {
           .computeIfAbsent(partitions.holding(amendment.action()), _ -> new ArrayList<>())
           .add(amendment);
     }
+    UnmarkedCalls.check(partitions, order.amendments().stream().map(Amendment::action).toList());
     var command =
         new Control.Amend(
             author,

@@ -1,6 +1,7 @@
 package dev.unpick.core.inspect;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.unpick.core.query.DecisionCause;
 import dev.unpick.core.query.GroupKey;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
@@ -241,7 +242,23 @@ final class Deciding {
       taken = fitting(find(selection, taken.stream().map(Query.Open::id).toList(), patch));
     }
     taken.forEach(open -> GroupKey.parse(open.group()).require(order.choice(), open.id()));
+    if (List.of("undo", "replace").contains(order.choice())) {
+      requireNoPosting(taken);
+    }
     return submit(taken, chosen.size() - taken.size(), this::notOpen);
+  }
+
+  /** A posting's call may be changed only to bring it in line with what that asks. */
+  private void requireNoPosting(List<Query.Open> taken) {
+    List<ActionId> actions =
+        taken.stream()
+            .filter(open -> GroupKey.parse(open.group()).cause() != DecisionCause.CALL_FAILED)
+            .map(open -> ActionId.parse(open.id()))
+            .toList();
+    require(
+        !UnmarkedCalls.check(partitions, actions) || !cascades(),
+        "These are calls from before release 0.4.0, and each has to be checked. Undo them without a"
+            + " cascade");
   }
 
   private String changes() {

@@ -236,17 +236,6 @@ final class Book {
     return retained(corrections.page(key, null, Integer.MAX_VALUE));
   }
 
-  /** The committed entries of the actions whose positions have a clock value. */
-  List<Entry> at(long clock) {
-    var ids = new ArrayList<EffectId>();
-    staging
-        .store()
-        .entries(ENTRIES, Keys.of(clock), Keys.of(clock + 1), 64)
-        .forEachRemaining(
-            stored -> ids.add(EntryCodec.ID.reader().apply(new Decoder(stored.value()))));
-    return retained(ids);
-  }
-
   /** Without those that have expired. */
   List<Entry> retained(List<EffectId> ids) {
     return ids.stream().map(this::find).filter(Objects::nonNull).toList();

@@ -40,7 +40,6 @@ final class Netting {
   private final Matcher matcher;
   private final Handovers handovers;
   private final LateNews lateNews;
-  private final EarlierUndos earlierUndos;
   private final Growth growth = new Growth();
   private int budget;
 
@@ -53,9 +52,7 @@ final class Netting {
       Mailboxes mailboxes,
       Matcher matcher,
       Handovers handovers,
-      LateNews lateNews,
-      EarlierUndos earlierUndos) {
-    this.earlierUndos = earlierUndos;
+      LateNews lateNews) {
     this.lateNews = lateNews;
     this.service = service;
     this.kinds = kinds;
@@ -70,7 +67,6 @@ final class Netting {
   /** Does a bounded amount of work, and returns whether a round has ended. */
   boolean pump(long now) {
     mailboxes.collect();
-    earlierUndos.advance();
     budget = MAX_PER_PUMP;
     growth.drained();
     boolean ended = false;
@@ -91,8 +87,6 @@ final class Netting {
     if (message instanceof News news) {
       growth.add(news.about().answer.length() + book.findOrDelivered(news.move().to()).chars());
       lateNews.hear(news, now);
-    } else {
-      earlierUndos.hear(((Undone) message).key(), now);
     }
     return true;
   }

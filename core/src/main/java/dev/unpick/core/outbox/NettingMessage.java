@@ -32,7 +32,7 @@ sealed interface NettingMessage {
    */
   record End(boolean sentAny, boolean hasMatches) implements NettingMessage {}
 
-  /** A ledger's word that a person has undone or amended a posting. See {@link EarlierUndos}. */
+  /** Release 0.4.0 sent it, and a mailbox may still hold one. It is dropped. */
   record Undone(String key) implements NettingMessage {}
 
   /** A round's first, once one has been abandoned. What comes before it is left over. */

@@ -127,9 +127,6 @@ public final class Outbox {
     var news = new LateNews(settings.cluster(), book, mailboxes, reconciler, offshoots, writeOffs);
     var handovers =
         new Handovers(settings.cluster(), kinds, book, listings, reconciler, offshoots, results);
-    var undos =
-        new EarlierUndos(
-            staging, EarlierUndos.cursor(staging), book, listings, mailboxes, reconciler);
     netting =
         new Netting(
             service,
@@ -140,8 +137,7 @@ public final class Outbox {
             mailboxes,
             new Matcher(staging),
             handovers,
-            news,
-            undos);
+            news);
     clock = new SteadyClock(staging);
     var operations = new Operations(settings, book, kinds, reconciler, host);
     lostSteps = new LostSteps(kinds, reconciler, operations);
@@ -182,7 +178,6 @@ public final class Outbox {
   public static void upgraded(Staging staging) {
     unrecordedReleases(staging).set((long) releasesIn(staging).activations().size());
     EarlierCorrections.begin(staging);
-    EarlierUndos.cursor(staging).set(Position.START);
   }
 
   private static Register<Long> unrecordedReleases(Staging staging) {

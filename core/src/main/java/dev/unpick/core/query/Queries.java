@@ -1,13 +1,18 @@
 package dev.unpick.core.query;
 
 import dev.unpick.core.feed.ChangeLog;
+import dev.unpick.core.history.History;
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.repair.Repairs;
+import dev.unpick.model.ActionId;
 import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Query;
 import dev.unpick.model.api.Reply;
+import dev.unpick.model.history.Origin;
+import dev.unpick.model.history.Revised;
+import java.util.ArrayList;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -60,6 +65,7 @@ public final class Queries {
       case Query.ShowRepairWaits _, Query.ListQuestions _, Query.ShowStanding _ ->
           throw new IllegalArgumentException("Ask the coordinator");
       case Query.ListVersions list -> new Provenance(evidence).versions(list);
+      case Query.FindCallers find -> callers(find);
       case Query.ShowAction show -> new Provenance(evidence).action(show.position());
       case Query.ListAnswers list -> CitedAnswers.list(evidence, list);
       case Query.ListActions list -> new Provenance(evidence).actions(list);
@@ -67,6 +73,26 @@ public final class Queries {
       case Query.CountRequests count -> new Senders(parts).histogram(count);
       case Query.SampleRequests sample -> new Senders(parts).sample(sample, evidence.now);
     };
+  }
+
+  private Query.Callers callers(Query.FindCallers find) {
+    History history = parts.history();
+    var found = new ArrayList<Query.Called>();
+    if (find.ifUnmarked() && !history.isUnmarked(repairs.standing().horizon())) {
+      return new Query.Callers(found);
+    }
+    for (ActionId id : find.actions()) {
+      Revised stored = history.get(id.position());
+      boolean unmarked = history.isUnmarked(id.position().clock());
+      if (stored != null && stored.action().isPosted()) {
+        if (!find.ifUnmarked()) {
+          found.add(new Query.Called(id, null, unmarked));
+        }
+      } else if (stored != null && stored.action().origin() instanceof Origin.Called call) {
+        found.add(new Query.Called(id, new ActionId(call.source(), call.parent()), unmarked));
+      }
+    }
+    return new Query.Callers(found);
   }
 
   /** Replacing an input is a write, so an agent that is revoked has no say in its decisions. */

@@ -1,6 +1,7 @@
 package dev.unpick.lab.simulate;
 
 import static dev.unpick.lab.simulate.StoredLedger.OWED;
+import static dev.unpick.lab.simulate.StoredLedger.STOCK;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,12 +10,14 @@ import dev.unpick.core.inspect.Viewer;
 import dev.unpick.lab.oracle.Oracle;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
+import dev.unpick.model.view.Amendment;
 import dev.unpick.model.view.Decision;
 import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.DecisionGroup;
 import dev.unpick.model.view.DecisionOrder;
 import dev.unpick.model.view.Inspector;
 import dev.unpick.model.view.Page;
+import dev.unpick.model.view.QuestionItem;
 import dev.unpick.testkit.Group;
 import dev.unpick.testkit.MemoryCluster;
 import dev.unpick.testkit.TestCluster;
@@ -23,6 +26,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What 0.3.0 recorded and never asked about is asked now. It wrote the {@link StoredLedger}. */
 class StoredLedgerTest {
@@ -44,6 +49,38 @@ class StoredLedgerTest {
     unpick.finish(repair(APPROVED_REPAIR));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 7, 64})
+  void fixesByHandAreAskedAboutThroughFailovers(int sliceSteps) throws IOException {
+    upgrade(sliceSteps);
+    StoredLedger.move(unpick, "staff", 30, "a later delivery");
+    StoredLedger.move(unpick, "staff", 5, "a later fix");
+
+    RepairView repair = unpick.startRevoking("agent");
+    for (int millis = 1; millis < 100; millis *= 2) {
+      cluster.timeline().runFor(Duration.ofMillis(millis));
+      cluster.partitionOf("shop", "tea").restart();
+    }
+    unpick.finish(repair);
+
+    List<QuestionItem> listed = listedBy(repair);
+    assertThat(listed).as("with the 150 everyday adds").hasSize(156);
+    assertThat(listed.stream().map(this::note).filter(note -> !note.isEmpty()))
+        .containsExactlyInAnyOrder(
+            "first fix",
+            "fix for the plan",
+            "second fix",
+            "a delivery",
+            "a later delivery",
+            "a later fix");
+    unpick.amend(
+        listed.stream()
+            .filter(item -> note(item).endsWith("fix"))
+            .map(item -> Amendment.undo(requireNonNull(item.action())))
+            .toArray(Amendment[]::new));
+    assertThat(unpick.get(STOCK, "tea")).isEqualTo(100 + 3 * 30);
+  }
+
   @Test
   void aPlanThatWasOpenAsksToo() throws IOException {
     upgrade(8);
@@ -52,6 +89,8 @@ class StoredLedgerTest {
 
     unpick.apply(unpick.await(repair(OPEN_PLAN), RepairView.State.PLANNED));
 
+    assertThat(listedBy(repair(OPEN_PLAN)).stream().map(this::note).filter(note -> !note.isEmpty()))
+        .containsExactly("first fix", "fix for the plan", "second fix", "a delivery");
     assertNothingIsWrong();
   }
 
@@ -110,6 +149,17 @@ class StoredLedgerTest {
         unpick.finish(repair(requireNonNull(inspector().decide(order).repair())));
       }
     }
+  }
+
+  private List<QuestionItem> listedBy(RepairView repair) {
+    return unpick.listed(unpick.show(repair).openQuestions().getFirst());
+  }
+
+  private String note(QuestionItem item) {
+    return requireNonNull(
+            requireNonNull(inspector().action(requireNonNull(item.action())).first()).input())
+        .path("note")
+        .asText();
   }
 
   private Stream<String> notes(String group) {

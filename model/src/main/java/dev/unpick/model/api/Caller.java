@@ -9,6 +9,9 @@ import java.util.function.Predicate;
  * @param via the principals and grants that delegated to it; revoking any of them revokes it
  */
 public record Caller(String principal, List<String> via) {
+  /** How the name of a grant begins. */
+  public static final String GRANT = "grant:";
+
   /** Outside effects that go into a service. Only it may invoke internal handlers. */
   public static final Caller EFFECTS = of("$effects");
 

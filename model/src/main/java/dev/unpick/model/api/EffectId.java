@@ -38,16 +38,6 @@ public record EffectId(ActionId action, String name) {
     return Long.toHexString(Hashes.of(0, cluster)) + "." + token() + "." + operation;
   }
 
-  /** The partition of the action that a {@link #key} was made for. */
-  public static int partitionOf(String key) {
-    return Integer.parseInt(tokenOf(key).split("-", -1)[0]);
-  }
-
-  /** The clock value of that action's position. */
-  public static long clockOf(String key) {
-    return Long.parseLong(tokenOf(key).split("-", -1)[1], 16);
-  }
-
   /** The {@link #token} in a {@link #key}. */
   public static String tokenOf(String key) {
     return key.substring(key.indexOf('.') + 1, key.lastIndexOf('.'));

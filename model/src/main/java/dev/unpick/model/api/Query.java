@@ -2,6 +2,7 @@ package dev.unpick.model.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.unpick.model.ActionId;
 import dev.unpick.model.Hashes;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
@@ -117,6 +118,14 @@ public sealed interface Query extends Command {
    */
   record Trace(Repair repair, Clue clue) implements Query {}
 
+  /**
+   * Those of some actions that are postings or calls. Answered with {@link Callers}.
+   *
+   * @param ifUnmarked only calls that lack the mark of a posting, and none unless the partition
+   *     retains history from before release 0.4.0
+   */
+  record FindCallers(List<ActionId> actions, boolean ifUnmarked) implements Query {}
+
   /** Answered with {@link ActiveCode}. */
   record ShowCode() implements Query {}
 
@@ -209,6 +218,16 @@ public sealed interface Query extends Command {
   record RepairWaits(List<Backlogs.OfRepair> waits, Map<Long, Long> seconds) implements Answer {}
 
   record Stands(Standing standing) implements Answer {}
+
+  record Callers(List<Called> items) implements Answer {}
+
+  /**
+   * What led to an action.
+   *
+   * @param caller null if it is known to come of a posting
+   * @param unmarked whether it is from before release 0.4.0
+   */
+  record Called(ActionId action, @Nullable ActionId caller, boolean unmarked) {}
 
   record Questions(List<Question> open) implements Answer {}
 

@@ -43,7 +43,19 @@ public record Question(
         true,
         "This repair has moved %s, and others had added to it in the same direction. An add that"
             + " was meant to put it right now counts twice",
-        "Undo the listed adds that were such fixes. Deliveries and sales need nothing");
+        "Undo the listed adds that were such fixes. Deliveries and sales need nothing"),
+    UNKNOWN_GRANT(
+        false,
+        true,
+        "Orders from before release 0.4.0 do not record their grants, so these may have been given"
+            + " under %s. They still stand",
+        "Reopen the repairs of those that were, or revoke their authors by name"),
+    UNDONE_POSTING(
+        false,
+        false,
+        "Before release 0.4.0 a person undid or amended postings in %s. One that its sender had"
+            + " also reversed by then is taken back twice",
+        "Check each against its sender, and put right what nobody has made up for");
 
     private final boolean holdsEffects;
     private final boolean endsWithRepair;

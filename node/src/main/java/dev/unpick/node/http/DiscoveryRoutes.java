@@ -9,6 +9,7 @@ import dev.unpick.client.wire.Topology;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Deployment;
 import dev.unpick.model.Json;
+import dev.unpick.model.api.Caller;
 import dev.unpick.node.auth.Credentials;
 import dev.unpick.node.auth.Identity;
 import dev.unpick.node.auth.Permission;
@@ -82,7 +83,7 @@ final class DiscoveryRoutes {
     if (seconds != null && seconds < 1) {
       throw new IllegalArgumentException("lifetimeSeconds must be 1 or more");
     }
-    String grant = "grant:" + HexFormat.of().toHexDigits(grantNumber(exchange, request));
+    String grant = Caller.GRANT + HexFormat.of().toHexDigits(grantNumber(exchange, request));
     Identity child =
         parent.delegate(
             request.name(),

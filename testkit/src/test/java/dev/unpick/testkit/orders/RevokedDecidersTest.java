@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.unpick.core.inspect.Viewer;
 import dev.unpick.knownbugs.KnownBug;
 import dev.unpick.model.api.Caller;
-import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.view.DecisionOrder;
 import dev.unpick.testkit.TestCluster;
@@ -86,21 +85,6 @@ final class RevokedDecidersTest {
 
     depot.assertOwed(0);
     assertThat(depot.asked()).isEmpty();
-  }
-
-  /** An earlier release recorded such an order as this one is given: without its grant. */
-  @Test
-  void alsoUnderAGrantThatIsNotOnRecord() {
-    unpick.revoke("bot");
-    var raise =
-        unpick.decisions().getFirst().replace(new Depot.Charge("ann", 999_999, "", List.of()));
-    unpick.finish(
-        unpick.order(
-            new Control.Decide(new Control.Author("till", "a test", ""), null, List.of(raise))));
-
-    unpick.revoke("leaked");
-
-    KnownBug.stillBreaks(() -> depot.assertOwed(5));
   }
 
   @Test
