@@ -4,4 +4,4 @@
 - **How it showed:** An undone price was charged again.
 - **Cause:** Revoking a decider voided its repairs' runs for all actions, by time alone.
 - **Fix:** Only the action whose own verdict ends loses that run. Its dependents fare as under any revocation.
-- **Test:** `VoidRunsTest.aFilterThatMissesADecisionLeavesItsRuns`.
+- **Test:** `TakenBackOrdersTest.aFilterThatMissesADecisionLeavesItsRuns`.

@@ -8,6 +8,6 @@
 
 **Fix.** A call that was sent live and has never run gets its first run. The oracle had the same rule, and now follows the promise about reinstatements.
 
-**What failed.** The first form of the fix also covered a call that had run and been undone, and let it record another fact unasked. `VoidRunsTest` caught that.
+**What failed.** The first form of the fix also covered a call that had run and been undone, and let it record another fact unasked. `TakenBackOrdersTest` caught that.
 
 **Test.** `ReinstatedFactTest`.

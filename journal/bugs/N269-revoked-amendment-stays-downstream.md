@@ -4,7 +4,7 @@
 - **How it showed:** A call that only the amendment had let succeed kept 999998. Reopening the same amendment gave 0.
 - **Cause:** Since the fix of N183, a revocation voided runs only of the actions that its principal had ruled on.
 - **Fix:** A repair that has nothing but the revoked principal's orders is void as a whole, as if it were reopened.
-- **Test:** `VoidRunsTest.revokingAnAmendersAuthorEndsTheRunsThatItCausedElsewhere`.
+- **Test:** `TakenBackOrdersTest.revokingAnAmendersAuthorEndsTheRunsThatItCausedElsewhere`.
 - **Also:** Such a repair also changes values for good, so a run is not reworked just because a value changes under it (`RulingSet.revokesToo`).
 
 ## Where the amendment had joined another plan

@@ -5,4 +5,4 @@
 - **Cause:** A take-back reworked the later runs of a cancelled action, but not of a withdrawn call.
 - **Fix:** It does so for both, on the input that each run was offered.
 - **That was not enough** for the case that was found. The later run had checked the bin against another floor, so its record could not say how that guard stood before the amendment. Where the taken-back repair had flipped a guard of the counter, today's value now decides.
-- **Test:** `VoidRunsTest.aCallThatIsWithdrawnDuringAReopeningComesBackWithoutItsRuns`, and `alsoIfALaterRunHadCheckedTheCounterAgainstAnotherFloor`.
+- **Test:** `TakenBackOrdersTest.aCallThatIsWithdrawnDuringAReopeningComesBackWithoutItsRuns`, and `alsoIfALaterRunHadCheckedTheCounterAgainstAnotherFloor`.

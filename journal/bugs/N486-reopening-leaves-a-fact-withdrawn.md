@@ -7,4 +7,4 @@
 - **Cause:** The take-back changed no value, and visited only what the repair had re-executed.
 - **Tried:** To visit what the repair had undone as well. That mended it, but the stop of a repair that had undone 120,000 actions took 41 s in place of 6, on a busy machine, and one of 420,000 had not ended after a minute. It was taken out again.
   Why it is so slow was not looked into. Only withdrawn calls need the visit, and the listing does not tell them from other undone actions.
-- **Test:** `VoidRunsTest.aFactThatAReopenedAmendmentHadWithdrawnIsBack_thoughNoValueChanges`, which is expected to fail.
+- **Test:** `TakenBackOrdersTest.aFactThatAReopenedAmendmentHadWithdrawnIsBack_thoughNoValueChanges`, which is expected to fail.

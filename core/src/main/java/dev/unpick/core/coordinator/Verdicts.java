@@ -183,7 +183,9 @@ final class Verdicts {
     return all;
   }
 
-  /** Its rulings, with the first decisions in place of those that stand for them. */
+  /**
+   * Its rulings, with the first decisions in place of those that stand for them, and no snapshots.
+   */
   List<Ruling> show(Repair repair) {
     var all = new ArrayList<Ruling>();
     long chars = 0;
@@ -195,7 +197,7 @@ final class Verdicts {
             && chars < MOST_SHOWN_CHARS
             && unshown == 0) {
           List<Ruling.Verdict> page = at(repair, index);
-          all.addAll(page);
+          page.forEach(verdict -> all.add(verdict.having(null)));
           chars += page.stream().mapToLong(Ruling.Verdict::chars).sum();
         } else {
           unshown += ruling.verdicts();

@@ -258,7 +258,7 @@ final class OpenDecisions {
 
   private Decision describe(Touch touch) {
     var comparison = new Comparison(evidence);
-    Run saw = touch.action().run();
+    Run saw = basis(touch);
     Run now = touch.after();
     Query.Open open = brief(touch);
     return new Decision(
@@ -274,6 +274,18 @@ final class OpenDecisions {
         null,
         groupOf(touch).options(),
         Long.toHexString(open.fingerprint()));
+  }
+
+  /** Its record, or for a fact that has none, what the last order about it saw. */
+  private static Run basis(Touch touch) {
+    Run recorded = touch.action().run();
+    return touch.revision().verdicts().inForce().reversed().stream()
+        .map(order -> order.verdict().saw())
+        .filter(Objects::nonNull)
+        .findFirst()
+        .filter(_ -> recorded.isCancelled())
+        .map(saw -> Run.refused(Run.Status.REJECTED, saw.offered(), "", saw.reads()))
+        .orElse(recorded);
   }
 
   /** An action that may be a fix by hand counts as having read the counters that it added to. */

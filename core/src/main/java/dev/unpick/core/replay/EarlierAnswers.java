@@ -1,6 +1,5 @@
 package dev.unpick.core.replay;
 
-import dev.unpick.model.Cells;
 import dev.unpick.model.history.Doubt;
 import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Revised;
@@ -36,10 +35,5 @@ record EarlierAnswers(Revised stored, Ruled ruled, DraftSource source) {
   private static long seenOnceKept(Run run) {
     return Doubt.seenOf(
         run.withWrites(KeptWrites.kept(run).writes().stream().map(Write::effect).toList()));
-  }
-
-  static Run withoutImages(Run run) {
-    return run.withWrites(
-        run.writes().stream().map(write -> write.withBefore(Cells.EMPTY)).toList());
   }
 }

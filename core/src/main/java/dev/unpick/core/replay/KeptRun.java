@@ -172,25 +172,34 @@ final class KeptRun {
   /** Whether it has a wrong input or value on which the published results do not rest. */
   boolean bringsBackAWrongValue() {
     Revision published = hearing.published;
-    String offeredBefore = published.offered();
-    SeenValues before = valuesOf(published.run());
-    Doubt doubt = published.doubt();
-    if (doubt != null
-        && offeredBefore != null
-        && published.run().isDone()
-        && !published.isExecuted()) {
-      SeenValues rightThen = before;
-      var earlier = new KeptRun(hearing, now -> rightThen.over(now, Set.of()));
-      if (doubt.cause() == Doubt.Cause.NOW_REJECTED || doubt.cause() == Doubt.Cause.NOW_THROWS) {
-        earlier.approach(offeredBefore);
-      }
-      offeredBefore = earlier.best().offered;
-      before = valuesOf(earlier.run(earlier.best()));
-    }
+    KeptRun earlier = behind(published);
+    String offeredBefore = earlier == null ? published.offered() : earlier.best().offered;
+    SeenValues before = valuesOf(earlier == null ? published.run() : earlier.run(earlier.best()));
     String offered = best().offered;
     return !(offered.equals(hearing.offered) || offered.equals(offeredBefore))
         || valuesOf(run(best()))
             .differsFromBoth(before.over(hearing.source, Set.of()), hearing.source);
+  }
+
+  /**
+   * The kept run of a published doubt, whose own reads are the values that were right then. Null if
+   * it has none, or may have an earlier repair's run instead, as before release 0.5.0.
+   */
+  private @Nullable KeptRun behind(Revision published) {
+    Doubt doubt = published.doubt();
+    if (doubt == null || !published.run().isDone() || published.isExecuted()) {
+      return null;
+    }
+    SeenValues rightThen = valuesOf(published.run());
+    var earlier = new KeptRun(hearing, now -> rightThen.over(now, Set.of()));
+    if (doubt.cause() == Doubt.Cause.NOW_REJECTED || doubt.cause() == Doubt.Cause.NOW_THROWS) {
+      earlier.approach(Objects.requireNonNull(published.offered()));
+    }
+    return hearing.stored.revisions().stream().noneMatch(Revision::isExecuted)
+            || Outcomes.results(earlier.run(earlier.best()))
+                .equals(Outcomes.results(published.run()))
+        ? earlier
+        : null;
   }
 
   /** The present values of all that was read in finding it, beyond the record. */

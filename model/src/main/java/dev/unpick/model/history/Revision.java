@@ -68,16 +68,13 @@ public record Revision(
         new Trigger.Amended());
   }
 
-  /** Whether its handler really ran, so that its results are not those of an earlier run. */
+  /** Whether its results are those of a replay on the right values, and not of a kept run. */
   public boolean isExecuted() {
-    return isPlainRun()
-        || (!run.isCancelled() && doubt != null && doubt.cause() == Doubt.Cause.FIXED_BY_HAND);
-  }
-
-  /** Whether its run is just what its handler read and did, whatever is asked about it. */
-  boolean isPlainRun() {
     return !run.isCancelled()
-        && (doubt == null || restoresIncompleteRow() || doubt.cause().isAside());
+        && (doubt == null
+            || restoresIncompleteRow()
+            || doubt.cause().isAside()
+            || doubt.cause() == Doubt.Cause.FIXED_BY_HAND);
   }
 
   /** Whether it is cancelled, and its doubt only notes what to ask if it comes back. */

@@ -104,6 +104,24 @@ final class KeptRunTest {
     assertThat(depot.asked()).isEmpty();
   }
 
+  @Test
+  void aFactThatOnlyAReplacementRecordedKeepsThatRun_andShowsWhatHasChangedSince() {
+    depot.deploy(Depot.ledger(2).fact());
+    depot.price("first", 300);
+    depot.price("second", 0);
+    unpick.as("till").call(Depot.PLACE, new Depot.Order("ann"));
+    unpick.revoke("second");
+    depot.replace("note", "first");
+
+    unpick.revoke("first");
+
+    depot.assertOwed(300);
+    assertThat(depot.questions(null).getFirst().inputChanges())
+        .singleElement()
+        .asString()
+        .contains("300", "70");
+  }
+
   /** The first repair puts a price right, and the plan makes the handler reject the next. */
   private RepairView planARelapse() {
     depot.price("owner", 5000);

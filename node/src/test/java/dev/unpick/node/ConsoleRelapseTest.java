@@ -1,0 +1,43 @@
+package dev.unpick.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.unpick.client.UnpickClient;
+import dev.unpick.node.auth.Role;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(180)
+class ConsoleRelapseTest {
+  @AutoClose private final Browser browser = new Browser();
+
+  @Test
+  void aPlanWarnsOfARelapse_andItsEffectsNeedASecondApproval(@TempDir Path folder)
+      throws Exception {
+    try (var shop = new ShopCluster(folder, 1, "").start(Postbox.SERVICES);
+        UnpickClient client = shop.client()) {
+      long plan = Postbox.planARelapse(shop, client);
+      String olga = shop.token("olga", Role.OPERATOR);
+      browser.open(shop.cluster.urls().getFirst());
+      browser.type("token", olga);
+      browser.click("Sign in");
+      browser.sees("olga (operator)");
+      browser.run("location.hash = '#/repair?id=" + plan + "'");
+      browser.sees(
+          "The plan is ready", "It returns 1 action in doubt to values that had been put right");
+      assertThat(client.inspect(olga).summary(plan).relapses()).isEqualTo(1);
+
+      browser.click("Apply plan…");
+      browser.click("Apply");
+      browser.sees("needs approval", "Its values are published, and its effects wait");
+      Postbox.awaitTotal(shop, client, 3);
+
+      browser.click("Approve the effects…");
+      browser.click("Approve");
+      Postbox.awaitTotal(shop, client, 9);
+    }
+  }
+}
