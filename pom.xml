@@ -16,6 +16,8 @@
     <module>connectors</module>
     <module>client</module>
     <module>terminal</module>
+    <module>postgres</module>
+    <module>attach</module>
     <module>console</module>
     <module>node</module>
     <module>testkit</module>

@@ -12,7 +12,7 @@
     <dependency><groupId>dev.unpick</groupId><artifactId>unpick-node</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>dev.unpick</groupId><artifactId>unpick-lab</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>org.apache.commons</groupId><artifactId>commons-csv</artifactId><version>1.14.1</version></dependency>
-    <dependency><groupId>org.postgresql</groupId><artifactId>postgresql</artifactId><scope>runtime</scope></dependency>
+    <dependency><groupId>dev.unpick</groupId><artifactId>unpick-attach</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>dev.unpick</groupId><artifactId>unpick-knownbugs</artifactId><version>${project.version}</version><scope>test</scope></dependency>
     <dependency><groupId>dev.unpick</groupId><artifactId>unpick-ports</artifactId><version>${project.version}</version><scope>test</scope></dependency>
   </dependencies>

@@ -46,13 +46,15 @@ class ArchitectureTest {
           "connectors: sdk model",
           "client: sdk model",
           "terminal: sdk model client",
+          "postgres: terminal",
+          "attach: sdk model terminal postgres",
           "console:",
           "testkit: sdk model core",
           "examples: sdk",
           "node: sdk model core storage replication connectors client console",
           "lab: sdk model core storage replication connectors client terminal testkit examples"
-              + " node",
-          "cli: sdk model client terminal node lab");
+              + " node postgres attach",
+          "cli: sdk model client terminal node postgres attach lab");
 
   /** As {@code Owner.method}: the ways to learn the time, or chance, or to wait. */
   private static final Pattern IMPURE_CALL =

@@ -5,6 +5,7 @@ import dev.unpick.model.Deployment;
 import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.OutboxCommand;
 import dev.unpick.model.api.Outcome;
+import dev.unpick.model.attach.Attached;
 import dev.unpick.sdk.Compensation;
 import dev.unpick.sdk.EffectKind;
 import dev.unpick.sdk.Mail;
@@ -89,7 +90,8 @@ public final class Connectors implements AutoCloseable {
               "The effect %s.%s goes into %s, whose service is not in the cluster file"
                   .formatted(deployment.name(), kind.name(), route.endpoint()));
         }
-        if (kind.route() instanceof EffectKind.Outside<?> route) {
+        if (kind.route() instanceof EffectKind.Outside<?> route
+            && !Attached.is(deployment.service())) {
           String misfit = misfit(kind, configs.get(route.connector()));
           if (misfit != null) {
             throw new IllegalArgumentException(

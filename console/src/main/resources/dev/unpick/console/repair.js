@@ -200,13 +200,14 @@ function story({ repair, actions, outsideCount }) {
   }
 }
 
-function warnings({ repair, relapses }) {
+function warnings({ repair, relapses, services }) {
   const banner = (text) => h("p.banner.warn", {}, text);
   const reopened = reopening(repair);
   const last = repair.orders.at(-1);
   return [
     ["lapse", "discard"].includes(last.command) && last.principal.startsWith("$") && banner(last.reason),
     repair.reversals.map(reversalBanner),
+    ...services.map(({ blindSpot }) => blindSpot && banner(blindSpot)),
     reopened?.left > 0 &&
       banner(
         `${plural(reopened.left, "decision")} of repair ${reopened.repair} cannot be taken back, and still stand${+reopened.left === 1 ? "s" : ""}.`,

@@ -6,6 +6,7 @@ import dev.unpick.core.control.Lineage;
 import dev.unpick.core.control.Report;
 import dev.unpick.core.control.Version;
 import dev.unpick.core.link.Frame;
+import dev.unpick.core.live.Reported;
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.partition.SentPostings;
@@ -31,6 +32,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** A partition's dealings with the coordinator: it obeys directives, and sends reports. */
 final class Liaison {
@@ -47,6 +49,7 @@ final class Liaison {
   private static final long LEFT_BEHIND_MICROS = TimeUnit.HOURS.toMicros(1);
 
   private final Parts parts;
+  private final @Nullable Reported reported;
   private final Repairs repairs;
   private final Outbox outbox;
   private final Recovery recovery;
@@ -65,9 +68,11 @@ final class Liaison {
   private boolean news = true;
   private boolean busy;
 
-  Liaison(Parts parts, Repairs repairs, Outbox outbox, Recovery recovery) {
+  Liaison(
+      Parts parts, @Nullable Reported reported, Repairs repairs, Outbox outbox, Recovery recovery) {
     this.recovery = recovery;
     this.parts = parts;
+    this.reported = reported;
     this.repairs = repairs;
     this.outbox = outbox;
     Staging staging = parts.staging();
@@ -182,7 +187,8 @@ final class Liaison {
     }
     List<Integer> receivers =
         directive.drafts().stream().flatMap(drive -> drive.reported().keySet().stream()).toList();
-    repairs.follow(directive, recovery.unconfirmed(receivers, now), now);
+    boolean mayBegin = reported == null || !reported.isBehind(standing.blockVersion());
+    repairs.follow(directive, mayBegin, recovery.unconfirmed(receivers, now), now);
     directive.drafts().forEach(drive -> catchUp(drive.clock(), now));
     // A partition that is new would otherwise record its actions among those that have expired.
     if (parts.history().firstClock() == Long.MAX_VALUE

@@ -14,6 +14,7 @@ import dev.unpick.core.live.Inbox;
 import dev.unpick.core.live.LookAhead;
 import dev.unpick.core.live.Lookups;
 import dev.unpick.core.live.Reading;
+import dev.unpick.core.live.Reported;
 import dev.unpick.core.live.Reposts;
 import dev.unpick.core.live.Requests;
 import dev.unpick.core.live.Runner;
@@ -38,6 +39,7 @@ import dev.unpick.model.api.OutboxCommand;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Query;
 import dev.unpick.model.api.Reply;
+import dev.unpick.model.attach.Attached;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Releases;
 import dev.unpick.model.history.Revised;
@@ -45,6 +47,7 @@ import dev.unpick.model.history.Ruling;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One partition's leader. It wires the live path, repair and the outbox together, and routes input.
@@ -59,6 +62,10 @@ final class Partition implements Machine, Outbox.Host, Repairs.Host {
   private final Reading reading;
   private final Requests requests;
   private final Reposts reposts;
+
+  /** Null unless the service is an attached database. */
+  private final @Nullable Reported reported;
+
   private final Inbox inbox;
   private final SentCalls sentCalls;
   private final CallRecovery lostCalls;
@@ -84,7 +91,11 @@ final class Partition implements Machine, Outbox.Host, Repairs.Host {
     lostCalls = new CallRecovery(parts, () -> repairs.standing().horizon(), this::requestVerdict);
     recovery = new Recovery(parts, lostCalls, outbox.links(), repairs, now);
     parts.clock().skipLost(now);
-    liaison = new Liaison(parts, repairs, outbox, recovery);
+    reported =
+        Attached.is(parts.service().service())
+            ? new Reported(parts, repairs, lookups, runner, outbox, this::requestVerdict)
+            : null;
+    liaison = new Liaison(parts, reported, repairs, outbox, recovery);
     inbox = new Inbox(parts, repairs, lookups, runner, outbox, lostCalls);
     sentCalls = new SentCalls(parts);
     requests = new Requests(parts, repairs, lookups, runner, liaison::isBlocked);
@@ -139,6 +150,7 @@ final class Partition implements Machine, Outbox.Host, Repairs.Host {
   private void serve(long ticket, Command command, long now) {
     switch (command) {
       case Command.Write write -> requests.submit(ticket, write, inbox.mayHaveRun(write), now);
+      case Command.Report report -> Objects.requireNonNull(reported).submit(ticket, report, now);
       case Command.Get get -> respond(ticket, () -> read(get, now));
       case Query query -> ask(ticket, query, now);
       case OutboxCommand.Resolve order when liaison.isBlocked(order.author().principal()) ->
@@ -269,6 +281,9 @@ final class Partition implements Machine, Outbox.Host, Repairs.Host {
     letIn(now);
     doorstep.tick(now);
     requests.tick(now);
+    if (reported != null) {
+      reported.tick(now);
+    }
     reposts.tick();
     inbox.tick(now);
     lookAhead.tick();
@@ -350,7 +365,11 @@ final class Partition implements Machine, Outbox.Host, Repairs.Host {
 
   @Override
   public void dispatch(Attempt attempt) {
-    parts.post().dispatch(attempt);
+    if (reported != null) {
+      reported.dispatch(attempt);
+    } else {
+      parts.post().dispatch(attempt);
+    }
   }
 
   @Override

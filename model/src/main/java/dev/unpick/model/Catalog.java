@@ -1,5 +1,6 @@
 package dev.unpick.model;
 
+import dev.unpick.model.attach.Attached;
 import dev.unpick.model.history.Call;
 import dev.unpick.model.history.Releases.Activation;
 import dev.unpick.sdk.Service;
@@ -36,6 +37,10 @@ public final class Catalog {
     if (partitions < 1 || byName.containsKey(service.name())) {
       throw new IllegalArgumentException(
           "The service " + service.name() + " must be listed once, with one partition or more");
+    }
+    if (partitions > 1 && Attached.is(service)) {
+      throw new IllegalArgumentException(
+          "The attached service " + service.name() + " has one partition");
     }
     var deployment = new Deployment(service, byPartition.size() + 1, partitions);
     byName.put(service.name(), deployment);

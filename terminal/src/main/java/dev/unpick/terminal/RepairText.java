@@ -7,6 +7,7 @@ import dev.unpick.model.view.RepairSummary;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.ToLongFunction;
 
 /** A plan or a repair, as every command shows it. */
@@ -257,6 +258,10 @@ public final class RepairText {
                   + " a second approval.")
               .formatted(Words.count(summary.relapses(), "action")));
     }
+    summary.services().stream()
+        .map(RepairSummary.Impact::blindSpot)
+        .filter(Objects::nonNull)
+        .forEach(lines::add);
     if (summary.wouldSucceed() > 0) {
       lines.add(
           Words.count(summary.wouldSucceed(), "refused request")

@@ -29,7 +29,12 @@ final class Subject {
 
   <T> T ask(Function<ActionId, T> aboutAction, Function<CellName, T> aboutCell) {
     if (key != null) {
-      QualifiedName table = QualifiedName.parse(first);
+      // An attached database's table can have a schema, and so a dot of its own.
+      String[] names = first.split("\\.", 2);
+      QualifiedName table =
+          names.length == 2 && names[1].contains(".")
+              ? new QualifiedName(names[0], names[1])
+              : QualifiedName.parse(first);
       return aboutCell.apply(new CellName(table.service(), table.name(), key, field));
     }
     if (first.isEmpty() || !Character.isDigit(first.charAt(0))) {

@@ -2,6 +2,7 @@ package dev.unpick.cli.mirror;
 
 import static java.util.stream.Collectors.joining;
 
+import dev.unpick.postgres.Sql;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,5 +1,6 @@
 package dev.unpick.cli.mirror;
 
+import dev.unpick.postgres.Sql;
 import java.sql.SQLException;
 import java.util.Set;
 

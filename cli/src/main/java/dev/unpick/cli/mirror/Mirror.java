@@ -4,6 +4,7 @@ import dev.unpick.client.wire.Schema;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Refusal;
 import dev.unpick.model.view.FeedPage;
+import dev.unpick.postgres.Postgres;
 import dev.unpick.terminal.CommandFailure;
 import dev.unpick.terminal.Terminal;
 import dev.unpick.terminal.Words;

@@ -8,6 +8,7 @@ import dev.unpick.client.wire.Schema;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Refusal;
 import dev.unpick.model.view.FeedPage;
+import dev.unpick.postgres.Postgres;
 import dev.unpick.terminal.Terminal;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -49,7 +50,7 @@ public final class MirrorCommand extends ConnectedCommand {
 
   @Override
   protected Mirrored run(Terminal terminal, Connection connection) throws Exception {
-    var postgres = new Postgres(url, System.getenv("PGPASSWORD"));
+    var postgres = new Postgres("mirror", url, System.getenv("PGPASSWORD"));
     return new Mirrored(
         new Mirrors(new Renewing(connection), postgres, terminal).run(names, once, recopy));
   }

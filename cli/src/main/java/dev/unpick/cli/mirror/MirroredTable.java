@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.unpick.client.wire.Schema;
 import dev.unpick.model.view.FeedPage;
+import dev.unpick.postgres.Sql;
 import dev.unpick.terminal.CommandFailure;
 import java.sql.SQLException;
 import java.util.ArrayList;

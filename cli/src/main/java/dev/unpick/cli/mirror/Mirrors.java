@@ -2,6 +2,7 @@ package dev.unpick.cli.mirror;
 
 import dev.unpick.client.wire.Schema;
 import dev.unpick.model.api.Refusal;
+import dev.unpick.postgres.Postgres;
 import dev.unpick.terminal.Terminal;
 import java.sql.SQLException;
 import java.time.Duration;

@@ -2,6 +2,7 @@ package dev.unpick.cli.mirror;
 
 import dev.unpick.model.Json;
 import dev.unpick.model.view.FeedPage;
+import dev.unpick.postgres.Sql;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;

@@ -1,5 +1,7 @@
 package dev.unpick.cli.mirror;
 
+import dev.unpick.postgres.Postgres;
+import dev.unpick.postgres.Sql;
 import java.sql.SQLException;
 import java.util.HashSet;
 import java.util.List;

@@ -2,6 +2,8 @@ package dev.unpick.cli.mirror;
 
 import dev.unpick.client.wire.Schema;
 import dev.unpick.model.view.FeedPage;
+import dev.unpick.postgres.Postgres;
+import dev.unpick.postgres.Sql;
 import dev.unpick.terminal.CommandFailure;
 import java.sql.Connection;
 import java.sql.PreparedStatement;

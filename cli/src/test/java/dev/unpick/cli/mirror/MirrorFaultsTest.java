@@ -12,6 +12,8 @@ import dev.unpick.client.Request;
 import dev.unpick.model.view.Page;
 import dev.unpick.node.local.LocalCluster;
 import dev.unpick.ports.Ports;
+import dev.unpick.postgres.Postgres;
+import dev.unpick.postgres.Sql;
 import dev.unpick.sdk.Endpoint;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -40,13 +42,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 class MirrorFaultsTest extends MirrorFixture {
   @Test
   void aStandbyIsPassedOver_andADroppedDatabaseIsWaitedFor() throws Exception {
-    try (var postgres = new Postgres(database.replace("?", "_gone?"), null)) {
+    try (var postgres = new Postgres("mirror", database.replace("?", "_gone?"), null)) {
       assertThatThrownBy(postgres::connect)
           .isInstanceOfSatisfying(
               SQLException.class, e -> assertThat(Postgres.mayPass(e)).isTrue());
     }
     String readOnly = database + "&options=-c%20default_transaction_read_only=on";
-    try (var postgres = new Postgres(readOnly, null)) {
+    try (var postgres = new Postgres("mirror", readOnly, null)) {
       assertThatThrownBy(postgres::connect).hasMessageContaining("primary");
     }
   }
@@ -61,6 +63,7 @@ class MirrorFaultsTest extends MirrorFixture {
         var back = new Socket(loopback, port);
         var postgres =
             new Postgres(
+                "mirror",
                 database.replace("//", "//127.0.0.1:" + front.getLocalPort() + ",")
                     + "&sslmode="
                     + tls,

@@ -7,6 +7,8 @@ import dev.unpick.core.inspect.Viewer;
 import dev.unpick.model.Json;
 import dev.unpick.model.view.FeedPage;
 import dev.unpick.node.http.Schemas;
+import dev.unpick.postgres.Postgres;
+import dev.unpick.postgres.Sql;
 import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
@@ -95,7 +97,7 @@ abstract class MirrorFixture {
       Thread.sleep(10); // The server ends the last run's session a moment after it was closed.
     }
     var terminal = new Terminal(quiet, quiet, false, false);
-    return new Mirrors(source, new Postgres(database, null), terminal)
+    return new Mirrors(source, new Postgres("mirror", database, null), terminal)
         .run(List.of(names), once, false);
   }
 

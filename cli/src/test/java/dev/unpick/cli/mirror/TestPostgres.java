@@ -8,6 +8,7 @@ import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.ClusterFile;
 import dev.unpick.node.config.TlsFiles;
 import dev.unpick.ports.Ports;
+import dev.unpick.postgres.Sql;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,16 +18,20 @@ import java.util.List;
 import org.apache.commons.io.file.PathUtils;
 
 /** A real server. Without one installed, tests are skipped unless -Dunpick.postgres=required. */
-final class TestPostgres {
+public final class TestPostgres {
   private final Programs programs;
   private final Path folder;
   private final int port = Ports.reserve();
   private int databases;
 
-  TestPostgres() throws IOException, InterruptedException {
+  public static void assumeInstalled() {
     assumeTrue(
         Programs.find().isPresent() || "required".equals(System.getProperty("unpick.postgres")),
         "PostgreSQL is not installed");
+  }
+
+  public TestPostgres() throws IOException, InterruptedException {
+    assumeInstalled();
     programs = Programs.find().orElseThrow();
     folder = Files.createTempDirectory("postgres");
     Programs.handOver(folder);
@@ -58,7 +63,7 @@ final class TestPostgres {
   }
 
   /** Returns its URL. */
-  String newDatabase() throws SQLException {
+  public String newDatabase() throws SQLException {
     String name = "db" + ++databases;
     run(url("postgres"), "create database " + name);
     return url(name);
@@ -80,7 +85,7 @@ final class TestPostgres {
     }
   }
 
-  void remove() throws IOException, InterruptedException {
+  public void remove() throws IOException, InterruptedException {
     crash();
     PathUtils.deleteDirectory(folder);
   }

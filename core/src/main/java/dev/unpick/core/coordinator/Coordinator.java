@@ -23,6 +23,7 @@ import dev.unpick.model.api.Query;
 import dev.unpick.model.api.Refusal;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
+import dev.unpick.model.attach.Attached;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Spaces;
@@ -225,9 +226,22 @@ public final class Coordinator implements Machine {
         .filter(
             partition -> {
               Report report = reports.of(partition);
-              return report == null || report.blockVersion() < repair.blockVersion;
+              return report == null
+                  || report.blockVersion() < repair.blockVersion
+                  || awaitsDatabase(repair, partition);
             })
         .toList();
+  }
+
+  /** An attached database's partition takes a repair's rulings once the database enforces them. */
+  private boolean awaitsDatabase(Repair repair, int partition) {
+    if (partition > catalog.partitionCount()
+        || !Attached.is(catalog.ofPartition(partition).service())) {
+      return false;
+    }
+    Report.Progress progress =
+        courseOf(repair) == null ? null : reports.of(partition, repair.epoch());
+    return progress == null || progress.rulings() == 0;
   }
 
   @Override

@@ -93,7 +93,8 @@ public final class BacklogReport {
         queues.failingSeconds(),
         queues.failure(),
         dated(queues.inbox(), ages),
-        dated(queues.decisions(), ages));
+        dated(queues.decisions(), ages),
+        queues.unreportedSeconds());
   }
 
   private static Backlogs.Queue dated(Query.Waiting queue, Map<Long, Long> ages) {
@@ -142,6 +143,11 @@ public final class BacklogReport {
     }
     Backlogs.Queue inbox = partition.inbox();
     note(inbox.seconds(), NOT_RUN, name + "a call has waited", count(inbox) + " in the inbox");
+    note(
+        partition.unreportedSeconds(),
+        NOT_RUN,
+        name + "its database has been ahead of Unpick",
+        "see that `unpick attach run` is running");
     Backlogs.Queue open = partition.decisions();
     note(open.seconds(), UNDECIDED, name + "a decision has been open", count(open) + " in all");
   }

@@ -14,6 +14,7 @@ import dev.unpick.model.api.Refusal;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.api.Tally;
+import dev.unpick.model.attach.Attached;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.view.ActionRecord;
 import dev.unpick.model.view.Activity;
@@ -263,6 +264,11 @@ public final class Inspection implements Inspector {
 
   private Query.Clue clue(CellName cell) {
     Deployment service = partitions.catalog.serviceOrThrow(cell.service());
+    if (Attached.is(service.service())) {
+      Query.Place place =
+          partitions.ask(service.firstPartition(), new Query.Locate(cell), Query.Place.class);
+      return new Query.Clue(service.firstPartition(), Position.END, place.row(), place.mask());
+    }
     return new Query.Clue(
         service.partitionOf(cell.key()), Position.END, cell.row(service), cell.mask(service));
   }

@@ -93,10 +93,15 @@ public final class Runner {
   }
 
   Outcome run(Task task, Lookups.Reader reader, long now) {
-    return run(task, reader, MAX_RERUNS, now);
+    return runAt(task, reader, now, now);
   }
 
-  private Outcome run(Task task, Lookups.Reader reader, int reruns, long now) {
+  /** The action is dated no earlier than {@code micros}, and after the one before it. */
+  Outcome runAt(Task task, Lookups.Reader reader, long micros, long now) {
+    return run(task, reader, MAX_RERUNS, micros, now);
+  }
+
+  private Outcome run(Task task, Lookups.Reader reader, int reruns, long micros, long now) {
     if (task.program instanceof Program.Handled<?> handled
         && !handled.release().equals(parts.code().active())
         && !isStillItsTaker(task, handled)) {
@@ -106,7 +111,7 @@ public final class Runner {
     var header =
         new Action(
             position,
-            parts.timestamps().next(now),
+            parts.timestamps().next(micros),
             task.origin,
             task.key,
             task.handler,
@@ -144,7 +149,7 @@ public final class Runner {
             task.amended,
             now);
     if (admission.equals(Repairs.Admission.OVERTAKEN) && reruns > 0) {
-      return run(task, reader, reruns - 1, now);
+      return run(task, reader, reruns - 1, micros, now);
     }
     if (admission.refusal() != null) {
       return refuse(admission.refusal());
@@ -159,7 +164,8 @@ public final class Runner {
     }
     Action action = commit(header, run, task);
     admission.committed(action);
-    if (!run.effects().isEmpty()) {
+    // An effect that the outbox has never heard of counts as sent.
+    if (!run.effects().isEmpty() && !action.isReported()) {
       outbox.requested(action, now);
       if (task.again) {
         outbox.mayHaveLeft(action, now);

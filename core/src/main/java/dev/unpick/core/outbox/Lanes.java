@@ -5,6 +5,7 @@ import dev.unpick.core.state.Staging;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Deployment;
 import dev.unpick.model.api.Attempt;
+import dev.unpick.model.attach.Attached;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.history.Run;
 import dev.unpick.sdk.EffectKind;
@@ -71,6 +72,7 @@ final class Lanes {
       if (kind != null && (kind.isSearchable() || Retries.keyLifetimeMicros(kind) > 0)) {
         lane.window = name.partition == 0 ? OUTSIDE_WINDOW : INSIDE_WINDOW;
       }
+      lane.window = Attached.is(service.service()) ? Attached.STEPS_IN_FLIGHT : lane.window;
       double rate = kind == null ? Double.POSITIVE_INFINITY : kind.ratePerSecond();
       lane.pace.limitTo(rate / service.partitions());
     }

@@ -466,6 +466,11 @@ public final class Outbox {
     return book.parked();
   }
 
+  /** The last repair that has changed an effect. */
+  public long repairOf(EffectId id) {
+    return book.get(id).listings.getLast().repair();
+  }
+
   /** One effect as a repair lists it, or null if that repair has not published it. */
   public @Nullable EffectView find(long repair, EffectId id) {
     Entry entry = book.find(id);

@@ -11,6 +11,7 @@ import dev.unpick.model.FlagWords;
 import dev.unpick.model.Json;
 import dev.unpick.model.NumberStyle;
 import dev.unpick.model.api.Query;
+import dev.unpick.model.attach.Attached;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Changes;
 import dev.unpick.model.history.Origin;
@@ -54,6 +55,12 @@ final class AmendmentCheck {
     if (stored.action().handler().equals(Action.CITE)) {
       throw new IllegalArgumentException(
           id + " only cites reads for other writes, and has nothing to amend. Leave it out");
+    }
+    if (stored.action().isReported()
+        && !(Boolean.TRUE.equals(amendment.undo())
+            && stored.action().handler().equals(Attached.TRANSACTION))) {
+      throw new IllegalArgumentException(
+          id + " is from an attached database, where an amendment can only undo a transaction");
     }
     if (Boolean.TRUE.equals(amendment.undo())) {
       return Ruling.Verdict.cancel(id);

@@ -21,6 +21,8 @@ public enum DecisionCause {
   CODE_UNKEPT("Ran with code that was not kept, and may have been edited since"),
   RUN_LOST("A resume or a restore has lost its first run, or what sent it"),
   READ_LOST("Looked up %s, and a resume or a restore has lost that write"),
+  WRONG_ROW("May rest on %s, which was wrong"),
+
   LATE("Should have gone out, but it is now late"),
   NO_COMPENSATION("Went out wrong, and cannot be taken back automatically"),
   COMPENSATION_THREW("Went out wrong, and the service failed to make the compensation"),
@@ -49,6 +51,14 @@ public enum DecisionCause {
           "keep", "You have filled the field in, or the row needs no value. Nothing else changes.");
   private static final Option KEEP_AS_EARLIER =
       new Option("keep", "It came before the order, or is sound all the same. Nothing changes.");
+  private static final Option KEEP_WRITTEN =
+      new Option("keep", "What it wrote stands, but for its updates of rows that are now gone.");
+
+  private static final Option RECAST =
+      new Option(
+          "replace",
+          "With the input {\"as\": \"changes\"}, columns that it saved unchanged are repaired. With"
+              + " {\"as\": \"adds\"}, its changes to numbers also count as differences.");
   private static final Option UNDO =
       new Option(
           "undo",
@@ -133,6 +143,8 @@ public enum DecisionCause {
       case CITED_READ_CHANGED, FACT_CHANGED, NOW_REJECTED, FIXED_BY_HAND, RUN_LOST ->
           List.of(KEEP, UNDO, REPLACE);
       case NOW_THROWS, CALL_FAILED -> List.of(KEEP, UNDO, REPLACE, RUN_AGAIN);
+      case WRONG_ROW -> List.of(KEEP_WRITTEN, UNDO, RECAST);
+
       case HANDLER_MISSING -> List.of(KEEP, UNDO);
       case MAYBE_SLIPPED -> List.of(KEEP_AS_EARLIER, UNDO);
       case ROW_INCOMPLETE -> List.of(KEEP_AS_RESTORED);

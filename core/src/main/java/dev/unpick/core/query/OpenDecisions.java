@@ -9,6 +9,8 @@ import dev.unpick.model.Json;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.Query;
+import dev.unpick.model.attach.Objection;
+import dev.unpick.model.attach.Transaction;
 import dev.unpick.model.history.Changes;
 import dev.unpick.model.history.Doubt;
 import dev.unpick.model.history.Reads;
@@ -124,6 +126,9 @@ final class OpenDecisions {
 
   /** With no new input, only other code can make a failure go away. */
   private Query.Open toRun(Touch touch, Replacements replacements, ObjectNode patch) {
+    if (touch.action().isReported()) {
+      return recast(touch, patch);
+    }
     replacements.check(touch, patch);
     Query.Open open = brief(touch);
     Doubt.Cause cause = doubt(touch).cause();
@@ -145,6 +150,20 @@ final class OpenDecisions {
         open.group(),
         Json.write(patch).equals(changes) ? null : changes,
         replacements.snapshot(touch.action(), touch.revision(), input, codeClock));
+  }
+
+  /** A transaction's rows are as its database recorded them. Only their meaning can be replaced. */
+  private Query.Open recast(Touch touch, ObjectNode patch) {
+    Query.Open open = brief(touch);
+    return new Query.Open(
+        open.id(),
+        open.clock(),
+        0,
+        open.onlyAskedBy(),
+        open.askedBy(),
+        open.group(),
+        Transaction.recasting(patch, touch.after().answer()),
+        null);
   }
 
   Query.Decisions show(List<String> ids) {
@@ -261,13 +280,16 @@ final class OpenDecisions {
     Run saw = basis(touch);
     Run now = touch.after();
     Query.Open open = brief(touch);
+    Objection objection = Objection.of(touch.action(), now);
     return new Decision(
         open.id(),
         groupOf(touch).toString(),
         touch.revision().repair(),
         evidence.words.label(touch.action()),
         doubt(touch).detail(),
-        new Misreadings(evidence).between(seenBy(touch, saw), now.reads()),
+        objection != null && doubt(touch).cause().isAside()
+            ? objection.wrong()
+            : new Misreadings(evidence).between(seenBy(touch, saw), now.reads()),
         saw.isCancelled() ? List.of() : comparison.members(saw.input(), now.input()),
         now.input().isEmpty() ? null : evidence.parse(now.input()),
         comparison.diff(touch, KeptWrites.kept(now), Run.CANCELLED),

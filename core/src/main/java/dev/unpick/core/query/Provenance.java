@@ -15,6 +15,7 @@ import dev.unpick.model.RowRef;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Query;
 import dev.unpick.model.api.Reply;
+import dev.unpick.model.attach.Attached;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Reads;
@@ -25,6 +26,7 @@ import dev.unpick.model.history.Write;
 import dev.unpick.model.store.Archive;
 import dev.unpick.model.store.Store;
 import dev.unpick.model.view.ActionRecord;
+import dev.unpick.model.view.Change;
 import dev.unpick.model.view.TimeRange;
 import dev.unpick.model.view.Version;
 import dev.unpick.sdk.Table;
@@ -86,8 +88,12 @@ final class Provenance {
             .filter(query.cell()::isIn)
             .findFirst()
             .orElse(parts.service());
-    RowRef row = query.cell().row(service);
-    long mask = query.cell().mask(service);
+    Query.Place place =
+        Attached.is(service.service())
+            ? words.database().locate(query.cell())
+            : new Query.Place(query.cell().row(service), query.cell().mask(service));
+    RowRef row = place.row();
+    long mask = place.mask();
     var versions = new ArrayList<Version>();
     String next =
         evidence.budget.walk(
@@ -258,6 +264,17 @@ final class Provenance {
       String action = new ActionId(owner, Position.parse(row.key())).toString();
       return new ActionRecord.Read(
           service + CitedAnswers.TABLE, action, Json.MAPPER.createObjectNode(), cited);
+    }
+    if (words.isAttached(owner, row)) {
+      ObjectNode fields = Json.MAPPER.createObjectNode();
+      for (long rest = mask & values.differences(Cells.EMPTY) & words.cells(row);
+          rest != 0;
+          rest &= rest - 1) {
+        Change seen = words.change(row, Cells.first(rest), null, values.get(Cells.first(rest)));
+        fields.set(seen.field(), seen.after());
+      }
+      Change named = words.change(row, 0, null, null);
+      return new ActionRecord.Read(named.table(), named.key(), fields, cited);
     }
     Table table = words.table(owner, row, mask & values.differences(Cells.EMPTY));
     boolean absent = Cells.has(mask, 0) && !values.exists();

@@ -52,6 +52,7 @@ public final class Queries {
       case Query.CheckAmendments check -> new AmendmentCheck(evidence).check(check);
       case Query.ShowCode _ ->
           new Query.ActiveCode(parts.code().releases().active(), parts.deployments().isPending());
+      case Query.Locate locate -> evidence.words.database().locate(locate.cell());
       case Query.ShowTime _ -> new Query.Time(parts.clock().read());
       case Query.FindWriters find -> new Writers(evidence).find(find);
       case Query.Trace trace -> new Trails(evidence, trace.repair()).follow(trace.clue());

@@ -6,9 +6,11 @@ import dev.unpick.core.question.MovedCounter;
 import dev.unpick.core.question.QuestionLists;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Position;
+import dev.unpick.model.Value;
 import dev.unpick.model.api.Query;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.view.ActionLabel;
+import dev.unpick.model.view.Change;
 import dev.unpick.model.view.QuestionItem;
 import java.util.ArrayList;
 import java.util.List;
@@ -89,13 +91,19 @@ final class QuestionItems {
     Revised stored =
         moved.matches().contains(position) == query.likely() ? history.get(position) : null;
     if (stored != null && moved.standsFor(stored, query.question().repair())) {
+      Change amounts =
+          evidence.words.delta(
+              moved.row(),
+              moved.cell(),
+              Value.ofCount(moved.amountOf(stored.action().run())),
+              Value.ofCount(moved.shift()));
       String note =
           String.format(
               Locale.ROOT,
-              "It added %d to %s, which the repair has moved by %d in all%s",
-              moved.amountOf(stored.action().run()),
-              moved.name(),
-              moved.shift(),
+              "It added %s to %s, which the repair has moved by %s in all%s",
+              amounts.before(),
+              amounts.key(),
+              amounts.after(),
               query.likely() ? ". The amount matches a correction exactly" : "");
       items.add(item(stored, note));
     }

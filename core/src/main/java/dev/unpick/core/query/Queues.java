@@ -1,5 +1,6 @@
 package dev.unpick.core.query;
 
+import dev.unpick.core.attach.Lag;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.partition.WaitingCalls;
 import dev.unpick.core.state.QueueSample;
@@ -30,7 +31,8 @@ final class Queues {
         failing.result().seconds(),
         failure,
         inbox(evidence.parts.waiting(), evidence.now),
-        decisions.result());
+        decisions.result(),
+        Lag.seconds(evidence.parts.staging().store(), evidence.now));
   }
 
   private static Query.Waiting inbox(WaitingCalls calls, long now) {

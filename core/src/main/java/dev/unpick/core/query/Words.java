@@ -2,6 +2,7 @@ package dev.unpick.core.query;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
+import dev.unpick.core.attach.DatabaseNames;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
@@ -10,6 +11,8 @@ import dev.unpick.model.Json;
 import dev.unpick.model.JsonValues;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.Value;
+import dev.unpick.model.attach.Attached;
+import dev.unpick.model.attach.CellTable;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Write;
@@ -94,6 +97,9 @@ final class Words {
       boolean delta) {
     Table table = table(owner, row, Cells.bit(cell));
     Field<?> field = cell == 0 ? null : table.fields().get(cell - 1);
+    if (isAttached(owner, row)) {
+      return database().change(row, cell, json(field, before), json(field, after), delta);
+    }
     return new Change(
         table.toString(),
         row.key(),
@@ -116,9 +122,21 @@ final class Words {
     return field.type() == Field.Type.COUNTER ? JsonValues.toJson(new Value.Whole(0)) : null;
   }
 
+  /** Whether a row stands for one of an attached database, and goes by that one's names. */
+  boolean isAttached(int owner, RowRef row) {
+    return owner == partition
+        && row.table() == Attached.CELLS
+        && Attached.is(parts.service().service());
+  }
+
+  DatabaseNames database() {
+    return new DatabaseNames(parts.service().name(), parts.rows());
+  }
+
   /** Every cell that a row of this partition has. */
   long cells(RowRef row) {
-    return parts.schema().cells(row.table());
+    return parts.schema().cells(row.table())
+        & (isAttached(partition, row) ? ~CellTable.OWN : Cells.ALL);
   }
 
   /** What a write does to some cells, each beside the value that it replaces. */

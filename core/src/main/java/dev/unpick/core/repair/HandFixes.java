@@ -1,5 +1,6 @@
 package dev.unpick.core.repair;
 
+import dev.unpick.core.attach.DatabaseNames;
 import dev.unpick.core.history.Add;
 import dev.unpick.core.history.Fix;
 import dev.unpick.core.partition.Parts;
@@ -7,6 +8,7 @@ import dev.unpick.core.question.MovedCounter;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.api.Question;
+import dev.unpick.model.attach.Attached;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Revised;
 import java.util.List;
@@ -62,6 +64,10 @@ final class HandFixes {
 
   private Question.Key question(RowRef row, int cell) {
     return new Question.Key(
-        rulings.repair(), Question.Kind.FIXED_BY_HAND, parts.schema().fieldName(row.table(), cell));
+        rulings.repair(),
+        Question.Kind.FIXED_BY_HAND,
+        Attached.is(parts.service().service())
+            ? new DatabaseNames(parts.service().name(), parts.rows()).fieldName(row, cell)
+            : parts.schema().fieldName(row.table(), cell));
   }
 }

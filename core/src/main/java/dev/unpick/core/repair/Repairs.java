@@ -113,10 +113,11 @@ public final class Repairs {
   /**
    * Takes a directive that is newer than all before it.
    *
+   * @param mayBegin whether an epoch that has no rulings yet may take them
    * @param silent the peers whose counts of this partition's packets may include some that it has
    *     lost
    */
-  public void follow(Directive directive, Set<Integer> silent, long now) {
+  public void follow(Directive directive, boolean mayBegin, Set<Integer> silent, long now) {
     directed = true;
     Epoch done = open.get(directive.standing().lastDone());
     if (done != null && !done.isAlone() && !done.isActive()) {
@@ -129,8 +130,10 @@ public final class Repairs {
       }
     }
     for (Directive.Drive drive : directive.drafts()) {
-      Objects.requireNonNull(epoch(drive.epoch()))
-          .drive(drive, silent, directive.standing().horizon(), now);
+      Epoch driven = Objects.requireNonNull(epoch(drive.epoch()));
+      if (mayBegin || driven.repair() != 0) {
+        driven.drive(drive, silent, directive.standing().horizon(), now);
+      }
     }
     if (!directive.standing().equals(standing.get())) {
       standing.set(directive.standing());

@@ -1,5 +1,6 @@
 package dev.unpick.core.replay;
 
+import dev.unpick.model.attach.Objection;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Doubt;
 import dev.unpick.model.history.Revised;
@@ -24,9 +25,13 @@ final class SideQuestions {
 
   /** The question about an action with a run, if one is due. */
   static @Nullable Doubt question(Hearing hearing, Run run) {
+
     Doubt slip = slip(hearing.action, run, hearing.ruled, hearing.setting);
     if (slip != null || run.isCancelled()) {
       return slip;
+    }
+    if (hearing.action.isReported()) {
+      return Objection.doubt(hearing.action, run, hearing.ruled::keeps);
     }
     Doubt lost = lostRun(hearing.orders.after(), hearing.ruled);
     return lost != null ? lost : fixByHand(hearing.stored, hearing.ruled);

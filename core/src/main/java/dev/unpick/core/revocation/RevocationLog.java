@@ -89,6 +89,10 @@ public final class RevocationLog {
     return current;
   }
 
+  public List<String> blocked() {
+    return principals.stream().filter(current::isBlocked).toList();
+  }
+
   /** The latest end of a revocation. A partition's new actions must come after it. */
   public long lastClock() {
     return lastClock;

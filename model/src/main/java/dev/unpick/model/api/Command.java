@@ -3,9 +3,11 @@ package dev.unpick.model.api;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.model.ActionId;
+import dev.unpick.model.attach.Sync;
 import dev.unpick.model.history.EditInput;
 import dev.unpick.model.view.Paging;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +19,7 @@ public sealed interface Command
     permits Command.Write,
         Command.Get,
         Command.Vouch,
+        Command.Report,
         Command.ListVerdicts,
         Control,
         AuditCommand,
@@ -108,6 +111,13 @@ public sealed interface Command
       this(table, key, fields, null);
     }
   }
+
+  /**
+   * For an attached database's partition. Answered with {@link Reply.Reported}.
+   *
+   * @param receipts by the number of the entry that cites them
+   */
+  record Report(Caller adapter, Sync sync, Map<Long, List<Receipt>> receipts) implements Command {}
 
   /** Asks any group whether a caller is in good standing. Answered with {@link Reply.Accepted}. */
   record Vouch(Caller caller) implements Command {

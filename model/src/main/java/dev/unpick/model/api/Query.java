@@ -134,6 +134,9 @@ public sealed interface Query extends Command {
    */
   record ShowTime() implements Query {}
 
+  /** Where an attached database's cell is kept. Answered with {@link Place}. */
+  record Locate(CellName cell) implements Query {}
+
   /**
    * The clue's action, or the actions that made its cells what they were. Answered with {@link
    * Writers}.
@@ -203,7 +206,12 @@ public sealed interface Query extends Command {
   record ChangesUnder(long release, Changes changes) implements Answer {}
 
   record Queues(
-      Waiting outbox, long failingSeconds, String failure, Waiting inbox, Waiting decisions)
+      Waiting outbox,
+      long failingSeconds,
+      String failure,
+      Waiting inbox,
+      Waiting decisions,
+      long unreportedSeconds)
       implements Answer {}
 
   /**
@@ -339,6 +347,8 @@ public sealed interface Query extends Command {
 
   /** Just after the time of a partition's last action. */
   record Time(long micros) implements Answer {}
+
+  record Place(RowRef row, long mask) implements Answer {}
 
   /** The action to whose outside effect a result answered, and the repairs that changed that. */
   record Answered(Clue action, List<Long> repairs) {}

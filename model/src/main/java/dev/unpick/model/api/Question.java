@@ -55,7 +55,13 @@ public record Question(
         false,
         "Before release 0.4.0 a person undid or amended postings in %s. One that its sender had"
             + " also reversed by then is taken back twice",
-        "Check each against its sender, and put right what nobody has made up for");
+        "Check each against its sender, and put right what nobody has made up for"),
+    UNSEEN_READERS(
+        false,
+        false,
+        "%s is in an attached database, where reads are not recorded. Anybody may have read its"
+            + " wrong values",
+        "Check what was made of them: other rows, reports, mail and caches");
 
     private final boolean holdsEffects;
     private final boolean endsWithRepair;

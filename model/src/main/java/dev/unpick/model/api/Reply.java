@@ -3,6 +3,7 @@ package dev.unpick.model.api;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.model.ActionId;
+import dev.unpick.model.attach.Synced;
 import dev.unpick.model.history.Ruling;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,7 @@ public sealed interface Reply
         Reply.Repairs,
         Reply.Verdicts,
         Reply.Audit,
+        Reply.Reported,
         Reply.Accepted,
         Query.Answer {
   /**
@@ -44,6 +46,8 @@ public sealed interface Reply
   }
 
   record Audit(List<AuditEntry> entries) implements Reply {}
+
+  record Reported(Synced state) implements Reply {}
 
   /** A command with nothing to tell has been saved. */
   record Accepted() implements Reply {}

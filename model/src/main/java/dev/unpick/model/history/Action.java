@@ -111,6 +111,11 @@ public record Action(
     return origin instanceof Origin.Request request && request.isPosting();
   }
 
+  /** See {@link Origin.Request#reported}. */
+  public boolean isReported() {
+    return origin instanceof Origin.Request request && request.isReported();
+  }
+
   /** Whether it is a posting, or a call that one has led to. The reversal takes back both. */
   public boolean isPosted() {
     return isPosting() || (origin instanceof Origin.Called call && call.posted());

@@ -54,11 +54,15 @@ public record Doubt(
     /** A resume or a restore has lost its first run, or the whole partition that sent it. */
     RUN_LOST,
     /** It looked up a write that a resume or a restore has lost. */
-    READ_LOST;
+    READ_LOST,
+    /**
+     * It is an attached database's transaction that met a wrong row. Its replay's results count.
+     */
+    WRONG_ROW;
 
     /** Whether the action is replayed as if nothing were asked. */
     public boolean isAside() {
-      return this == MAYBE_SLIPPED || this == RUN_LOST;
+      return this == MAYBE_SLIPPED || this == RUN_LOST || this == WRONG_ROW;
     }
   }
 

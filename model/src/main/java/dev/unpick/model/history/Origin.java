@@ -14,7 +14,8 @@ public sealed interface Origin {
    * @param via the principals and grants through which the principal got its authority
    * @param idempotencyKey empty if there was none
    * @param fingerprint the hash of the request as sent, for a key's reuse
-   * @param digest of a save as sent, whose action records only what it changed; otherwise empty
+   * @param digest of a save as sent, whose action records only what it changed. A reported request
+   *     has a fixed one. Otherwise it is empty
    * @param sender of a posting: the action whose effect it is, unless that was before release 0.4.0
    */
   record Request(
@@ -25,8 +26,21 @@ public sealed interface Origin {
       String digest,
       @Nullable ActionId sender)
       implements Origin {
+    private static final String REPORTED = "reported";
+
     public Request(String principal, List<String> via, String idempotencyKey, int fingerprint) {
       this(principal, via, idempotencyKey, fingerprint, "", null);
+    }
+
+    /**
+     * One that has happened in an attached database, at its own time, and is told of afterwards.
+     */
+    public static Request reported(String principal, List<String> via) {
+      return new Request(principal, via, "", 0, REPORTED, null);
+    }
+
+    public boolean isReported() {
+      return digest.equals(REPORTED);
     }
 
     /** Whether an {@code into} effect is the client. */

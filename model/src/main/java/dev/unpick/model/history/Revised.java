@@ -1,5 +1,6 @@
 package dev.unpick.model.history;
 
+import dev.unpick.model.attach.Objection;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,9 @@ public record Revised(Action action, List<Revision> revisions, @Nullable List<Wr
         revisions.isEmpty()
             ? Revision.of(0, offered(), VerdictLog.NONE, action.run())
             : revisions.getLast();
+    if (revisions.isEmpty() && action.isReported()) {
+      return last.withDoubt(Objection.doubt(action, action.run(), _ -> false));
+    }
     if (!last.failsUnasked(action)) {
       return last;
     }

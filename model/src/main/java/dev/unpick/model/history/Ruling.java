@@ -129,7 +129,11 @@ public sealed interface Ruling {
               || hasSlipped(action));
     }
 
+    /** A reported request may be recorded long after it was made, so only its time can tell. */
     private boolean hasSlipped(Action action) {
+      if (action.isReported()) {
+        return orderedMicros != null && orderedMicros <= action.wallMicros();
+      }
       return !isPrior(action.position())
           && ((orderedMicros != null && orderedMicros <= action.wallMicros())
               || (cuts != null && cuts.containsKey(action.position().partition())));

@@ -32,6 +32,8 @@ public record Backlogs(
    * @param failingSeconds for how long attempts at one of them have been failing
    * @param failure that one's kind and last error, or empty
    * @param inbox calls that have arrived and have not run
+   * @param unreportedSeconds since all of its attached database's transactions were last recorded,
+   *     or 0
    */
   public record OfPartition(
       String name,
@@ -39,7 +41,8 @@ public record Backlogs(
       long failingSeconds,
       String failure,
       Queue inbox,
-      Queue decisions) {}
+      Queue decisions,
+      long unreportedSeconds) {}
 
   /**
    * A repair that is not finished, or has an open question. It is listed once for each wait.

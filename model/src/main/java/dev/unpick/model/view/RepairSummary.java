@@ -1,9 +1,12 @@
 package dev.unpick.model.view;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Tally;
+import dev.unpick.model.attach.Attached;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A plan or a repair at a glance. Counts include drafts.
@@ -39,7 +42,18 @@ public record RepairSummary(
       long published,
       Map<String, Tally.Actions> handlers,
       Map<String, Tally.Outside> outside,
-      List<AffectedAction> examples) {}
+      List<AffectedAction> examples) {
+    /** What the repair cannot see in this service. Null unless it is an attached database. */
+    @JsonProperty(access = JsonProperty.Access.READ_ONLY)
+    public @Nullable String blindSpot() {
+      return outside.containsKey(Attached.EFFECT)
+          ? (service
+              + " is an attached database. Its rows change as the compensations are carried out."
+              + " Nothing is re-executed there, and its reads are unknown: work that only read a"
+              + " wrong value is not found.")
+          : null;
+    }
+  }
 
   /** The amendments and notices that one service sent to another. */
   public record Flow(String from, String to, long messages) {}

@@ -27,6 +27,10 @@ final class BacklogGauges {
     partition("inbox.oldest.seconds", "Their longest wait", it -> it.inbox().seconds());
     partition("decisions.open", "What awaits a person", it -> it.decisions().count());
     partition("decisions.oldest.seconds", "Its longest wait", it -> it.decisions().seconds());
+    partition(
+        "attached.lag.seconds",
+        "Since its database was last fully recorded",
+        OfPartition::unreportedSeconds);
     repair("repair.stalled.seconds", "Since its frontier moved", Wait.PROGRESS);
     repair("repair.unapproved.seconds", "Since an open plan's last order", Wait.APPROVAL);
     repair("repair.withheld.seconds", "How long it has needed approval", Wait.LIMIT);

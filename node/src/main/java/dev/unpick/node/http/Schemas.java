@@ -3,6 +3,7 @@ package dev.unpick.node.http;
 import dev.unpick.client.wire.Schema;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Deployment;
+import dev.unpick.model.attach.Attached;
 import dev.unpick.node.auth.Identity;
 import dev.unpick.node.auth.Permission;
 import dev.unpick.sdk.Handler;
@@ -54,7 +55,10 @@ public final class Schemas {
     return new Schema.Service(
         service.name(),
         service.partitions(),
-        service.service().tables().stream().filter(_ -> withTables).map(Schemas::describe).toList(),
+        service.service().tables().stream()
+            .filter(_ -> withTables && !Attached.is(service.service()))
+            .map(Schemas::describe)
+            .toList(),
         publicHandlers(service).stream().filter(shown).map(Schemas::describe).toList());
   }
 

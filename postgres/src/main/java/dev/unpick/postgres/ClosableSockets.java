@@ -1,4 +1,4 @@
-package dev.unpick.cli.mirror;
+package dev.unpick.postgres;
 
 import java.io.IOException;
 import java.net.InetAddress;

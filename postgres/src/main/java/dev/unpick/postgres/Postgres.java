@@ -1,4 +1,4 @@
-package dev.unpick.cli.mirror;
+package dev.unpick.postgres;
 
 import dev.unpick.terminal.CommandFailure;
 import java.sql.Connection;
@@ -14,14 +14,14 @@ import java.util.Properties;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** The database that a mirror writes to. No message shows the URL, which may hold a password. */
-final class Postgres implements AutoCloseable {
+/** A user's database. No message shows the URL, which may hold a password. */
+public final class Postgres implements AutoCloseable {
   private static final Duration LONGEST_STATEMENT = Duration.ofMinutes(10);
   private static final String SESSIONS =
       "select pid || ' ' || extract(epoch from pg_postmaster_start_time()) from pg_stat_activity";
 
-  static final String NO_KEY = "42P10";
-  static final String NO_TABLE = "42P01";
+  public static final String NO_KEY = "42P10";
+  public static final String NO_TABLE = "42P01";
 
   /** A value, a constraint, an index's limit or a trigger's exception. */
   private static final List<String> ROW_STATES = List.of("22", "23", "54", "P0");
@@ -46,21 +46,21 @@ final class Postgres implements AutoCloseable {
   private final Thread watch = Thread.ofVirtual().unstarted(this::watch);
   private volatile boolean closed;
 
-  Postgres(String url, @Nullable String password) {
-    this(url, password, Duration.ofSeconds(10));
+  public Postgres(String command, String url, @Nullable String password) {
+    this(command, url, password, Duration.ofSeconds(10));
   }
 
   /** A server that does not answer a login within the patience is passed over. */
-  Postgres(String url, @Nullable String password, Duration patience) {
+  public Postgres(String command, String url, @Nullable String password, Duration patience) {
     this.patience = patience;
     try {
       driver = DriverManager.getDriver(url);
     } catch (SQLException e) {
       throw new CommandFailure(
-          "--to must be like jdbc:postgresql://host:5432/database?user=name", e);
+          "The database's URL must be like jdbc:postgresql://host:5432/database?user=name", e);
     }
     this.url = url;
-    properties.setProperty("ApplicationName", "unpick mirror");
+    properties.setProperty("ApplicationName", "unpick " + command);
     properties.setProperty("socketFactory", ClosableSockets.class.getName());
     properties.setProperty("tcpKeepAlive", "true");
     properties.setProperty("targetServerType", "primary");
@@ -70,7 +70,7 @@ final class Postgres implements AutoCloseable {
     }
   }
 
-  Connection connect() throws SQLException {
+  public Connection connect() throws SQLException {
     Connection connection = driver.connect(url, properties);
     try {
       String session =
@@ -118,7 +118,7 @@ final class Postgres implements AutoCloseable {
         }
       }
     } catch (InterruptedException _) {
-      // The mirror has ended.
+      // It has been closed.
     }
   }
 
@@ -130,11 +130,11 @@ final class Postgres implements AutoCloseable {
     }
   }
 
-  static boolean mayPass(SQLException failure) {
+  public static boolean mayPass(SQLException failure) {
     return isAmong(PASSING_STATES, failure);
   }
 
-  static boolean isAboutARow(SQLException failure) {
+  public static boolean isAboutARow(SQLException failure) {
     return isAmong(ROW_STATES, failure);
   }
 

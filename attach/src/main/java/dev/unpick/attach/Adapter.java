@@ -1,0 +1,96 @@
+package dev.unpick.attach;
+
+import dev.unpick.attach.feed.Feeder;
+import dev.unpick.attach.journal.Packer;
+import dev.unpick.attach.setup.Installation;
+import dev.unpick.attach.setup.Sessions;
+import dev.unpick.attach.undo.Undoer;
+import dev.unpick.model.attach.Sync;
+import dev.unpick.model.attach.Synced;
+import dev.unpick.postgres.Postgres;
+import dev.unpick.postgres.Sql;
+import dev.unpick.terminal.Terminal;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.Executors;
+import java.util.function.Function;
+
+/** Serves one attached database until something fails. All of its state is there or in Unpick. */
+public final class Adapter {
+  private static final Duration PAUSE = Duration.ofMillis(50);
+  private static final Duration LULL = Duration.ofSeconds(1);
+
+  /** The first half of its advisory locks: "unpk". */
+  private static final int LOCKS = 0x756e706b;
+
+  private interface Work {
+    /** Returns whether there is more at once. */
+    boolean step() throws SQLException;
+  }
+
+  private Adapter() {}
+
+  /** Returns only by throwing. A second adapter waits in here until the first has gone. */
+  public static void serve(
+      String service, Postgres database, Function<Sync, Synced> partition, Terminal terminal)
+      throws SQLException, InterruptedException {
+    try (var threads = Executors.newCachedThreadPool();
+        Connection packing = database.connect();
+        Connection feeding = database.connect();
+        Connection undoing = database.connect()) {
+      Sql feed = Sessions.prepare(feeding);
+      var packer = new Packer(exclusive(packing, 1, service, terminal));
+      long journal = Installation.require(feed, service).journal();
+      var feeder = new Feeder(feed, packer, journal, partition, terminal::warn);
+      var undoer =
+          new Undoer(exclusive(undoing, 2, service, terminal), packer, journal, partition, LULL);
+      terminal.say(service + ": attached, and following");
+      var ends = new ExecutorCompletionService<Boolean>(threads);
+      try {
+        var _ = ends.submit(() -> repeat(feeder::work));
+        var _ = ends.submit(() -> repeat(undoer::work));
+        ends.take().get();
+      } catch (ExecutionException e) {
+        switch (e.getCause()) {
+          case SQLException cause -> throw cause;
+          case RuntimeException cause -> throw cause;
+          case null, default -> throw new IllegalStateException(e);
+        }
+      } finally {
+        threads.shutdownNow();
+        for (Connection connection : List.of(packing, feeding, undoing)) {
+          connection.abort(Runnable::run);
+        }
+      }
+    }
+  }
+
+  private static Sql exclusive(Connection connection, int lock, String service, Terminal terminal)
+      throws SQLException, InterruptedException {
+    Sql sql = Sessions.prepare(connection);
+    Installation.require(sql, service);
+    for (int tries = 0;
+        sql.number("select pg_try_advisory_lock(?, ?)::int", LOCKS, lock) == 0;
+        tries++) {
+      if (tries == 10) {
+        terminal.say(service + ": another adapter is running, so this one stands by");
+      }
+      Thread.sleep(PAUSE.multipliedBy(4));
+    }
+    connection.setAutoCommit(false);
+    return sql;
+  }
+
+  private static boolean repeat(Work work) throws SQLException, InterruptedException {
+    while (!Thread.interrupted()) {
+      if (!work.step()) {
+        Thread.sleep(PAUSE);
+      }
+    }
+    throw new InterruptedException();
+  }
+}

@@ -1,0 +1,112 @@
+package dev.unpick.attach.feed;
+
+import dev.unpick.postgres.Sql;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Has the trigger refuse revoked principals, and outwaits the transactions that it let through. */
+final class Blocks {
+  /** After this a revoked role's own open transaction is ended. A pool's is only waited for. */
+  private static final Duration GRACE = Duration.ofSeconds(2);
+
+  /**
+   * A transaction takes this lock with its first change, and then learns of a replaced function,
+   * however old its snapshot is. A prepared one has no process.
+   */
+  private static final String WRITERS =
+      """
+      select virtualtransaction, pid, usename from pg_locks left join pg_stat_activity using (pid)
+      where relation = 'unpick.inbox'::regclass and mode = 'RowExclusiveLock'
+        and database = (select oid from pg_database where datname = current_database())
+        and (pid is null or usename = any (?::text[]))
+      """;
+
+  private record Writer(int pid, @Nullable String role) {}
+
+  private final Sql sql;
+  private final Consumer<String> warnings;
+  private @Nullable List<String> enforced;
+  private List<String> roles = List.of();
+  private Set<String> awaited = new HashSet<>();
+  private long sinceNanos;
+  private boolean warned;
+
+  Blocks(Sql sql, Consumer<String> warnings) {
+    this.sql = sql;
+    this.warnings = warnings;
+  }
+
+  /** Returns whether none of these principals can commit a change any more. Ask until it does. */
+  boolean enforce(List<String> principals) throws SQLException {
+    List<String> names =
+        principals.stream().map(Principals::nameOf).filter(name -> !name.contains("\0")).toList();
+    if (!names.equals(enforced)) {
+      List<String> pools = sql.texts("select unnest(pools) from unpick.installation");
+      define(names);
+      roles = Stream.concat(names.stream(), pools.stream()).toList();
+      awaited = names.isEmpty() ? new HashSet<>() : new HashSet<>(writers().keySet());
+      enforced = names;
+      sinceNanos = System.nanoTime();
+      warned = false;
+    }
+    if (awaited.isEmpty()) {
+      return true;
+    }
+    Map<String, Writer> writers = writers();
+    writers.keySet().retainAll(awaited);
+    awaited.retainAll(writers.keySet());
+    if (!warned && System.nanoTime() - sinceNanos > GRACE.toNanos()) {
+      warned = true;
+      for (Writer writer : writers.values()) {
+        if (writer.role != null && names.contains(writer.role)) {
+          sql.texts("select pg_terminate_backend(?)", writer.pid);
+        } else {
+          warnings.accept(
+              "The revocation waits for "
+                  + (writer.role == null
+                      ? "a prepared transaction"
+                      : "the open transaction of process " + writer.pid));
+        }
+      }
+    }
+    return awaited.isEmpty();
+  }
+
+  /** Only a superuser can be a replica, as an undo is, so that exempts no agent. */
+  private void define(List<String> names) throws SQLException {
+    String check =
+        """
+        case when current_setting('session_replication_role') = 'replica' and session_user = %2$L then session_user::text
+          when session_user::text = any (%1$L::text[]) then unpick.refuse(session_user)
+          when current_setting('unpick.principal', true) || '~' ^@ any (%3$L::text[])
+            then unpick.refuse(current_setting('unpick.principal', true))
+          else session_user::text end
+        """;
+    sql.script(
+        sql.texts(
+                "select format(?, ?::text[], session_user, ?::text[])",
+                "create or replace function unpick.admitted() returns text language sql stable"
+                    + " return "
+                    + (names.isEmpty() ? "session_user::text" : check),
+                names,
+                names.stream().map(name -> name + "~").toList())
+            .getFirst());
+  }
+
+  private Map<String, Writer> writers() throws SQLException {
+    var writers = new HashMap<String, Writer>();
+    sql.forEach(
+        WRITERS,
+        row -> writers.put(row.getString(1), new Writer(row.getInt(2), row.getString(3))),
+        roles);
+    return writers;
+  }
+}

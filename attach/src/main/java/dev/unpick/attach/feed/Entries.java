@@ -1,0 +1,148 @@
+package dev.unpick.attach.feed;
+
+import dev.unpick.attach.journal.Commit;
+import dev.unpick.attach.journal.Edit;
+import dev.unpick.attach.journal.Image;
+import dev.unpick.attach.journal.Layout;
+import dev.unpick.attach.journal.Layouts;
+import dev.unpick.attach.journal.Values;
+import dev.unpick.model.Limits;
+import dev.unpick.model.attach.CellChange;
+import dev.unpick.model.attach.RowChange;
+import dev.unpick.model.attach.RowName;
+import dev.unpick.model.attach.Shape;
+import dev.unpick.model.attach.Sync;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Puts commits and layouts into the engine's terms. */
+final class Entries {
+  /** In a table with no primary key, the one cell of a row counts its copies. */
+  private static final Shape.Column COPIES = new Shape.Column(0, "copies", 0);
+
+  private Entries() {}
+
+  static Sync.Entry of(Commit commit, Layouts layouts) {
+    var parents = new LinkedHashSet<RowName>();
+    var referenced = new TreeSet<Long>();
+    var rows = new ArrayList<RowChange>();
+    for (Edit edit : commit.edits()) {
+      Layout table = edit.layout();
+      boolean reads = !commit.isUndo() && !onlyAdds(edit);
+      if (table.hasKey() || !commit.isUndo()) {
+        rows.add(table.hasKey() ? change(edit, reads) : copy(edit));
+      }
+      if (table.hasKey() && table.body().referenced()) {
+        referenced.add(table.generation());
+      }
+      Image after = edit.after();
+      for (Layout.Parent key : table.body().parents()) {
+        Layout parent = layouts.named(key.name());
+        if (reads
+            && after != null
+            && parent != null
+            && key.slots().stream().allMatch(slot -> after.get(slot) != null)) {
+          parents.add(new RowName(parent.generation(), Values.key(after, key.slots())));
+        }
+      }
+    }
+    List<String> principals = commit.isUndo() ? List.of("") : Principals.behind(commit);
+    return new Sync.Entry(
+        commit.number(),
+        commit.xid(),
+        commit.part(),
+        commit.last(),
+        commit.micros(),
+        principals.getFirst(),
+        principals.subList(1, principals.size()),
+        receipts(commit),
+        rows,
+        List.copyOf(parents),
+        List.copyOf(referenced));
+  }
+
+  /** Too many become one that is not valid, so that a person is asked. */
+  private static List<String> receipts(Commit commit) {
+    List<String> all = commit.receipts();
+    return all.size() > Limits.RECEIPTS
+            || all.stream().mapToLong(String::length).sum() > Limits.INPUT_CHARS
+        ? List.of("too-many")
+        : all;
+  }
+
+  private static boolean onlyAdds(Edit edit) {
+    return edit.intent().blind()
+        && edit.layout().columns().stream()
+            .noneMatch(column -> !column.generated() && edit.how(column) == CellChange.How.SET);
+  }
+
+  private static RowChange change(Edit edit, boolean reads) {
+    Image before = edit.before();
+    Image after = edit.after();
+    var cells = new ArrayList<CellChange>();
+    for (Layout.Column column : edit.layout().columns()) {
+      CellChange.How how =
+          edit.isUpdate()
+              ? edit.how(column)
+              : after == null ? CellChange.How.SAW : CellChange.How.SET;
+      if (column.generated() || (how == CellChange.How.SAW && !reads)) {
+        continue;
+      }
+      String from = before == null ? null : Values.brief(before.get(column.slot()));
+      if (reads && how != CellChange.How.SET) {
+        cells.add(cell(column, CellChange.How.SAW, from, null));
+      }
+      if (after != null && how != CellChange.How.SAW) {
+        cells.add(cell(column, how, from, Values.brief(after.get(column.slot()))));
+      }
+    }
+    return row(
+        edit,
+        edit.isUpdate()
+            ? RowChange.Op.UPDATE
+            : after == null ? RowChange.Op.DELETE : RowChange.Op.INSERT,
+        cells);
+  }
+
+  private static CellChange cell(
+      Layout.Column column, CellChange.How how, @Nullable String from, @Nullable String to) {
+    return new CellChange(column.name(), column.slot(), column.scale(), how, from, to);
+  }
+
+  private static RowChange copy(Edit edit) {
+    boolean inserts = edit.before() == null;
+    var count =
+        new CellChange(
+            COPIES.name(),
+            COPIES.slot(),
+            COPIES.scale(),
+            CellChange.How.ADD,
+            inserts ? "0" : "1",
+            inserts ? "1" : "0");
+    return row(edit, inserts ? RowChange.Op.INSERT_COPY : RowChange.Op.DELETE_COPY, List.of(count));
+  }
+
+  private static RowChange row(Edit edit, RowChange.Op op, List<CellChange> cells) {
+    return new RowChange(
+        edit.layout().name(), edit.layout().generation(), edit.row().key(), op, cells);
+  }
+
+  /** With the latest names of its generation. */
+  static Shape shapeOf(Layout layout, Layouts layouts) {
+    List<Layout> all = layouts.ofGeneration(layout.generation());
+    var columns = new TreeMap<Integer, Shape.Column>();
+    for (Layout each : all) {
+      each.columns()
+          .forEach(
+              it -> columns.put(it.slot(), new Shape.Column(it.slot(), it.name(), it.scale())));
+    }
+    return new Shape(
+        layout.generation(),
+        all.getLast().name(),
+        layout.hasKey() ? List.copyOf(columns.values()) : List.of(COPIES));
+  }
+}

@@ -1,0 +1,142 @@
+package dev.unpick.attach.feed;
+
+import dev.unpick.attach.journal.Commit;
+import dev.unpick.attach.journal.Edit;
+import dev.unpick.attach.journal.Journal;
+import dev.unpick.attach.journal.Layout;
+import dev.unpick.attach.journal.Packer;
+import dev.unpick.model.attach.CellChange;
+import dev.unpick.model.attach.Shape;
+import dev.unpick.model.attach.Sync;
+import dev.unpick.model.attach.Synced;
+import dev.unpick.postgres.Sql;
+import dev.unpick.terminal.CommandFailure;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Reports each commit once and in order. Where it goes on is Unpick's to say. */
+public final class Feeder {
+  /** A partition records one report in one step, so this bounds how long others wait. */
+  private static final int CELLS_PER_REPORT = 6000;
+
+  /** Autovacuum comes once a minute, and the inbox would be large by then. */
+  private static final int EDITS_PER_VACUUM = 100_000;
+
+  private static final Duration EXPIRY_PAUSE = Duration.ofMinutes(1);
+
+  private final Sql sql;
+  private final Packer packer;
+  private final Journal journal;
+  private final long id;
+  private final Function<Sync, Synced> partition;
+  private final Blocks blocks;
+  private final ArrayDeque<Commit> unsent = new ArrayDeque<>();
+  private final Set<Long> namedLayouts = new HashSet<>();
+  private Synced state;
+  private long enforced;
+
+  /** The version that the database enforces, and the last commit from before it did. */
+  private long blockedVersion;
+
+  private long blockedAfter;
+  private long vacuumedAt;
+  private long expiredNanos = System.nanoTime() - EXPIRY_PAUSE.toNanos();
+
+  /** The connection is its own, and commits each statement. */
+  public Feeder(
+      Sql sql, Packer packer, long id, Function<Sync, Synced> partition, Consumer<String> warnings)
+      throws SQLException {
+    this.sql = sql;
+    this.packer = packer;
+    this.id = id;
+    this.partition = partition;
+    journal = new Journal(sql, packer.layouts());
+    blocks = new Blocks(sql, warnings);
+    state = partition.apply(Sync.feeding(id, 0, List.of(), List.of(), false));
+    List<Commit> known = journal.from(state.number());
+    if (state.number() >= journal.first()
+        && (known.isEmpty() || known.getFirst().micros() != state.micros())) {
+      throw new CommandFailure(
+          "The database has lost transactions that Unpick has recorded, as after a restore or a"
+              + " failover to a standby that lagged. Run `unpick attach remove`, and install"
+              + " again");
+    }
+  }
+
+  /** Does what there is to do. Returns whether there is more at once. */
+  public boolean work() throws SQLException {
+    List<String> blocked = state.blocked();
+    boolean blocks =
+        blocked != null && blockedVersion != state.revocations() && this.blocks.enforce(blocked);
+    long last = packer.pack();
+    if (blocks) {
+      blockedVersion = state.revocations();
+      blockedAfter = last;
+    }
+    long before = state.number();
+    enforced = before >= blockedAfter ? blockedVersion : enforced;
+    report(last);
+    tidy();
+    return state.number() > before && (state.number() < last || enforced != blockedVersion);
+  }
+
+  private void report(long last) throws SQLException {
+    if (unsent.isEmpty() && state.number() < last) {
+      unsent.addAll(journal.from(state.number() + 1));
+      if (unsent.element().number() != state.number() + 1) {
+        throw new CommandFailure(
+            "Unpick lacks transactions that have expired from the journal. Run `unpick attach"
+                + " remove`, and install again");
+      }
+    }
+    var entries = new ArrayList<Sync.Entry>();
+    var shapes = new TreeMap<Long, Shape>();
+    int cells = 0;
+    for (var next = unsent.iterator(); next.hasNext() && cells < CELLS_PER_REPORT; ) {
+      Commit commit = next.next();
+      for (Edit edit : commit.edits()) {
+        Layout layout = edit.layout();
+        if (!namedLayouts.contains(layout.id())) {
+          shapes.computeIfAbsent(layout.id(), _ -> Entries.shapeOf(layout, packer.layouts()));
+        }
+      }
+      Sync.Entry entry = Entries.of(commit, packer.layouts());
+      entries.add(entry);
+      cells += 1 + entry.rows().stream().mapToInt(row -> row.cells().size() + 1).sum();
+      cells += entry.receipts().stream().mapToInt(String::length).sum() / CellChange.MOST_CHARS;
+    }
+    boolean current = state.number() + entries.size() >= last;
+    long before = state.number();
+    state =
+        partition.apply(Sync.feeding(id, enforced, List.copyOf(shapes.values()), entries, current));
+    if (state.number() > before) {
+      namedLayouts.addAll(shapes.keySet());
+    } else if (state.number() < before) {
+      // Unpick has been restored.
+      unsent.clear();
+      namedLayouts.clear();
+      blockedVersion = 0;
+      enforced = 0;
+    }
+    unsent.removeIf(commit -> commit.number() <= state.number());
+  }
+
+  private void tidy() throws SQLException {
+    if (packer.edits() - vacuumedAt >= EDITS_PER_VACUUM) {
+      vacuumedAt = packer.edits();
+      sql.run("vacuum (truncate false, skip_locked) unpick.inbox");
+    }
+    if (System.nanoTime() - expiredNanos >= EXPIRY_PAUSE.toNanos()) {
+      expiredNanos = System.nanoTime();
+      journal.expireBefore(state.oldest());
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package dev.unpick.attach.journal;
+
+import dev.unpick.model.codec.Decoder;
+import dev.unpick.model.codec.Encoder;
+import java.util.List;
+
+/**
+ * A transaction in the journal, or one part of a large one. For each row, numbers follow the order
+ * of its changes.
+ *
+ * @param micros when the transaction made its last change
+ * @param labels what it set {@code unpick.principal} to, if its role was a pool
+ * @param reaches if it is the adapter's own undo, the earliest number that it was about. Otherwise
+ *     0
+ * @param unreadable a table of which it changed a row that did not fit the known columns, or empty
+ */
+public record Commit(
+    long number,
+    long xid,
+    int part,
+    boolean last,
+    long micros,
+    String role,
+    List<String> labels,
+    List<String> receipts,
+    long reaches,
+    String unreadable,
+    List<Edit> edits) {
+
+  public boolean isUndo() {
+    return reaches != 0;
+  }
+
+  void write(Encoder out) {
+    out.number(number).number(xid).count(part).flag(last).number(micros).text(role);
+    out.list(labels, Encoder::text).list(receipts, Encoder::text).number(reaches).text(unreadable);
+    out.list(edits, (to, edit) -> edit.write(to));
+  }
+
+  static Commit read(Decoder in, Layouts layouts) {
+    return new Commit(
+        in.number(),
+        in.number(),
+        in.count(),
+        in.flag(),
+        in.number(),
+        in.text(),
+        in.list(Decoder::text),
+        in.list(Decoder::text),
+        in.number(),
+        in.text(),
+        in.list(from -> Edit.read(from, layouts)));
+  }
+}

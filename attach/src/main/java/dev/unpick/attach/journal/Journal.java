@@ -1,0 +1,130 @@
+package dev.unpick.attach.journal;
+
+import dev.unpick.model.Hashes;
+import dev.unpick.model.attach.Attached;
+import dev.unpick.model.attach.RowName;
+import dev.unpick.model.codec.Decoder;
+import dev.unpick.postgres.Sql;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.zip.InflaterInputStream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the packed transactions, on one connection. */
+public record Journal(Sql sql, Layouts layouts) {
+  private static final int CHUNKS_PER_QUERY = 32;
+
+  static int hashOf(RowName row) {
+    return (int) Hashes.of(row.table(), row.key());
+  }
+
+  public long last() throws SQLException {
+    return sql.number("select coalesce(max(last), 0) from unpick.journal");
+  }
+
+  /** The earliest number that has not expired. */
+  public long first() throws SQLException {
+    return sql.number(
+        "select coalesce((select first from unpick.journal order by last limit 1), 1)");
+  }
+
+  /** Some commits from a number on. None if there are no more. */
+  public List<Commit> from(long number) throws SQLException {
+    var commits = new ArrayList<Commit>();
+    sql.forEach(
+        """
+        select body from (
+          select body, sum(octet_length(body)) over (order by last) - octet_length(body) as before
+          from (select * from unpick.journal where last >= ? order by last limit ?) page) sized
+        where before < 65536
+        """,
+        row -> unpack(row.getBytes(1), number, Long.MAX_VALUE, commits::add),
+        number,
+        CHUNKS_PER_QUERY);
+    return commits;
+  }
+
+  /**
+   * Shows the commits in a range, but for chunks that change none of some rows, if any are given.
+   */
+  public void scan(long from, long through, @Nullable Set<RowName> rows, InboxReader.Sink sink)
+      throws SQLException {
+    Set<Integer> hashes =
+        rows == null ? null : rows.stream().map(Journal::hashOf).collect(Collectors.toSet());
+    var chunks = new ArrayList<Long>();
+    sql.forEach(
+        "select last, rows from unpick.journal where last >= ? and first <= ? order by last",
+        row -> {
+          boolean wanted = hashes == null;
+          var own = ByteBuffer.wrap(row.getBytes(2));
+          while (hashes != null && !wanted && own.hasRemaining()) {
+            wanted = hashes.contains(own.getInt());
+          }
+          if (wanted) {
+            chunks.add(row.getLong(1));
+          }
+        },
+        from,
+        through);
+    for (int at = 0; at < chunks.size(); at += CHUNKS_PER_QUERY) {
+      sql.forEach(
+          "select body from unpick.journal where last = any (?::bigint[]) order by last",
+          row -> unpack(row.getBytes(1), from, through, sink),
+          chunks.subList(at, Math.min(at + CHUNKS_PER_QUERY, chunks.size())));
+    }
+  }
+
+  private void unpack(byte[] body, long from, long through, InboxReader.Sink sink)
+      throws SQLException {
+    try (var plain = new InflaterInputStream(new ByteArrayInputStream(body))) {
+      for (var in = new Decoder(plain.readAllBytes()); in.hasMore(); ) {
+        Commit commit = Commit.read(in, layouts);
+        if (commit.number() >= from && commit.number() <= through) {
+          sink.accept(commit);
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("A row of unpick.journal is damaged", e);
+    }
+  }
+
+  /**
+   * The latest number, up to one, at which the rows held just what stands of all before it. Between
+   * a transaction and its undo they did not.
+   */
+  public long soundFrom(long number) throws SQLException {
+    long start = number;
+    for (long earlier; (earlier = reachedFrom(start)) < start; ) {
+      start = earlier;
+    }
+    return start;
+  }
+
+  private long reachedFrom(long number) throws SQLException {
+    return sql.number(
+        "select coalesce(min(reaches), ?) from unpick.journal where reaches is not null and last >="
+            + " ?",
+        number,
+        number);
+  }
+
+  /** Deletes some of what no undo of a number, or of a later one, needs. */
+  public void expireBefore(long number) throws SQLException {
+    long kept = soundFrom(number);
+    sql.run(
+        "delete from unpick.journal where last in"
+            + " (select last from unpick.journal where last < ? order by last limit 20000)",
+        kept);
+    sql.run("delete from unpick.rulings where number < ?", first());
+    sql.run(
+        "delete from unpick.steps where at < now() - ? * interval '1 day'",
+        Attached.KEY_LIFETIME.toDays() + 1);
+  }
+}

@@ -1,0 +1,64 @@
+package dev.unpick.attach.journal;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.unpick.model.Json;
+import dev.unpick.postgres.Sql;
+import java.sql.SQLException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Every layout, and each table's own as far as the inbox has been read. Any thread may ask. */
+public final class Layouts {
+  private final Map<Long, Layout> byId = new ConcurrentHashMap<>();
+  private final Map<Long, Layout> byRel = new ConcurrentHashMap<>();
+  private final Map<String, Layout> byName = new ConcurrentHashMap<>();
+
+  public Layouts(Sql sql) throws SQLException {
+    load(sql, "packed = ?", true);
+  }
+
+  /** The inbox has come to a layout's mark. */
+  void reach(Sql sql, long id) throws SQLException {
+    load(sql, "id = ?", id);
+  }
+
+  private void load(Sql sql, String condition, Object value) throws SQLException {
+    sql.forEach(
+        "select id, rel::oid, generation, body from unpick.layouts where "
+            + condition
+            + " order by id",
+        row -> {
+          Layout.Body body = Json.read(row.getString(4), Layout.Body.class);
+          var layout = new Layout(row.getLong(1), row.getLong(2), row.getLong(3), body);
+          byId.put(layout.id(), layout);
+          byRel.put(layout.rel(), layout);
+          byName.put(layout.name(), layout);
+        },
+        value);
+  }
+
+  Layout byId(long id) {
+    return requireNonNull(byId.get(id));
+  }
+
+  public @Nullable Layout current(long rel) {
+    return byRel.get(rel);
+  }
+
+  /** The latest that had a name. */
+  public @Nullable Layout named(String table) {
+    return byName.get(table);
+  }
+
+  /** Those of one generation, oldest first. */
+  public List<Layout> ofGeneration(long generation) {
+    return byId.values().stream()
+        .filter(layout -> layout.generation() == generation)
+        .sorted(Comparator.comparingLong(Layout::id))
+        .toList();
+  }
+}

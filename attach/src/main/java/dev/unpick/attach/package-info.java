@@ -1,0 +1,5 @@
+/** Attaches an existing PostgreSQL database: see docs/attach.md. */
+@NullMarked
+package dev.unpick.attach;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,136 @@
+package dev.unpick.attach.setup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.unpick.postgres.Sql;
+import dev.unpick.terminal.CommandFailure;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What {@code install} has put into a database.
+ *
+ * @param journal tells it from every other installation
+ * @param pools the roles that may name another principal
+ */
+public record Installation(
+    String service, long journal, List<String> pools, List<String> excluded) {
+  /** Of the schema {@code unpick} and all that is in it, the journal's bytes included. */
+  private static final int FORMAT = 1;
+
+  private static final int TRIES = 40;
+  private static final Duration PAUSE = Duration.ofMillis(250);
+
+  /** Null if the database has none. */
+  public static @Nullable Installation find(Sql sql) throws SQLException {
+    if (sql.number(
+            "select count(*) from pg_tables where (schemaname, tablename) = ('unpick',"
+                + " 'installation')")
+        == 0) {
+      return null;
+    }
+    long format = sql.number("select format from unpick.installation");
+    if (format != FORMAT) {
+      throw new CommandFailure(
+          "This database's journal has format %d, and this release knows %d. Use the release that installed it, or a later one"
+              .formatted(format, FORMAT));
+    }
+    var found = new ArrayList<Installation>();
+    sql.forEach(
+        "select service, journal, pools, excluded from unpick.installation",
+        row ->
+            found.add(
+                new Installation(
+                    row.getString(1), row.getLong(2), Sql.texts(row, 3), Sql.texts(row, 4))));
+    return found.getFirst();
+  }
+
+  public static Installation require(Sql sql, String service) throws SQLException {
+    Installation found = find(sql);
+    if (found == null) {
+      throw new CommandFailure(
+          "This database has no journal. Run `unpick attach install " + service + "` first");
+    }
+    if (!found.service.equals(service)) {
+      throw new CommandFailure(
+          "This database is attached as " + found.service + ", not as " + service);
+    }
+    return found;
+  }
+
+  /** The SQL that installs the journal or, if it is there, gives it these pools and exclusions. */
+  public static String script(Sql sql, String service, List<String> pools, List<String> excluded)
+      throws SQLException {
+    String schema = "";
+    if (find(sql) == null) {
+      schema =
+          resource("install.sql").replace("${TABLES}", resource("tables.sql").strip())
+              + format(
+                  sql,
+                  "\n"
+                      + "insert into unpick.installation values (%s, %L, extract(epoch from"
+                      + " clock_timestamp()) * 1e6, '{}', '{}');",
+                  FORMAT,
+                  service);
+    } else {
+      require(sql, service);
+    }
+    return "set local search_path = pg_catalog, pg_temp;\n\n"
+        + schema
+        + format(
+            sql, "\nupdate unpick.installation set pools = %L, excluded = %L;\n\n", pools, excluded)
+        + resource("configure.sql");
+  }
+
+  private static String format(Sql sql, String template, Object one, Object other)
+      throws SQLException {
+    return sql.texts("select format(?, ?, ?)", template, one, other).getFirst();
+  }
+
+  public static void install(Sql sql, String service, List<String> pools, List<String> excluded)
+      throws SQLException, InterruptedException {
+    yielding(sql, script(sql, service, pools, excluded));
+  }
+
+  /** The triggers depend on the schema's functions, and go with it. */
+  public static void remove(Sql sql) throws SQLException, InterruptedException {
+    yielding(sql, "drop schema unpick cascade");
+  }
+
+  /** Writers queue behind a wait for a table's lock, so each wait is short. */
+  private static void yielding(Sql sql, String script) throws SQLException, InterruptedException {
+    sql.connection().setAutoCommit(false);
+    for (int tries = 1; ; tries++) {
+      try {
+        sql.script("set local lock_timeout = '200ms'; " + script);
+        sql.connection().setAutoCommit(true);
+        return;
+      } catch (SQLException e) {
+        sql.connection().rollback();
+        if (!"55P03".equals(e.getSQLState())) {
+          throw e;
+        }
+        if (tries == TRIES) {
+          throw new CommandFailure(
+              "A long transaction holds a table. Run this again when it has ended", e);
+        }
+        Thread.sleep(PAUSE);
+      }
+    }
+  }
+
+  static String resource(String name) {
+    try (InputStream text = requireNonNull(Installation.class.getResourceAsStream(name))) {
+      return new String(text.readAllBytes(), UTF_8);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,158 @@
+package dev.unpick.attach.setup;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.unpick.attach.journal.Commit;
+import dev.unpick.attach.journal.Edit;
+import dev.unpick.attach.journal.Image;
+import dev.unpick.attach.journal.InboxReader;
+import dev.unpick.attach.journal.Journal;
+import dev.unpick.attach.journal.Layout;
+import dev.unpick.attach.journal.Layouts;
+import dev.unpick.model.Hashes;
+import dev.unpick.model.attach.RowName;
+import dev.unpick.postgres.Sql;
+import dev.unpick.terminal.TerminalCommand;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares the rows with the journal, in one snapshot. Each change must start from what the last
+ * one left, and the row must be what the last one left. A row that the journal lacks is not seen.
+ */
+public final class Verifier {
+  private static final int MOST_LISTED = 100;
+
+  /** A larger journal is read several times, each for a share of its rows. */
+  private static final long BYTES_PER_PASS = 16 << 20;
+
+  /** The faults are the first of them. */
+  public record Result(long transactions, long rows, long faultCount, List<String> faults)
+      implements TerminalCommand.Judged {
+    @Override
+    public int exitCode() {
+      return faultCount == 0 ? 0 : 1;
+    }
+  }
+
+  private final Sql sql;
+  private final Map<RowName, Edit> latest = new HashMap<>();
+
+  /** In tables with no primary key, the fewest copies of each row that there can be. */
+  private final Map<RowName, Integer> copies = new HashMap<>();
+
+  private final List<String> faults = new ArrayList<>();
+  private long faultCount;
+  private long transactions;
+  private long rows;
+  private long passes;
+  private long pass;
+
+  private Verifier(Sql sql) {
+    this.sql = sql;
+  }
+
+  public static Result verify(Sql sql) throws SQLException {
+    sql.connection().setAutoCommit(false);
+    sql.run("set transaction isolation level repeatable read, read only");
+    Sessions.pinText(sql);
+    var verifier = new Verifier(sql);
+    verifier.run();
+    sql.connection().rollback();
+    sql.connection().setAutoCommit(true);
+    return new Result(verifier.transactions, verifier.rows, verifier.faultCount, verifier.faults);
+  }
+
+  private void run() throws SQLException {
+    sql.texts(
+            """
+            select oid::regclass || ' lacks its trigger, so its changes are not recorded. Install again' from pg_class c
+            where relkind = 'r' and unpick.is_watched(oid)
+              and (select count(*) from pg_trigger where tgrelid = c.oid and tgname ~ '^!unpick' and tgenabled = 'A') < 2
+            union all select 'The event triggers are off, so changes to tables are not followed. Install again'
+            where (select count(*) from pg_event_trigger where evtname ~ '^unpick_' and evtenabled = 'A') < 2
+            """)
+        .forEach(this::fault);
+    passes = 1 + sql.number("select pg_table_size('unpick.journal')") / BYTES_PER_PASS;
+    for (pass = 0; pass < passes; pass++) {
+      var journal = new Journal(sql, new Layouts(sql));
+      journal.scan(0, Long.MAX_VALUE, null, this::take);
+      InboxReader.peek(sql, journal.layouts(), journal.last(), this::take);
+      rows += latest.size();
+      for (long rel :
+          latest.values().stream().map(edit -> edit.layout().rel()).distinct().toList()) {
+        compare(requireNonNull(journal.layouts().current(rel)));
+      }
+      latest.clear();
+      copies.clear();
+    }
+  }
+
+  private void take(Commit commit) {
+    if (pass == 0) {
+      transactions += commit.last() && !commit.isUndo() ? 1 : 0;
+      if (!commit.unreadable().isEmpty()) {
+        fault(
+            "xid %d changed %s, whose columns were not known"
+                .formatted(commit.xid(), commit.unreadable()));
+      }
+    }
+    for (Edit edit : commit.edits()) {
+      RowName row = edit.row();
+      if (Math.floorMod(Hashes.of(row.table(), row.key()), passes) != pass) {
+        continue;
+      }
+      Edit earlier = latest.put(row, edit);
+      if (!edit.layout().hasKey()) {
+        copies.put(row, Math.max(0, copies.getOrDefault(row, 0) + (edit.after() == null ? -1 : 1)));
+      } else if (earlier != null && !edit.layout().agree(earlier.after(), edit.before())) {
+        fault(
+            "%s %s had an unrecorded change before xid %d"
+                .formatted(edit.layout().name(), row.key(), commit.xid()));
+      }
+    }
+  }
+
+  private void compare(Layout table) throws SQLException {
+    for (String name :
+        sql.texts(
+            "select oid::regclass from pg_class where oid = ?::oid and unpick.is_watched(oid)",
+            table.rel())) {
+      sql.forEach(
+          "select concat(t.*) from only " + name + " t",
+          row -> meet(table, table.parse(row.getString(1))));
+      latest.forEach(
+          (row, edit) -> {
+            boolean expected =
+                table.hasKey() ? edit.after() != null : copies.getOrDefault(row, 0) > 0;
+            if (row.table() == table.generation() && expected) {
+              fault(
+                  "%s %s is in the journal, and not in the table"
+                      .formatted(table.name(), row.key()));
+            }
+          });
+    }
+  }
+
+  private void meet(Layout table, @Nullable Image actual) {
+    if (actual == null) {
+      return;
+    }
+    RowName row = table.nameOf(actual);
+    copies.computeIfPresent(row, (_, count) -> count - 1);
+    Edit edit = table.hasKey() ? latest.remove(row) : null;
+    if (edit != null && !table.agree(edit.after(), actual)) {
+      fault("%s %s is not as the journal left it".formatted(table.name(), row.key()));
+    }
+  }
+
+  private void fault(String fault) {
+    if (faultCount++ < MOST_LISTED) {
+      faults.add(fault);
+    }
+  }
+}

@@ -1,0 +1,127 @@
+package dev.unpick.attach.undo;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.unpick.attach.journal.Image;
+import dev.unpick.attach.journal.Layout;
+import dev.unpick.postgres.Sql;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+
+/**
+ * Checks what PostgreSQL checks by triggers. An undo writes as a replica, so that nothing cascades
+ * and no trigger of the application's fires again, and that turns these checks off too.
+ */
+final class Constraints {
+  private static final String OF_TABLE =
+      """
+      with family as (select ?::oid as oid union select relid from pg_partition_ancestors(?::oid)),
+      tables as not materialized (
+        select oid, case relkind when 'p' then '' else 'only ' end || oid::regclass as name from pg_class)
+      select conname, contype, conrelid in (table family), confrelid in (table family),
+        (select name from tables where oid = conrelid),
+        array(select attname::text from unnest(conkey) with ordinality k (attnum, n) join pg_attribute using (attnum)
+          where attrelid = conrelid order by n),
+        (select name from tables where oid = confrelid),
+        array(select attname::text from unnest(confkey) with ordinality k (attnum, n) join pg_attribute using (attnum)
+          where attrelid = confrelid order by n)
+      from pg_constraint
+      where conparentid = 0 and (contype = 'f' or condeferrable and contype in ('p', 'u', 'x'))
+        and (conrelid in (table family) or confrelid in (table family))
+      """;
+
+  private record Side(String table, List<String> columns) {
+    /** Its rows that have the values of {@code v}. */
+    String matching(List<Layout.Column> given) {
+      String own = columns.stream().map(name -> "s." + Sql.quote(name)).collect(joining(", "));
+      return "select from %s s where (%s) = (%s)"
+          .formatted(table, own, LiveTable.names("v.", given));
+    }
+  }
+
+  private final Sql sql;
+  private final LiveTable table;
+
+  private Constraints(Sql sql, LiveTable table) {
+    this.sql = sql;
+    this.table = table;
+  }
+
+  /** Throws a {@link Conflict} if what has been written to a table breaks one. */
+  static void check(Sql sql, LiveTable table) throws SQLException {
+    long rel = table.layout.rel();
+    if (!table.written.isEmpty()) {
+      sql.forEach(OF_TABLE, new Constraints(sql, table)::checkOne, rel, rel);
+    }
+  }
+
+  private void checkOne(ResultSet row) throws SQLException {
+    String name = row.getString(1);
+    var own = new Side(row.getString(5), Sql.texts(row, 6));
+    if (row.getString(2).equals("x")) {
+      throw new Conflict("An undo cannot check the deferrable exclusion constraint " + name);
+    }
+    if (!row.getString(2).equals("f")) {
+      refuseAny(
+          own.columns,
+          true,
+          given -> "exists (%s offset 1)".formatted(own.matching(given)),
+          "Two rows would break the constraint " + name);
+      return;
+    }
+    var parent = new Side(row.getString(7), Sql.texts(row, 8));
+    Function<List<Layout.Column>, String> orphaned =
+        given ->
+            "not exists (%s for key share) and exists (%s)"
+                .formatted(parent.matching(given), own.matching(given));
+    String reason = "A row would be left without the one that it refers to by " + name;
+    if (row.getBoolean(3)) {
+      refuseAny(own.columns, true, orphaned, reason);
+    }
+    if (row.getBoolean(4)) {
+      refuseAny(parent.columns, false, orphaned, reason);
+    }
+  }
+
+  /** Looks among the values that some columns have gained, or else among those they have lost. */
+  private void refuseAny(
+      List<String> names,
+      boolean gained,
+      Function<List<Layout.Column>, String> fault,
+      String reason)
+      throws SQLException {
+    List<Layout.Column> columns =
+        names.stream()
+            .map(
+                name ->
+                    table.layout.columns().stream()
+                        .filter(column -> column.name().equals(name))
+                        .findFirst()
+                        .orElseThrow(table::altered))
+            .toList();
+    var rows = new ArrayList<Image>();
+    for (LiveTable.Written written : table.written) {
+      Image row = gained ? written.after() : written.before();
+      Image other = gained ? written.before() : written.after();
+      if (row != null
+          && (other == null
+              || columns.stream()
+                  .anyMatch(it -> !Objects.equals(row.get(it.slot()), other.get(it.slot()))))) {
+        rows.add(row);
+      }
+    }
+    String query =
+        "select concat(v.*) from %s where %s"
+            .formatted(table.values(columns), fault.apply(columns));
+    List<String> faults =
+        rows.isEmpty() ? List.of() : sql.texts(query, LiveTable.arrays(columns, rows));
+    if (!faults.isEmpty()) {
+      throw new Conflict(
+          "%s: (%s) = %.200s".formatted(reason, String.join(", ", names), faults.getFirst()));
+    }
+  }
+}

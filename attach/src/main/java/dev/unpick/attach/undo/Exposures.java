@@ -1,0 +1,107 @@
+package dev.unpick.attach.undo;
+
+import dev.unpick.attach.journal.Commit;
+import dev.unpick.attach.journal.Edit;
+import dev.unpick.attach.journal.Layout;
+import dev.unpick.model.attach.CellChange;
+import dev.unpick.model.attach.Exposure;
+import dev.unpick.model.attach.Synced;
+import dev.unpick.postgres.Sql;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** What undos have found wrong in each table, until Unpick has been told to ask who read it. */
+record Exposures(Sql sql) {
+  private static final int KEYS_SHOWN = 3;
+
+  void add(List<Synced.Step> steps, Logs logs) throws SQLException {
+    var found = new LinkedHashMap<List<Long>, Wrong>();
+    for (Synced.Step step : steps) {
+      Commit commit = logs.commit(step.what().number());
+      for (Edit edit : commit.edits()) {
+        found
+            .computeIfAbsent(
+                List.of(step.repair(), edit.layout().rel()),
+                _ -> new Wrong(step.repair(), logs.current(edit.layout())))
+            .add(edit, commit.micros());
+      }
+    }
+    for (Wrong wrong : found.values()) {
+      save(wrong);
+    }
+  }
+
+  private static final class Wrong {
+    final long repair;
+    final Layout table;
+    final Set<String> columns = new TreeSet<>();
+    final Set<String> keys = new LinkedHashSet<>();
+    long sinceMicros = Long.MAX_VALUE;
+
+    Wrong(long repair, Layout table) {
+      this.repair = repair;
+      this.table = table;
+    }
+
+    void add(Edit edit, long micros) {
+      sinceMicros = Math.min(sinceMicros, micros);
+      if (keys.size() < KEYS_SHOWN) {
+        keys.add(edit.row().key());
+      }
+      if (!edit.isUpdate()) {
+        columns.add("whole rows");
+        return;
+      }
+      edit.layout().columns().stream()
+          .filter(column -> edit.how(column) != CellChange.How.SAW)
+          .forEach(column -> columns.add(column.name()));
+    }
+  }
+
+  private void save(Wrong wrong) throws SQLException {
+    sql.run(
+        """
+        insert into unpick.exposures as e
+        values (?, ?::oid, ?, ?, ?, ?, extract(epoch from clock_timestamp()) * 1e6)
+        on conflict (repair, rel) do update set until = excluded.until, since = least(e.since, excluded.since),
+          columns = array(select distinct unnest(e.columns || excluded.columns) order by 1)
+        """,
+        wrong.repair,
+        wrong.table.rel(),
+        wrong.table.name(),
+        wrong.columns,
+        wrong.keys,
+        wrong.sinceMicros);
+  }
+
+  List<Exposure> list() throws SQLException {
+    var all = new ArrayList<Exposure>();
+    sql.forEach(
+        """
+        select repair, name, columns, keys, since, until,
+          array(select rolname::text from pg_roles
+            where rolcanlogin and has_any_column_privilege(oid, rel, 'select') order by 1)
+        from unpick.exposures order by repair, name
+        """,
+        row ->
+            all.add(
+                new Exposure(
+                    row.getLong(1),
+                    row.getString(2),
+                    Sql.texts(row, 3),
+                    Sql.texts(row, 4),
+                    row.getLong(5),
+                    row.getLong(6),
+                    Sql.texts(row, 7))));
+    return all;
+  }
+
+  void clear() throws SQLException {
+    sql.run("delete from unpick.exposures");
+  }
+}

@@ -1,0 +1,217 @@
+package dev.unpick.attach.undo;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
+
+import dev.unpick.attach.journal.Image;
+import dev.unpick.attach.journal.Layout;
+import dev.unpick.model.attach.RowName;
+import dev.unpick.postgres.Sql;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Locks and writes one table's rows, in the open transaction. Values travel as parameters. */
+final class LiveTable {
+  /** Types whose equality is quick and sure, for finding rows that have no key. */
+  private static final Pattern COMPARABLE =
+      Pattern.compile("smallint|integer|bigint|text|character varying|uuid|date|timestamp[a-z ]*");
+
+  /** A row that has been written. A side is null if it is absent there. */
+  record Written(@Nullable Image before, @Nullable Image after) {}
+
+  final Layout layout;
+  final String name;
+  final List<Written> written = new ArrayList<>();
+  private final Sql sql;
+  private final Map<String, String> types = new HashMap<>();
+
+  LiveTable(Sql sql, Layout layout) throws SQLException {
+    this.sql = sql;
+    this.layout = layout;
+    List<String> names =
+        sql.texts(
+            "select tgrelid::regclass from pg_trigger where tgrelid = ?::oid and tgname ="
+                + " '!unpick'",
+            layout.rel());
+    if (names.isEmpty()) {
+      throw new Conflict(layout.name() + " has been dropped or excluded");
+    }
+    name = names.getFirst();
+    sql.forEach(
+        "select attname, format_type(atttypid, -1) from pg_attribute where attrelid = ?::oid",
+        row -> types.put(row.getString(1), row.getString(2)),
+        layout.rel());
+  }
+
+  /** Locks the rows that have the keys of some images, and returns those that are there. */
+  Map<RowName, Image> lock(Collection<Image> rows) throws SQLException {
+    List<Layout.Column> key = layout.keyColumns();
+    String query =
+        "select concat(t.*) from only %s t where (%s) in (select * from %s) order by %s for no key update"
+            .formatted(name, names("t.", key), values(key), names("t.", key));
+    var found = new HashMap<RowName, Image>();
+    for (Image row : images(query, arrays(key, rows))) {
+      found.put(layout.nameOf(row), row);
+    }
+    return found;
+  }
+
+  void delete(List<Image> rows) throws SQLException {
+    if (!rows.isEmpty()) {
+      List<Layout.Column> key = layout.keyColumns();
+      String statement =
+          "delete from only %s t where (%s) in (select * from %s) returning concat(t.*)"
+              .formatted(name, names("t.", key), values(key));
+      expect(rows, images(statement, arrays(key, rows)))
+          .forEach(row -> written.add(new Written(row, null)));
+    }
+  }
+
+  /** Deletes one copy for each image, in one pass over the table. */
+  void deleteCopies(List<Image> rows) throws SQLException {
+    if (rows.isEmpty()) {
+      return;
+    }
+    var wanted = new HashMap<RowName, Integer>();
+    rows.forEach(row -> wanted.merge(layout.nameOf(row), 1, Integer::sum));
+    List<Layout.Column> known =
+        stored().stream()
+            .filter(column -> COMPARABLE.matcher(typeOf(column)).matches())
+            .filter(column -> rows.stream().allMatch(row -> row.get(column.slot()) != null))
+            .toList();
+    // "is true" keeps it a hashed look-up, however few values the planner expects.
+    String among =
+        "(%s) in (select * from %s) is true".formatted(names("t.", known), values(known));
+    var places = new ArrayList<String>();
+    sql.forEach(
+        "select ctid, concat(t.*) from only %s t where %s"
+            .formatted(name, known.isEmpty() ? "true" : among),
+        row -> {
+          Integer left =
+              wanted.computeIfPresent(layout.nameOf(parse(row.getString(2))), (_, n) -> n - 1);
+          if (left != null && left >= 0) {
+            places.add(row.getString(1));
+          }
+        },
+        arrays(known, rows));
+    String statement =
+        "delete from only %s t where ctid = any (?::tid[]) returning concat(t.*)".formatted(name);
+    expect(rows, images(statement, places)).forEach(row -> written.add(new Written(row, null)));
+  }
+
+  void insert(List<Image> rows) throws SQLException {
+    if (!rows.isEmpty()) {
+      String statement =
+          "insert into %s as t (%s) overriding system value select * from %s returning concat(t.*)"
+              .formatted(name, names("", stored()), values(stored()));
+      expect(rows, images(statement, arrays(stored(), rows)))
+          .forEach(row -> written.add(new Written(null, row)));
+    }
+  }
+
+  /** Writes only the columns in which each row differs from what is there. */
+  void update(List<Image> rows, Map<RowName, Image> actual) throws SQLException {
+    var byColumns = new LinkedHashMap<List<Layout.Column>, List<Image>>();
+    List<Layout.Column> stored = stored();
+    for (Image row : rows) {
+      Image there = requireNonNull(actual.get(layout.nameOf(row)));
+      List<Layout.Column> differing =
+          stored.stream()
+              .filter(column -> !Objects.equals(row.get(column.slot()), there.get(column.slot())))
+              .toList();
+      byColumns.computeIfAbsent(differing, _ -> new ArrayList<>()).add(row);
+    }
+    byColumns.remove(List.of());
+    List<Layout.Column> key = layout.keyColumns();
+    for (var group : byColumns.entrySet()) {
+      List<Layout.Column> set = group.getKey();
+      List<Layout.Column> sent = Stream.concat(key.stream(), set.stream()).distinct().toList();
+      String statement =
+          "update only %s t set (%s) = row(%s) from %s where (%s) = (%s) returning concat(t.*)"
+              .formatted(
+                  name,
+                  names("", set),
+                  names("v.", set),
+                  values(sent),
+                  names("t.", key),
+                  names("v.", key));
+      for (Image row :
+          expect(group.getValue(), images(statement, arrays(sent, group.getValue())))) {
+        written.add(new Written(actual.get(layout.nameOf(row)), row));
+      }
+    }
+  }
+
+  /** Returns what a statement returned, if that is what it was given. */
+  private List<Image> expect(List<Image> given, List<Image> returned) {
+    var byName = new HashMap<RowName, Image>();
+    given.forEach(row -> byName.put(layout.nameOf(row), row));
+    if (given.size() != returned.size()
+        || !returned.stream().allMatch(row -> layout.agree(row, byName.get(layout.nameOf(row))))) {
+      throw new Conflict(
+          "%s lacks a row that the journal has, or a trigger that is always enabled altered the undo"
+              .formatted(layout.name()));
+    }
+    return returned;
+  }
+
+  private List<Image> images(String query, Object... parameters) throws SQLException {
+    return sql.texts(query, parameters).stream().map(this::parse).toList();
+  }
+
+  private Image parse(String row) {
+    Image image = layout.parse(row);
+    if (image == null) {
+      throw altered();
+    }
+    return image;
+  }
+
+  private String typeOf(Layout.Column column) {
+    String type = types.get(column.name());
+    if (type == null) {
+      throw altered();
+    }
+    return type;
+  }
+
+  Conflict altered() {
+    return new Conflict("The columns of " + layout.name() + " are not those in the journal");
+  }
+
+  private List<Layout.Column> stored() {
+    return layout.columns().stream().filter(column -> !column.generated()).toList();
+  }
+
+  static String names(String prefix, List<Layout.Column> columns) {
+    return columns.stream().map(column -> prefix + Sql.quote(column.name())).collect(joining(", "));
+  }
+
+  /** A table {@code v} with some of the columns, whose parameters are {@link #arrays}. */
+  String values(List<Layout.Column> columns) {
+    return "(select %s from unnest(%s) u (%s)) v (%s)"
+        .formatted(
+            columns.stream()
+                .map(column -> "u." + Sql.quote(column.name()) + "::" + typeOf(column))
+                .collect(joining(", ")),
+            String.join(", ", Collections.nCopies(columns.size(), "?::text[]")),
+            names("", columns),
+            names("", columns));
+  }
+
+  static Object[] arrays(List<Layout.Column> columns, Collection<Image> rows) {
+    return columns.stream()
+        .map(column -> rows.stream().map(row -> row.get(column.slot())).toList())
+        .toArray();
+  }
+}

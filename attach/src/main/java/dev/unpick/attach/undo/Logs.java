@@ -1,0 +1,155 @@
+package dev.unpick.attach.undo;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.unpick.attach.journal.Commit;
+import dev.unpick.attach.journal.Edit;
+import dev.unpick.attach.journal.Journal;
+import dev.unpick.attach.journal.Layout;
+import dev.unpick.attach.journal.Packer;
+import dev.unpick.model.attach.Recast;
+import dev.unpick.model.attach.RowName;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+
+/**
+ * Some commits, and the history of their rows. Nearly all of it is read before any row is locked.
+ */
+final class Logs {
+  /** An undo's own changes are the fold's result, and no part of it. */
+  private static final Standing LEFT_OUT = new Standing(true, null);
+
+  private final Journal journal;
+  private final Packer packer;
+  private final Map<Long, Commit> commits = new HashMap<>();
+  private final Map<Long, Standing> standings = new HashMap<>();
+  private final Map<RowName, RowLog> keyed = new HashMap<>();
+  private final Map<RowName, CopyLog> copies = new HashMap<>();
+  private long through;
+
+  Logs(Journal journal, Packer packer, NavigableSet<Long> numbers) throws SQLException {
+    this.journal = journal;
+    this.packer = packer;
+    through = packer.pack();
+    long retained = journal.first();
+    Long next = numbers.ceiling(retained);
+    while (next != null && journal.soundFrom(next) < retained) {
+      next = numbers.higher(next);
+    }
+    if (next == null) {
+      return;
+    }
+    long start = journal.soundFrom(next);
+    while (next != null) {
+      List<Commit> page = journal.from(next);
+      page.stream().filter(commit -> numbers.contains(commit.number())).forEach(this::open);
+      next = page.isEmpty() ? null : numbers.higher(page.getLast().number());
+    }
+    journal
+        .sql()
+        .forEach(
+            "select number, cancelled, recast from unpick.rulings where number >= ?",
+            row -> {
+              Recast recast = row.getString(3) == null ? null : Recast.valueOf(row.getString(3));
+              standings.put(row.getLong(1), new Standing(row.getBoolean(2), recast));
+            },
+            start);
+    var rows = new HashSet<>(keyed.keySet());
+    rows.addAll(copies.keySet());
+    journal.scan(start, through, rows, this::take);
+  }
+
+  private void open(Commit commit) {
+    commits.put(commit.number(), commit);
+    for (Edit edit : commit.edits()) {
+      if (edit.layout().hasKey()) {
+        keyed.computeIfAbsent(edit.row(), _ -> new RowLog());
+      } else {
+        copies.computeIfAbsent(edit.row(), _ -> new CopyLog());
+      }
+    }
+  }
+
+  /** Adds all that has been committed since. For a row that is locked, that is all there is. */
+  void catchUp() throws SQLException {
+    long last = packer.pack();
+    if (last > through) {
+      journal.scan(
+          through + 1,
+          last,
+          null,
+          commit -> {
+            take(commit);
+            through = commit.number();
+          });
+    }
+  }
+
+  private void take(Commit commit) {
+    long number = commit.number();
+    Standing fixed =
+        commit.isUndo() ? LEFT_OUT : commits.containsKey(number) ? null : standing(number);
+    for (Edit edit : commit.edits()) {
+      if (edit.layout().hasKey()) {
+        RowLog log = keyed.get(edit.row());
+        if (log != null) {
+          log.add(number, edit, fixed);
+        }
+      } else {
+        CopyLog log = copies.get(edit.row());
+        if (log != null) {
+          log.add(number, edit, fixed);
+        }
+      }
+    }
+  }
+
+  int rowsOf(long number) {
+    Commit commit = commits.get(number);
+    return commit == null ? 0 : commit.edits().size();
+  }
+
+  Commit commit(long number) {
+    Commit commit = commits.get(number);
+    if (commit == null) {
+      throw new Conflict("The database's journal no longer has what this needs");
+    }
+    if (!commit.unreadable().isEmpty()) {
+      throw new Conflict(
+          "It changed %s, whose columns had been altered with event triggers off"
+              .formatted(commit.unreadable()));
+    }
+    return commit;
+  }
+
+  /** The layout that a changed table has now. */
+  Layout current(Layout then) {
+    Layout now = requireNonNull(journal.layouts().current(then.rel()));
+    if (now.generation() != then.generation()) {
+      throw new Conflict(
+          "The columns of %s have been converted since, or its key has changed"
+              .formatted(now.name()));
+    }
+    return now;
+  }
+
+  Standing standing(long number) {
+    return standings.getOrDefault(number, Standing.AS_RECORDED);
+  }
+
+  void committed(Map<Long, Standing> changed) {
+    standings.putAll(changed);
+  }
+
+  RowLog keyed(RowName row) {
+    return requireNonNull(keyed.get(row));
+  }
+
+  CopyLog copies(RowName row) {
+    return requireNonNull(copies.get(row));
+  }
+}

@@ -1,0 +1,178 @@
+package dev.unpick.attach.undo;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.unpick.attach.journal.Commit;
+import dev.unpick.attach.journal.Edit;
+import dev.unpick.attach.journal.Image;
+import dev.unpick.attach.journal.Layout;
+import dev.unpick.model.attach.RowName;
+import dev.unpick.model.attach.Synced;
+import dev.unpick.postgres.Sql;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+
+/** One database transaction that carries out some steps: all of them, or none. */
+final class Undo {
+  /**
+   * A live transaction that has waited a second for a lock looks for a deadlock, and dies if it
+   * finds one. So an undo that has held locks for this long waits for no more.
+   */
+  private static final long WAITING_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
+  private final Sql sql;
+  private final Logs logs;
+  private final Map<Long, Standing> changed = new TreeMap<>();
+
+  /** In the order in which the transactions took them, which live ones are likely to follow. */
+  private final Map<Long, Part> parts = new LinkedHashMap<>();
+
+  /** A table's rows, each with any image of it. */
+  private record Part(LiveTable table, Map<RowName, Image> rows) {}
+
+  private Undo(Sql sql, Logs logs) {
+    this.sql = sql;
+    this.logs = logs;
+  }
+
+  /** Commits. If it throws, the caller rolls back. */
+  static void carryOut(Sql sql, Logs logs, List<Synced.Step> steps) throws SQLException {
+    logs.catchUp();
+    var undo = new Undo(sql, logs);
+    undo.note(steps);
+    undo.write();
+    sql.connection().commit();
+    logs.committed(undo.changed);
+  }
+
+  private Standing standing(long number) {
+    Standing standing = changed.get(number);
+    return standing != null ? standing : logs.standing(number);
+  }
+
+  /** Does all that needs no lock on the application's rows. */
+  private void note(List<Synced.Step> steps) throws SQLException {
+    steps.forEach(
+        step -> changed.put(step.what().number(), standing(step.what().number()).after(step)));
+    for (long number : changed.keySet()) {
+      for (Edit edit : logs.commit(number).edits()) {
+        add(edit);
+      }
+    }
+    Commit first = logs.commit(changed.keySet().iterator().next());
+    sql.texts("select unpick.mark('undo', ?)", first.number());
+    sql.run(
+        "insert into unpick.steps select unnest(?::text[])",
+        steps.stream().map(Synced.Step::key).toList());
+    sql.run(
+        """
+        insert into unpick.rulings select * from unnest(?::bigint[], ?::boolean[], ?::text[])
+        on conflict (number) do update set cancelled = excluded.cancelled, recast = excluded.recast
+        """,
+        changed.keySet(),
+        changed.values().stream().map(Standing::cancelled).toList(),
+        changed.values().stream().map(Standing::recast).toList());
+    new Exposures(sql).add(steps, logs);
+  }
+
+  private void add(Edit edit) throws SQLException {
+    Layout layout = logs.current(edit.layout());
+    Part part = parts.get(layout.rel());
+    if (part == null) {
+      part = new Part(new LiveTable(sql, layout), new LinkedHashMap<>());
+      parts.put(layout.rel(), part);
+    }
+    part.rows.put(edit.row(), requireNonNull(edit.before() != null ? edit.before() : edit.after()));
+  }
+
+  private void write() throws SQLException {
+    sql.run("set local lock_timeout = '50ms'");
+    // These may take a pass over a table, so they come before the locks that others wait for.
+    Map<RowName, Integer> shortfalls = shortfalls();
+    for (Part part : withKey(false)) {
+      part.table.deleteCopies(copies(part, shortfalls, -1));
+      part.table.insert(copies(part, shortfalls, 1));
+    }
+    long deadline = System.nanoTime() + WAITING_NANOS;
+    for (Part part : withKey(true)) {
+      stopWaitingAfter(deadline);
+      Map<RowName, Image> actual = part.table.lock(part.rows.values());
+      logs.catchUp();
+      fold(part, actual);
+    }
+    if (withKey(true).isEmpty()) {
+      logs.catchUp();
+    }
+    if (!shortfalls.equals(shortfalls())) {
+      throw new Conflict("Its rows were changed while it was being undone");
+    }
+    long written = 0;
+    for (Part part : parts.values()) {
+      if (logs.current(part.table.layout).id() != part.table.layout.id()) {
+        throw part.table.altered();
+      }
+      stopWaitingAfter(deadline);
+      Constraints.check(sql, part.table);
+      written += part.table.written.size();
+    }
+    if (written
+        != sql.number("select count(role) from unpick.inbox where xid = pg_current_xact_id()")) {
+      throw new Conflict(
+          "A trigger or a rule that is enabled for replicas would change other rows");
+    }
+  }
+
+  private void stopWaitingAfter(long deadline) throws SQLException {
+    if (System.nanoTime() - deadline > 0) {
+      sql.run("set local lock_timeout = '1ms'");
+    }
+  }
+
+  private List<Part> withKey(boolean keyed) {
+    return parts.values().stream().filter(part -> part.table.layout.hasKey() == keyed).toList();
+  }
+
+  private Map<RowName, Integer> shortfalls() {
+    var shortfalls = new HashMap<RowName, Integer>();
+    for (Part part : withKey(false)) {
+      part.rows
+          .keySet()
+          .forEach(row -> shortfalls.put(row, logs.copies(row).shortfall(this::standing)));
+    }
+    return shortfalls;
+  }
+
+  private static List<Image> copies(Part part, Map<RowName, Integer> shortfalls, int sign) {
+    var copies = new ArrayList<Image>();
+    part.rows.forEach(
+        (row, image) ->
+            copies.addAll(
+                Collections.nCopies(Math.max(0, sign * shortfalls.getOrDefault(row, 0)), image)));
+    return copies;
+  }
+
+  private void fold(Part part, Map<RowName, Image> actual) throws SQLException {
+    var deletes = new ArrayList<Image>();
+    var updates = new ArrayList<Image>();
+    var inserts = new ArrayList<Image>();
+    for (RowName row : part.rows.keySet()) {
+      Image there = actual.get(row);
+      Image right = logs.keyed(row).fold(part.table.layout, row.key(), there, this::standing);
+      if (right != null) {
+        (there == null ? inserts : updates).add(right);
+      } else if (there != null) {
+        deletes.add(there);
+      }
+    }
+    part.table.delete(deletes);
+    part.table.update(updates, actual);
+    part.table.insert(inserts);
+  }
+}

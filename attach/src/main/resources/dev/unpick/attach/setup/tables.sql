@@ -1,0 +1,12 @@
+select c.oid,
+  array(
+    select case s.nspname when 'public' then '' else s.nspname || '.' end || f.relname
+    from pg_class f join pg_namespace s on s.oid = f.relnamespace
+    where f.oid = any (c.oid || array(select relid::oid from pg_partition_ancestors(c.oid)))
+    order by f.oid <> c.oid) collate "default" as names,
+  case when c.relkind = 'f' then 'it is a foreign table'
+    when c.relpersistence = 'u' then 'it is unlogged'
+    when exists (select from pg_depend where classid = c.tableoid and objid = c.oid and deptype = 'e')
+      then 'it belongs to an extension' end as unwatchable
+from pg_class c join pg_namespace n on n.oid = c.relnamespace
+where c.relkind in ('r', 'f') and n.nspname !~ '^(pg_.*|information_schema|unpick)$'

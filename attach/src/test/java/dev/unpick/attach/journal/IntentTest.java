@@ -1,0 +1,57 @@
+package dev.unpick.attach.journal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class IntentTest {
+  private static final Layout ITEMS =
+      new Layout(
+          1,
+          1,
+          1,
+          new Layout.Body(
+              "items",
+              List.of("items"),
+              List.of(
+                  new Layout.Column(0, "id", false, 0, 0),
+                  new Layout.Column(1, "n", false, 0, 0),
+                  new Layout.Column(2, "Note", false, 0, null)),
+              List.of(0),
+              List.of(),
+              false,
+              false));
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          UPDATE items SET n = n + -5 WHERE id = 1;                                     | [1] [1] true
+          update "items" set "n" = ("items"."n" - $1) where "items"."id" = $2           | [1] [1] true
+          update only public.items i set n = COALESCE(n, 0) + ('1'::int4) where id = 1  | [1] [1] true
+          begin; /* a; b */ update items set n = n + 1 where id = 1; commit -- done     | [1] [1] true
+          update items set n = n - 1 where id = 1 and n > 0                             | [1] [1] false
+          update items set n = n - 1 where id = 1 or id = 2                             | [1] [1] false
+          update items set n = n - 1 where id = 1 returning n                           | [1] [1] false
+          update items set n = n * 2 + 1 where id = 1                                   | [1] [] true
+          update items set n = n + id where id = 1                                      | [1] [] true
+          update items set n = abs(n + 1) where id = 1                                  | [1] [] true
+          update items set n = o.n + 1 from other o where id = 1                        | [1] [] true
+          update items set "Note" = 'x'', n = n + 1' where id = 1                       | [2] [] true
+          update items set (n, "Note") = (1, '') where id = 1                           | [1, 2] [] true
+          update items set "Note" = 1 is distinct from 2, n = 1                         | [2, 1] [] false
+          update items set "Note" = E'\\', n = n + 1 --' where id = 1                   | [] [] false
+          update items set "Note" = $$, n = n + 1$$ where id = 1                        | [] [] false
+          update items set n = n + 1 where id = 1; update items set n = 0               | [] [] false
+          update other set n = n + 1 where id = 1                                       | [] [] false
+          select restock(1)                                                             | [] [] false
+          """)
+  void onlyWhatAStatementPlainlySaysCounts(String statement, String expected) {
+    Intent intent = Intent.of(statement, ITEMS);
+    assertThat(intent.named() + " " + intent.added() + " " + intent.blind()).isEqualTo(expected);
+  }
+}

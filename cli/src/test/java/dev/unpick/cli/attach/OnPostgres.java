@@ -1,0 +1,51 @@
+package dev.unpick.cli.attach;
+
+import dev.unpick.cli.mirror.TestPostgres;
+import dev.unpick.postgres.Sql;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+
+/** One server for a test class, and a database for each test. */
+@SuppressWarnings("NullAway.Init") // Each test attaches its shop first.
+abstract class OnPostgres {
+  static final String ITEMS =
+      """
+      create table items (id int primary key, price numeric(8, 2), stock int, note text);
+      insert into items values (1, 2.50, 100, 'tea'), (2, 3.20, 50, 'bun');
+      """;
+
+  static final String BAD_PRICE = "update items set price = 250 where id = 1";
+
+  static TestPostgres server;
+  Shop shop;
+
+  @BeforeAll
+  static void startServer() throws Exception {
+    server = new TestPostgres();
+    try (var connection = DriverManager.getConnection(server.newDatabase())) {
+      new Sql(connection)
+          .script("create user bot; create user clerk; create user pool; create user \"odd one\"");
+    }
+  }
+
+  @AfterAll
+  static void removeServer() throws Exception {
+    if (server != null) {
+      server.remove();
+    }
+  }
+
+  void attach(String schema) throws Exception {
+    shop = new Shop(server.newDatabase(), schema);
+  }
+
+  @AfterEach
+  void closeShop() throws SQLException {
+    if (shop != null) {
+      shop.close();
+    }
+  }
+}

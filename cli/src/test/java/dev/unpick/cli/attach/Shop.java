@@ -1,0 +1,203 @@
+package dev.unpick.cli.attach;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.unpick.attach.feed.Feeder;
+import dev.unpick.attach.journal.Packer;
+import dev.unpick.attach.setup.Installation;
+import dev.unpick.attach.setup.Sessions;
+import dev.unpick.attach.setup.Verifier;
+import dev.unpick.attach.undo.Undoer;
+import dev.unpick.core.Settings;
+import dev.unpick.core.inspect.Viewer;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.Json;
+import dev.unpick.model.api.Caller;
+import dev.unpick.model.api.Command;
+import dev.unpick.model.api.Control;
+import dev.unpick.model.api.Receipt;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.api.Reply;
+import dev.unpick.model.attach.Attached;
+import dev.unpick.model.attach.Sync;
+import dev.unpick.model.attach.Synced;
+import dev.unpick.model.view.Decided;
+import dev.unpick.model.view.Decision;
+import dev.unpick.model.view.DecisionFilter;
+import dev.unpick.model.view.DecisionGroup;
+import dev.unpick.model.view.DecisionOrder;
+import dev.unpick.model.view.Inspector;
+import dev.unpick.model.view.Page;
+import dev.unpick.postgres.Sql;
+import dev.unpick.sdk.Field;
+import dev.unpick.sdk.Service;
+import dev.unpick.sdk.Table;
+import dev.unpick.testkit.TestCluster;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+
+/** A real database and the real adapter, stepped by hand, beside the engine on this thread. */
+final class Shop implements AutoCloseable {
+  static final Table RATES = Table.of("bank", "rates");
+  static final Field<Long> RATE = RATES.integer("rate");
+
+  final TestCluster unpick =
+      TestCluster.of(
+          new Catalog()
+              .add(Attached.service("shop"), 1)
+              .add(Service.named("bank").tables(RATES).build(), 1),
+          Settings.defaults("test"));
+  final Map<String, Receipt> receipts = new HashMap<>();
+  final Sql admin;
+  private final String url;
+  private final List<Connection> connections = new ArrayList<>();
+  private final Map<String, Sql> sessions = new HashMap<>();
+  private Feeder feeder;
+  private Undoer undoer;
+
+  /** Turns each of Unpick's answers into what the adapter hears. */
+  UnaryOperator<Synced> network = state -> state;
+
+  Shop(String url, String schema) throws Exception {
+    this.url = url;
+    admin = connect("test");
+    admin.script("alter default privileges grant all on tables to public;" + schema);
+    Installation.install(own(), "shop", List.of("pool"), List.of());
+    restartAdapter();
+    settle();
+  }
+
+  Sql connect(String role) throws SQLException {
+    connections.add(
+        DriverManager.getConnection(url.replace("user=test", "sslmode=disable"), role, ""));
+    return new Sql(connections.getLast());
+  }
+
+  Sql own() throws SQLException {
+    return Sessions.prepare(connect("test").connection());
+  }
+
+  private Sql ownInTransaction() throws SQLException {
+    Sql sql = own();
+    sql.connection().setAutoCommit(false);
+    return sql;
+  }
+
+  void restartAdapter() throws SQLException {
+    long journal = Installation.require(admin, "shop").journal();
+    var packer = new Packer(ownInTransaction());
+    feeder = new Feeder(own(), packer, journal, this::sync, _ -> {});
+    undoer = new Undoer(ownInTransaction(), packer, journal, this::sync, Duration.ZERO);
+  }
+
+  Synced sync(Sync sync) {
+    var cited = new TreeMap<Long, List<Receipt>>();
+    for (Sync.Entry entry : sync.entries()) {
+      cited.put(
+          entry.number(),
+          entry.receipts().stream()
+              .map(it -> receipts.getOrDefault(it, Receipt.UNVERIFIED))
+              .toList());
+    }
+    Sync sent = Json.read(Json.write(sync), Sync.class);
+    Reply reply =
+        unpick
+            .cluster()
+            .call(unpick.cluster().group(1), new Command.Report(Caller.of("adapter"), sent, cited));
+    assertThat(reply).isInstanceOf(Reply.Reported.class);
+    return network.apply(((Reply.Reported) reply).state());
+  }
+
+  /** Each statement is a transaction. */
+  void as(String role, String... statements) throws SQLException {
+    if (!sessions.containsKey(role)) {
+      sessions.put(role, connect(role));
+    }
+    for (String statement : statements) {
+      requireNonNull(sessions.get(role)).script(statement);
+    }
+  }
+
+  /** Reports all that there is, and undoes nothing. */
+  void feed() throws SQLException {
+    for (int idle = 0; idle < 4; idle = feeder.work() ? 0 : idle + 1) {
+      unpick.cluster().timeline().runFor(Duration.ofMillis(200));
+    }
+  }
+
+  void settle() throws SQLException {
+    for (int idle = 0; idle < 2; idle = undoer.work() ? 0 : idle + 1) {
+      feed();
+    }
+  }
+
+  RepairView revoke(String principal) throws SQLException {
+    RepairView repair = unpick.startRevoking(principal);
+    settle();
+    assertThat(unpick.show(repair).state()).isEqualTo(RepairView.State.DONE);
+    return repair;
+  }
+
+  RepairView order(Control order) throws SQLException {
+    RepairView repair = unpick.order(order);
+    settle();
+    return repair;
+  }
+
+  Inspector inspect() {
+    return unpick.cluster().inspector(Viewer.operator("olga"));
+  }
+
+  List<Decision> asked(String cause) {
+    var all = new ArrayList<Decision>();
+    for (DecisionGroup group : inspect().decisionGroups(DecisionFilter.OPEN)) {
+      if (group.cause().equals(cause)) {
+        Page.forEach(
+            paging -> inspect().decisions(new DecisionFilter(null, group.id(), null), paging),
+            all::add);
+      }
+    }
+    return all;
+  }
+
+  /** The reasons for which undos were refused. */
+  List<String> refusals() {
+    return asked("refused").stream().map(Decision::detail).toList();
+  }
+
+  Decided decide(String choice, Decision decision, String input) throws SQLException {
+    Decided decided =
+        inspect()
+            .decide(
+                DecisionOrder.of(choice, "test", List.of(decision.id()))
+                    .asSeen(decision.seen())
+                    .withInput(input.isEmpty() ? null : Json.read(input, ObjectNode.class)));
+    settle();
+    return decided;
+  }
+
+  List<String> rows(String table) throws SQLException {
+    return admin.texts("select t::text from " + table + " t order by 1");
+  }
+
+  List<String> faults() throws SQLException {
+    return Verifier.verify(own()).faults();
+  }
+
+  @Override
+  public void close() throws SQLException {
+    for (Connection connection : connections) {
+      connection.close();
+    }
+  }
+}

@@ -1,0 +1,88 @@
+package dev.unpick.core.attach;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.DecimalNode;
+import dev.unpick.core.history.Rows;
+import dev.unpick.model.Json;
+import dev.unpick.model.RowRef;
+import dev.unpick.model.Value;
+import dev.unpick.model.api.Query;
+import dev.unpick.model.attach.Attached;
+import dev.unpick.model.attach.CellTable;
+import dev.unpick.model.attach.RowName;
+import dev.unpick.model.attach.Shape;
+import dev.unpick.model.view.CellName;
+import dev.unpick.model.view.Change;
+import java.math.BigDecimal;
+import org.jspecify.annotations.Nullable;
+
+/** Translates between the {@link CellTable} and the database's own tables, keys and columns. */
+public record DatabaseNames(String service, Rows rows) {
+
+  /** A cell's two values, given as JSON of the generic table. */
+  public Change change(
+      RowRef row, int cell, @Nullable JsonNode before, @Nullable JsonNode after, boolean delta) {
+    CellTable.Page page = CellTable.Page.parse(row.key());
+    Shape shape = requireNonNull(shape(Attached.shapeKey(page.row().table())));
+    Shape.Column column =
+        cell <= CellTable.PRESENT
+            ? new Shape.Column(0, Change.EXISTS, null)
+            : shape.columns().stream()
+                .filter(each -> each.slot() == page.slotOf(cell))
+                .findFirst()
+                .orElseThrow();
+    return new Change(
+        service + "." + shape.name(),
+        page.row().key(),
+        column.name(),
+        scaled(before, column),
+        scaled(after, column),
+        delta);
+  }
+
+  /** As {@code service.table.column}. */
+  public String fieldName(RowRef row, int cell) {
+    Change named = change(row, cell, null, null, false);
+    return named.table() + "." + named.field();
+  }
+
+  private static @Nullable JsonNode scaled(@Nullable JsonNode value, Shape.Column column) {
+    return value != null && value.isIntegralNumber() && column.scale() != null && column.scale() > 0
+        ? DecimalNode.valueOf(BigDecimal.valueOf(value.longValue(), column.scale()))
+        : value;
+  }
+
+  /** Throws an {@link IllegalArgumentException} if no recorded change has had these names. */
+  public Query.Place locate(CellName cell) {
+    Shape shape = shape(Attached.shapeKey(cell.table()));
+    if (shape == null) {
+      throw new IllegalArgumentException(
+          "%s has recorded no change of a table %s".formatted(service, cell.table()));
+    }
+    var row = new RowName(shape.id(), cell.key());
+    if (cell.field() == null) {
+      return new Query.Place(CellTable.Page.of(row, 0).ref(), ~CellTable.OWN);
+    }
+    for (Shape.Column column : shape.columns().reversed()) {
+      if (column.name().equals(cell.field())) {
+        return new Query.Place(
+            CellTable.Page.of(row, column.slot()).ref(), CellTable.maskOf(column.slot()));
+      }
+    }
+    throw new IllegalArgumentException(
+        "%s.%s has no column %s. It has: %s"
+            .formatted(
+                service,
+                cell.table(),
+                cell.field(),
+                shape.columns().stream().map(Shape.Column::name).toList()));
+  }
+
+  private @Nullable Shape shape(String key) {
+    return rows.get(new RowRef(Attached.SHAPES, key)).get(1) instanceof Value.Text text
+        ? Json.read(text.value(), Shape.class)
+        : null;
+  }
+}

@@ -1,0 +1,64 @@
+package dev.unpick.core.attach;
+
+import dev.unpick.core.outbox.Outbox;
+import dev.unpick.model.Json;
+import dev.unpick.model.api.Attempt;
+import dev.unpick.model.api.EffectId;
+import dev.unpick.model.api.OutboxCommand;
+import dev.unpick.model.api.Outcome;
+import dev.unpick.model.attach.Attached;
+import dev.unpick.model.attach.Sync;
+import dev.unpick.model.attach.Synced;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The attempts that wait for the adapter to come for them. A new leader's outbox makes them anew.
+ */
+public final class StepQueue {
+
+  private static final Outcome NOT_FETCHED =
+      Outcome.notSent("No adapter has come for it. Is `unpick attach run` running?", 0);
+
+  private final Outbox outbox;
+  private final ArrayDeque<Attempt> waiting = new ArrayDeque<>();
+
+  public StepQueue(Outbox outbox) {
+    this.outbox = outbox;
+  }
+
+  public void add(Attempt attempt) {
+    waiting.add(attempt);
+  }
+
+  public List<Synced.Step> take(int most, long now) {
+    tick(now);
+    var steps = new ArrayList<Synced.Step>();
+    while (steps.size() < most && !waiting.isEmpty()) {
+      Attempt attempt = waiting.remove();
+      steps.add(
+          new Synced.Step(
+              attempt.effect().toString(),
+              attempt.number(),
+              outbox.repairOf(attempt.effect()),
+              attempt.key(),
+              attempt.verb() == Attempt.Verb.VOID,
+              Json.read(attempt.payload(), Attached.Stands.class)));
+    }
+    return steps;
+  }
+
+  public void end(Sync.Ended step, long now) {
+    outbox.submit(
+        new OutboxCommand.Attempted(
+            EffectId.parse(step.effect()), step.attempt(), step.outcome(), null),
+        now);
+  }
+
+  public void tick(long now) {
+    while (!waiting.isEmpty() && waiting.element().notAfterMicros() < now) {
+      outbox.submit(waiting.remove().ended(NOT_FETCHED), now);
+    }
+  }
+}

@@ -1,0 +1,355 @@
+package dev.unpick.core.live;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.unpick.core.attach.Lag;
+import dev.unpick.core.attach.StepQueue;
+import dev.unpick.core.attach.Traces;
+import dev.unpick.core.outbox.Outbox;
+import dev.unpick.core.partition.Parts;
+import dev.unpick.core.repair.Repairs;
+import dev.unpick.core.revocation.RevocationLog;
+import dev.unpick.core.revocation.Revocations;
+import dev.unpick.core.state.Register;
+import dev.unpick.model.ActionId;
+import dev.unpick.model.Cells;
+import dev.unpick.model.Json;
+import dev.unpick.model.Limits;
+import dev.unpick.model.Quota;
+import dev.unpick.model.api.Attempt;
+import dev.unpick.model.api.Caller;
+import dev.unpick.model.api.Command;
+import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.Question;
+import dev.unpick.model.api.Receipt;
+import dev.unpick.model.api.Refusal;
+import dev.unpick.model.api.Reply;
+import dev.unpick.model.attach.Attached;
+import dev.unpick.model.attach.CellChange;
+import dev.unpick.model.attach.CellTable;
+import dev.unpick.model.attach.Exposure;
+import dev.unpick.model.attach.Objection;
+import dev.unpick.model.attach.RowChange;
+import dev.unpick.model.attach.RowName;
+import dev.unpick.model.attach.Sync;
+import dev.unpick.model.attach.Synced;
+import dev.unpick.model.attach.Transaction;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Origin;
+import dev.unpick.model.history.Ruling;
+import dev.unpick.model.store.Archive;
+import dev.unpick.model.store.Spaces;
+import dev.unpick.sdk.Handler;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records what an attached database's adapter reports. The transactions have happened, so none is
+ * refused for good: each becomes an action of its own principal and time, in the journal's order.
+ */
+public final class Reported {
+  /** For the partitions whose receipts an entry cites. */
+  private static final long PATIENCE_MICROS = 2_000_000;
+
+  private static final int RECORDS_SEARCHED = 16;
+
+  /** See {@link Sync} and {@link Synced} for the parts. The journal is 0 before the first. */
+  private record Progress(
+      long journal, long number, long micros, long enforced, boolean detached) {}
+
+  private final Parts parts;
+  private final Repairs repairs;
+  private final Lookups lookups;
+  private final Runner runner;
+  private final Consumer<Ruling.Verdict> followUps;
+  private final Register<Progress> stored;
+  private final Traces traces;
+  private final StepQueue steps;
+  private final Lag lag;
+  private @Nullable Pending pending;
+
+  private final class Pending {
+    final long ticket;
+    final Command.Report report;
+    final long deadline;
+    final Lookups.Reader reader = lookups.new Reader(now -> proceed(this, now));
+
+    Pending(long ticket, Command.Report report, long now) {
+      this.ticket = ticket;
+      this.report = report;
+      deadline = now + PATIENCE_MICROS;
+    }
+  }
+
+  public Reported(
+      Parts parts,
+      Repairs repairs,
+      Lookups lookups,
+      Runner runner,
+      Outbox outbox,
+      Consumer<Ruling.Verdict> followUps) {
+    this.parts = parts;
+    this.repairs = repairs;
+    this.lookups = lookups;
+    this.runner = runner;
+    this.followUps = followUps;
+    var none = new Progress(0, 0, 0, 0, false);
+    stored = parts.staging().register(Spaces.ATTACHED, 'n', Codec.json(Progress.class), none);
+    traces = new Traces(parts.service().name(), parts.staging());
+    steps = new StepQueue(outbox);
+    lag = new Lag(parts.staging());
+  }
+
+  public void dispatch(Attempt attempt) {
+    steps.add(attempt);
+  }
+
+  /**
+   * Whether the database may still hold work of a revoked principal that is not recorded here. No
+   * repair may begin until then, so to the coordinator this is a slow partition.
+   */
+  public boolean isBehind(long revocations) {
+    return !stored.get().detached && stored.get().enforced < revocations;
+  }
+
+  public void submit(long ticket, Command.Report report, long now) {
+    if (report.adapter().isAmong(parts.revocations().current()::isBlocked)) {
+      parts
+          .post()
+          .respond(
+              ticket, Reply.refuse(Problem.REVOKED, report.adapter().principal() + " is revoked"));
+      return;
+    }
+    if (pending != null) {
+      answer(pending, null, now);
+    }
+    Sync sync = report.sync();
+    Progress was = stored.get();
+    if (was.journal != sync.journal() && !sync.detach()) {
+      if (was.journal != 0 && !was.detached) {
+        String why =
+            parts.service().name()
+                + " has recorded another database, or an earlier installation in this one. Run"
+                + " `unpick attach remove` for that first";
+        parts.post().respond(ticket, Reply.refuse(Problem.CONFLICT, why));
+        return;
+      }
+      was = new Progress(sync.journal(), 0, 0, 0, false);
+    }
+    long enforced =
+        Math.max(was.enforced, Math.min(sync.enforced(), parts.revocations().version()));
+    var next =
+        new Progress(was.journal, was.number, was.micros, enforced, was.detached || sync.detach());
+
+    if (!next.equals(stored.get())) {
+      stored.set(next);
+    }
+    lag.note(sync, now);
+    for (Exposure exposure : sync.exposures()) {
+      String table = parts.service().name() + "." + exposure.table();
+      parts
+          .questions()
+          .add(
+              new Question.Key(exposure.repair(), Question.Kind.UNSEEN_READERS, table),
+              null,
+              exposure.note());
+    }
+    sync.outcomes().forEach(outcome -> steps.end(outcome, now));
+    pending = new Pending(ticket, report, now);
+    proceed(pending, now);
+  }
+
+  public void tick(long now) {
+    steps.tick(now);
+    if (pending != null && pending.deadline < now) {
+      answer(pending, null, now);
+    }
+  }
+
+  /** Records as much as it can. The adapter sends the rest again. */
+  private void proceed(Pending request, long now) {
+    try {
+      Runner.Outcome obstacle = recordAll(request, now);
+      if (!(obstacle instanceof Runner.Fetching)) {
+        answer(request, null, now);
+      }
+    } catch (Refusal e) {
+      answer(request, e.refusal(), now);
+    }
+  }
+
+  /** Returns what has stopped it, if anything has. */
+  private Runner.@Nullable Outcome recordAll(Pending request, long now) {
+    Sync sync = request.report.sync();
+    List<Sync.Entry> fresh =
+        sync.entries().stream().filter(entry -> entry.number() > stored.get().number).toList();
+    List<RowChange> unknown = unknownIn(fresh);
+    if (!fresh.isEmpty() && !(unknown.isEmpty() && sync.tables().isEmpty())) {
+      var baseline = new Attached.Baseline(Attached.KEY, sync.tables(), unknown);
+      var origin = Origin.Request.reported(Attached.PRINCIPAL, List.of());
+      Runner.Outcome outcome =
+          run(
+              task(origin, Attached.BASELINE, baseline, List.of()),
+              fresh.getFirst().micros() - 1,
+              request,
+              now);
+      if (!(outcome instanceof Runner.Committed)) {
+        return outcome;
+      }
+    }
+    for (Sync.Entry entry : fresh) {
+      Progress was = stored.get();
+      if (entry.number() != was.number + 1) {
+        return null;
+      }
+      if (!entry.principal().isEmpty()) {
+        Runner.Outcome outcome = record(entry, request, now);
+        if (!(outcome instanceof Runner.Committed)) {
+          return outcome;
+        }
+      }
+      traces.follow(entry);
+      stored.set(
+          new Progress(was.journal, entry.number(), entry.micros(), was.enforced, was.detached));
+    }
+    return null;
+  }
+
+  /** The changes that are the first to meet some cell. */
+  private List<RowChange> unknownIn(List<Sync.Entry> entries) {
+    record Slot(RowName row, int number) {}
+    var met = new HashSet<Slot>();
+    var unknown = new ArrayList<RowChange>();
+    for (Sync.Entry entry : entries) {
+      for (RowChange row : entry.principal().isEmpty() ? List.<RowChange>of() : entry.rows()) {
+        boolean isNew = !page(row, 0).exists() && met.add(new Slot(row.row(), -1));
+        for (CellChange cell : row.cells()) {
+          isNew |=
+              met.add(new Slot(row.row(), cell.slot()))
+                  && !CellTable.isKnown(page(row, cell.slot()), cell.slot());
+        }
+        if (isNew) {
+          unknown.add(row);
+        }
+      }
+    }
+    return unknown;
+  }
+
+  private Cells page(RowChange row, int slot) {
+    return parts.rows().get(CellTable.Page.of(row.row(), slot).ref());
+  }
+
+  private Runner.Outcome record(Sync.Entry entry, Pending request, long now) {
+    List<Receipt> cited = request.report.receipts().getOrDefault(entry.number(), List.of());
+    long lifetime = Limits.RECEIPT_LIFETIME.toNanos() / 1000;
+    boolean valid =
+        cited.stream()
+            .allMatch(
+                receipt ->
+                    Math.max(now, parts.clock().read()) - receipt.clock() <= lifetime
+                        && parts.catalog().hasTable(receipt.partition(), receipt.row().table()));
+    Runner.Outcome outcome = valid ? run(entry, cited, traces.relapse(entry), request, now) : null;
+    if (outcome == null
+        || (outcome instanceof Runner.Refused it && it.problem() == Problem.STALE_RECEIPT)) {
+      String why =
+          "It cited a receipt that a repair had overtaken, or that was too old or not valid";
+      outcome = run(entry, List.of(), new Objection("", why, List.of()), request, now);
+    }
+    if (outcome instanceof Runner.Committed(Action action) && hasSlipped(action, entry)) {
+      followUps.accept(Ruling.Verdict.retry(new ActionId(parts.id(), action.position())));
+    }
+    return outcome;
+  }
+
+  /** Whether a repair has looked for it in vain, as after a failover that lost the block. */
+  private boolean hasSlipped(Action action, Sync.Entry entry) {
+    Revocations revocations = parts.revocations().current();
+    return revocations.revokes(parts.service().name(), action)
+        || (repairs.isOpen()
+            && new Caller(entry.principal(), entry.via()).isAmong(revocations::isBlocked)
+            && !isBehind(parts.revocations().version()));
+  }
+
+  private Runner.Outcome run(
+      Sync.Entry entry,
+      List<Receipt> cited,
+      @Nullable Objection suspect,
+      Pending request,
+      long now) {
+    var input =
+        new Transaction(
+            Attached.KEY,
+            stored.get().journal,
+            entry.number(),
+            entry.xid(),
+            entry.part(),
+            entry.last(),
+            traces.withParents(entry),
+            suspect,
+            null,
+            null);
+    var origin = Origin.Request.reported(entry.principal(), entry.via());
+    return run(task(origin, Attached.TRANSACTION, input, cited), entry.micros(), request, now);
+  }
+
+  private Runner.Outcome run(Runner.Task task, long micros, Pending request, long now) {
+    Runner.Outcome outcome = runner.runAt(task, request.reader, Math.min(micros, now), now);
+    if (outcome instanceof Runner.Committed(Action action) && !action.run().answer().isEmpty()) {
+      parts.listings().setUndecided(action.position(), true);
+    }
+    return outcome;
+  }
+
+  private Runner.Task task(Origin origin, String name, Record input, List<Receipt> cited) {
+    String json = Json.write(input);
+    return parts
+        .deployments()
+        .inActive(
+            release -> {
+              Handler<?> handler = requireNonNull(release.ofPartition(parts.id()).latest(name));
+              var program = parts.executor().bind(release, handler, json);
+              return new Runner.Task(
+                  origin, Attached.KEY, name, handler.version(), json, program, cited);
+            });
+  }
+
+  private void answer(Pending request, Reply.@Nullable Refused refusal, long now) {
+    pending = null;
+    request.reader.abandon();
+    parts
+        .post()
+        .respond(request.ticket, refusal != null ? refusal : state(request.report.sync(), now));
+  }
+
+  private Reply state(Sync sync, long now) {
+    RevocationLog log = parts.revocations();
+    return new Reply.Reported(
+        new Synced(
+            stored.get().number,
+            stored.get().micros,
+            log.version(),
+            sync.enforced() == log.version() ? null : log.blocked(),
+            oldest(),
+            steps.take(sync.room(), now)));
+  }
+
+  private long oldest() {
+    long horizon = repairs.standing().horizon();
+    if (horizon <= parts.history().firstClock()) {
+      return 0;
+    }
+    var quota = Quota.page(RECORDS_SEARCHED);
+    for (Action action : new Archive(parts.staging().store()).actions(horizon - 1, quota)) {
+      if (action.handler().equals(Attached.TRANSACTION)) {
+        Transaction first = Json.read(action.run().input(), Transaction.class);
+        return first.journal() == stored.get().journal ? first.number() : 0;
+      }
+    }
+    return 0;
+  }
+}

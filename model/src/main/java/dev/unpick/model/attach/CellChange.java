@@ -1,0 +1,74 @@
+package dev.unpick.model.attach;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.math.BigDecimal;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a transaction did with one cell. Values are the database's text, or null for its null.
+ *
+ * @param slot the column's number in its table, which a rename keeps
+ * @param scale the decimal places of an exact number, {@link #ANY_SCALE}, or null for other types
+ */
+public record CellChange(
+    String column,
+    int slot,
+    @Nullable Integer scale,
+    How how,
+    @Nullable String before,
+    @Nullable String after) {
+  public static final int ANY_SCALE = -1;
+
+  /** Longer values are reported by their start and a digest, and are never added to. */
+  public static final int MOST_CHARS = 100;
+
+  /** What it did. */
+  public enum How {
+    @JsonProperty("saw")
+    SAW,
+    @JsonProperty("set")
+    SET,
+    @JsonProperty("add")
+    ADD;
+
+    /** What this is in an update that a person has recast. */
+    public How as(
+        @Nullable Recast recast, boolean exact, @Nullable String before, @Nullable String after) {
+      if (recast == null || this != SET) {
+        return this;
+      }
+      if (Objects.equals(before, after)) {
+        return SAW;
+      }
+      return recast == Recast.ADDS && exact && difference(before, after) != null ? ADD : SET;
+    }
+  }
+
+  /** Null unless both are finite numbers. */
+  public static @Nullable BigDecimal difference(@Nullable String before, @Nullable String after) {
+    BigDecimal from = number(before);
+    BigDecimal to = number(after);
+    return from == null || to == null ? null : to.subtract(from);
+  }
+
+  /** As in SQL, an add leaves null, NaN and the infinities as they are. */
+  public static @Nullable String plus(@Nullable String value, BigDecimal amount) {
+    BigDecimal number = number(value);
+    return number == null ? value : number.add(amount).toPlainString();
+  }
+
+  /** For the text of an exact number's column. */
+  static @Nullable BigDecimal number(@Nullable String text) {
+    return text == null
+            || text.length() > MOST_CHARS
+            || !Character.isDigit(text.charAt(text.length() - 1))
+        ? null
+        : new BigDecimal(text);
+  }
+
+  /** The cell as a later transaction finds it. */
+  public CellChange left() {
+    return new CellChange(column, slot, scale, How.SAW, how == How.SAW ? before : after, null);
+  }
+}

@@ -1,0 +1,195 @@
+package dev.unpick.model.attach;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.unpick.model.Cells;
+import dev.unpick.model.RowRef;
+import dev.unpick.model.Value;
+import dev.unpick.sdk.Context;
+import dev.unpick.sdk.Field;
+import dev.unpick.sdk.Row;
+import dev.unpick.sdk.Table;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One table for all of a database's rows. A row takes a page for each 30 slots, and a slot a text
+ * and a counter. An exact number is in the counter, so that adds commute, and whatever does not fit
+ * there is in the text.
+ */
+public final class CellTable {
+  private static final int SLOTS = 30;
+  private static final int KNOWN = 1;
+  public static final int PRESENT = 2;
+  private static final int FIRST = 3;
+
+  /** The cells that stand for nothing in the database. */
+  public static final long OWN = Cells.EXISTENCE | Cells.bit(KNOWN);
+
+  /** Far enough below a counter's limit for any sum of the adds that stand. */
+  private static final int COUNTED_DIGITS = 15;
+
+  final Table table;
+
+  /** A bit for each slot that a baseline has filled. */
+  private final Field<Long> known;
+
+  /** Only in a row's first page. */
+  private final Field<Boolean> present;
+
+  private final List<Field<String>> texts = new ArrayList<>();
+  private final List<Field<Long>> counters = new ArrayList<>();
+
+  /** One row of this table. */
+  public record Page(RowName row, int number) {
+    public static Page of(RowName row, int slot) {
+      return new Page(row, slot / SLOTS);
+    }
+
+    public static Page parse(String key) {
+      String[] parts = key.split("/", 4);
+      return new Page(
+          new RowName(Long.parseLong(parts[1], Character.MAX_RADIX), parts[3]),
+          Integer.parseInt(parts[2]));
+    }
+
+    public RowRef ref() {
+      String table = Long.toString(row.table(), Character.MAX_RADIX);
+      return new RowRef(
+          Attached.CELLS, Attached.KEY + "/" + table + "/" + number + "/" + row.key());
+    }
+
+    public int slotOf(int cell) {
+      return number * SLOTS + (cell - FIRST) / 2;
+    }
+  }
+
+  CellTable(String service) {
+    table = Table.of(service, "unpick-cells").handlersOnly();
+    known = table.integer("known");
+    present = table.flag("present");
+    for (int slot = 0; slot < SLOTS; slot++) {
+      texts.add(table.text("text" + slot));
+      counters.add(table.counter("number" + slot));
+    }
+  }
+
+  /** The two cells of a slot, in its page. */
+  public static long maskOf(int slot) {
+    return 3L << (FIRST + 2 * (slot % SLOTS));
+  }
+
+  public static boolean isKnown(Cells page, int slot) {
+    return page.get(KNOWN) instanceof Value.Whole(long bits) && Cells.has(bits, slot % SLOTS);
+  }
+
+  /** Fills in what a change found, for the cells of which nothing is known yet. */
+  void learn(Context context, RowChange change) {
+    Row first = page(context, change, 0);
+    if (!first.exists()) {
+      first.insert().set(present, change.op().foundRow());
+    }
+    for (CellChange cell : change.cells()) {
+      Row page = cell.slot() < SLOTS ? first : page(context, change, cell.slot()).upsert();
+      long bits = page.find(known).orElse(0L);
+      if (!Cells.has(bits, cell.slot() % SLOTS)) {
+        page.set(known, bits | Cells.bit(cell.slot() % SLOTS));
+        if (change.op().foundRow()) {
+          new Slot(page, cell).set(cell.before());
+        }
+      }
+    }
+  }
+
+  private Row page(Context context, RowChange change, int slot) {
+    return context.row(table, Page.of(change.row(), slot).ref().key());
+  }
+
+  /** A database's row as it should be. */
+  final class RightRow {
+    private final Context context;
+    private final RowChange change;
+    private final Row first;
+
+    RightRow(Context context, RowChange change) {
+      this.context = context;
+      this.change = change;
+      first = page(context, change, 0);
+    }
+
+    boolean isPresent() {
+      return first.get(present);
+    }
+
+    void setPresent(boolean is) {
+      first.set(present, is);
+    }
+
+    Slot slot(CellChange cell) {
+      return new Slot(cell.slot() < SLOTS ? first : page(context, change, cell.slot()), cell);
+    }
+  }
+
+  /** One of its cells. */
+  final class Slot {
+    private final Row page;
+    private final Field<String> text;
+    private final Field<Long> counter;
+
+    /** Below 0 if the counter is not used. */
+    private final int scale;
+
+    private Slot(Row page, CellChange cell) {
+      this.page = page;
+      text = texts.get(cell.slot() % SLOTS);
+      counter = counters.get(cell.slot() % SLOTS);
+      scale = requireNonNullElse(cell.scale(), CellChange.ANY_SCALE);
+    }
+
+    @Nullable String get() {
+      String held = page.find(text).orElse(null);
+      if (scale < 0) {
+        return held;
+      }
+      BigDecimal counted = BigDecimal.valueOf(page.get(counter), scale);
+      return page.has(text) ? CellChange.plus(held, counted) : counted.toPlainString();
+    }
+
+    void set(@Nullable String value) {
+      Long units = scale < 0 ? null : units(CellChange.number(value));
+      clear();
+      if (units == null) {
+        page.set(text, value);
+      } else {
+        page.set(counter, units);
+      }
+    }
+
+    void clear() {
+      if (page.has(text)) {
+        page.clear(text);
+      }
+      if (scale >= 0 && page.get(counter) != 0) {
+        page.set(counter, 0L);
+      }
+    }
+
+    void add(BigDecimal amount) {
+      Long units = scale < 0 ? null : units(amount);
+      if (units == null) {
+        set(CellChange.plus(get(), amount));
+      } else {
+        page.add(counter, units);
+      }
+    }
+
+    private @Nullable Long units(@Nullable BigDecimal number) {
+      BigDecimal units = number == null ? null : number.movePointRight(scale);
+      return units == null || units.scale() > 0 || units.precision() > COUNTED_DIGITS
+          ? null
+          : units.longValueExact();
+    }
+  }
+}

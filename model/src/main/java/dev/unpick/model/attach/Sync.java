@@ -1,0 +1,66 @@
+package dev.unpick.model.attach;
+
+import dev.unpick.model.api.Outcome;
+import java.util.List;
+
+/**
+ * What an adapter tells its partition. All of it is safe to repeat.
+ *
+ * @param journal tells this installation in a database from every other
+ * @param enforced the {@link Synced#revocations} that the database enforces, once all that was
+ *     committed before then has been recorded. Otherwise 0
+ * @param tables those of the entries that the partition may not know
+ * @param entries with consecutive numbers
+ * @param current the journal has nothing after them
+ * @param outcomes of steps
+ * @param room for how many more steps
+ * @param detach the journal is being removed, so no repair is to wait for it
+ */
+public record Sync(
+    long journal,
+    long enforced,
+    List<Shape> tables,
+    List<Entry> entries,
+    boolean current,
+    List<Exposure> exposures,
+    List<Ended> outcomes,
+    int room,
+    boolean detach) {
+
+  /**
+   * A transaction, or one part of it.
+   *
+   * @param principal empty if the adapter itself made it, to undo others
+   * @param parents the rows that its rows refer to
+   * @param referenced the ids of those of its tables to which others refer
+   */
+  public record Entry(
+      long number,
+      long xid,
+      int part,
+      boolean last,
+      long micros,
+      String principal,
+      List<String> via,
+      List<String> receipts,
+      List<RowChange> rows,
+      List<RowName> parents,
+      List<Long> referenced) {}
+
+  /** What became of a {@link Synced.Step}. */
+  public record Ended(String effect, int attempt, Outcome outcome) {}
+
+  public static Sync feeding(
+      long journal, long enforced, List<Shape> tables, List<Entry> entries, boolean current) {
+    return new Sync(journal, enforced, tables, entries, current, List.of(), List.of(), 0, false);
+  }
+
+  public static Sync undoing(
+      long journal, List<Exposure> exposures, List<Ended> outcomes, int room) {
+    return new Sync(journal, 0, List.of(), List.of(), false, exposures, outcomes, room, false);
+  }
+
+  public static Sync detaching() {
+    return new Sync(0, 0, List.of(), List.of(), false, List.of(), List.of(), 0, true);
+  }
+}

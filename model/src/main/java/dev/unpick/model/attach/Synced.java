@@ -1,0 +1,25 @@
+package dev.unpick.model.attach;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A partition's answer to a {@link Sync}.
+ *
+ * @param number of the last entry that is recorded, or 0
+ * @param micros that entry's time, by which a journal that was restored can be told
+ * @param revocations a version of who is revoked
+ * @param blocked the principals, unless that version is enforced already
+ * @param oldest no repair can reach an entry before this one
+ */
+public record Synced(
+    long number,
+    long micros,
+    long revocations,
+    @Nullable List<String> blocked,
+    long oldest,
+    List<Step> steps) {
+  /** To make something stand in the database, or to end that, once for each key. */
+  public record Step(
+      String effect, int attempt, long repair, String key, boolean ends, Attached.Stands what) {}
+}

@@ -1,0 +1,38 @@
+package dev.unpick.model.attach;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.unpick.model.Json;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The input of a transaction's action.
+ *
+ * @param suspect why it is asked about whatever the cells hold, if it is
+ * @param as set by a decision
+ * @param vouched with it: the {@linkplain Objection#mark mark} of the question that it answered
+ */
+public record Transaction(
+    String db,
+    long journal,
+    long number,
+    long xid,
+    int part,
+    boolean last,
+    List<RowChange> rows,
+    @Nullable Objection suspect,
+    @Nullable Recast as,
+    @Nullable String vouched) {
+  /**
+   * The changes to the input, for a decision that recasts it. The answer is that of the run which
+   * was asked about.
+   */
+  public static String recasting(ObjectNode given, String answer) {
+    if (given.size() != 1 || !List.of("changes", "adds").contains(given.path("as").asText())) {
+      throw new IllegalArgumentException(
+          "A database's transaction takes only the input {\"as\": \"changes\"} or {\"as\":"
+              + " \"adds\"}");
+    }
+    return Json.write(given.deepCopy().put("vouched", Objection.mark(answer)));
+  }
+}
