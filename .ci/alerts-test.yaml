@@ -23,8 +23,20 @@ tests:
             exp_annotations: {summary: "No node can be scraped: all are down, or the token has expired"}
   - interval: 1m
     input_series:
-      - {series: 'unpick_replica_leader{instance="a", group="mail/0"}', values: 1 0x5}
-      - {series: 'unpick_replica_leader{instance="b", group="mail/0"}', values: 0 1 1 0 0}
+      - {series: 'unpick_group_expected{instance="c", group="mail/0"}', values: 1x5}
+      - {series: 'unpick_replica_leader{instance="a", group="mail/0"}', values: 1 1 1 stale}
+    alert_rule_test:
+      - {eval_time: 3m, alertname: UnpickNoLeader}
+      - eval_time: 4m
+        alertname: UnpickNoLeader
+        exp_alerts:
+          - exp_labels: {severity: critical, group: mail/0}
+            exp_annotations: {summary: "mail/0 has no leader"}
+  - interval: 1m
+    input_series:
+      - {series: 'unpick_group_expected{instance="a", pod="a", group="mail/0"}', values: 1x5}
+      - {series: 'unpick_replica_leader{instance="a", pod="a", group="mail/0"}', values: 1 0x5}
+      - {series: 'unpick_replica_leader{instance="b", pod="b", group="mail/0"}', values: 0 1 1 0 0}
     alert_rule_test:
       - {eval_time: 3m, alertname: UnpickNoLeader}
       - eval_time: 4m

@@ -1,10 +1,10 @@
-# Prometheus rules for a cluster whose nodes are scraped as the job "unpick". See docs/monitoring.md.
-# Most series come from a group's leader, so the rules drop the instance and outlast a handover.
+# Prometheus rules for a cluster whose nodes are scraped by one job with "unpick" in its name. See docs/monitoring.md.
+# Most series come from a group's leader, so the rules drop each node's own labels and outlast a handover.
 groups:
   - name: unpick
     rules:
       - alert: UnpickNodeDown
-        expr: up{job="unpick"} == 0
+        expr: up{job=~".*unpick.*"} == 0
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} cannot be scraped"}
@@ -14,7 +14,9 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "No node can be scraped: all are down, or the token has expired"}
       - alert: UnpickNoLeader
-        expr: max without (instance) (unpick_replica_leader) == 0
+        expr: >
+          max by (job, cluster, namespace, group) (unpick_group_expected)
+          unless max by (job, cluster, namespace, group) (unpick_replica_leader) == 1
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.group }} has no leader"}
@@ -24,39 +26,39 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The replica of {{ $labels.group }} on {{ $labels.instance }} is not healthy"}
       - alert: UnpickRepairStalled
-        expr: max without (instance) (unpick_repair_stalled_seconds) >= 120
+        expr: max by (job, cluster, namespace, repair) (unpick_repair_stalled_seconds) >= 120
         labels: {severity: critical}
         annotations: {summary: "Repair {{ $labels.repair }} is not moving"}
       - alert: UnpickRepairOverLimit
-        expr: max without (instance) (unpick_repair_withheld_seconds)
+        expr: max by (job, cluster, namespace, repair) (unpick_repair_withheld_seconds)
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "Repair {{ $labels.repair }} needs approval, and its outside effects wait"}
       - alert: UnpickPlanForgotten
-        expr: max without (instance) (unpick_repair_unapproved_seconds) >= 3600
+        expr: max by (job, cluster, namespace, repair) (unpick_repair_unapproved_seconds) >= 3600
         labels: {severity: warning}
         annotations: {summary: "Plan {{ $labels.repair }} has been neither applied nor discarded"}
       - alert: UnpickEffectsFailing
-        expr: max without (instance) (unpick_outbox_failing_seconds) >= 60
+        expr: max by (job, cluster, namespace, group) (unpick_outbox_failing_seconds) >= 60
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.group }} cannot send outside effects"}
       - alert: UnpickEffectsLate
-        expr: max without (instance) (unpick_outbox_oldest_seconds) >= 900
+        expr: max by (job, cluster, namespace, group) (unpick_outbox_oldest_seconds) >= 900
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.group }} has old outside effects to send"}
       - alert: UnpickCallsLate
-        expr: max without (instance) (unpick_inbox_oldest_seconds) >= 60
+        expr: max by (job, cluster, namespace, group) (unpick_inbox_oldest_seconds) >= 60
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.group }} has calls that do not run"}
       - alert: UnpickDecisionsOld
-        expr: max without (instance) (unpick_decisions_oldest_seconds) >= 86400
+        expr: max by (job, cluster, namespace, group) (unpick_decisions_oldest_seconds) >= 86400
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.group }} has had an open decision for a day"}
       - alert: UnpickQuestionOld
-        expr: max without (instance) (unpick_repair_question_seconds) >= 86400
+        expr: max by (job, cluster, namespace, repair) (unpick_repair_question_seconds) >= 86400
         labels: {severity: warning}
         annotations: {summary: "Repair {{ $labels.repair }} has had an open question for a day"}
       - alert: UnpickCertificateExpiring

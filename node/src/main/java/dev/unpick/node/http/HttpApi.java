@@ -53,6 +53,7 @@ public final class HttpApi implements AutoCloseable {
     var rates = new Rates(layout.requestsPerSecond());
 
     metrics.watch(groups);
+    metrics.watch(catalog);
     metrics.watch(certificate);
     routes = new Routes(vertx, credentials, rates, groups.clock());
     data =

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.unpick.client.wire.ClusterStatus;
 import dev.unpick.client.wire.ProblemDetails;
+import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.view.Backlogs;
@@ -87,6 +88,16 @@ final class Metrics {
         .description("How long its certificate still lasts")
         .baseUnit("seconds")
         .register(registry);
+  }
+
+  /** A replica's series vanish with its node, so the other nodes say which groups there are. */
+  void watch(Catalog catalog) {
+    for (int group = Catalog.COORDINATOR; group <= catalog.partitionCount(); group++) {
+      Gauge.builder("unpick.group.expected", () -> 1)
+          .description("1 for each group of the cluster, wherever its replicas are")
+          .tag("group", catalog.groupName(group))
+          .register(registry);
+    }
   }
 
   void watchDrill(BooleanSupplier running) {
