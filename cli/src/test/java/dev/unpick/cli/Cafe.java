@@ -1,9 +1,11 @@
 package dev.unpick.cli;
 
 import dev.unpick.sdk.Context;
+import dev.unpick.sdk.EffectKind;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Handler;
+import dev.unpick.sdk.Rejection;
 import dev.unpick.sdk.Row;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.ServiceProvider;
@@ -34,6 +36,12 @@ public final class Cafe implements ServiceProvider {
 
   public record Order(String customer, String item) {}
 
+  public record Tip(String jar, long cents) {}
+
+  private static final Endpoint<Tip> DROP = new Endpoint<>("cafe", "drop", Tip.class, "jar");
+  private static final EffectKind<Tip> TIP_IN_JAR =
+      EffectKind.into(DROP, "tip").reversedBy(tip -> new Tip(tip.jar(), -tip.cents()));
+
   @Override
   public List<Service> services(Map<String, String> settings) {
     return List.of(
@@ -42,7 +50,20 @@ public final class Cafe implements ServiceProvider {
             .handler(
                 Handler.of(
                     new Endpoint<>("cafe", "order", Order.class, "customer"), 1, Cafe::order))
+            .effect(TIP_IN_JAR)
+            .handler(
+                Handler.of(
+                    new Endpoint<>("cafe", "tip", Tip.class, "jar"),
+                    1,
+                    (context, tip) -> context.effect("tip", TIP_IN_JAR, tip.jar(), tip)))
+            .handler(Handler.of(DROP, 1, Cafe::drop).internal())
             .build());
+  }
+
+  private static void drop(Context context, Tip tip) {
+    if (tip.cents() < 0) {
+      throw new Rejection("Nothing leaves the jar " + context.key());
+    }
   }
 
   /** It charges by tens, and so loops for ever on any other price. */

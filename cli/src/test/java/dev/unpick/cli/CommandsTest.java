@@ -79,6 +79,23 @@ class CommandsTest {
   }
 
   @Test
+  void aRefusedReversalIsNotShownAsCompensated() {
+    ok("call", "cafe.tip", "{\"jar\":\"bar\",\"cents\":900}", "--as=tipper");
+    String id =
+        ok("revoke", "tipper", "--apply", "--reason=Wrong", "--json")
+            .json()
+            .at("/repair/id")
+            .asText();
+
+    Ran watched = run("repair", "watch", id, "--settled");
+
+    assertThat(watched.out()).containsPattern("compensated +to decide\\s+cafe.tip( +0){4} +1");
+    assertThat(watched.exitCode()).isEqualTo(3);
+    ok("decision", "resolve", "--group=refused:cafe:tip", "--outcome=leave", "--reason=A gift");
+    ok("repair", "watch", id, "--settled");
+  }
+
+  @Test
   void aFixByHandIsListedAndUndone_andItsQuestionClosed() {
     ok("edit", "cafe.menu", "flan", "price=30", "--insert");
     ok("edit", "cafe.tab", "pat", "owed=100", "--insert");

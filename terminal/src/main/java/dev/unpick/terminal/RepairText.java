@@ -3,6 +3,8 @@ package dev.unpick.terminal;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Tally;
 import dev.unpick.model.history.Ruling;
+import dev.unpick.model.history.Status;
+import dev.unpick.model.view.OutsideCount;
 import dev.unpick.model.view.RepairSummary;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -19,13 +21,18 @@ public final class RepairText {
 
   /** What it undoes, re-executes, compensates and asks, by service, with examples. */
   public static String summary(RepairSummary summary) {
+    return summary(summary, List.of());
+  }
+
+  /** With what has become of its outside effects in place of their forecast, if that is known. */
+  public static String summary(RepairSummary summary, List<OutsideCount> statuses) {
     RepairView repair = summary.repair();
     var parts = new ArrayList<String>();
     parts.add(ChangeText.block("Repair " + repair.id() + ": " + stage(repair), orders(summary)));
     repair.reversals().forEach(reversal -> parts.add(reversal(reversal)));
     if (!summary.services().isEmpty()) {
       parts.add(actions(summary));
-      parts.add(outside(summary));
+      parts.add(statuses.isEmpty() ? outside(summary) : statuses(statuses));
       parts.add(examples(summary));
     } else if ((repair.state() == RepairView.State.PLANNED
             || repair.state() == RepairView.State.DONE)
@@ -208,9 +215,26 @@ public final class RepairText {
     table.add(name, actions.undone(), actions.reExecuted(), actions.awaitingDecision());
   }
 
+  private static String statuses(List<OutsideCount> kinds) {
+    var table =
+        new TextTable(
+            "Outside effects", "pending", "undone", "re-executed", "compensated", "to decide");
+    for (OutsideCount kind : kinds) {
+      table.add(
+          kind.service() + "." + kind.kind(),
+          kind.count(Status.PENDING),
+          kind.count(Status.UNDONE),
+          kind.count(Status.RE_EXECUTED),
+          kind.count(Status.COMPENSATED),
+          kind.count(Status.AWAITING_DECISION));
+    }
+    return table.toString();
+  }
+
   private static String outside(RepairSummary summary) {
     var table =
-        new TextTable("Outside effects", "dropped unsent", "sent", "compensated", "to decide");
+        new TextTable(
+            "Outside effects, as planned", "dropped unsent", "sent", "compensated", "to decide");
     for (RepairSummary.Impact impact : summary.services()) {
       impact
           .outside()

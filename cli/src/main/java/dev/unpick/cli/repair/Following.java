@@ -3,6 +3,8 @@ package dev.unpick.cli.repair;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.unpick.cli.access.Connection;
 import dev.unpick.model.api.RepairView;
+import dev.unpick.model.history.Status;
+import dev.unpick.model.view.OutsideCount;
 import dev.unpick.model.view.RepairSummary;
 import dev.unpick.terminal.ChangeText;
 import dev.unpick.terminal.RepairText;
@@ -19,14 +21,13 @@ public record Following(Terminal terminal, Connection connection, long id) {
   /** A plan follows live traffic, so an approval leaves it this much room, and a tenth more. */
   private static final long OUTSIDE_HEADROOM = 20;
 
-  /** With {@code toTheEnd}, an open question needs attention too. */
-  public record Outcome(@JsonValue RepairSummary summary, boolean toTheEnd)
+  public record Outcome(@JsonValue RepairSummary summary, boolean awaitsPerson)
       implements TerminalCommand.Judged {
     @Override
     public int exitCode() {
       return summary.repair().state() == RepairView.State.NEEDS_APPROVAL
               || summary.repair().hasLapsed()
-              || (toTheEnd && !summary.repair().openQuestions().isEmpty())
+              || awaitsPerson
           ? TerminalCommand.NEEDS_ATTENTION
           : 0;
     }
@@ -47,8 +48,15 @@ public record Following(Terminal terminal, Connection connection, long id) {
   }
 
   Outcome report() {
+    return report(false);
+  }
+
+  /** With {@code toTheEnd}, an open question or outside effect needs attention too. */
+  Outcome report(boolean toTheEnd) {
     RepairSummary summary = connection.inspector().summary(id);
-    terminal.say(RepairText.summary(summary));
+    List<OutsideCount> statuses = statuses(summary);
+    terminal.say(RepairText.summary(summary, statuses));
+    boolean effectsWait = statuses.stream().anyMatch(it -> it.count(Status.AWAITING_DECISION) > 0);
     try {
       ShownPlans.of(connection.token()).remember(summary.repair());
     } catch (IOException e) {
@@ -56,17 +64,26 @@ public record Following(Terminal terminal, Connection connection, long id) {
           "`repair apply` will not notice if this is added to, since it cannot be noted (%s)."
               .formatted(e));
     }
-    List<String> steps = nextSteps(summary);
+    List<String> steps = nextSteps(summary, effectsWait);
     if (!steps.isEmpty()) {
       terminal.say("\n" + ChangeText.block("Next", steps));
     }
-    return new Outcome(summary, false);
+    return new Outcome(
+        summary, toTheEnd && (effectsWait || !summary.repair().openQuestions().isEmpty()));
   }
 
-  private List<String> nextSteps(RepairSummary summary) {
+  /** Empty until the repair is published, and while a partition does not answer. */
+  private List<OutsideCount> statuses(RepairSummary summary) {
+    return summary.repair().doneMicros() > 0 && summary.withoutExamples().isEmpty()
+        ? connection.inspector().outsideCounts(id)
+        : List.of();
+  }
+
+  private List<String> nextSteps(RepairSummary summary, boolean effectsWait) {
     RepairView repair = summary.repair();
     boolean asks =
-        summary.actions().awaitingDecision() > 0
+        effectsWait
+            || summary.actions().awaitingDecision() > 0
             || summary.services().stream()
                 .flatMap(impact -> impact.outside().values().stream())
                 .anyMatch(kind -> kind.awaitingDecision() > 0);

@@ -177,7 +177,8 @@ public final class RepairCommand {
     @Option(
         names = "--settled",
         description =
-            "Also wait until every compensation is answered. Exits 3 if a question is open.")
+            "Also wait until every compensation is answered. Exits 3 if one, or a question, awaits"
+                + " a person.")
     private boolean settled;
 
     @Override
@@ -188,7 +189,7 @@ public final class RepairCommand {
               (settled && repair.state() == RepairView.State.DONE)
                   ? repair.settled()
                   : RepairWatch.isAtRest(repair));
-      return new Following.Outcome(following.report().summary(), settled);
+      return following.report(settled);
     }
   }
 

@@ -11,4 +11,8 @@ public record OutsideCount(String service, String kind, Map<Status, Long> status
     other.statuses.forEach((status, count) -> sum.merge(status, count, Long::sum));
     return new OutsideCount(service, kind, sum);
   }
+
+  public long count(Status status) {
+    return statuses.getOrDefault(status, 0L);
+  }
 }
