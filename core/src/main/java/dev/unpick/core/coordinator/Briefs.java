@@ -84,8 +84,13 @@ final class Briefs {
         from,
         end,
         delta.after().stream().map(PrincipalState::principal).toList(),
-        delta.after().stream().flatMap(state -> state.revocations().stream()).toList(),
-        Stream.concat(delta.changed().stream(), redoneRevocations()).toList(),
+        delta.after().stream()
+            .flatMap(state -> state.revocations().stream())
+            .map(each -> each.in(partition))
+            .toList(),
+        Stream.concat(delta.changed().stream(), redoneRevocations())
+            .map(each -> each.in(partition))
+            .toList(),
         own,
         patchesOf(repair),
         repair.redo == null

@@ -5,8 +5,11 @@ import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.Selector;
+import java.lang.ref.WeakReference;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.WeakHashMap;
 
 /**
  * What has been ordered about one principal or grant.
@@ -21,6 +24,10 @@ public record PrincipalState(
   private static final int HAS_UNSURE = 2;
   private static final int HAS_CUTS = 4;
   private static final Codec<Selector> SELECTOR = Codec.json(Selector.class);
+
+  /** Every leader keeps each revocation's clock values, one for each partition. They share them. */
+  private static final Map<Map<Integer, Long>, WeakReference<Map<Integer, Long>>> CLOCKS =
+      Collections.synchronizedMap(new WeakHashMap<>());
 
   static final Codec<PrincipalState> CODEC =
       new Codec<>(PrincipalState::write, PrincipalState::read);
@@ -106,10 +113,16 @@ public record PrincipalState(
         since,
         until,
         ordered,
-        (parts & HAS_CUTS) == 0 ? null : in.map(Decoder::count, Decoder::number),
-        (parts & HAS_PRIOR) == 0 ? null : in.map(Decoder::count, Decoder::number),
+        (parts & HAS_CUTS) == 0 ? null : readClocks(in),
+        (parts & HAS_PRIOR) == 0 ? null : readClocks(in),
         (parts & HAS_UNSURE) == 0 ? null : in.number(),
         in.optional(SELECTOR.reader()),
         in.optional(Decoder::number));
+  }
+
+  private static Map<Integer, Long> readClocks(Decoder in) {
+    Map<Integer, Long> read = Collections.unmodifiableMap(in.map(Decoder::count, Decoder::number));
+    Map<Integer, Long> known = CLOCKS.computeIfAbsent(read, WeakReference::new).get();
+    return known == null ? read : known;
   }
 }

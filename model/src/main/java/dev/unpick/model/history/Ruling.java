@@ -72,6 +72,26 @@ public sealed interface Ruling {
           lastClock);
     }
 
+    /** The same for one partition's actions, without the clock values of all the others. */
+    public Revoke in(int partition) {
+      return new Revoke(
+          principal,
+          sinceMicros,
+          untilMicros,
+          orderedMicros,
+          entryOf(partition, cuts),
+          entryOf(partition, priorClocks),
+          unsureMicros,
+          only,
+          lastClock);
+    }
+
+    private static @Nullable Map<Integer, Long> entryOf(
+        int partition, @Nullable Map<Integer, Long> clocks) {
+      Long clock = clocks == null ? null : clocks.get(partition);
+      return clock == null ? null : Map.of(partition, clock);
+    }
+
     public Revoke endedAt(long clock) {
       return lastClock != null
           ? this
