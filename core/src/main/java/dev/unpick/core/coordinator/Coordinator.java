@@ -43,6 +43,7 @@ public final class Coordinator implements Machine {
   /** A step visits every partition, and must leave time for taking their reports. */
   private static final long STEP_MICROS_PER_PARTITION = 10;
 
+  private static final long QUIET_MICROS_PER_PARTITION = 100;
   private static final long QUIET_STEP_MICROS = 50_000;
   private static final int MAX_LISTED = 1000;
 
@@ -285,14 +286,19 @@ public final class Coordinator implements Machine {
 
   @Override
   public Ready drain(long now) {
-    if (Math.abs(now - steppedAt)
-        >= (news || !courses.isEmpty()
-            ? Math.max(STEP_MICROS, STEP_MICROS_PER_PARTITION * catalog.partitionCount())
-            : QUIET_STEP_MICROS)) {
+    if (Math.abs(now - steppedAt) >= pauseMicros()) {
       step(now);
     }
     vetting.check().stampMessages();
     return post.drain(staging.seal());
+  }
+
+  private long pauseMicros() {
+    boolean quiet = courses.isEmpty();
+    return Math.max(
+        quiet && !news ? QUIET_STEP_MICROS : STEP_MICROS,
+        (quiet ? QUIET_MICROS_PER_PARTITION : STEP_MICROS_PER_PARTITION)
+            * catalog.partitionCount());
   }
 
   private void step(long now) {
