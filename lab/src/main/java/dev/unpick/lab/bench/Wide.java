@@ -9,6 +9,7 @@ import dev.unpick.lab.tidewell.BadNight;
 import dev.unpick.lab.tidewell.Firm;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Tally;
+import dev.unpick.node.local.StartCache;
 import dev.unpick.terminal.CommandFailure;
 import dev.unpick.terminal.RepairText;
 import dev.unpick.terminal.Terminal;
@@ -31,6 +32,7 @@ final class Wide extends Scenario {
   private static final int TINY_REPAIRS = 7;
   private static final int TINY_ACTIONS = 3;
   private static final Duration COOL_DOWN = Duration.ofSeconds(5);
+  private static final Duration LONGEST_DRILL = Duration.ofMinutes(2);
   private static final Duration IDLE = Duration.ofSeconds(10);
 
   Wide() {
@@ -55,6 +57,7 @@ final class Wide extends Scenario {
             night.ordinaryActionsIn(Objects.requireNonNullElse(options.history, 0L)),
             options.endMicros);
     Layout layout = options.layout();
+    StartCache.prepare(terminal::progress);
     return repair(layout, workload, terminal).put("partitions", layout.catalog().partitionCount());
   }
 
@@ -78,8 +81,15 @@ final class Wide extends Scenario {
     }
   }
 
+  /**
+   * A node that has just started practises repairs for a while, and is not idle until that ends.
+   */
   private static double idleCores(Testbed bed) {
     LoadGenerator.parkUntil(Span.starting(Span.nowMicros(), COOL_DOWN).toMicros());
+    long deadline = Span.starting(Span.nowMicros(), LONGEST_DRILL).toMicros();
+    while (NodeMetrics.anyDrills(bed) && Span.nowMicros() < deadline) {
+      LoadGenerator.parkUntil(Span.starting(Span.nowMicros(), COOL_DOWN).toMicros());
+    }
     long start = Span.nowMicros();
     Duration before = bed.nodesCpuTime();
     LoadGenerator.parkUntil(Span.starting(start, IDLE).toMicros());
