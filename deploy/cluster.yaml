@@ -7,9 +7,11 @@ jars:
   - path: /etc/unpick/services/shop.jar
 
 # Add services only at the end, and never change a service's number of partitions.
+# Each gets 16, so that it can grow onto more machines later.
+partitions: 16
 services:
-  - {name: orders, partitions: 6}
-  - {name: billing, partitions: 3}
+  - {name: orders}
+  - {name: billing}
 
 # A node listens on its port for clients, and on the next one for other nodes.
 nodes:

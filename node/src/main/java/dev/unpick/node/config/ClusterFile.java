@@ -73,7 +73,9 @@ public final class ClusterFile {
                             requireNonNullElse(jar.settings(), Map.of())))
                 .toList(),
             document.services().stream()
-                .map(service -> new Cluster.ServiceSpec(service.name(), partitions(service)))
+                .map(
+                    service ->
+                        new Cluster.ServiceSpec(service.name(), partitions(document, service)))
                 .toList(),
             nodes,
             groups,
@@ -102,7 +104,7 @@ public final class ClusterFile {
       checkName("service", service.name());
       check(!names.contains(service.name()), "the service %s is listed twice", service.name());
       names.add(service.name());
-      int partitions = partitions(service);
+      int partitions = partitions(document, service);
       List<List<String>> exactly = service.placement();
       check(
           exactly == null || exactly.size() == partitions,
@@ -119,8 +121,9 @@ public final class ClusterFile {
     return placement.groups();
   }
 
-  private static int partitions(Document.Service service) {
-    int partitions = requireNonNullElse(service.partitions(), 1);
+  private static int partitions(Document document, Document.Service service) {
+    int partitions =
+        requireNonNullElse(service.partitions(), requireNonNullElse(document.partitions(), 1));
     check(
         partitions >= 1 && partitions <= MAX_PARTITIONS,
         "the partitions of %s must be from 1 to %d",

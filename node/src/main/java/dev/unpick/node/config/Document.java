@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 record Document(
     String name,
     @Nullable Integer replicas,
+    @Nullable Integer partitions,
     @Nullable List<Jar> jars,
     List<Service> services,
     @Nullable Coordinator coordinator,

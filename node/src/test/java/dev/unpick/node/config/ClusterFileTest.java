@@ -52,6 +52,18 @@ class ClusterFileTest {
   }
 
   @Test
+  void aServiceGetsTheFilesPartitionsUnlessItHasItsOwn() throws IOException {
+    Cluster cluster =
+        read(
+            "partitions: 16\n"
+                + USUAL.replace("partitions: 2}", "partitions: 2}, {name: billing}"));
+
+    assertThat(cluster.services())
+        .extracting(Cluster.ServiceSpec::partitions)
+        .containsExactly(2, 16);
+  }
+
+  @Test
   void readsAFileSavedOnWindows() throws IOException {
     assertThat(read("\uFEFF" + USUAL.replace("\n", "\r\n"))).isEqualTo(read(USUAL));
   }
