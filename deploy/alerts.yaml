@@ -53,6 +53,11 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.group }} has calls that do not run"}
+      - alert: UnpickDatabaseAhead
+        expr: max without (instance) (unpick_attached_lag_seconds) >= 60
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.group }} is behind its attached database"}
       - alert: UnpickDecisionsOld
         expr: max by (job, cluster, namespace, group) (unpick_decisions_oldest_seconds) >= 86400
         labels: {severity: warning}

@@ -697,6 +697,21 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/Backlogs"}}}
         default: {$ref: "#/components/responses/Refused"}
+  /v1/attached/{service}:
+    post:
+      operationId: syncAttached
+      summary: For `unpick attach run` of this release. Reports a database's transactions, and fetches undos
+      x-roles: [operator]
+      parameters:
+        - {name: service, in: path, required: true, schema: {type: string}}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: "#/components/responses/Refused"}
   /v1/feed:
     post:
       operationId: feed

@@ -2,6 +2,7 @@ package dev.unpick.cli;
 
 import dev.unpick.cli.access.QualifiedName;
 import dev.unpick.cli.access.Times;
+import dev.unpick.cli.attach.AttachCommand;
 import dev.unpick.cli.cluster.AuditCommand;
 import dev.unpick.cli.cluster.DownCommand;
 import dev.unpick.cli.cluster.NodeCommand;
@@ -72,6 +73,7 @@ import picocli.CommandLine.TypeConversionException;
       ImportCommand.class,
       ExportCommand.class,
       MirrorCommand.class,
+      AttachCommand.class,
       RestartCommand.class,
       ReplicaCommand.class,
       TokenCommand.class,

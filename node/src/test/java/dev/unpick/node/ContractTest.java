@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.model.Json;
+import dev.unpick.model.attach.Sync;
 import dev.unpick.node.auth.Identity;
 import dev.unpick.node.auth.Role;
 import dev.unpick.node.auth.Scope;
@@ -51,7 +52,8 @@ class ContractTest {
 
   @BeforeAll
   static void start(@TempDir Path folder) throws Exception {
-    shop = new ShopCluster(folder, 1, "").start();
+    String layout = ShopCluster.onEveryNode(1).replace("]", ", {name: db, attached: true}]");
+    shop = new ShopCluster(folder, 1, "", layout).start();
     operator = shop.token("admin", Role.OPERATOR);
     description =
         Json.read(shop.send(operator, "GET", "/v1/openapi.json", "").body(), JsonNode.class);
@@ -156,6 +158,7 @@ class ContractTest {
 
   @Test
   void everyOperationAnswersAsDescribed() throws Exception {
+    call(operator, "syncAttached", "db", Json.write(Sync.detaching()));
     String rogue = shop.token("rogue", Role.AGENT);
     String tea = "'service':'shop','table':'items','key':'tea'";
     call(operator, "insert", "", "{%s,'fields':{'price':1.10}}".formatted(tea));

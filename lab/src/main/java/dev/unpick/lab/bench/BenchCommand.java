@@ -1,5 +1,6 @@
 package dev.unpick.lab.bench;
 
+import dev.unpick.lab.attach.AttachBench;
 import picocli.CommandLine.Command;
 
 /** {@code unpick lab bench}. */
@@ -21,6 +22,7 @@ import picocli.CommandLine.Command;
       FanIn.class,
       TpccScenario.class,
       AppScenario.class,
+      AttachBench.class,
       Live.class,
       Failover.class,
       Ramp.class,

@@ -2,6 +2,7 @@ package dev.unpick.node.config;
 
 import dev.unpick.connectors.ConnectorConfig;
 import dev.unpick.model.Catalog;
+import dev.unpick.model.attach.Attached;
 import dev.unpick.sdk.Service;
 import java.net.URI;
 import java.net.URISyntaxException;
@@ -32,7 +33,7 @@ public record Cluster(
 
   public record Jar(Path path, Map<String, String> settings) {}
 
-  public record ServiceSpec(String name, int partitions) {}
+  public record ServiceSpec(String name, int partitions, boolean attached) {}
 
   public NodeSpec nodeOrThrow(String node) {
     return nodes.stream()
@@ -85,7 +86,9 @@ public record Cluster(
     var catalog = new Catalog().withFingerprint(Fingerprint.of(jars));
     for (ServiceSpec spec : services) {
       List<Service> matches =
-          provided.stream().filter(service -> service.name().equals(spec.name())).toList();
+          spec.attached()
+              ? List.of(Attached.service(spec.name()))
+              : provided.stream().filter(service -> service.name().equals(spec.name())).toList();
       if (matches.size() != 1) {
         throw new IllegalArgumentException(
             "%s: exactly one jar must provide the service %s. The jars provide: %s"

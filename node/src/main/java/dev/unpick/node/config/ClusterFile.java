@@ -75,7 +75,10 @@ public final class ClusterFile {
             document.services().stream()
                 .map(
                     service ->
-                        new Cluster.ServiceSpec(service.name(), partitions(document, service)))
+                        new Cluster.ServiceSpec(
+                            service.name(),
+                            partitions(document, service),
+                            Boolean.TRUE.equals(service.attached())))
                 .toList(),
             nodes,
             groups,
@@ -122,6 +125,9 @@ public final class ClusterFile {
   }
 
   private static int partitions(Document document, Document.Service service) {
+    if (Boolean.TRUE.equals(service.attached()) && service.partitions() == null) {
+      return 1;
+    }
     int partitions =
         requireNonNullElse(service.partitions(), requireNonNullElse(document.partitions(), 1));
     check(

@@ -25,6 +25,7 @@ record Document(
   record Service(
       String name,
       @Nullable Integer partitions,
+      @Nullable Boolean attached,
       @Nullable List<String> nodes,
       @Nullable List<List<String>> placement) {}
 

@@ -66,6 +66,7 @@ public final class HttpApi implements AutoCloseable {
     data.mount(routes);
     new DiscoveryRoutes(cluster, catalog, groups, credentials).mount(routes);
     new RepairRoutes(catalog, groups).mount(routes);
+    new AttachRoutes(catalog, groups, credentials).mount(routes);
     audit = new AuditRoutes(catalog, groups, credentials, self.data());
     audit.mount(routes);
     new AdminRoutes(cluster, groups, audit).mount(routes);

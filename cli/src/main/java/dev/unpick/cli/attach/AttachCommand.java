@@ -1,0 +1,153 @@
+package dev.unpick.cli.attach;
+
+import dev.unpick.attach.setup.Installation;
+import dev.unpick.attach.setup.Survey;
+import dev.unpick.attach.setup.Verifier;
+import dev.unpick.cli.access.ConnectedCommand;
+import dev.unpick.cli.access.Connection;
+import dev.unpick.model.attach.Sync;
+import dev.unpick.terminal.Terminal;
+import dev.unpick.terminal.TerminalCommand;
+import dev.unpick.terminal.Words;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code unpick attach}. */
+@Command(
+    name = "attach",
+    description = "Undo an agent's writes in an existing PostgreSQL database.",
+    subcommands = {
+      AttachCommand.Check.class,
+      TryCommand.class,
+      AttachCommand.Install.class,
+      AttachCommand.Serve.class,
+      AttachCommand.Verify.class,
+      AttachCommand.Remove.class
+    })
+@SuppressWarnings("NullAway.Init") // Picocli sets what is required.
+public final class AttachCommand {
+  static final String SERVICE = "The database's name in Unpick.";
+
+  private AttachCommand() {}
+
+  @Command(name = "check", description = "List what would fail, and what could not be repaired.")
+  static final class Check extends TerminalCommand {
+    @Mixin private DatabaseOption database;
+    @Mixin private Coverage coverage;
+
+    @Override
+    protected Survey run(Terminal terminal) throws InterruptedException {
+      return database.run(sql -> coverage.survey(sql, terminal));
+    }
+  }
+
+  @Command(
+      name = "install",
+      description = "Add the journal and its triggers, or give them other pools and exclusions.")
+  static final class Install extends TerminalCommand {
+    @Parameters(paramLabel = "SERVICE", description = SERVICE)
+    private String service;
+
+    @Mixin private DatabaseOption database;
+    @Mixin private Coverage coverage;
+
+    @Option(names = "--print", description = "Only print the SQL.")
+    private boolean print;
+
+    @Override
+    protected Object run(Terminal terminal) throws InterruptedException {
+      if (!print) {
+        return database.run(sql -> coverage.install(sql, service, terminal));
+      }
+      String script =
+          database.run(sql -> Installation.script(sql, service, coverage.pools, coverage.excluded));
+      terminal.say("begin;\n" + script + "commit;");
+      return Map.of("sql", script);
+    }
+  }
+
+  @Command(
+      name = "run",
+      description = "Report the journal to Unpick and carry out its undos, until it is stopped.")
+  static final class Serve extends ConnectedCommand {
+    @Parameters(paramLabel = "SERVICE", description = SERVICE)
+    private String service;
+
+    @Mixin private DatabaseOption database;
+
+    @Override
+    protected Object run(Terminal terminal, Connection connection) throws Exception {
+      return new Supervisor(service, database, this::connect, terminal).run();
+    }
+  }
+
+  @Command(name = "verify", description = "Compare the database's rows with its journal.")
+  static final class Verify extends TerminalCommand {
+    @Parameters(paramLabel = "SERVICE", description = SERVICE)
+    private String service;
+
+    @Mixin private DatabaseOption database;
+
+    @Override
+    protected Verifier.Result run(Terminal terminal) throws InterruptedException {
+      Verifier.Result result =
+          database.run(
+              sql -> {
+                Installation.require(sql, service);
+                return Verifier.verify(sql);
+              });
+      result.faults().forEach(terminal::say);
+      terminal.say(
+          "%s and %s compared: %s."
+              .formatted(
+                  Words.count(result.transactions(), "transaction"),
+                  Words.count(result.rows(), "row"),
+                  result.faultCount() == 0
+                      ? "all agree"
+                      : Words.count(result.faultCount(), "fault")));
+      return result;
+    }
+  }
+
+  @Command(
+      name = "remove",
+      description = "Drop the journal and its triggers. What it holds can then not be undone.")
+  static final class Remove extends ConnectedCommand {
+    @Parameters(paramLabel = "SERVICE", description = SERVICE)
+    private String service;
+
+    @ArgGroup(multiplicity = "1")
+    private Target target;
+
+    static final class Target {
+      @Option(names = "--db", paramLabel = "URL", description = DatabaseOption.URL)
+      private @Nullable String url;
+
+      @Option(names = "--gone", description = "The database is gone. Only stop waiting for it.")
+      boolean gone;
+    }
+
+    @Override
+    protected Object run(Terminal terminal, Connection connection) throws InterruptedException {
+      if (target.url != null) {
+        DatabaseOption.run(
+            target.url,
+            sql -> {
+              if (Installation.find(sql) != null) {
+                Installation.require(sql, service);
+                Installation.remove(sql);
+              }
+              return true;
+            });
+      }
+      var _ = Supervisor.sync(connection, service, Sync.detaching());
+      terminal.say(service + " is detached. No repair waits for it any more.");
+      return Map.of("detached", service);
+    }
+  }
+}

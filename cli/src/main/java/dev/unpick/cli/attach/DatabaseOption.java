@@ -1,0 +1,44 @@
+package dev.unpick.cli.attach;
+
+import dev.unpick.attach.setup.Sessions;
+import dev.unpick.postgres.Postgres;
+import dev.unpick.postgres.Sql;
+import dev.unpick.terminal.CommandFailure;
+import java.sql.SQLException;
+import picocli.CommandLine.Option;
+
+/** Names the database. */
+@SuppressWarnings("NullAway.Init") // Picocli sets what is required.
+final class DatabaseOption {
+  static final String URL =
+      "Like jdbc:postgresql://host/database?user=name, as a superuser. Put the password in"
+          + " $PGPASSWORD or ~/.pgpass.";
+
+  @Option(names = "--db", required = true, paramLabel = "URL", description = URL)
+  private String url;
+
+  interface Task<T> {
+    T run(Sql sql) throws SQLException, InterruptedException;
+  }
+
+  Postgres open() {
+    return open(url);
+  }
+
+  private static Postgres open(String url) {
+    return new Postgres("attach", url, System.getenv("PGPASSWORD"));
+  }
+
+  <T> T run(Task<T> task) throws InterruptedException {
+    return run(url, task);
+  }
+
+  static <T> T run(String url, Task<T> task) throws InterruptedException {
+    try (Postgres database = open(url);
+        var connection = database.connect()) {
+      return task.run(Sessions.prepare(connection));
+    } catch (SQLException e) {
+      throw new CommandFailure("PostgreSQL: " + e.getMessage(), e);
+    }
+  }
+}

@@ -1,0 +1,5 @@
+/** {@code unpick attach}. */
+@NullMarked
+package dev.unpick.cli.attach;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,41 @@
+package dev.unpick.cli.attach;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.unpick.cli.mirror.TestPostgres;
+import dev.unpick.lab.attach.AttachBench;
+import dev.unpick.ports.Ports;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import picocli.CommandLine;
+
+/** The benchmark's whole check at a small size: real nodes, the real commands, and pgbench. */
+class AcceptanceTest {
+  @Test
+  void everyCellAndQuestionIsTheOraclesThroughKillsAndAFailover() throws Exception {
+    TestPostgres.assumeInstalled();
+    String ports = IntStream.range(0, 8).mapToObj(_ -> "" + Ports.reserve()).collect(joining(","));
+    var output = new StringWriter();
+
+    int code =
+        new CommandLine(new AttachBench())
+            .setOut(new PrintWriter(output))
+            .execute(
+                "--transactions=400",
+                "--rate=150",
+                "--scale=1",
+                "--calm=1",
+                "--cost-rounds=0",
+                "--faults",
+                "--revoke-only",
+                "--ports=" + ports);
+
+    assertThat(code).as(output.toString()).isZero();
+    assertThat(output.toString())
+        .containsPattern("wrong_rows +0")
+        .containsPattern("undone +[34]\\d\\d\\b");
+  }
+}
