@@ -235,7 +235,22 @@ final class Execution implements Context {
             .filter(row -> row.isReplaced() && row.row.table() == number)
             .filter(row -> row.key().compareTo(from) >= 0 && row.key().compareTo(to) < 0)
             .toList();
-    List<String> stored = ask(data -> data.keys(number, from, to, limit + replaced.size()));
+    Function<List<String>, String> end = keys -> keys.size() == limit ? keys.getLast() + "\0" : to;
+    Function<List<String>, List<String>> find = keys -> visible(keys, replaced, limit);
+    List<String> stored =
+        ask(data -> data.scan(number, from, to, limit + replaced.size(), find.andThen(end)));
+    List<String> found = find.apply(stored);
+    String covered = end.apply(found);
+    scans.add(
+        new Reads.Scan(
+            number,
+            from,
+            covered,
+            stored.stream().filter(key -> key.compareTo(covered) < 0).toList()));
+    return found.stream().<Row>map(key -> row(table, key)).toList();
+  }
+
+  private static List<String> visible(List<String> stored, List<OwnRow> replaced, int limit) {
     var visible = new TreeSet<>(stored);
     for (OwnRow row : replaced) {
       if (row.exists()) {
@@ -244,15 +259,7 @@ final class Execution implements Context {
         visible.remove(row.key());
       }
     }
-    List<String> found = visible.stream().limit(limit).toList();
-    String covered = found.size() == limit ? found.getLast() + "\0" : to;
-    scans.add(
-        new Reads.Scan(
-            number,
-            from,
-            covered,
-            stored.stream().filter(key -> key.compareTo(covered) < 0).toList()));
-    return found.stream().<Row>map(key -> row(table, key)).toList();
+    return visible.stream().limit(limit).toList();
   }
 
   @Override

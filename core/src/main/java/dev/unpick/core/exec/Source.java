@@ -5,6 +5,7 @@ import dev.unpick.model.RowRef;
 import dev.unpick.model.Value;
 import dev.unpick.model.history.Run;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The data as one action sees it: live, or at its position in a draft. Any method may suspend. */
@@ -31,6 +32,16 @@ public interface Source {
 
   /** The first keys of existing rows with {@code from <= key < to}. */
   List<String> keys(int table, String from, String to, int limit);
+
+  /**
+   * The same for a handler's scan, which its own rows may end before the limit.
+   *
+   * @param end where the scan ends if it gets these keys. No later key is needed
+   */
+  default List<String> scan(
+      int table, String from, String to, int limit, Function<List<String>, String> end) {
+    return keys(table, from, to, limit);
+  }
 
   /** Says that a row may be read, so that several can be fetched in one round trip. */
   default void willLookUp(int partition, RowRef row) {}

@@ -17,6 +17,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -164,6 +165,21 @@ final class SeenValues {
       return seen == null || isUpdated(own(new RowRef(table, from), 0))
           ? now.keys(table, from, to, limit)
           : seen;
+    }
+
+    @Override
+    public List<String> scan(
+        int table, String from, String to, int limit, Function<List<String>, String> end) {
+      for (Reads.Scan scan : reads.scans()) {
+        if (scan.table() == table
+            && scan.from().equals(from)
+            && scan.to().compareTo(to) < 0
+            && end.apply(scan.keys()).compareTo(scan.to()) <= 0
+            && !isUpdated(own(new RowRef(table, from), 0))) {
+          return scan.keys();
+        }
+      }
+      return keys(table, from, to, limit);
     }
 
     @Override
