@@ -40,10 +40,7 @@ public final class Epoch {
   private final long number;
   private final Parts parts;
   private final Allotment allotment;
-  private final Register<Boolean> applying;
-
-  /** See {@link #endAlone}. */
-  private final Register<Boolean> alone;
+  private final Register<EpochPhase> phase;
 
   private final Register<Position> frontier;
   private final Register<Long> horizon;
@@ -58,9 +55,8 @@ public final class Epoch {
   private final OpenKeys keys;
   private final RepairQueue queue;
   private final Sweeps sweeps;
-  private final ReplaySerials serials;
+
   private final Requeue previews;
-  private final Requeue beforeNewFields;
 
   private final PatchScan patchScan;
   private final Notices notices;
@@ -75,6 +71,10 @@ public final class Epoch {
   private final Publisher publisher;
   private final HandFixes handFixes;
   private final Slimming slimming;
+
+  /** In the order in which they get their turn. Sweeps are not among them, since jobs do those. */
+  private final List<WorkSource> sources;
+
   private boolean news = true;
 
   Epoch(
@@ -89,8 +89,7 @@ public final class Epoch {
     Staging staging = parts.staging();
     this.number = number;
     this.parts = parts;
-    applying = staging.register(space, 'y', FLAG, false);
-    alone = staging.register(space, '~', FLAG, false);
+    phase = EpochPhase.stored(staging, number);
     frontier = staging.register(space, 'F', Codec.POSITION, Position.START);
     horizon = staging.register(space, '}', Codec.NUMBER, 0L);
     jobs = new Jobs(staging, parts.workers());
@@ -102,23 +101,25 @@ public final class Epoch {
     keys = new OpenKeys(staging, space, parts.clock(), parts.settings(), allotment);
     queue = new RepairQueue(staging, space, keys, parts.settings(), allotment);
     sweeps = new Sweeps(parts, space, queue, drafts, jobs);
-    serials = new ReplaySerials(parts, space, applying);
+    var serials = new ReplaySerials(parts, space, phase);
     previews =
         new Requeue(
             drafts,
             queue,
-            after -> drafts.next(after, Listings.PREVIEWS),
+            Listings.PREVIEWS,
+            parts.settings().sliceSteps(),
             staging.register(space, 'Z', Codec.POSITION, Position.END));
-    beforeNewFields =
+    var beforeNewFields =
         new Requeue(
             drafts,
             queue,
-            after -> drafts.next(after, Cells.ALL),
+            Cells.ALL,
+            parts.settings().sliceSteps(),
             staging.register(space, '5', Codec.POSITION, Position.END));
-    heedNewFields(staging.register(space, '6', Codec.NUMBER, 0L));
+    heedNewFields(staging.register(space, '6', Codec.NUMBER, 0L), beforeNewFields);
     patchScan = new PatchScan(parts, space, rulings, queue);
     var remote = new RemoteValues();
-    var contexts = new JobContexts(parts, space, number, rulings, remote, applying, alone);
+    var contexts = new JobContexts(parts, space, number, rulings, remote, phase);
     var said = new Hearsay(parts, space, number, remote, contexts, allotment);
     notices = new Notices(parts, messenger, tallies, drafts, queue, sweeps, said);
     fence = new Fence(parts, space, keys, frontier, trickle);
@@ -148,6 +149,7 @@ public final class Epoch {
     arrivals = new Arrivals(parts, space, number, messenger.links(), amendments, notices, redoing);
     drafter = new Drafter(parts, number, keys, queue, contexts, findings, publisher);
     slimming = new Slimming(keys, contexts, OpenKeys.pageSteps(parts.settings()), this::review);
+    sources = List.of(previews, beforeNewFields, patchScan, redoing);
     List.copyOf(keys.all()).forEach(queue::review);
   }
 
@@ -157,9 +159,9 @@ public final class Epoch {
   }
 
   /** A plan may bring back rows that lack a field which came after it was drafted. */
-  private void heedNewFields(Register<Long> known) {
+  private void heedNewFields(Register<Long> known, Requeue beforeNewFields) {
     long count = parts.schema().addedFields().additions().size();
-    if (count > known.get() && !applying.get()) {
+    if (count > known.get() && !isApplying()) {
       known.set(count);
       beforeNewFields.begin();
     }
@@ -184,7 +186,7 @@ public final class Epoch {
 
   /** Whether waiting calls are to run as it has amended them. */
   boolean correctsCalls() {
-    return applying.get() && !alone.get();
+    return phase.get() == EpochPhase.APPLYING;
   }
 
   Amendments amendments() {
@@ -192,7 +194,7 @@ public final class Epoch {
   }
 
   public boolean isApplying() {
-    return applying.get();
+    return phase.get().publishes();
   }
 
   boolean isFinal(Position position) {
@@ -208,15 +210,16 @@ public final class Epoch {
     return rulings.count() == 0
         || !queuedFrom().equals(Position.END)
         || !scouting.lowMark().equals(Position.END)
-        || (alone.get() ? arrivals.isBusy() : !amendments.isEmpty() || arrivals.hasFreshNotice())
+        || (isAlone() ? arrivals.isBusy() : !amendments.isEmpty() || arrivals.hasFreshNotice())
         || keys.hasDrafts();
   }
 
   private Position queuedFrom() {
-    Position requeued = Position.min(previews.lowMark(), beforeNewFields.lowMark());
-    Position sought = Position.min(sweeps.lowMark(), patchScan.lowMark());
-    return Position.min(
-        Position.min(queue.lowMark(), redoing.lowMark()), Position.min(sought, requeued));
+    Position least = Position.min(queue.lowMark(), sweeps.lowMark());
+    for (WorkSource source : sources) {
+      least = Position.min(least, source.lowMark());
+    }
+    return least;
   }
 
   void drive(Directive.Drive drive, Set<Integer> silent, long horizon, long now) {
@@ -235,8 +238,8 @@ public final class Epoch {
     }
     messenger.forget(drive.reported(), silent);
     scouting.safeUpTo(drive.drafted());
-    if (drive.applying() && !applying.get()) {
-      applying.set(true);
+    if (drive.applying() && !isApplying()) {
+      phase.set(phase.get().to(EpochPhase.APPLYING));
       previews.begin();
       news = true;
     }
@@ -257,14 +260,14 @@ public final class Epoch {
    * {@linkplain Directive.Redo redo} sees to the rest. Returns whether it is still at that.
    */
   boolean endAlone() {
-    if (!alone.get() && publisher.hasPublished() && isActive()) {
-      alone.set(true);
+    if (!isAlone() && publisher.hasPublished() && isActive()) {
+      phase.set(phase.get().to(EpochPhase.ENDING_ALONE));
     }
-    return (alone.get() && isActive()) || !publisher.isCommitted();
+    return (isAlone() && isActive()) || !publisher.isCommitted();
   }
 
   boolean isAlone() {
-    return alone.get();
+    return phase.get() == EpochPhase.ENDING_ALONE;
   }
 
   void receive(int from, Frame.Packet packet) {
@@ -284,13 +287,13 @@ public final class Epoch {
   }
 
   void callRan(Delivery.Lane lane) {
-    if (!amendments.isEmpty() && !alone.get()) {
+    if (!amendments.isEmpty() && !isAlone()) {
       amendments.callRan(lane);
     }
   }
 
   void callsArrived() {
-    if (!alone.get()) {
+    if (!isAlone()) {
       amendments.callsArrived();
     }
   }
@@ -317,9 +320,7 @@ public final class Epoch {
       scouting.work(parts.settings().sliceSteps(), now);
       news = true;
     }
-    previews.queueSome(parts.settings().sliceSteps());
-    beforeNewFields.queueSome(parts.settings().sliceSteps());
-    boolean scanned = patchScan.work() || (!isFull() && redoing.work());
+    boolean scanned = sources.stream().anyMatch(source -> source.work(isFull()));
     long held = parts.staging().heldBytes();
     scanned |= correctsCalls() && stuckCalls.work(frontier.get(), now);
     growth.add(parts.staging().heldBytes() - held);
@@ -339,7 +340,7 @@ public final class Epoch {
     long through = parts.history().committedThrough(parts.clock().read());
     boolean full = isFull();
     Jobs.Job job = slimming.next(through);
-    job = job != null || full || alone.get() ? job : arrivals.next(through, now);
+    job = job != null || full || isAlone() ? job : arrivals.next(through, now);
     job = job != null ? job : surveys.next(through);
     job = job != null ? job : publisher.next(through);
     if (job != null) {
@@ -411,7 +412,7 @@ public final class Epoch {
   /** Returns whether the coordinator should hear of this epoch soon. */
   boolean flush(long now, boolean sends) {
     growth.drained();
-    if (alone.get()) {
+    if (isAlone()) {
       scouting.giveUp();
       Position mark = Position.min(lowMark(now), Position.before(parts.clock().read() + 1));
       drive(
@@ -419,7 +420,7 @@ public final class Epoch {
     } else {
       scouting.tick(now);
     }
-    if (sends && !alone.get()) {
+    if (sends && !isAlone()) {
       messenger.links().flush(now, allotment.packets());
     } else {
       messenger.links().store();
@@ -440,7 +441,7 @@ public final class Epoch {
     parts.questions().epochClosed(repair(), isApplying());
     parts.staging().drop(Spaces.ofEpoch(number));
     // The listing of a kept epoch counts as published, so one with only drafts must go.
-    boolean onlyNotes = applying.get() && !keys.hasDrafts() && redoing.trail().hasNotes();
+    boolean onlyNotes = isApplying() && !keys.hasDrafts() && redoing.trail().hasNotes();
     if (publisher.hasPublished() || onlyNotes) {
       parts.history().revisions().keep(number, repair(), parts.clock().read());
     } else {
@@ -450,9 +451,9 @@ public final class Epoch {
 
   private Position lowMark(long now) {
     Position kept =
-        !alone.get() ? amendments.lowMark() : arrivals.isBusy() ? Position.START : Position.END;
+        !isAlone() ? amendments.lowMark() : arrivals.isBusy() ? Position.START : Position.END;
     Position lowMark = Position.min(queuedFrom(), Position.min(kept, scouting.lowMark()));
-    return applying.get() && isActive()
+    return isApplying() && isActive()
         ? Position.min(lowMark, Position.before(parts.clock().advance(now) + 1))
         : lowMark;
   }
@@ -462,7 +463,7 @@ public final class Epoch {
     return new Report.Progress(
         number,
         rulings.count(),
-        applying.get(),
+        isApplying(),
         lowMark(now),
         messenger.sent(),
         messenger.links().received(),

@@ -13,8 +13,7 @@ final class JobContexts {
   private final long epoch;
   private final Rulings rulings;
   private final RemoteValues remote;
-  private final Register<Boolean> applying;
-  private final Register<Boolean> alone;
+  private final Register<EpochPhase> phase;
   private final Register<Long> lastJob;
   private final boolean inherited;
 
@@ -24,10 +23,8 @@ final class JobContexts {
       long epoch,
       Rulings rulings,
       RemoteValues remote,
-      Register<Boolean> applying,
-      Register<Boolean> alone) {
-    this.alone = alone;
-    this.applying = applying;
+      Register<EpochPhase> phase) {
+    this.phase = phase;
     this.parts = parts;
     this.epoch = epoch;
     this.rulings = rulings;
@@ -62,8 +59,8 @@ final class JobContexts {
         parts.questions(),
         parts.readers().tables(parts.schema().tableCount()),
         parts.settings().sliceSteps(),
-        applying.get(),
-        alone.get(),
+        phase.get().publishes(),
+        phase.get() == EpochPhase.ENDING_ALONE,
         inherited,
         !inherited && !rulings.redoes());
   }

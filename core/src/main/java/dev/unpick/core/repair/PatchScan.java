@@ -17,7 +17,7 @@ import java.util.List;
  * Queues the actions that a repair's patch spans. No index goes by handler, since every write would
  * pay for it, so this reads the headers of all records in the range, a slice at a time.
  */
-final class PatchScan {
+final class PatchScan implements WorkSource {
   private static final int RECORDS_PER_SLICE_STEP = 8;
 
   private final Parts parts;
@@ -51,12 +51,14 @@ final class PatchScan {
     }
   }
 
-  Position lowMark() {
+  @Override
+  public Position lowMark() {
     return Position.min(live.get(), created.get());
   }
 
   /** Reads a slice, unless the queue has enough that is earlier. Returns whether it did. */
-  boolean work() {
+  @Override
+  public boolean work(boolean queueIsFull) {
     Position from = lowMark();
     if (from.equals(Position.END)
         || parts.staging().committedBatch() < notBefore

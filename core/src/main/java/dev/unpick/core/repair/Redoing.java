@@ -5,19 +5,21 @@ import dev.unpick.core.replay.Message;
 import dev.unpick.model.Position;
 
 /** One epoch's part in putting right what a resume or a restore loses, now or later. */
-record Redoing(Recheck recheck, LossScan losses, OrderTrail trail, OrphanedOrders orphans) {
+record Redoing(Recheck recheck, LossScan losses, OrderTrail trail, OrphanedOrders orphans)
+    implements WorkSource {
   void begin(Directive.Redo redo, long horizon) {
     recheck.begin(redo.fromEpoch());
     losses.begin(horizon);
   }
 
-  Position lowMark() {
+  @Override
+  public Position lowMark() {
     return Position.min(recheck.lowMark(), losses.lowMark());
   }
 
-  /** Does a slice, and returns whether there was one. */
-  boolean work() {
-    return recheck.work() || losses.work();
+  @Override
+  public boolean work(boolean queueIsFull) {
+    return !queueIsFull && (recheck.work() || losses.work());
   }
 
   void receive(int from, Message.AboutLoss message) {

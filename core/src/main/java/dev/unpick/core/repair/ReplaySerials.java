@@ -18,10 +18,10 @@ import java.util.Objects;
 final class ReplaySerials {
   private final Serials serials;
   private final Serials.Preview preview;
-  private final Register<Boolean> applying;
+  private final Register<EpochPhase> phase;
 
-  ReplaySerials(Parts parts, int space, Register<Boolean> applying) {
-    this.applying = applying;
+  ReplaySerials(Parts parts, int space, Register<EpochPhase> phase) {
+    this.phase = phase;
     serials = parts.serials();
     preview = serials.new Preview(parts.staging(), space);
   }
@@ -49,6 +49,6 @@ final class ReplaySerials {
    * Whether a draft is from a job that began before the plan was applied, and previews a number.
    */
   boolean isOutdated(Finding.Drafted draft) {
-    return applying.get() && (draft.listing() & Listings.PREVIEWS) != 0;
+    return phase.get().publishes() && (draft.listing() & Listings.PREVIEWS) != 0;
   }
 }

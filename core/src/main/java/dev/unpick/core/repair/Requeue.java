@@ -3,61 +3,58 @@ package dev.unpick.core.repair;
 import dev.unpick.core.replay.Visit;
 import dev.unpick.core.state.Register;
 import dev.unpick.model.Position;
-import dev.unpick.model.history.Action;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 
-/** Queues the actions of a listing again, a few at a time. */
-final class Requeue {
+/** Queues some of an epoch's drafts again, a few at a time. */
+final class Requeue implements WorkSource {
   private final Drafts drafts;
   private final RepairQueue queue;
 
-  /** Gives the next of them after a position, if there is one. */
-  private final Function<Position, @Nullable Position> next;
+  /** Those with any of these bits in their listing. */
+  private final long mask;
+
+  private final int limit;
 
   /** Those up to here have been queued. It is the end when there is nothing to do. */
   private final Register<Position> queuedThrough;
 
   Requeue(
-      Drafts drafts,
-      RepairQueue queue,
-      Function<Position, @Nullable Position> next,
-      Register<Position> queuedThrough) {
+      Drafts drafts, RepairQueue queue, long mask, int limit, Register<Position> queuedThrough) {
     this.drafts = drafts;
     this.queue = queue;
-    this.next = next;
+    this.mask = mask;
+    this.limit = limit;
     this.queuedThrough = queuedThrough;
   }
 
   /** Starts from the first draft. No frontier may have been issued yet. */
   void begin() {
-    if (next.apply(Position.START) != null) {
+    if (drafts.next(Position.START, mask) != null) {
       queuedThrough.set(Position.START);
     }
   }
 
   /** The first draft that is yet to be queued, or the end. */
-  Position lowMark() {
+  @Override
+  public Position lowMark() {
     Position from = queuedThrough.get();
-    Position first = from.equals(Position.END) ? null : next.apply(from);
+    Position first = from.equals(Position.END) ? null : drafts.next(from, mask);
     return first == null ? Position.END : first;
   }
 
   /** Queues some, unless the queue has enough that are earlier. */
-  void queueSome(int limit) {
+  @Override
+  public boolean work(boolean queueIsFull) {
     for (int done = 0; done < limit && !queuedThrough.get().equals(Position.END); done++) {
       Position position = lowMark();
       if (!position.equals(Position.END)) {
         if (queue.isAmple(1) && queue.lowMark().isBefore(position)) {
-          return;
+          break;
         }
-        // Release 0.4.0 could list a call that a stopped repair had only drafted.
-        Action action = drafts.action(position);
-        if (action != null) {
-          queue.add(action.key(), position, Visit.PLAIN);
-        }
+        queue.add(Objects.requireNonNull(drafts.action(position)).key(), position, Visit.PLAIN);
       }
       queuedThrough.set(position);
     }
+    return false;
   }
 }

@@ -21,7 +21,7 @@ public final class Upgrade {
       List.of(new EarlierRepairs(), new EarlierEffects(), new EarlierTimes());
 
   /** These too meet what the earlier steps have written. */
-  private static final List<Conversion> FROM_THIRD = List.of();
+  private static final List<Conversion> FROM_THIRD = List.of(new EpochPhases());
 
   private static final List<List<Conversion>> BY_FORMAT =
       List.of(FROM_FIRST, FROM_SECOND, FROM_THIRD);

@@ -9,6 +9,7 @@ import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Batch;
+import dev.unpick.model.store.Spaces;
 import dev.unpick.model.view.Amendment;
 import dev.unpick.model.view.AmendmentOrder;
 import dev.unpick.model.view.Page;
@@ -20,12 +21,14 @@ import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
+import dev.unpick.testkit.Conditions;
 import dev.unpick.testkit.Group;
 import dev.unpick.testkit.TestCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Writes clusters whose repairs are in many phases, with the release that it is compiled against.
@@ -33,6 +36,7 @@ import java.util.List;
 final class StoredPhases {
   record Count(String key, long count) {}
 
+  static final int MANY_TILLS = 1200;
   static final Table TILLS = Table.of("shop", "till");
   static final Field<Long> TAKEN = TILLS.counter("taken");
   static final Endpoint<Count> TAKE = new Endpoint<>("shop", "take", Count.class, "key");
@@ -70,12 +74,13 @@ final class StoredPhases {
 
   /** The argument is a folder. */
   public static void main(String[] args) throws IOException {
-    for (String name : List.of("phases", "crash-loop", "dated-plan")) {
+    for (String name : List.of("phases", "crash-loop", "ending-alone", "dated-plan")) {
       var stored = new StoredPhases();
       List<List<Batch>> logs = StoredRepair.logsOf(stored.unpick.cluster());
       switch (name) {
         case "phases" -> stored.phases();
         case "crash-loop" -> stored.crashLoop();
+        case "ending-alone" -> stored.endingAlone();
         default -> stored.datedPlan();
       }
       StoredRepair.write(stored.unpick.cluster(), logs, Path.of(args[0], name + ".gz"));
@@ -150,6 +155,40 @@ final class StoredPhases {
       unpick.cluster().timeline().runFor(Duration.ofSeconds(1));
     } catch (RuntimeException crash) {
       System.err.println("The leader has crashed: " + crash);
+    }
+  }
+
+  /** The coordinator loses a repair that a partition has half published. */
+  private void endingAlone() {
+    unpick.settleAfterEachWrite(false);
+    for (int till = 0; till < MANY_TILLS; till++) {
+      unpick.as("bot").insert(TILLS, "till-" + till, Map.of("taken", 5));
+    }
+    Group.Point before = unpick.cluster().coordinator().point();
+    unpick
+        .cluster()
+        .setConditions(
+            new Conditions() {
+              @Override
+              public long jobDelay(int group) {
+                return 50_000;
+              }
+            });
+    unpick.startRevoking("bot");
+    runUntilFlagged('H');
+    shop.holdRepair(true);
+    unpick.cluster().coordinator().resumeFrom(before);
+    unpick.cluster().coordinator().start();
+    runUntilFlagged('~');
+  }
+
+  private void runUntilFlagged(char tag) {
+    byte[] key = {(byte) tag};
+    if (!unpick
+        .cluster()
+        .timeline()
+        .runUntil(() -> shop.store().get(Spaces.ofEpoch(1), key) != null, Duration.ofMinutes(1))) {
+      throw new IllegalStateException("The first epoch never got the flag " + tag);
     }
   }
 

@@ -8,6 +8,7 @@ import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.testkit.TestCluster;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -17,11 +18,15 @@ import org.junit.jupiter.api.Test;
 final class StoredPhasesTest {
   private final TestCluster unpick = new StoredPhases().unpick;
 
-  /** Returns the repairs, oldest first. It reads them before any partition has been heard. */
-  private List<RepairView> upgrade(String name) throws IOException {
+  private void restart(String name) throws IOException {
     try (var file = getClass().getResourceAsStream("/stored/eb0069d9/" + name + ".gz")) {
       StoredRepair.read(Objects.requireNonNull(file)).restartIn(unpick.cluster());
     }
+  }
+
+  /** Returns the repairs, oldest first. It reads them before any partition has been heard. */
+  private List<RepairView> upgrade(String name) throws IOException {
+    restart(name);
     var silence = unpick.cluster().network().hold((_, _) -> true);
     List<RepairView> repairs = unpick.repairs();
     silence.release();
@@ -87,6 +92,17 @@ final class StoredPhasesTest {
 
     assertThat(revocation.id()).isEqualTo(2);
     assertTaken("till", 6);
+  }
+
+  @Test
+  void anAttemptThatWasEndingAloneGoesOnWithoutACoordinator() throws IOException {
+    restart("ending-alone");
+    unpick.cluster().coordinator().stop(0);
+    unpick.cluster().timeline().runFor(Duration.ofSeconds(5));
+
+    for (int till = 0; till < StoredPhases.MANY_TILLS; till++) {
+      assertThat(unpick.exists(StoredPhases.TILLS, "till-" + till)).isFalse();
+    }
   }
 
   @Test

@@ -1,0 +1,28 @@
+package dev.unpick.core.upgrade;
+
+import dev.unpick.core.repair.EpochPhase;
+import dev.unpick.core.state.Staging;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.store.Spaces;
+
+/**
+ * Format 3 had two flags for an open epoch. The first reads as a phase, and this adds the other.
+ */
+final class EpochPhases implements Conversion {
+  private static final byte[] OPEN = {'E'};
+  private static final byte[] ENDS_ALONE = {'~'};
+
+  @Override
+  public void convert(int group, Catalog catalog, Staging staging) {
+    byte[] open = staging.store().get(Spaces.META, OPEN);
+    if (group == Catalog.COORDINATOR || open == null) {
+      return;
+    }
+    for (long epoch : Codec.NUMBERS.decode(open)) {
+      if (staging.store().get(Spaces.ofEpoch(epoch), ENDS_ALONE) != null) {
+        EpochPhase.stored(staging, epoch).set(EpochPhase.ENDING_ALONE);
+      }
+    }
+  }
+}
