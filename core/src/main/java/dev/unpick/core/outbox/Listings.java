@@ -8,6 +8,7 @@ import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Status;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -63,6 +64,25 @@ final class Listings {
       entry.listings = Entry.plus(entry.listings, listing);
       members.add(repair, entry.id);
       count(listing, 1);
+    }
+  }
+
+  /**
+   * Drops the unsent change before the one just listed, if this only changes it back. Unless an
+   * earlier step is still to be taken, nothing is sent for either.
+   */
+  void dropIfChangedBack(Entry entry) {
+    var all = new ArrayList<>(entry.listings);
+    int dropped = all.size() - 2;
+    Entry.Listing change = all.get(dropped);
+    Run.Effect before = change.subject().equals(change.right()) ? null : change.subject();
+    if (Objects.equals(before, entry.wanted)) {
+      all.set(dropped, raise(change, Status.UNDONE));
+      if (entry.isRight() && !entry.isUnderWay()) {
+        all.set(dropped + 1, raise(all.getLast(), Status.UNDONE));
+        entry.moved = "Nothing went out. It only drops what repair %d had not sent".formatted(change.repair());
+      }
+      entry.listings = List.copyOf(all);
     }
   }
 

@@ -265,7 +265,7 @@ final class Reconciler {
     if (mayWait && mayHaveTwin && rounds.isOpen(entry.epoch)) {
       return Stage.AWAITING_TWINS;
     }
-    if (mayWait && holdsItsResult(entry)) {
+    if (mayWait && (holdsItsResult(entry) || mayBeRightOnlyForNow(entry))) {
       return Stage.WITHHELD;
     }
     if (operation == null && !entry.left && entry.isRight() && results.awaitsCode(entry)) {
@@ -333,6 +333,17 @@ final class Reconciler {
   /** A move sends nothing, but its result's handler may, and no limit would count that. */
   private boolean holdsItsResult(Entry entry) {
     return withheld.contains(entry.movedBy) && results.isOutOfStep(entry);
+  }
+
+  /** Its last repair may yet be stopped, and no status that had closed could open again. */
+  private boolean mayBeRightOnlyForNow(Entry entry) {
+    return entry.listings.size() > 1 && entry.isRight() && hasUnsentWithheldChange(entry);
+  }
+
+  /** Whether the last repair to change an entry is withheld, and nothing has left or moved for it. */
+  boolean hasUnsentWithheldChange(Entry entry) {
+    Entry.Listing last = entry.listingsServed < entry.listings.size() ? entry.listings.getLast() : null;
+    return last != null && last.mayBeCompensated() && withheld.contains(last.repair()) && entry.movedBy != last.repair();
   }
 
   boolean isWithheld(Entry entry) {
