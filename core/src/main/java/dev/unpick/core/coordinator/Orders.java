@@ -49,7 +49,7 @@ final class Orders {
   /** Returns the repair that it has made or changed. */
   Repair take(Control order, long now) {
     return switch (order) {
-      case Control.Revoke c -> once(c.undated(), c.author(), () -> principals.revoke(c, now));
+      case Control.Revoke c -> once(c.asGiven(), c.author(), () -> principals.revoke(c, now));
       case Control.Reinstate c -> once(c, c.author(), () -> principals.reinstate(c, now));
       case Control.Unblock c -> once(c, c.author(), () -> principals.unblock(c, now));
       case Control.Apply c -> once(c, c.author(), () -> courses.apply(c, now));

@@ -26,7 +26,7 @@ final class Operator {
   private final RandomOrders random;
   private final Repairs repairs;
   private final Desk desk;
-  private final LongSupplier fastestClock;
+  
   private final Consumer<Control> observer;
   private final Set<String> revoked = new LinkedHashSet<>();
   private final Set<Long> triedToApply = new HashSet<>();
@@ -40,9 +40,9 @@ final class Operator {
       MemoryCluster cluster,
       Repairs repairs,
       Desk desk,
-      LongSupplier fastestClock,
+      
       Consumer<Control> observer) {
-    this.fastestClock = fastestClock;
+    
     this.observer = observer;
     this.dice = dice;
     this.features = features;
@@ -246,18 +246,17 @@ final class Operator {
     if (command instanceof Control.Revoke revoke) {
       observer.accept(command);
       cluster.place(
-          revoke, placed -> send(placed.notBefore(fastestClock.getAsLong()), command, then));
+          revoke, placed -> send(placed, command, then));
     } else {
       send(command, command, then);
     }
   }
 
-  private void send(Control dated, Control command, Consumer<RepairView> then) {
-    observer.accept(dated);
+  private void send(Control placed, Control command, Consumer<RepairView> then) {
+    observer.accept(placed);
     cluster
         .coordinator()
-        .submit(
-            dated,
+        .submit(placed,
             reply -> {
               waiting--;
               if (reply instanceof Reply.Repairs(List<RepairView> views)) {

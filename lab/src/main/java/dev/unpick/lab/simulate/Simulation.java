@@ -105,14 +105,14 @@ final class Simulation {
     replay =
         new StateEqualsSerialReplay(
             application.catalog(), replicas, repairs, rollout, orders, effects);
-    var slips = new SlipsAreToldFromEarlierWork(cluster, repairs);
+    
     checkers =
         List.of(
             new NoSavedWriteIsLost(cluster),
             new PublishedHistoryIsFinal(repairs),
             new OnlyTheClosureChanges(replicas, repairs),
             new RevokedAgentsAreBlocked(repairs, replicas),
-            slips,
+            new SlipsAreToldFromEarlierWork(cluster, repairs),
             new LimitsHold(cluster, repairs),
             new LiveWritesContinue(repairs, application.releases().getFirst()),
             new PlansTakeNoNumbers(application.catalog(), repairs, cluster.timeline()::now),
@@ -138,7 +138,7 @@ final class Simulation {
             cluster,
             repairs,
             desk,
-            slips::fastestClock,
+            
             order -> checkers.forEach(checker -> checker.ordered(order)));
     cluster.setConditions(weather);
     cluster.setReceiver(receivers);

@@ -32,17 +32,14 @@ final class SlipsAreToldFromEarlierWork implements Checker {
   private final Repairs repairs;
   private final List<Request> requests = new ArrayList<>();
   private Set<String> named = Set.of();
-  private long lastDate;
+  
 
   SlipsAreToldFromEarlierWork(MemoryCluster cluster, Repairs repairs) {
     this.cluster = cluster;
     this.repairs = repairs;
   }
 
-  /** What the nodes learn from each other: a time after every date so far. */
-  long fastestClock() {
-    return cluster.groups().stream().mapToLong(Group::wallClock).reduce(lastDate + 1, Math::max);
-  }
+  
 
   @Override
   public void ordered(Control order) {
@@ -56,7 +53,7 @@ final class SlipsAreToldFromEarlierWork implements Checker {
   public void committed(int partition, Batch batch) {
     for (Batch.Append append : batch.records()) {
       Action action = HistoryCodec.header(append.bytes());
-      lastDate = Math.max(lastDate, action.wallMicros());
+      
       if (action.origin() instanceof Origin.Request origin) {
         requests.add(new Request(action, origin, named, repairs.all().size()));
       }

@@ -36,31 +36,25 @@ public sealed interface Control extends Command {
   /**
    * Blocks principals at once and drafts their repair. {@code apply} publishes it as it goes.
    *
-   * @param earliestMicros the time of the fastest clock. A retry may give another
-   * @param cuts the clock values with which partitions have answered since the order was given. So
-   *     may these
+   * @param cuts the clock values with which partitions have answered since the order was given. A
+   *     retry may give others
    */
   record Revoke(
       Author author,
       List<Ruling.Revoke> revocations,
       boolean apply,
-      @Nullable Long earliestMicros,
+      
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<Integer, Long> cuts)
       implements Control {
     public Revoke(Author author, List<Ruling.Revoke> revocations, boolean apply) {
-      this(author, revocations, apply, null, null);
-    }
-
-    public Revoke notBefore(long micros) {
-      return new Revoke(author, revocations, apply, micros, cuts);
-    }
+      this(author, revocations, apply, null); }
 
     public Revoke after(Map<Integer, Long> answers) {
-      return new Revoke(author, revocations, apply, earliestMicros, answers);
+      return new Revoke(author, revocations, apply, answers);
     }
 
     /** As its author gave it. */
-    public Revoke undated() {
+    public Revoke asGiven() {
       return new Revoke(author, revocations, apply);
     }
 
@@ -75,10 +69,7 @@ public sealed interface Control extends Command {
       return Duration.ofMillis(narrowed ? 500 : 100);
     }
 
-    /** Its date, if a clock shows this time. */
-    public long dateAt(long now) {
-      return earliestMicros == null ? now : Math.max(earliestMicros, now);
-    }
+    
   }
 
   /** Drafts the return of a principal's work. It is unblocked when that repair is done. */

@@ -108,7 +108,7 @@ final class HostedGroups implements Groups {
                 config.snapshotEntries()),
             machines,
             clock,
-            new FastestClock(links.self(), () -> System.nanoTime() / 1000),
+            
             new DiskSpace(Files.getFileStore(config.data()), links.self()),
             new Reach(links),
             courier,
@@ -132,8 +132,7 @@ final class HostedGroups implements Groups {
     links.serve(Lane.HEARSAY, hearsay);
     links.serve(Lane.CULPRITS, services.culprits());
     links.serve(Lane.REACH, services.reach());
-    services.fastestClock().retain(Set.copyOf(locator.nodes()));
-    links.serve(Lane.CLOCKS, services.fastestClock());
+    
     codeExchange =
         new CodeExchange(links, new KeptCode(config.data()), config.scrubPeriod(), WORKERS);
     links.serve(Lane.CODE, codeExchange);
@@ -143,10 +142,7 @@ final class HostedGroups implements Groups {
     Chores.repeat(upkeep, Duration.ZERO, Duration.ofSeconds(1), this::keepUp);
     Chores.repeat(upkeep, NodeMemory.ROUND, NodeMemory.ROUND, services.memory()::rebalance);
     scheduleScrub(config.scrubPeriod());
-    // The links come up meanwhile. Until a clock is heard, revocations ask about recent work.
-    for (int millis = 100; millis < 3000; millis += 100) {
-      var _ = upkeep.schedule(this::tellTime, millis, TimeUnit.MILLISECONDS);
-    }
+    
   }
 
   @Override
@@ -229,7 +225,7 @@ final class HostedGroups implements Groups {
   public void reconfigure(Map<String, Address> peers, Placement changed) {
     links.setAddresses(peers);
     locator = new Locator(Set.copyOf(peers.keySet()), changed, foundings);
-    services.fastestClock().retain(peers.keySet());
+    
     startReplicas();
   }
 
@@ -358,15 +354,7 @@ final class HostedGroups implements Groups {
         upkeep, pause, pause, () -> replicas.values().forEach(replica -> replica.scrub(share)));
   }
 
-  private void tellTime() {
-    if (closed.get()) {
-      return;
-    }
-    byte[] times = services.fastestClock().tell(services.clock().microsAtMost());
-    placedOn(Catalog.COORDINATOR).stream()
-        .filter(node -> !node.equals(links.self()))
-        .forEach(node -> links.send(node, Lane.CLOCKS, times));
-  }
+  
 
   /** A stuck leader hands over a round later at the earliest. */
   private void tellCulprits() {
@@ -381,7 +369,7 @@ final class HostedGroups implements Groups {
   }
 
   private void keepUp() {
-    tellTime();
+    
     services.diskSpace().measure();
     noteFoundings();
     if (foundings.isAdrift()) {

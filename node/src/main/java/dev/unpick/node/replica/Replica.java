@@ -86,7 +86,7 @@ final class Replica implements LocalReplica, Whereabouts {
   @Override
   public CompletableFuture<List<Reply>> submit(List<? extends Command> commands, ReplySink each) {
     return inbox.submit(
-        group == Catalog.COORDINATOR ? services.fastestClock().date(commands) : commands, each);
+        commands, each);
   }
 
   @Override

@@ -24,7 +24,7 @@ record Services(
     Replication replication,
     Machines machines,
     SteadyClock clock,
-    FastestClock fastestClock,
+    
     DiskSpace diskSpace,
     Reach reach,
     Courier courier,

@@ -49,10 +49,7 @@ final class SteadyClock implements InstantSource {
     return now;
   }
 
-  /** With what it will gain in the next minute, if it is catching up with the system clock. */
-  synchronized long microsAtMost() {
-    return micros() + Math.clamp(errorMicros, 0, TimeUnit.MINUTES.toMicros(1) / SLEW_DIVISOR);
-  }
+  
 
   @Override
   public Instant instant() {

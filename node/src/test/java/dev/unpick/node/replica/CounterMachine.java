@@ -71,9 +71,6 @@ final class CounterMachine implements Machine {
       add("attempted");
     } else if (command instanceof Command.Invoke invoke) {
       obey(invoke.handler(), invoke.input(), now);
-    } else if (command instanceof Control.Revoke order) {
-      outputs.add(new Output.Respond(ticket, new Query.Time(order.dateAt(now))));
-      return;
     }
     outputs.add(new Output.Respond(ticket, new Reply.Done(ACTION, Long.toString(count), null)));
   }

@@ -50,25 +50,7 @@ class GroupsTest {
     }
   }
 
-  @Test
-  void aRevocationIsDatedAfterTheClockOfANodeThatNoLongerAnswers() throws IOException {
-    try (var cluster = new CounterCluster(root, List.of(List.of("a"), List.of("d")))) {
-      cluster.skews.put("d", Duration.ofMinutes(9));
-      // A node that was never heard would count as being as fast as any can be.
-      cluster.addresses.keySet().retainAll(List.of("a", "d", "out"));
-      cluster.startAll();
-      await("its time is known", () -> datedAhead(cluster).minusSeconds(30).toMinutes() == 8);
-      cluster.kill("d");
-
-      assertThat(datedAhead(cluster)).isBetween(Duration.ofSeconds(510), Duration.ofSeconds(570));
-    }
-  }
-
-  private static Duration datedAhead(CounterCluster cluster) {
-    var order = new Control.Revoke(new Control.Author("olga", "", ""), List.of(), false);
-    var date = (Query.Time) cluster.node("out").execute(0, List.of(order)).join().getFirst();
-    return Duration.between(Instant.now(), Instant.EPOCH.plus(date.micros(), ChronoUnit.MICROS));
-  }
+  
 
   @Test
   void messagesAndAttemptsReachOtherGroups() throws IOException {
