@@ -34,7 +34,9 @@ their day. The current ones are in [performance](../docs/performance.md).
 | [Rules that were wrong](rules-that-were-wrong.md) | Fixes by hand, kept writes, a plan's serial numbers, and fields that came while a row was away |
 | [Stopping a repair](stopping-a-repair.md) | Over-limit repairs, taking rulings back, and cascades of decisions |
 | [The revocation log](revocation-log.md) | Why a revocation's cost grew, and how a returning partition learns of one |
-| [Dating a revocation](dating-a-revocation.md) | Whose clock says what has slipped in |
+| [Dating a revocation](dating-a-revocation.md) | Why no clock says what has slipped in |
+| [Phases of a repair](phases-of-a-repair.md) | Stored phases in place of flags, and a crash loop |
+| [What an approval covers](what-an-approval-covers.md) | Plans that change after they are read, and statuses after a stop |
 | [A log of rulings](log-of-rulings.md) | Making orders about one action add up, and taking any of them back |
 | [Releases](releases.md) | Releases as replicated state, and why nodes keep old code |
 

@@ -174,7 +174,7 @@ function commands(state, approved, principals, verdicts, held, latest) {
 function story({ repair, actions, outsideCount }) {
   // A later one has only approved its outside effects.
   const approves = ({ command, atMicros }) => command === "apply" && atMicros <= repair.doneMicros;
-  const approval = repair.orders.find(approves) ?? repair.orders[0];
+  const approval = repair.orders.findLast(approves) ?? repair.orders[0];
   switch (repair.state) {
     case "waiting":
       return "It waits its turn, behind a repair that is being applied or other open plans.";

@@ -273,7 +273,7 @@ final class Liaison {
             withheld.get(),
             repairs.fences(),
             outbox.repairsAwaitingResults(),
-            parts.timestamps().latest(now),
+            
             parts.questions().unreported());
     var footing =
         new Lineage.Footing(

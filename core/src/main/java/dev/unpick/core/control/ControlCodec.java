@@ -44,7 +44,7 @@ public final class ControlCodec {
         .list(report.withheld(), Encoder::number)
         .number(report.fences())
         .list(report.awaitingResults(), Encoder::number)
-        .number(report.micros())
+        .number(0)
         .list(report.questions(), ListSize.CODEC.writer());
   }
 
@@ -66,8 +66,13 @@ public final class ControlCodec {
         in.hasMore() ? in.list(Decoder::number) : List.of(),
         in.hasMore() ? in.number() : 0,
         in.hasMore() ? in.list(Decoder::number) : List.of(),
-        in.hasMore() ? in.number() : 0,
-        in.hasMore() ? in.list(ListSize.CODEC.reader()) : List.of());
+        readQuestions(in)); }
+
+  private static List<ListSize> readQuestions(Decoder in) {
+    if (in.hasMore()) {
+      in.number(); // A report that was stored in format 3 ends with its leader's time.
+    }
+    return in.hasMore() ? in.list(ListSize.CODEC.reader()) : List.of();
   }
 
   private static void writeProgress(Encoder out, Report.Progress progress) {

@@ -45,10 +45,7 @@ public final class Timestamps {
     return last.get() - now > MAX_SKEW_MICROS ? now : last.get() + 1;
   }
 
-  /** The time, or that of the last action if that is later. */
-  public long latest(long now) {
-    return Math.max(now, last.get());
-  }
+  
 
   public long next(long now) {
     long time = Math.max(now, afterLast(now));
