@@ -273,7 +273,6 @@ final class Liaison {
             withheld.get(),
             repairs.fences(),
             outbox.repairsAwaitingResults(),
-            
             parts.questions().unreported());
     var footing =
         new Lineage.Footing(

@@ -248,13 +248,13 @@ class ConsoleOrdersTest {
     browser.click("Outside effects");
     browser.sees("Nothing went out for this repair");
     Postbox.awaitTotal(shop, client, 3);
- visit("repair?id=" + (repair + 1));
- browser.sees("All final", "shop · letter 2 undone");
- browser.click("Outside effects");
- browser.sees("It only drops what repair " + repair + " had not sent");
- visit("repair?id=" + repair);
+    visit("repair?id=" + (repair + 1));
+    browser.sees("All final", "shop · letter 2 undone");
+    browser.click("Outside effects");
+    browser.sees("It only drops what repair " + repair + " had not sent");
+    visit("repair?id=" + repair);
 
- browser.run(POSING_AS_STOPPING);
+    browser.run(POSING_AS_STOPPING);
     browser.sees("about to change back");
     assertThat(browser.text()).doesNotContain("All final");
   }

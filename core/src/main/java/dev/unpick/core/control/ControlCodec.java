@@ -66,7 +66,8 @@ public final class ControlCodec {
         in.hasMore() ? in.list(Decoder::number) : List.of(),
         in.hasMore() ? in.number() : 0,
         in.hasMore() ? in.list(Decoder::number) : List.of(),
-        readQuestions(in)); }
+        readQuestions(in));
+  }
 
   private static List<ListSize> readQuestions(Decoder in) {
     if (in.hasMore()) {

@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  * @param withheld the repairs whose effects wait here, and are left out of the counts
  * @param followUps verdicts on results, numbered from {@code firstFollowUp}
  * @param awaitingResults the repairs with a result here that is slow to come, but may come soon
- 
  * @param fences how often the epoch that is being applied has fenced a key here
  * @param questions the sizes of its lists that the coordinator has not confirmed
  */
@@ -41,7 +40,6 @@ public record Report(
     List<Long> withheld,
     long fences,
     List<Long> awaitingResults,
-    
     List<ListSize> questions) {
 
   /**

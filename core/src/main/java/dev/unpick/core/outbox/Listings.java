@@ -80,7 +80,9 @@ final class Listings {
       all.set(dropped, raise(change, Status.UNDONE));
       if (entry.isRight() && !entry.isUnderWay()) {
         all.set(dropped + 1, raise(all.getLast(), Status.UNDONE));
-        entry.moved = "Nothing went out. It only drops what repair %d had not sent".formatted(change.repair());
+        entry.moved =
+            "Nothing went out. It only drops what repair %d had not sent"
+                .formatted(change.repair());
       }
       entry.listings = List.copyOf(all);
     }

@@ -340,10 +340,16 @@ final class Reconciler {
     return entry.listings.size() > 1 && entry.isRight() && hasUnsentWithheldChange(entry);
   }
 
-  /** Whether the last repair to change an entry is withheld, and nothing has left or moved for it. */
+  /**
+   * Whether the last repair to change an entry is withheld, and nothing has left or moved for it.
+   */
   boolean hasUnsentWithheldChange(Entry entry) {
-    Entry.Listing last = entry.listingsServed < entry.listings.size() ? entry.listings.getLast() : null;
-    return last != null && last.mayBeCompensated() && withheld.contains(last.repair()) && entry.movedBy != last.repair();
+    Entry.Listing last =
+        entry.listingsServed < entry.listings.size() ? entry.listings.getLast() : null;
+    return last != null
+        && last.mayBeCompensated()
+        && withheld.contains(last.repair())
+        && entry.movedBy != last.repair();
   }
 
   boolean isWithheld(Entry entry) {

@@ -45,8 +45,6 @@ public final class Timestamps {
     return last.get() - now > MAX_SKEW_MICROS ? now : last.get() + 1;
   }
 
-  
-
   public long next(long now) {
     long time = Math.max(now, afterLast(now));
     if (time < last.get() && last.get() > setBackFrom.get()) {

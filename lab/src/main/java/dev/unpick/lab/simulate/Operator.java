@@ -12,7 +12,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +25,7 @@ final class Operator {
   private final RandomOrders random;
   private final Repairs repairs;
   private final Desk desk;
-  
+
   private final Consumer<Control> observer;
   private final Set<String> revoked = new LinkedHashSet<>();
   private final Set<Long> triedToApply = new HashSet<>();
@@ -40,9 +39,8 @@ final class Operator {
       MemoryCluster cluster,
       Repairs repairs,
       Desk desk,
-      
       Consumer<Control> observer) {
-    
+
     this.observer = observer;
     this.dice = dice;
     this.features = features;
@@ -245,8 +243,7 @@ final class Operator {
     waiting++;
     if (command instanceof Control.Revoke revoke) {
       observer.accept(command);
-      cluster.place(
-          revoke, placed -> send(placed, command, then));
+      cluster.place(revoke, placed -> send(placed, command, then));
     } else {
       send(command, command, then);
     }
@@ -256,7 +253,8 @@ final class Operator {
     observer.accept(placed);
     cluster
         .coordinator()
-        .submit(placed,
+        .submit(
+            placed,
             reply -> {
               waiting--;
               if (reply instanceof Reply.Repairs(List<RepairView> views)) {

@@ -105,7 +105,7 @@ final class Simulation {
     replay =
         new StateEqualsSerialReplay(
             application.catalog(), replicas, repairs, rollout, orders, effects);
-    
+
     checkers =
         List.of(
             new NoSavedWriteIsLost(cluster),
@@ -138,7 +138,6 @@ final class Simulation {
             cluster,
             repairs,
             desk,
-            
             order -> checkers.forEach(checker -> checker.ordered(order)));
     cluster.setConditions(weather);
     cluster.setReceiver(receivers);

@@ -7,7 +7,6 @@ import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Batch;
-import dev.unpick.testkit.Group;
 import dev.unpick.testkit.MemoryCluster;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -32,14 +31,11 @@ final class SlipsAreToldFromEarlierWork implements Checker {
   private final Repairs repairs;
   private final List<Request> requests = new ArrayList<>();
   private Set<String> named = Set.of();
-  
 
   SlipsAreToldFromEarlierWork(MemoryCluster cluster, Repairs repairs) {
     this.cluster = cluster;
     this.repairs = repairs;
   }
-
-  
 
   @Override
   public void ordered(Control order) {
@@ -53,7 +49,7 @@ final class SlipsAreToldFromEarlierWork implements Checker {
   public void committed(int partition, Batch batch) {
     for (Batch.Append append : batch.records()) {
       Action action = HistoryCodec.header(append.bytes());
-      
+
       if (action.origin() instanceof Origin.Request origin) {
         requests.add(new Request(action, origin, named, repairs.all().size()));
       }

@@ -153,7 +153,6 @@ final class SetbackTest {
               cluster,
               repairs,
               new Desk(new Dice(seed, "desk"), features, cluster, orders),
-              cluster.timeline()::now,
               _ -> {});
       clients.seed();
       clients.start();

@@ -43,11 +43,11 @@ public sealed interface Control extends Command {
       Author author,
       List<Ruling.Revoke> revocations,
       boolean apply,
-      
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<Integer, Long> cuts)
       implements Control {
     public Revoke(Author author, List<Ruling.Revoke> revocations, boolean apply) {
-      this(author, revocations, apply, null); }
+      this(author, revocations, apply, null);
+    }
 
     public Revoke after(Map<Integer, Long> answers) {
       return new Revoke(author, revocations, apply, answers);
@@ -68,8 +68,6 @@ public sealed interface Control extends Command {
               .anyMatch(each -> each.only() != null || each.untilMicros() != Long.MAX_VALUE);
       return Duration.ofMillis(narrowed ? 500 : 100);
     }
-
-    
   }
 
   /** Drafts the return of a principal's work. It is unblocked when that repair is done. */

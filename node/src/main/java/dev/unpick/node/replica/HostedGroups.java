@@ -108,7 +108,6 @@ final class HostedGroups implements Groups {
                 config.snapshotEntries()),
             machines,
             clock,
-            
             new DiskSpace(Files.getFileStore(config.data()), links.self()),
             new Reach(links),
             courier,
@@ -132,7 +131,7 @@ final class HostedGroups implements Groups {
     links.serve(Lane.HEARSAY, hearsay);
     links.serve(Lane.CULPRITS, services.culprits());
     links.serve(Lane.REACH, services.reach());
-    
+
     codeExchange =
         new CodeExchange(links, new KeptCode(config.data()), config.scrubPeriod(), WORKERS);
     links.serve(Lane.CODE, codeExchange);
@@ -142,7 +141,6 @@ final class HostedGroups implements Groups {
     Chores.repeat(upkeep, Duration.ZERO, Duration.ofSeconds(1), this::keepUp);
     Chores.repeat(upkeep, NodeMemory.ROUND, NodeMemory.ROUND, services.memory()::rebalance);
     scheduleScrub(config.scrubPeriod());
-    
   }
 
   @Override
@@ -225,7 +223,7 @@ final class HostedGroups implements Groups {
   public void reconfigure(Map<String, Address> peers, Placement changed) {
     links.setAddresses(peers);
     locator = new Locator(Set.copyOf(peers.keySet()), changed, foundings);
-    
+
     startReplicas();
   }
 
@@ -354,8 +352,6 @@ final class HostedGroups implements Groups {
         upkeep, pause, pause, () -> replicas.values().forEach(replica -> replica.scrub(share)));
   }
 
-  
-
   /** A stuck leader hands over a round later at the earliest. */
   private void tellCulprits() {
     var stuck = new ArrayList<Stall.Culprit>();
@@ -369,7 +365,7 @@ final class HostedGroups implements Groups {
   }
 
   private void keepUp() {
-    
+
     services.diskSpace().measure();
     noteFoundings();
     if (foundings.isAdrift()) {

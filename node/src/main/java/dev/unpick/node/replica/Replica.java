@@ -85,8 +85,7 @@ final class Replica implements LocalReplica, Whereabouts {
 
   @Override
   public CompletableFuture<List<Reply>> submit(List<? extends Command> commands, ReplySink each) {
-    return inbox.submit(
-        commands, each);
+    return inbox.submit(commands, each);
   }
 
   @Override

@@ -24,7 +24,6 @@ record Services(
     Replication replication,
     Machines machines,
     SteadyClock clock,
-    
     DiskSpace diskSpace,
     Reach reach,
     Courier courier,

@@ -3,7 +3,6 @@ package dev.unpick.node.replica;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,8 +47,6 @@ final class SteadyClock implements InstantSource {
     }
     return now;
   }
-
-  
 
   @Override
   public Instant instant() {

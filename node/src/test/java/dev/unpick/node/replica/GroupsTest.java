@@ -6,16 +6,11 @@ import static dev.unpick.node.replica.CounterMachine.command;
 import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Problem;
-import dev.unpick.model.api.Query;
 import dev.unpick.model.api.Reply;
 import dev.unpick.storage.DiskStore;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -49,8 +44,6 @@ class GroupsTest {
       assertThat(problemOf(cluster.run(7, "add", "x"))).isEqualTo(Problem.NOT_FOUND);
     }
   }
-
-  
 
   @Test
   void messagesAndAttemptsReachOtherGroups() throws IOException {

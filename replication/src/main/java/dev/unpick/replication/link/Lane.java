@@ -11,7 +11,7 @@ public enum Lane {
   MESSAGES,
   ADMIN,
   CODE,
-  
+
   REACH,
   HEARSAY,
   DETOURS,

@@ -31,7 +31,9 @@ final class StatusesAfterAStopTest {
 
   private final TestCluster unpick =
       TestCluster.of(
-          Service.named("shop").effect(SEAT).effect(CARD)
+          Service.named("shop")
+              .effect(SEAT)
+              .effect(CARD)
               .handler(Handler.of(BOOK, 1, StatusesAfterAStopTest::book))
               .build());
 
@@ -40,9 +42,11 @@ final class StatusesAfterAStopTest {
     context.effect("seat", SEAT, trip.key(), trip);
   }
 
-  private List<String> statuses(long repair) { return statuses(unpick, repair); }
+  private List<String> statuses(long repair) {
+    return statuses(unpick, repair);
+  }
 
- private static List<String> statuses(TestCluster unpick, long repair) {
+  private static List<String> statuses(TestCluster unpick, long repair) {
     var operator = unpick.cluster().inspector(Viewer.operator("operator"));
     return Page.all(page -> operator.outside(repair, EffectFilter.ALL, page)).stream()
         .map(effect -> effect.kind() + " " + effect.status())
@@ -83,10 +87,11 @@ final class StatusesAfterAStopTest {
     run();
 
     assertThat(unpick.receivers().sent(CARD)).extracting(Trip::price).containsExactly(40L, -40L);
-    assertThat(List.of(statuses(1), statuses(2), statuses(3))).containsExactly(
-        List.of("card compensated", "seat awaiting-decision"),
-        List.of("card undone", "seat undone"),
-        List.of("card undone", "seat awaiting-decision"));
+    assertThat(List.of(statuses(1), statuses(2), statuses(3)))
+        .containsExactly(
+            List.of("card compensated", "seat awaiting-decision"),
+            List.of("card undone", "seat undone"),
+            List.of("card undone", "seat awaiting-decision"));
   }
 
   @Test
@@ -100,7 +105,8 @@ final class StatusesAfterAStopTest {
     assertThat(statuses(depot.unpick, 2)).containsExactly("card undone");
   }
 
-  @Test void anApprovalEndsTheWaitOfWhatNeedsNothingSent() {
+  @Test
+  void anApprovalEndsTheWaitOfWhatNeedsNothingSent() {
     RepairView withheld = reinstate(0, false);
     assertThat(statuses(2)).containsExactly("card pending", "seat pending");
 
