@@ -806,10 +806,26 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/Replicas"}}}
         default: {$ref: "#/components/responses/Refused"}
+  /v1/admin/groups/{group}/choose:
+    post:
+      operationId: choose
+      summary: Keep the history that one node has of a forked group
+      description: The replicas of any other history keep their folders under new names, and start again empty.
+      x-roles: [operator]
+      parameters:
+        - $ref: "#/components/parameters/group"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Choose"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Replicas"}}}
+        default: {$ref: "#/components/responses/Refused"}
   /v1/audit:
     get:
       operationId: audit
-      summary: Tokens made, and orders to move or resume replicas or to settle outside effects, newest first
+      summary: Tokens made, and orders to move, resume or choose replicas or to settle outside effects, newest first
       x-roles: [operator, auditor]
       parameters:
         - $ref: "#/components/parameters/before"
@@ -1128,6 +1144,7 @@ components:
     NodeStatus: {x-record: dev.unpick.node.http.StatusRoutes$NodeStatus}
     Replicas: {x-record: dev.unpick.node.http.AdminRoutes$Replicas}
     Move: {x-record: dev.unpick.client.wire.Orders$Move}
+    Choose: {x-record: dev.unpick.client.wire.Orders$Choose}
     Resume: {x-record: dev.unpick.client.wire.Orders$Resume}
     NoteToken: {x-record: dev.unpick.client.wire.Orders$NoteToken}
     Audit: {x-record: dev.unpick.client.wire.Orders$Audit}

@@ -273,11 +273,13 @@ class ContractTest {
     call(operator, "noteToken", "", "{'token':'%s','reason':'r'}".formatted(rogue));
     call(operator, "move", "1", "{'reason':'r'}");
 
-    // A healthy group must not be resumed, so that one is seen only as a refusal.
+    // A healthy group has neither halted nor forked, so these two are seen only as refusals.
     JsonNode refusal = exchange(operator, "resume", "1", "{'gone':['n1'],'reason':'r'}");
     assertThat(refusal.path("status").asInt()).isBetween(400, 409);
+    refusal = exchange(operator, "choose", "1", "{'winner':'n1','reason':'r'}");
+    assertThat(refusal.path("detail").asText()).contains("nothing to choose");
     assertThat(OPERATIONS.stream().map(Operation::id).filter(id -> !succeeded.contains(id)))
-        .containsExactly("resume");
+        .containsExactly("resume", "choose");
   }
 
   private void awaitDone(String repair) throws Exception {

@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 
 /** What nodes have said of one group: whose log is the best, and who may have a better one. */
 public final class Census {
-  private static final Comparator<LogStatus> BY_WORTH =
+  static final Comparator<LogStatus> BY_WORTH =
       Comparator.comparing((LogStatus status) -> !status.blank())
           .thenComparingLong(LogStatus::lineage)
           .thenComparing(LogStatus::last)

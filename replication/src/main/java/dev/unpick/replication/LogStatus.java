@@ -49,7 +49,7 @@ public record LogStatus(
     HUNG,
     /**
      * The group was resumed without this log, or never had it. The replica takes no part until it
-     * is emptied.
+     * is emptied, or an operator chooses its side of the {@link Fork}.
      */
     SUPERSEDED
   }

@@ -40,6 +40,12 @@ public interface ReplicatedLog extends AutoCloseable {
 
   LogStatus status();
 
+  /** It never blocks. */
+  LogHistory history();
+
+  /** Whether it takes no part because of another history of its group. It never blocks. */
+  boolean isDisputed();
+
   /**
    * Zero, unless the group has gone on from a minority's log since most voters were empty. Then it
    * is the last term of that log, after whose end committed entries may be lost. Each leader is
@@ -68,6 +74,9 @@ public interface ReplicatedLog extends AutoCloseable {
 
   /** On the leader: adds new members once they have caught up, and then removes the others. */
   CompletableFuture<List<String>> changeMembers(List<String> members);
+
+  /** Takes no more part until it is resumed or opened again. The result waits for its disk. */
+  CompletableFuture<?> halt();
 
   /**
    * Goes on from the log that the order names. Whatever that lacks is lost. Each survivor has to be

@@ -16,7 +16,7 @@ import picocli.CommandLine.Option;
 /** {@code unpick audit}. */
 @Command(
     name = "audit",
-    description = "List the tokens made and the orders to move or resume replicas, newest first.")
+    description = "List the tokens made and the orders about replicas, newest first.")
 public final class AuditCommand extends ConnectedCommand {
   @Option(names = "--limit", paramLabel = "N", description = "Show at most N. Default: 20.")
   private int limit = 20;

@@ -32,7 +32,8 @@ import picocli.CommandLine.Parameters;
     subcommands = {
       ReplicaCommand.Listing.class,
       ReplicaCommand.Move.class,
-      ReplicaCommand.Resume.class
+      ReplicaCommand.Resume.class,
+      ReplicaCommand.Choose.class
     })
 public final class ReplicaCommand {
   abstract static class ForGroups extends ConnectedCommand {
@@ -42,6 +43,10 @@ public final class ReplicaCommand {
     private List<String> names = new ArrayList<>();
 
     record Groups(Map<String, Replicas> groups) {}
+
+    final boolean isNamed(ClusterStatus.Group group) {
+      return names.contains(group.name());
+    }
 
     /** Returns nothing for a group that it has no business with. */
     abstract Optional<Replicas> visit(
@@ -174,6 +179,36 @@ public final class ReplicaCommand {
       } catch (RefusedException refused) {
         throw new CommandFailure(
             group.name() + " was not resumed: " + refused.getMessage(), refused);
+      }
+    }
+  }
+
+  @Command(
+      name = "choose",
+      description =
+          "Let forked groups go on in one node's history. Writes that only another history has are"
+              + " set aside.")
+  static final class Choose extends ForGroups {
+    @Option(
+        names = "--winner",
+        required = true,
+        paramLabel = "NODE",
+        description = "Any node that has the history to keep.")
+    private String winner = "";
+
+    @Mixin private ReasonOption reason = new ReasonOption();
+
+    @Override
+    Optional<Replicas> visit(Terminal terminal, Connection connection, ClusterStatus.Group group) {
+      if (!isNamed(group) && group.troubles().stream().noneMatch(it -> it.contains(ClusterStatus.FORKED))) {
+        return Optional.empty();
+      }
+      var order = new Orders.Choose(winner, reason.text());
+      try {
+        return Optional.of(await(Replicas.order(connection, group, "choose", order)));
+      } catch (RefusedException refused) {
+        throw new CommandFailure(
+            "No history of " + group.name() + " was chosen: " + refused.getMessage(), refused);
       }
     }
   }

@@ -10,6 +10,9 @@ public record ClusterStatus(String cluster, List<Node> nodes, List<Group> groups
   public static final String AWAITS_ACTIVATION =
       "its new code is not active until every replica runs it";
 
+  /** In a group's trouble, this follows the replicas that wait for a history to be chosen. */
+  public static final String FORKED = ": forked. ";
+
   /**
    * One node.
    *

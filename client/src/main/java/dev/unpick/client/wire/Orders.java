@@ -95,6 +95,9 @@ public final class Orders {
     }
   }
 
+  /** Keeps the history that one node has of a forked group, and sets the others aside. */
+  public record Choose(String winner, String reason) {}
+
   /** Puts a token that was made with the cluster's keys on record. */
   public record NoteToken(String token, String reason) {}
 

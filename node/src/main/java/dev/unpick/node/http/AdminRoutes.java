@@ -48,6 +48,7 @@ final class AdminRoutes {
     routes.get("/v1/admin/groups/:group", Permission.INSPECT, exchange -> survey(group(exchange)));
     routes.post("/v1/admin/groups/:group/move", Permission.OPERATE, this::move);
     routes.post("/v1/admin/groups/:group/resume", Permission.OPERATE, this::resume);
+    routes.post("/v1/admin/groups/:group/choose", Permission.OPERATE, this::choose);
   }
 
   /** The cluster file says where to, so that it and the group cannot be left to disagree. */
@@ -76,6 +77,15 @@ final class AdminRoutes {
             + (gone.isEmpty() ? "" : " without " + gone)
             + (startEmpty ? ", empty if need be" : ""));
     await(groups.resumeWithout(group.number(), Set.copyOf(order.gone()), startEmpty));
+    return survey(group);
+  }
+
+  private Replicas choose(Exchange exchange) {
+    GroupSpec group = group(exchange);
+    Orders.Choose order = exchange.body(Orders.Choose.class);
+    Admission.checkLength("winner", order.winner().length(), MAX_NAMES_CHARS);
+    audit.admit(exchange, order.reason(), "choose", group.name() + " as on " + order.winner());
+    await(groups.chooseHistory(group.number(), order.winner()));
     return survey(group);
   }
 

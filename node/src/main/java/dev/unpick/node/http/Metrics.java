@@ -46,6 +46,8 @@ final class Metrics {
               it -> it.state() == ReplicaStatus.State.LEADER ? 1 : 0,
           gauge("healthy", "1 if it counts towards its group's majority"),
               it -> it.healthy() ? 1 : 0,
+          gauge("forked", "1 if it waits for an operator to choose its group's history"),
+              it -> it.state() == ReplicaStatus.State.FORKED ? 1 : 0,
           gauge("term", "Its Raft term"), ReplicaStatus::term,
           gauge("unapplied.entries", "Log entries that it holds and has not applied"),
               it -> it.lastIndex() - it.appliedIndex(),

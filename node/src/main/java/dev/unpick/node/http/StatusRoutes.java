@@ -292,8 +292,16 @@ final class StatusRoutes {
             .map(it -> it.state() == ReplicaStatus.State.LEADER ? it.node() : it.leader())
             .orElse(null);
     var troubles = new ArrayList<String>();
-    // After a resume, a group may have one replica left, while every node looks well.
-    if (!Set.copyOf(members).equals(Set.copyOf(group.nodeNames()))) {
+    // The side that has stopped need not be among the members of the side that serves.
+    List<ReplicaStatus> forked =
+        reports.stream().filter(it -> it.state() == ReplicaStatus.State.FORKED).toList();
+    if (!forked.isEmpty()) {
+      troubles.add(
+          sorted(forked.stream().map(ReplicaStatus::node).toList())
+              + ClusterStatus.FORKED
+              + forked.getFirst().problem());
+    } else if (!Set.copyOf(members).equals(Set.copyOf(group.nodeNames()))) {
+      // After a resume, a group may have one replica left, while every node looks well.
       troubles.add(
           "its replicas are on %s, but the cluster file says %s. Run unpick replica move"
               .formatted(sorted(members), sorted(group.nodeNames())));
@@ -307,7 +315,7 @@ final class StatusRoutes {
                 + (tooSlow.contains(member)
                     ? ": running, but too slow to give its state"
                     : ": unreachable"));
-      } else if (!report.healthy() || report.problem() != null) {
+      } else if (!forked.contains(report) && (!report.healthy() || report.problem() != null)) {
         String state = report.state().name().toLowerCase(Locale.ROOT).replace('_', ' ');
         troubles.add(
             member

@@ -8,7 +8,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.unpick.model.Json;
 import dev.unpick.node.replica.ReplicaStatus.State;
 import dev.unpick.replication.Census;
+import dev.unpick.replication.Fork;
+import dev.unpick.replication.LogHistory;
 import dev.unpick.replication.LogStatus;
+import dev.unpick.replication.ReplicatedLog;
 import dev.unpick.replication.Resumption;
 import dev.unpick.replication.Whereabouts;
 import dev.unpick.replication.link.Lane;
@@ -17,6 +20,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -27,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
@@ -44,19 +49,37 @@ final class Admin implements Links.Service {
   private static final Duration ELECTION = Duration.ofSeconds(5);
   private static final Duration POLL = Duration.ofMillis(200);
 
-  /** With neither members nor a resumption, it only asks how the replica stands. */
-  record Order(int group, @Nullable List<String> members, @Nullable Resumption resumption) {}
+  enum Verb {
+    ASK,
+    MOVE,
+    HALT,
+    RESUME,
+    GIVE_WAY
+  }
+
+  /** A replica gives way only to a lineage that is later than its own. */
+  record Order(
+      int group, Verb verb, @Nullable List<String> members, @Nullable Resumption resumption, long lineage) {
+    Order(int group, Verb verb) {
+      this(group, verb, null, null, 0);
+    }
+
+    Order(int group, Resumption resumption) {
+      this(group, Verb.RESUME, null, resumption, 0);
+    }
+  }
 
   /**
    * How the replica stands after the order, or why that failed. All are null if the node has no
    * such replica.
    *
-   * @param log null unless that is open
+   * @param log null unless that is open, as is its history
    * @param hasRun whether a node with no such replica knows that the group has run
    */
   record Result(
       @Nullable ReplicaStatus status,
       @Nullable LogStatus log,
+      @Nullable LogHistory history,
       @Nullable String error,
       boolean hasRun) {}
 
@@ -100,6 +123,10 @@ final class Admin implements Links.Service {
     return CompletableFuture.runAsync(() -> resume(group, gone, startEmpty), workers);
   }
 
+  CompletableFuture<?> chooseHistory(int group, String winner) {
+    return CompletableFuture.runAsync(() -> choose(group, winner), workers);
+  }
+
   @Override
   public void handle(String peer, byte[] request, Consumer<byte[]> respond) {
     var _ =
@@ -120,7 +147,7 @@ final class Admin implements Links.Service {
         throw new IllegalStateException(failure);
       }
       triedTerm = leader.term();
-      failure = send(leader.node(), new Order(group, nodes, null), CHANGE_TIMEOUT).join().error();
+      failure = send(leader.node(), new Order(group, Verb.MOVE, nodes, null, 0), CHANGE_TIMEOUT).join().error();
       if (failure == null) {
         return;
       }
@@ -161,8 +188,35 @@ final class Admin implements Links.Service {
           "No node that is left has any of its data. Bring back one that does, or add"
               + " --start-empty");
     }
-    var order = new Order(group, null, census.resumption(clock.millis()));
-    for (String node : census.survivors()) {
+    if (survey.fork().dividesSurvivors()) {
+      throw new IllegalStateException(survey.describeFork());
+    }
+    tell(census.survivors(), new Order(group, census.resumption(clock.millis())));
+  }
+
+  /** The losers give way last, so that an order which is cut short leaves the choice open. */
+  private void choose(int group, String winner) {
+    Fork fork = surveyEverybody(group);
+    long lineage = fork.census().latestLineage();
+    if (!fork.outranksLosers(winner)) {
+      tell(fork.holders(), new Order(group, Verb.HALT));
+      fork = surveyEverybody(group);
+      List<String> losers = fork.losersTo(winner);
+      Resumption resumption = fork.resumptionWithout(losers, clock.millis());
+      tell(fork.without(losers).survivors(), new Order(group, resumption));
+      lineage = resumption.lineage();
+    }
+    tell(fork.losersTo(winner), new Order(group, Verb.GIVE_WAY, null, null, lineage));
+  }
+
+  private Fork surveyEverybody(int group) {
+    // As if they were gone, since those are asked whatever the others say.
+    return survey(group, Set.copyOf(locator.get().locate(group).others()), PATIENT_TIMEOUT).fork();
+  }
+
+  /** One at a time, and no further than the first that fails. */
+  private void tell(List<String> nodes, Order order) {
+    for (String node : nodes) {
       String failure = send(node, order, RESUME_TIMEOUT).join().error();
       if (failure != null) {
         throw new IllegalStateException(failure);
@@ -235,7 +289,7 @@ final class Admin implements Links.Service {
     var asked = new LinkedHashMap<String, CompletableFuture<Result>>();
     for (String node : nodes) {
       if (!answers.containsKey(node)) {
-        asked.put(node, send(node, new Order(group, null, null), timeout));
+        asked.put(node, send(node, new Order(group, Verb.ASK), timeout));
       }
     }
     asked.forEach((node, answer) -> answers.put(node, answer.join()));
@@ -244,10 +298,12 @@ final class Admin implements Links.Service {
   private static Survey summarise(
       int group, Whereabouts where, Set<String> gone, Map<String, Result> answers) {
     var census = new Census();
+    var histories = new HashMap<String, LogHistory>();
     answers.forEach(
         (node, result) -> {
           if (result.log() != null) {
             census.add(result.log());
+            histories.put(node, requireNonNull(result.history()));
           } else if (result.status() == null && result.error() == null) {
             census.addAbsent(node, result.hasRun());
           }
@@ -271,7 +327,7 @@ final class Admin implements Links.Service {
             statuses.add(ReplicaStatus.idle(group, node, State.UNREACHABLE, why));
           }
         });
-    return new Survey(statuses, census);
+    return new Survey(statuses, new Fork(census, histories));
   }
 
   /** The result never fails. */
@@ -288,26 +344,51 @@ final class Admin implements Links.Service {
 
   private CompletableFuture<Result> obey(Order order) {
     Replica replica = replicas.get(order.group());
-    boolean onlyAsks = order.members() == null && order.resumption() == null;
-    if (replica == null && onlyAsks && !mayHold.test(order.group())) {
+    if (replica == null && order.verb() == Verb.ASK && !mayHold.test(order.group())) {
       return completedFuture(
-          new Result(null, null, null, locator.get().foundings().hasRun(order.group())));
+          new Result(null, null, null, null, locator.get().foundings().hasRun(order.group())));
     }
     if (replica == null) {
       throw new IllegalStateException(links.self() + " runs no replica of group " + order.group());
     }
     CompletableFuture<?> done =
-        onlyAsks
-            ? completedFuture(order)
-            : order.members() != null
-                ? replica.runningOrThrow().log().changeMembers(order.members())
-                : replica.runningOrThrow().log().resume(requireNonNull(order.resumption()));
-    return done.thenApply(_ -> new Result(replica.status(), replica.logStatus(), null, false));
+        switch (order.verb()) {
+          case ASK -> completedFuture(order);
+          case MOVE -> logOf(replica).changeMembers(requireNonNull(order.members()));
+          case HALT -> logOf(replica).halt();
+          case RESUME -> logOf(replica).resume(requireNonNull(order.resumption()));
+          case GIVE_WAY -> CompletableFuture.runAsync(() -> empty(replica, order.lineage()), workers);
+        };
+    return done.thenApply(_ -> standing(replica));
+  }
+
+  private void empty(Replica replica, long winningLineage) {
+    ReplicatedLog losing = logOf(replica);
+    if (losing.status().lineage() >= winningLineage) {
+      throw new IllegalStateException(links.self() + " has moved on meanwhile. Try again");
+    }
+    replica.giveWay();
+    BooleanSupplier reopened = () -> replica.log() != null && !losing.equals(replica.log());
+    Waiting.until(reopened, PATIENT_TIMEOUT);
+    if (!reopened.getAsBoolean()) {
+      throw new IllegalStateException(links.self() + " has yet to start again empty. Try again");
+    }
+  }
+
+  private static ReplicatedLog logOf(Replica replica) {
+    return replica.runningOrThrow().log();
+  }
+
+  private static Result standing(Replica replica) {
+    ReplicatedLog log = replica.log();
+    return log == null
+        ? new Result(replica.status(), null, null, null, false)
+        : new Result(replica.status(), log.status(), log.history(), null, false);
   }
 
   private static Result failure(Throwable error) {
     Throwable cause =
         error instanceof CompletionException && error.getCause() != null ? error.getCause() : error;
-    return new Result(null, null, String.valueOf(cause.getMessage()), false);
+    return new Result(null, null, null, String.valueOf(cause.getMessage()), false);
   }
 }

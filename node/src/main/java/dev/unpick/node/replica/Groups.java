@@ -79,6 +79,12 @@ public interface Groups extends AutoCloseable {
    */
   CompletableFuture<?> resumeWithout(int group, Set<String> gone, boolean startEmpty);
 
+  /**
+   * Has a forked group go on in one node's history. The replicas of any other that answer keep
+   * their folders under new names, and start again empty.
+   */
+  CompletableFuture<?> chooseHistory(int group, String winner);
+
   /** By the latest word of any replica that can be reached, whether or not it has a leader. */
   CompletableFuture<Boolean> isKnownAsRevoked(Caller caller);
 

@@ -197,6 +197,11 @@ final class HostedGroups implements Groups {
         .thenRunAsync(() -> eraseMarks(group, gone), WORKERS);
   }
 
+  @Override
+  public CompletableFuture<?> chooseHistory(int group, String winner) {
+    return admin.chooseHistory(group, winner);
+  }
+
   /**
    * A gone machine loses its marks when it boots, and so waits for the survivors' word. Gone nodes
    * of this machine would keep theirs.
@@ -291,7 +296,7 @@ final class HostedGroups implements Groups {
 
   private void tidySharedLog() {
     try {
-      if (replicas.values().stream().allMatch(replica -> replica.logStatus() != null)) {
+      if (replicas.values().stream().allMatch(replica -> replica.log() != null)) {
         services.replication().tidy();
       }
     } catch (IOException e) {

@@ -8,6 +8,7 @@ import dev.unpick.node.replica.ReplicaStatus.State;
 import dev.unpick.node.transport.LocalReplica;
 import dev.unpick.node.transport.ReplySink;
 import dev.unpick.replication.LogStatus;
+import dev.unpick.replication.ReplicatedLog;
 import dev.unpick.replication.Whereabouts;
 import dev.unpick.replication.disk.ReplicaDisk;
 import java.io.IOException;
@@ -25,7 +26,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps one replica running. After a failure, such as a full disk, it opens the same files again.
  * If they are damaged, or the group was resumed without them, it starts empty as soon as the group
- * can spare them, and the leader refills it.
+ * can spare them, and the leader refills it. One side of a fork waits for an operator instead.
  */
 final class Replica implements LocalReplica, Whereabouts {
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
@@ -57,6 +58,7 @@ final class Replica implements LocalReplica, Whereabouts {
   private volatile @Nullable RunningReplica running;
   private volatile @Nullable String failure;
   private volatile @Nullable String misfit;
+  private volatile @Nullable String fork;
   private volatile boolean awaitsFounders;
   private volatile boolean lost;
   private String lastLogged = "";
@@ -110,6 +112,10 @@ final class Replica implements LocalReplica, Whereabouts {
     if (fault != null) {
       return own.failed(fault);
     }
+    String sides = fork;
+    if (sides != null && isDisputed(current)) {
+      return own.as(State.FORKED, sides);
+    }
     String stuckJob = services.workers().problemOf(group);
     if (stuckJob != null) {
       return own.as(own.state(), stuckJob);
@@ -146,9 +152,9 @@ final class Replica implements LocalReplica, Whereabouts {
   }
 
   /** Null unless its log is open. */
-  @Nullable LogStatus logStatus() {
+  @Nullable ReplicatedLog log() {
     RunningReplica current = running;
-    return stopping || current == null ? null : current.log().status();
+    return stopping || current == null ? null : current.log();
   }
 
   RunningReplica runningOrThrow() {
@@ -169,6 +175,12 @@ final class Replica implements LocalReplica, Whereabouts {
       }
       current.handOver(successor);
     }
+  }
+
+  /** Keeps its folder under another name, and starts again empty. */
+  void giveWay() {
+    superseded = true;
+    slot.wake();
   }
 
   /** From one thread. */
@@ -222,7 +234,8 @@ final class Replica implements LocalReplica, Whereabouts {
           || hasRotted(current)
           || own.awaitsActivation()
           || isBlank(own)
-          || isSuperseded(current)) {
+          || fork != null
+          || isDisputed(current)) {
         var _ = services.survey().apply(group).thenAccept(survey -> act(current, own, survey));
       }
     } catch (RuntimeException e) {
@@ -231,6 +244,14 @@ final class Replica implements LocalReplica, Whereabouts {
   }
 
   private void act(@Nullable RunningReplica current, ReplicaStatus own, Survey survey) {
+    if (survey.fork().needsChoiceFor(own.node()) && isDisputed(current)) {
+      if (fork == null) {
+        LOG.error("group-{}: this replica has stopped. {}", group, survey.describeFork());
+      }
+      fork = survey.describeFork();
+      return;
+    }
+    fork = null;
     List<ReplicaStatus> all = survey.replicas();
     lost = survey.isLost();
     awaitsFounders = survey.awaitsFounders(placed());
@@ -244,9 +265,11 @@ final class Replica implements LocalReplica, Whereabouts {
       current.giveUp();
     }
     if (current != null && isSuperseded(current)) {
-      if (survey.isSoundWithout(own.node()) && current.equals(running)) {
-        superseded = true;
-        slot.wake();
+      if (survey.isSoundWithout(own.node())
+          && survey.census().hasHeard(own.node())
+          && !survey.fork().needsChoiceFor(own.node())
+          && current.equals(running)) {
+        giveWay();
       }
     } else if (!placed().contains(own.node())
         && balancer.hasBeenRemoved(survey.hasRemoved(own.node()))) {
@@ -261,6 +284,10 @@ final class Replica implements LocalReplica, Whereabouts {
 
   private static boolean isSuperseded(@Nullable RunningReplica current) {
     return current != null && current.log().status().disk() == LogStatus.Disk.SUPERSEDED;
+  }
+
+  private static boolean isDisputed(@Nullable RunningReplica current) {
+    return current != null && current.log().isDisputed();
   }
 
   private void watchForStall() {

@@ -49,7 +49,9 @@ public record ReplicaStatus(
     /** Its group is new, and the cluster files of some of its nodes do not have it yet. */
     FOUNDING,
     /** Its group has run, and no node of the cluster file has its log. */
-    LOST
+    LOST,
+    /** Its group has another history too. It has stopped until an operator chooses one. */
+    FORKED
   }
 
   static ReplicaStatus idle(int group, String node, State state, @Nullable String problem) {

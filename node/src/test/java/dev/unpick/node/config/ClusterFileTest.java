@@ -216,7 +216,7 @@ class ClusterFileTest {
     NodeSpec node = before.nodeOrThrow("n7");
     LayoutRecord.save(before, node);
 
-    Cluster after = read(file + "coordinator: {placement: [n4, n5, n6]}");
+    Cluster after = read(file + "coordinator: {placement: [[n4, n5, n6]]}");
     assertThatNoException().isThrownBy(() -> LayoutRecord.verify(after, node));
   }
 

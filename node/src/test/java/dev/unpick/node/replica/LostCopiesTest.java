@@ -70,15 +70,46 @@ class LostCopiesTest {
 
       cluster.start("a");
       cluster.start("b");
+      awaitForked(cluster, "a", "b");
+      cluster.node("out").chooseHistory(0, "c").join();
       for (String name : List.of("a", "b")) {
-        await(
-            name + " gives way", () -> Files.exists(cluster.data(name).resolve("group-0.kept-1")));
         await(name + " may follow", () -> cluster.status(name).state() == State.CATCHING_UP);
       }
       cluster.node("out").changeReplicas(0, List.of("a", "b", "d")).join();
       cluster.kill("c");
       assertThat(cluster.add(0)).isEqualTo(4);
       assertThat(cluster.data("a").resolve("group-0.kept-1/raft/vote")).exists();
+    }
+  }
+
+  @Test
+  void anOperatorMayChooseTheSideThatHasStopped() throws IOException {
+    try (var cluster = new CounterCluster(root, List.of(THREE)).startAll()) {
+      cluster.add(0);
+      cluster.awaitCaughtUp("c");
+      cluster.kill("c");
+      cluster.add(0);
+      long saved = cluster.add(0);
+      List.of("a", "b").forEach(cluster::kill);
+      cluster.start("c");
+      await("c runs", () -> cluster.status("c").running());
+      cluster.node("out").resumeWithout(0, Set.of("a", "b"), false).join();
+      assertThat(cluster.add(0)).isLessThan(saved);
+      long firstResume = cluster.resumedAt;
+      cluster.start("a");
+      cluster.start("b");
+      awaitForked(cluster, "a", "b");
+      assertThat(cluster.status("a").problem())
+          .contains("That of c (", "(stopped, never resumed) has", "unpick replica choose");
+      assertThatThrownBy(() -> cluster.node("out").chooseHistory(0, "d").join())
+          .hasMessageContaining("d shows no log");
+
+      cluster.node("out").chooseHistory(0, "b").join();
+
+      cluster.awaitCaughtUp("c");
+      assertThat(cluster.read(0)).isEqualTo(saved);
+      assertThat(cluster.resumedAt).isGreaterThan(firstResume);
+      assertThat(cluster.data("c").resolve("group-0.kept-1/raft/vote")).exists();
     }
   }
 
@@ -314,6 +345,18 @@ class LostCopiesTest {
           "a says why",
           () ->
               String.valueOf(cluster.status("a").problem()).contains("cannot connect to its node"));
+    }
+  }
+
+  /** Also as the node that takes the order sees them. */
+  private static void awaitForked(CounterCluster cluster, String... names) {
+    for (String name : names) {
+      await(
+          name + " waits for a choice",
+          () ->
+              cluster.node("out").status(0).join().stream()
+                  .anyMatch(it -> it.node().equals(name) && it.state() == State.FORKED));
+      assertThat(cluster.data(name).resolve("group-0.kept-1")).doesNotExist();
     }
   }
 

@@ -11,11 +11,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Some of the {@link Reign}s in a replica's history. It only ever shows that two histories differ,
- * so one that is old, missing or damaged stops nothing.
+ * The {@link Reign}s in a replica's history. Any of them may be missing, so a file that is old, lost
+ * or damaged stops nothing.
  *
  * <pre>
  * int CRC32C of the rest | int count | for each: long term, long index, long token
+ *   | for each: long prior term
  * </pre>
  */
 final class ReignsFile {

@@ -13,6 +13,7 @@ import io.microraft.RaftNode;
 import io.microraft.RaftRole;
 import io.microraft.executor.RaftNodeExecutor;
 import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.log.RaftLog;
 import io.microraft.impl.state.RaftGroupMembersState;
 import io.microraft.impl.state.RaftState;
 import io.microraft.impl.statemachine.InternalCommitAware;
@@ -177,6 +178,14 @@ final class Consensus {
   /** The end of the log in memory. */
   Position last() {
     return Model.position(state().log().lastLogOrSnapshotEntry());
+  }
+
+  /** The term of the entry before one that is just committing. Zero if there is none. */
+  long termBefore(long index) {
+    RaftLog log = state().log();
+    return log.containsLogEntry(index - 1)
+        ? log.getLogEntry(index - 1).getTerm()
+        : log.snapshotEntry().getTerm();
   }
 
   /** The first entry in memory. */

@@ -133,6 +133,11 @@ final class DiskGate {
     return own.members().stream().filter(strangers::contains).count() > own.members().size() / 2;
   }
 
+  /** Whether another history keeps this replica from taking part. */
+  boolean isDisputed() {
+    return superseded || (!vouched && !strangers.isEmpty());
+  }
+
   /** A leader may be anywhere, so now and then it is worth asking everybody. */
   Set<String> whomToAsk(LogStatus own, boolean everybody) {
     heard.add(own);
@@ -199,6 +204,9 @@ final class DiskGate {
 
   /** Comes before the floor's term and lineage are saved. */
   void enter(long next) {
+    if (next != lineage) {
+      strangers.clear();
+    }
     lineage = next;
     superseded = false;
   }

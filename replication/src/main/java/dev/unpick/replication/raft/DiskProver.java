@@ -37,6 +37,10 @@ final class DiskProver {
   private final Applier applier;
   private final Supplier<LogStatus> own;
   private final Set<String> asking = new HashSet<>();
+
+  /** Nodes that have shown their reigns since this replica started. */
+  private final Set<String> compared = new HashSet<>();
+
   private DiskGate.@Nullable Floor adopting;
   private volatile @Nullable String sightedLeader;
   private int ticks;
@@ -120,7 +124,7 @@ final class DiskProver {
    * A mark that is new to this replica counts once the node at that name's address has shown it.
    */
   void askedBy(String node, long serial) {
-    if (serial > serials.of(node)) {
+    if (serial > serials.of(node) || !compared.contains(node)) {
       ask(node);
     }
   }
@@ -132,6 +136,15 @@ final class DiskProver {
       ask(node);
     }
     return stranger;
+  }
+
+  /** Entries would overwrite those of another history, so the node has to show its own first. */
+  boolean mayAppendTo(String node) {
+    boolean fits = compared.contains(node) && !gate.knowsAsStranger(node);
+    if (!fits) {
+      ask(node);
+    }
+    return fits;
   }
 
   /** A leader that this replica has found, but does not follow yet. Any thread may ask. */
@@ -152,6 +165,13 @@ final class DiskProver {
       LOG.warn("{}: the group was resumed without this replica, which takes no more part", group);
       gate.supersede();
     }
+  }
+
+  /** An operator is choosing a history, so this one is no longer disowned. */
+  void halt() throws IOException {
+    withdraw();
+    gate.enter(Math.max(gate.lineage(), disk.lineage()));
+    gate.supersede();
   }
 
   /** A disk that is current has forgotten nothing, and needs no floor. */
@@ -198,7 +218,6 @@ final class DiskProver {
   }
 
   private void answered(String node, Message answer, boolean late) throws IOException {
-    boolean starting = !gate.hasGreeted();
     asking.remove(node);
     if (asking.isEmpty()) {
       gate.greeted();
@@ -213,9 +232,10 @@ final class DiskProver {
             boolean confirmed,
             Map<String, Long> known,
             List<Reign> reigns)) {
+      compared.add(node);
       noteLineage(theirs.lineage());
       if (theirs.lineage() == gate.lineage() && pedigree.contradicts(reigns)) {
-        noteOtherHistory(theirs, starting);
+        noteOtherHistory(theirs);
         return;
       }
       // What a superseded replica knows of marks may be from another history too.
@@ -241,19 +261,22 @@ final class DiskProver {
 
   /**
    * Its word counts for nothing, unless it is the majority's. Then this replica's does not. A
-   * replica that starts beside a member which is at work in another history must not help to elect
-   * a rival.
+   * replica with a member that is at work in another history must neither serve nor help to elect a
+   * rival.
    */
-  private void noteOtherHistory(LogStatus theirs, boolean starting) throws IOException {
+  private void noteOtherHistory(LogStatus theirs) throws IOException {
     String node = theirs.node();
     if (gate.heardStranger(node)) {
       LOG.warn("{}: {} has another history of this group than this replica", group, node);
+    }
+    if (gate.disk() == Disk.SUPERSEDED) {
+      return;
     }
     if (gate.isStranger(own.get())) {
       LOG.warn("{}: so has a majority, and this replica takes no more part", group);
       withdraw();
       gate.disown();
-    } else if (starting && theirs.leader() != null && own.get().members().contains(node)) {
+    } else if (theirs.leader() != null && own.get().members().contains(node)) {
       withdraw();
     }
   }

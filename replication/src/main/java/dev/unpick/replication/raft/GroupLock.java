@@ -25,7 +25,8 @@ final class GroupLock {
 
   /** Sees, inside a step, each request that leaves and each answer that comes. */
   interface Envelope {
-    Message seal(Message request);
+    /** A refusal in place of the request is not sent, and comes back as its answer. */
+    Message seal(String peer, Message request);
 
     void open(Message answer) throws IOException;
   }
@@ -93,7 +94,7 @@ final class GroupLock {
 
   /** Inside a step: sends a request, whose answer is another step. */
   void request(String peer, Message request, Answered answered) {
-    Message sealed = envelope.seal(request);
+    Message sealed = envelope.seal(peer, request);
     Consumer<Message> take =
         answer ->
             step(
@@ -101,7 +102,10 @@ final class GroupLock {
                   envelope.open(answer);
                   answered.accept(answer);
                 });
-    then(() -> host.request(peer, group, sealed, take));
+    then(
+        sealed instanceof Message.Refusal
+            ? () -> host.schedule(0, () -> take.accept(sealed))
+            : () -> host.request(peer, group, sealed, take));
   }
 
   /** Inside a step: takes another one later. */

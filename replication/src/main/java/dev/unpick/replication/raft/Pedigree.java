@@ -1,5 +1,6 @@
 package dev.unpick.replication.raft;
 
+import dev.unpick.replication.LogHistory;
 import dev.unpick.replication.Position;
 import dev.unpick.replication.Reign;
 import dev.unpick.replication.disk.ReplicaDisk;
@@ -9,7 +10,7 @@ import java.util.List;
 import java.util.TreeMap;
 
 /**
- * A group's identity: its founding and its latest {@link Reign}s, as far as this replica knows.
+ * A group's identity: its founding and all its {@link Reign}s, as far as this replica knows.
  *
  * <p>Raft takes two logs for the same if their terms are. That fails for a folder of an earlier
  * founding, or of the history that a restore has forgotten, since those used the same terms. Their
@@ -17,14 +18,10 @@ import java.util.TreeMap;
  * lack any of them, but two replicas of one history never contradict each other.
  */
 final class Pedigree {
-  private static final int MOST_REIGNS = 128;
-
-  /** Histories that part at a restore do so long after their founding, so both ends are kept. */
-  private static final int FIRST_KEPT = 4;
-
   private final Host host;
   private final WriteQueue writes;
   private final TreeMap<Long, Reign> byIndex = new TreeMap<>();
+  private volatile List<Reign> all = List.of();
 
   /** The last argument is the end of the log, which may have been rolled back without the rest. */
   Pedigree(Host host, ReplicaDisk disk, WriteQueue writes, Position last) throws IOException {
@@ -37,12 +34,13 @@ final class Pedigree {
     }
   }
 
+  /** Oldest first. Any thread may ask. */
   List<Reign> all() {
-    return List.copyOf(byIndex.values());
+    return all;
   }
 
   boolean contradicts(List<Reign> theirs) {
-    return byIndex.values().stream().anyMatch(own -> theirs.stream().anyMatch(own::contradicts));
+    return LogHistory.contradict(all, theirs);
   }
 
   boolean reaches(long term) {
@@ -50,9 +48,9 @@ final class Pedigree {
   }
 
   /** This replica leads, and the first entry of its term has committed. */
-  void begin(Position start) {
+  void begin(Position start, long priorTerm) {
     long token = (long) host.random(Integer.MAX_VALUE) << 31 | host.random(Integer.MAX_VALUE);
-    learn(List.of(new Reign(start, token)), start);
+    learn(List.of(new Reign(start, token, priorTerm)), start);
   }
 
   /** Takes its leader's, as far as it has applied that leader's log. */
@@ -68,8 +66,6 @@ final class Pedigree {
     reigns.stream()
         .filter(it -> it.start().index() <= through.index() && it.start().term() <= through.term())
         .forEach(it -> byIndex.put(it.start().index(), it));
-    while (byIndex.size() > MOST_REIGNS) {
-      byIndex.remove(List.copyOf(byIndex.keySet()).get(FIRST_KEPT));
-    }
+    all = List.copyOf(byIndex.values());
   }
 }

@@ -1,5 +1,6 @@
 package dev.unpick.replication.raft;
 
+import dev.unpick.replication.LogHistory;
 import dev.unpick.replication.LogListener;
 import dev.unpick.replication.LogRecord;
 import dev.unpick.replication.LogStatus;
@@ -66,6 +67,7 @@ final class RaftGroup implements ReplicatedLog {
   private final Sleep sleep;
   private boolean mayBlock;
   private volatile LogStatus status;
+  private volatile boolean disputed;
 
   /** Opens the files. Nothing is heard or said before {@link #start}. */
   RaftGroup(String name, Path directory, Whereabouts where, LogListener listener, Host host)
@@ -261,6 +263,16 @@ final class RaftGroup implements ReplicatedLog {
   }
 
   @Override
+  public LogHistory history() {
+    return new LogHistory(disk.lineage(), status.last(), pedigree.all());
+  }
+
+  @Override
+  public boolean isDisputed() {
+    return disputed;
+  }
+
+  @Override
   public long doubtedTerm() {
     return gate.doubtedTerm();
   }
@@ -317,6 +329,19 @@ final class RaftGroup implements ReplicatedLog {
         promises.make(it -> it.completeExceptionally(new IOException(STOPPED)));
     lock.step(() -> membership.change(wanted, changed));
     return changed;
+  }
+
+  @Override
+  public CompletableFuture<?> halt() {
+    CompletableFuture<Boolean> saved =
+        promises.make(it -> it.completeExceptionally(new IOException(STOPPED)));
+    lock.step(
+        () -> {
+          snapshotter.cancelFetch();
+          prover.halt();
+          writes.whenDurable(() -> lock.then(() -> saved.complete(true)));
+        });
+    return saved;
   }
 
   @Override
@@ -452,7 +477,7 @@ final class RaftGroup implements ReplicatedLog {
     if (Model.TERM_START.equals(entry.getOperation())
         && consensus.leads()
         && entry.getTerm() == consensus.term()) {
-      pedigree.begin(Model.position(entry));
+      pedigree.begin(Model.position(entry), consensus.termBefore(entry.getIndex()));
     }
     leading.committed(entry);
   }
@@ -491,6 +516,7 @@ final class RaftGroup implements ReplicatedLog {
   private void publish(LogStatus now) {
     LogStatus before = status;
     status = now;
+    disputed = gate.isDisputed();
     if (now.leader() != null
         && !now.leads()
         && (now.term() != before.term() || before.leader() == null)) {
@@ -517,7 +543,10 @@ final class RaftGroup implements ReplicatedLog {
 
   private final class Lineages implements GroupLock.Envelope {
     @Override
-    public Message seal(Message request) {
+    public Message seal(String peer, Message request) {
+      if (request instanceof Message.Append && !prover.mayAppendTo(peer)) {
+        return new Message.Refusal("That replica may have another history");
+      }
       return gate.lineage() == 0 ? request : new Message.InLineage(gate.lineage(), request);
     }
 

@@ -2,7 +2,6 @@ package dev.unpick.replication.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.unpick.knownbugs.KnownBug;
 import dev.unpick.replication.LogStatus.Disk;
 import dev.unpick.replication.raft.SimulatedCluster.Replica;
 import java.io.IOException;
@@ -215,21 +214,6 @@ class ResumeSimulationTest extends SimulatedGroup {
     assertThat(leader().log.doubtedTerm()).isEqualTo(doubts ? term : 0);
   }
 
-  @Test
-  void aGoneMajorityThatReachesNoSurvivorElectsNobody() throws IOException {
-    found(1);
-    names("ab").forEach(cluster::kill);
-    cluster.resume(1);
-    leader();
-    cluster.kill("c");
-    cluster.forgetTerms();
-
-    start("ab", "abc");
-    network.runFor(5000);
-
-    KnownBug.stillBreaks(() -> assertThat(cluster.leaders()).isEmpty());
-  }
-
   /** The move to a, d and e was made once before, in the history that a restore has forgotten. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4})
@@ -261,72 +245,41 @@ class ResumeSimulationTest extends SimulatedGroup {
     finishMove();
   }
 
-  /** To a and b this looks like the return of a survivor to nodes that were named as gone. */
-  @Test
-  void norDoesOneWhoseForgottenHistoryHadAResume() throws IOException {
-    found(1);
-    Path backup = backUp("abc");
-    start("c", "abc");
-    network.runFor(1000);
-    cluster.resume(1);
-    leader();
-    network.runFor(500);
-    cluster.kill("c");
-    Path forgotten = Files.createDirectory(root.resolve("forgotten"));
-    moveAll(List.of("c", "shared-c"), root, forgotten);
-    restore(backup, "abc");
-    cluster.goBackTo(1);
-    finishMove();
-    write(2);
-    cluster.kill("c");
-    moveAll(List.of("c", "shared-c"), forgotten, root);
-    cluster.forgetTerms();
-
-    start("c", "abc");
-    network.runFor(5000);
-
-    KnownBug.stillBreaks(() -> assertThat(status("a").disk()).isEqualTo(Disk.CURRENT));
-  }
-
-  /** It leaves them stopped. */
-  private Path backUp(String nodes) throws IOException {
-    Path backup = Files.createDirectory(root.resolve("backup"));
-    for (String name : nodes.isEmpty() ? List.<String>of() : names(nodes)) {
-      cluster.kill(name);
-      FileUtils.copyDirectory(cluster.folder(name).toFile(), backup.resolve(name).toFile());
-      Path shared = Files.createDirectories(root.resolve("shared-" + name));
-      FileUtils.copyDirectoryToDirectory(shared.toFile(), backup.toFile());
+  @ParameterizedTest(name = "seed {0}, promotion cut {1}, restarted {2}")
+  @CsvSource({"1, true, false", "2, true, false", "1, false, false", "1, true, true"})
+  void aNewcomerWhosePromotionWasCutCanBeResumed(long seed, boolean cut, boolean restarted)
+      throws IOException {
+    found(seed);
+    start("d", "abd");
+    cluster.runUntil("d may follow", () -> status("d").disk() == Disk.CATCHING_UP);
+    Replica first = leader();
+    long end = first.log.status().last().index();
+    names("abc").forEach(name -> network.appendLimit.put(name, end + 1));
+    long reach = end + (cut ? 2 : 1);
+    network.appendLimit.put("d", reach);
+    var _ = first.log.changeMembers(placed);
+    cluster.runUntil("d has it", () -> status("d").last().index() == reach);
+    for (String name : names("abc")) {
+      network.cut.add(List.of(name, "d"));
+      network.cut.add(List.of("d", name));
     }
-    return backup;
-  }
-
-  /** With nothing, where the backup has no copy. */
-  private void restore(Path backup, String nodes) throws IOException {
-    for (String name : names(nodes)) {
-      for (String folder : List.of(name, "shared-" + name)) {
-        FileUtils.deleteDirectory(root.resolve(folder).toFile());
-        moveAll(List.of(folder), backup, root);
+    cluster.cutPower(first.name);
+    network.runFor(50);
+    network.appendLimit.clear();
+    write(1);
+    network.cut.clear();
+    cluster.runUntil("d follows", () -> cluster.replicas.get("d").state.equals(cluster.history));
+    for (String name : names("abc")) {
+      if (!name.equals(first.name)) {
+        cluster.cutPower(name);
       }
     }
-  }
-
-  private void workThroughElections() throws IOException {
-    for (int terms = network.random.nextInt(4); terms >= 0; terms--) {
-      write(1 + network.random.nextInt(3));
-      if (terms > 0) {
-        leader().log.standAgain(leader().term);
-      }
-      network.runFor(500);
-      finishMove();
+    if (restarted) {
+      cluster.kill("d");
+      start("d", "abd");
     }
-  }
-
-  private static void moveAll(List<String> names, Path from, Path to) throws IOException {
-    for (String name : names) {
-      if (Files.exists(from.resolve(name))) {
-        FileUtils.deleteDirectory(to.resolve(name).toFile());
-        Files.move(from.resolve(name), to.resolve(name));
-      }
-    }
+    network.runFor(3000);
+    cluster.resume(cluster.history.size());
+    write(1);
   }
 }

@@ -8,6 +8,7 @@ import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.classic.spi.ThrowableProxyUtil;
 import ch.qos.logback.core.AppenderBase;
 import dev.unpick.replication.Census;
+import dev.unpick.replication.Fork;
 import dev.unpick.replication.LogListener;
 import dev.unpick.replication.PeerSnapshot;
 import dev.unpick.replication.Resumption;
@@ -28,6 +29,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.apache.commons.io.FileUtils;
 import org.slf4j.LoggerFactory;
 
@@ -48,6 +50,9 @@ final class SimulatedCluster implements AutoCloseable {
 
   /** Every entry that any replica was given, in order. */
   final List<String> history = new ArrayList<>();
+
+  /** While a test has made two histories, it checks for itself what replicas are given. */
+  boolean forked;
 
   private final Path root;
   private final int logWindow;
@@ -114,12 +119,25 @@ final class SimulatedCluster implements AutoCloseable {
   void resume(int keptEntries) {
     int applied = replicas.values().stream().mapToInt(it -> it.state.size()).max().orElse(0);
     goBackTo(Math.max(keptEntries, applied));
-    var census = new Census();
-    replicas.values().forEach(replica -> census.add(replica.log.status()));
+    Census census = fork().census();
     Resumption order = census.resumption(network.now());
-    for (String name : census.survivors()) {
-      CompletableFuture<?> done = replicas.get(name).log.resume(order);
-      runUntil(name + " has resumed", done::isDone);
+    tell(census.survivors(), log -> log.resume(order));
+  }
+
+  /** Of the running replicas. */
+  Fork fork() {
+    var fork = new Fork(new Census(), new HashMap<>());
+    for (Replica replica : replicas.values()) {
+      fork.census().add(replica.log.status());
+      fork.histories().put(replica.name, replica.log.history());
+    }
+    return fork;
+  }
+
+  void tell(List<String> names, Function<RaftGroup, CompletableFuture<?>> order) {
+    for (String name : names) {
+      CompletableFuture<?> done = order.apply(replicas.get(name).log);
+      runUntil(name + " has obeyed", done::isDone);
       done.join();
     }
   }
@@ -212,7 +230,7 @@ final class SimulatedCluster implements AutoCloseable {
 
     @Override
     public void leadershipStarted(long started) {
-      require(leaders.put(started, name) == null, "started term " + started + " again");
+      require(forked || leaders.put(started, name) == null, "started term " + started + " again");
       term = started;
     }
 
@@ -264,6 +282,10 @@ final class SimulatedCluster implements AutoCloseable {
     }
 
     private void take(String entry) {
+      if (forked) {
+        state.add(entry);
+        return;
+      }
       if (state.size() == history.size()) {
         history.add(entry);
       }

@@ -6,6 +6,7 @@ import dev.unpick.replication.LogStatus;
 import dev.unpick.replication.LogStatus.Disk;
 import dev.unpick.replication.raft.SimulatedCluster.Replica;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -147,5 +148,47 @@ abstract class SimulatedGroup {
 
   static List<String> names(String nodes) {
     return List.of(nodes.split(""));
+  }
+
+  /** It leaves them stopped. */
+  Path backUp(String nodes) throws IOException {
+    Path backup = Files.createDirectory(root.resolve("backup"));
+    for (String name : nodes.isEmpty() ? List.<String>of() : names(nodes)) {
+      cluster.kill(name);
+      FileUtils.copyDirectory(cluster.folder(name).toFile(), backup.resolve(name).toFile());
+      Path shared = Files.createDirectories(root.resolve("shared-" + name));
+      FileUtils.copyDirectoryToDirectory(shared.toFile(), backup.toFile());
+    }
+    return backup;
+  }
+
+  /** With nothing, where the backup has no copy. */
+  void restore(Path backup, String nodes) throws IOException {
+    for (String name : names(nodes)) {
+      for (String folder : List.of(name, "shared-" + name)) {
+        FileUtils.deleteDirectory(root.resolve(folder).toFile());
+        moveAll(List.of(folder), backup, root);
+      }
+    }
+  }
+
+  void workThroughElections() throws IOException {
+    for (int terms = network.random.nextInt(4); terms >= 0; terms--) {
+      write(1 + network.random.nextInt(3));
+      if (terms > 0) {
+        leader().log.standAgain(leader().term);
+      }
+      network.runFor(500);
+      finishMove();
+    }
+  }
+
+  static void moveAll(List<String> names, Path from, Path to) throws IOException {
+    for (String name : names) {
+      if (Files.exists(from.resolve(name))) {
+        FileUtils.deleteDirectory(to.resolve(name).toFile());
+        Files.move(from.resolve(name), to.resolve(name));
+      }
+    }
   }
 }

@@ -1,0 +1,58 @@
+package dev.unpick.replication;
+
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Enough of a log to tell where it parts from another, also once its entries have been dropped.
+ *
+ * @param lineage as its folder has it
+ * @param reigns oldest first. Any may be missing, which makes logs seem to share less than they do.
+ */
+public record LogHistory(long lineage, Position last, List<Reign> reigns) {
+
+  /** Whether these cannot both be from one history. */
+  public static boolean contradict(List<Reign> some, List<Reign> others) {
+    int next = 0;
+    for (Reign reign : some) {
+      while (next < others.size() && others.get(next).start().index() < reign.start().index()) {
+        next++;
+      }
+      // One that fits between its two neighbours there fits all the rest.
+      if ((next > 0 && reign.contradicts(others.get(next - 1)))
+          || (next < others.size() && reign.contradicts(others.get(next)))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Whether Raft can bring the two together, and drop nothing that has committed. */
+  public boolean fits(LogHistory other) {
+    return lineage == other.lineage && !contradict(reigns, other.reigns);
+  }
+
+  /** How many entries at the end of this log the other may lack. Any of them may have committed. */
+  public long entriesBeyond(LogHistory other) {
+    Set<Reign> theirs = Set.copyOf(other.reigns);
+    return last.index()
+        - reigns.reversed().stream()
+            .filter(theirs::contains)
+            .findFirst()
+            .map(shared -> Math.min(endOf(shared), other.endOf(shared)))
+            .orElse(0L);
+  }
+
+  /** The last index at which this log is known to have an entry of that reign. */
+  private long endOf(Reign reign) {
+    long term = reign.start().term();
+    if (last.term() == term) {
+      return last.index();
+    }
+    return reigns.stream()
+        .filter(next -> next.priorTerm() == term || next.start().term() == term + 1)
+        .mapToLong(next -> next.start().index() - 1)
+        .findFirst()
+        .orElse(reign.start().index());
+  }
+}
