@@ -130,6 +130,9 @@ final class Membership {
       state.updateGroupMembers(view.getLogIndex(), view.getMembers(), view.getVotingMembers(), 0);
     } else {
       state.installGroupMembers(view);
+      // MicroRaft promotes a learner only for a change at a later index. Taking it back keeps that.
+      state.updateGroupMembers(view.getLogIndex() + 1, view.getMembers(), view.getVotingMembers(), 0);
+      state.revertGroupMembers();
     }
     forced = true;
   }
