@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Reads and checks a cluster file. It touches nothing else. */
 public final class ClusterFile {
@@ -101,7 +102,7 @@ public final class ClusterFile {
     var placement = new Placement(sites, replicas);
     var coordinator =
         requireNonNullElse(document.coordinator(), new Document.Coordinator(null, null));
-    placement.add("coordinator", coordinator.nodes(), coordinator.placement());
+    placement.add("coordinator", coordinator.nodes(), replicasOf(coordinator));
     var names = new ArrayList<String>();
     for (Document.Service service : document.services()) {
       checkName("service", service.name());
@@ -122,6 +123,17 @@ public final class ClusterFile {
       }
     }
     return placement.groups();
+  }
+
+  private static @Nullable List<String> replicasOf(Document.Coordinator coordinator) {
+    List<List<String>> lists = coordinator.placement();
+    if (lists == null) {
+      return null;
+    }
+    check(
+        lists.size() == 1 || lists.stream().allMatch(nodes -> nodes.size() == 1),
+        "the placement of the coordinator must have one list of nodes");
+    return lists.stream().flatMap(List::stream).toList();
   }
 
   private static int partitions(Document document, Document.Service service) {

@@ -1,5 +1,6 @@
 package dev.unpick.node.config;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import dev.unpick.connectors.ConnectorConfig;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +30,11 @@ record Document(
       @Nullable List<String> nodes,
       @Nullable List<List<String>> placement) {}
 
-  record Coordinator(@Nullable List<String> nodes, @Nullable List<String> placement) {}
+  /** Its one list of nodes may also stand by itself, and then is read as one list for each node. */
+  record Coordinator(
+      @Nullable List<String> nodes,
+      @JsonFormat(with = JsonFormat.Feature.ACCEPT_SINGLE_VALUE_AS_ARRAY)
+          @Nullable List<List<String>> placement) {}
 
   /** An entry under {@code nodes}, which stands for one process or many. */
   record Machine(

@@ -3,6 +3,7 @@ package dev.unpick.node.config;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -209,6 +210,16 @@ class ClusterFileTest {
   }
 
   @Test
+  void theCoordinatorIsPlacedLikeAServiceOfOnePartition_orByAPlainList() throws IOException {
+    for (String placement : List.of("[[n3, n1, n2]]", "[n3, n1, n2]")) {
+      Cluster cluster = read(USUAL + "coordinator: {placement: " + placement + "}");
+      assertThat(cluster.groups().getFirst().nodeNames()).containsExactly("n3", "n1", "n2");
+    }
+    assertThatThrownBy(() -> read(USUAL + "coordinator: {placement: [[n1, n2], [n3]]}"))
+        .hasMessageContaining("must have one list of nodes");
+  }
+
+  @Test
   void aNodeThatNeverHeldAGroupMayHaveMissedItsMoves() throws IOException {
     String file =
         USUAL.replace("count: 3", "count: 7").replace("partitions: 2", "placement: [[n1, n2, n7]]");
@@ -216,7 +227,7 @@ class ClusterFileTest {
     NodeSpec node = before.nodeOrThrow("n7");
     LayoutRecord.save(before, node);
 
-    Cluster after = read(file + "coordinator: {placement: [[n4, n5, n6]]}");
+    Cluster after = read(file + "coordinator: {placement: [n4, n5, n6]}");
     assertThatNoException().isThrownBy(() -> LayoutRecord.verify(after, node));
   }
 
