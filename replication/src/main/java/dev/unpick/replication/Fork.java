@@ -88,8 +88,7 @@ public record Fork(Census census, Map<String, LogHistory> histories) {
     List<String> losers = losersTo(winner);
     return leader().isPresent()
         && census.logs().stream()
-            .filter(log -> losers.contains(log.node()))
-            .allMatch(log -> log.lineage() < census.latestLineage());
+            .allMatch(log -> losers.contains(log.node()) ? log.lineage() < census.latestLineage() : log.disk() != LogStatus.Disk.SUPERSEDED);
   }
 
   public Census without(List<String> losers) {
