@@ -56,6 +56,16 @@ tests:
             exp_annotations: {summary: "The replica of mail/0 on a is not healthy"}
   - interval: 1m
     input_series:
+      - {series: 'unpick_replica_forked{instance="a", group="mail/0"}', values: 0 1}
+    alert_rule_test:
+      - {eval_time: 0m, alertname: UnpickGroupForked}
+      - eval_time: 1m
+        alertname: UnpickGroupForked
+        exp_alerts:
+          - exp_labels: {severity: critical, group: mail/0, instance: a}
+            exp_annotations: {summary: "mail/0 has another history on a, and one must be chosen"}
+  - interval: 1m
+    input_series:
       - {series: 'unpick_repair_stalled_seconds{instance="a", repair="7"}', values: 0+60x3}
     alert_rule_test:
       - {eval_time: 1m, alertname: UnpickRepairStalled}

@@ -25,6 +25,10 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "The replica of {{ $labels.group }} on {{ $labels.instance }} is not healthy"}
+      - alert: UnpickGroupForked
+        expr: unpick_replica_forked == 1
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.group }} has another history on {{ $labels.instance }}, and one must be chosen"}
       - alert: UnpickRepairStalled
         expr: max by (job, cluster, namespace, repair) (unpick_repair_stalled_seconds) >= 120
         labels: {severity: critical}

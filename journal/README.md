@@ -47,6 +47,7 @@ their day. The current ones are in [performance](../docs/performance.md).
 | [Failed syncs](failed-syncs.md) | Bytes that only the page cache has |
 | [Empty and rolled-back disks](disk-rule.md) | Keeping a replica that has forgotten from voting |
 | [Moves, resumes and disks](moves-resumes-and-disks.md) | Founding a group once, choosing one survivor, and never destroying the only copy |
+| [Forked histories](forked-histories.md) | Why rank only stops a side, and an operator names the winner |
 | [Going back in time](going-back-in-time.md) | Numbers that are issued again after a resume or a restore, calls that only one side remembers, and repairs that are done again |
 | [News of moved effects](news-of-moved-effects.md) | How a bounce or a late report follows an effect to another action |
 | [Elections](elections.md) | Telling a dead leader from a slow one |

@@ -15,7 +15,7 @@ So a node looks for the group's folder on the disk of its neighbours, the nodes 
 
 The node that takes the order surveys everybody, picks one log, and sends each survivor the same `Resumption`, the best log first.
 That begins a new lineage: the time of the order, kept in the vote file and sent with each request. Replicas of different lineages exchange
-no entries or votes. One that hears of a later lineage is superseded: it erases its mark, goes silent, and is set aside once the group is sound.
+no entries or votes. One that hears of a later lineage is superseded: it erases its mark, goes silent, and is set aside once the group is sound, [unless it has writes of its own](forked-histories.md).
 
 Considered, and dropped before they were written:
 

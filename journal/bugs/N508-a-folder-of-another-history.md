@@ -18,3 +18,4 @@
 - **Cost.** One question and one synced file of up to 3 KB for each replica and election. The entries that follow wait for that write.
 - **Not covered.** [A forgotten history that had a resume](N822-a-forgotten-resume-wins.md). A folder that has never run under 0.4.0 has no reigns. Two histories that part at a restore look alike once each has had over 124 leaders since, unless their reigns still cross.
   A resume that is ordered before either side has been superseded chooses by term.
+- **Since.** [Forked histories](../forked-histories.md) closes these, but for the folder that has no reigns.

@@ -7,3 +7,4 @@
 - **Fix.** Only a majority of a replica's own members disowns it. A replica that starts beside a member which has a leader in another history is unproven, and says which. Requests from a replica that is known to have another history are refused.
 - **Test.** `ResumeSimulationTest.twoFoldersOfAForgottenHistoryDeposeNobodyWhenAMovePlacesThem`.
 - **Cost.** The operator has to move those two folders away. If they start while the third is down or has no leader, they still elect a rival, though it cannot take the third over once it is known.
+- **Since.** Such a rival [overwrites nobody, and stops](../forked-histories.md) when it meets the third.

@@ -372,7 +372,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N806: Three replays that hung held their repair, and failed every replica](N806-hanging-replays-take-all-replicas.md)
 - [N807: The console turned a deleted member inside a list into null](N807-console-keeps-a-deleted-member.md)
 - [N821: Two forgotten folders deposed a sound group](N821-a-placement-deposes-a-sound-group.md)
-- [N822: A folder whose forgotten history had a resume still wins](N822-a-forgotten-resume-wins.md)
+- [N822: A folder whose forgotten history had a resume won](N822-a-forgotten-resume-wins.md)
 - [N823: A later repair replays the reader of a lost write, unasked](N823-later-repair-replays-a-lost-read.md)
 - [N824: A reinstated reader of a lost write comes back with the old value](N824-reinstated-reader-of-a-lost-write.md)
 - [N825: A kept reader of a lost write is out of reach when its writer is revoked](N825-kept-reader-outlasts-its-writer.md)

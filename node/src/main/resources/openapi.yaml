@@ -825,7 +825,7 @@ paths:
   /v1/audit:
     get:
       operationId: audit
-      summary: Tokens made, and orders to move, resume or choose replicas or to settle outside effects, newest first
+      summary: Tokens made, and orders about replicas or to settle outside effects, newest first
       x-roles: [operator, auditor]
       parameters:
         - $ref: "#/components/parameters/before"

@@ -1,0 +1,33 @@
+# Forked histories
+
+## The problem
+
+A later lineage, or a majority, made the other replicas rename their folders and start empty. [N822](bugs/N822-a-forgotten-resume-wins.md) lost 50 of 50 rows that way, and `status` exited 0.
+Two stories leave the same evidence. Either a and b were named as gone and served on, or a restore has forgotten c's resume. In the first c should win, and in the second a and b.
+
+## The rule
+
+Rank decides only who stops. A stopped replica is emptied unasked only if the serving side provably has its whole log. Otherwise it is `forked` until `replica choose`.
+
+- **The proof** (`LogHistory`). Two logs that share a reign agree as far as both have entries of its term. Any reign may be missing from the file, so the next one on record does not say
+  where a term ended. Each reign therefore notes the term of the entry before it. That also exposes two histories whose reigns interleave without crossing. An end that may never have committed counts as acknowledged, since nobody can tell.
+- **All reigns are kept,** at 32 bytes for each election, in the file and in each answer about a replica's state. The evidence of a fork lies just after it, which is the part that a limit of 128 dropped.
+- **A leader sends entries only to a node that has shown its reigns** since the leader started. Before, only the receiver checked, and only if it had happened to ask.
+- **A replica whose own member is at work in another history stops,** at any time, and not only as it starts. That ends the two leaders of [N821](bugs/N821-a-placement-deposes-a-sound-group.md).
+- **A rival's list of members retires nobody.** Found by reading: a replica outside the placement would have renamed its folder to `.moved` on the rival's word.
+- **A resume is refused** if its survivors contradict each other.
+- **The choice is a resume.** Both sides halt, the winner's is resumed in a lineage and a term above both, and only then do the losers give way, each only to a later lineage than its own.
+  So an order that is cut short leaves the choice open, and the engine sees nothing new. A winner that already serves in a later lineage is left alone, which saves a second redo.
+
+## Considered, and not built
+
+- Letting a resume name its survivors' marks, as N822 proposed. It would guess better, but a gone majority's writes were acknowledged too.
+- Stopping both sides. Any old disk that a supervisor starts would then halt a sound group. The price of not doing so is that the outranking side serves until the choice, even if it is the forgotten one.
+- Treating `--gone` as the choice. The forgotten resume carries that word too.
+- Sending only the reigns that the asker lacks. It is worth doing if groups reach tens of thousands of elections.
+
+## What remains
+
+- A gone majority serves until it meets a survivor. The runbook says what to do.
+- A folder that has never run under 0.4.0 has no reigns, so within one lineage it passes for an old one of the same history.
+- Groups are chosen one by one. One whose stopped side has nothing of its own follows the serving side, even if the operator then chooses the other side for the rest.
