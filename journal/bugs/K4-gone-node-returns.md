@@ -7,6 +7,6 @@
 - **Test.** `ResumeSimulationTest.nodesThatWereDeclaredGoneTakeNoPartWhenTheyReturn`.
 - **Costs and what failed.** The first simulation of resumes failed 4 of 24 seeds through its own fault: it cut its history below what restarted survivors had applied.
 - **Narrowed since.** A resume is refused while a named node of the same machine holds its data folder, frozen or cut off. `LostCopiesTest.aNodeOfTheSameMachineThatIsOnlyCutOffIsNotGone`.
-- **Still open, and why no fix exists.** Take a, b and c. In one history c dies, and a and b restart. In the other a and b stop, c is resumed alone and is then cut off, and a and b restart. No message, file or mark differs for a and b. The first history must serve, since a majority survives, so the second does. Asking a person does not help: the resume is that question, and was answered wrongly. Refusing every resume of a minority would leave a group whose majority has really burnt halted for good. `ResumeSimulationTest.aGoneMajorityThatReachesNoSurvivorElectsNobody` is expected to fail.
+- **What remains, and why no fix exists.** Take a, b and c. In one history c dies, and a and b restart. In the other a and b stop, c is resumed alone and is then cut off, and a and b restart. No message, file or mark differs for a and b. The first history must serve, since a majority survives, so the second does. Asking a person does not help: the resume is that question, and was answered wrongly. Refusing every resume of a minority would leave a group whose majority has really burnt halted for good. What they save then [waits for an operator](../forked-histories.md).
 - **Looked at again.** The argument holds, and is stronger than stated: a and b need not even restart. If they are only cut off from c, they see a dead minority, and must go on. A lease would not help, since they renew it among themselves.
   A question on their side, whenever a majority runs without the rest, would halt a group at each dead node. Where other nodes reach both sides, those could pass the resume on. That would narrow it, not in a cluster of three, and was not built.

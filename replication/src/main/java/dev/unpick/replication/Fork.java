@@ -88,7 +88,11 @@ public record Fork(Census census, Map<String, LogHistory> histories) {
     List<String> losers = losersTo(winner);
     return leader().isPresent()
         && census.logs().stream()
-            .allMatch(log -> losers.contains(log.node()) ? log.lineage() < census.latestLineage() : log.disk() != LogStatus.Disk.SUPERSEDED);
+            .allMatch(
+                log ->
+                    losers.contains(log.node())
+                        ? log.lineage() < census.latestLineage()
+                        : log.disk() != LogStatus.Disk.SUPERSEDED);
   }
 
   public Census without(List<String> losers) {

@@ -200,7 +200,8 @@ public final class ReplicaCommand {
 
     @Override
     Optional<Replicas> visit(Terminal terminal, Connection connection, ClusterStatus.Group group) {
-      if (!isNamed(group) && group.troubles().stream().noneMatch(it -> it.contains(ClusterStatus.FORKED))) {
+      if (!isNamed(group)
+          && group.troubles().stream().noneMatch(it -> it.contains(ClusterStatus.FORKED))) {
         return Optional.empty();
       }
       var order = new Orders.Choose(winner, reason.text());

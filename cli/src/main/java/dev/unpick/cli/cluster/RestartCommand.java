@@ -3,6 +3,7 @@ package dev.unpick.cli.cluster;
 import static dev.unpick.client.UnpickClient.await;
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.unpick.cli.access.ConnectedCommand;
 import dev.unpick.cli.access.Connection;
 import dev.unpick.client.wire.ClusterStatus;
@@ -45,6 +46,9 @@ public final class RestartCommand extends ConnectedCommand {
   protected Restarts run(Terminal terminal, Connection connection)
       throws IOException, InterruptedException {
     var local = new LocalCluster(cluster());
+    checkLinksWith(
+        await(
+            connection.client().call(connection.token(), "GET", "/v1/node", null, JsonNode.class)));
     local.checkServices();
     local.checkLayout();
     StartCache.prepare(terminal::progress);
@@ -62,6 +66,15 @@ public final class RestartCommand extends ConnectedCommand {
     }
     Activation.await(terminal, connection);
     return new Restarts(restarted);
+  }
+
+  /** A node that came back on this build would otherwise be shut out by the rest. */
+  static void checkLinksWith(JsonNode runningNode) {
+    if (!LocalNode.LINK_VERSION.equals(runningNode.path("linkVersion").asText())) {
+      throw new CommandFailure(
+          "No node was restarted, because this release cannot link with the one that is running."
+              + " Stop every node, with `unpick down`, and then start them all on this release");
+    }
   }
 
   private static List<Restarted> restart(

@@ -19,6 +19,7 @@ import dev.unpick.node.config.GroupSpec;
 import dev.unpick.node.config.NodeSpec;
 import dev.unpick.node.replica.Groups;
 import dev.unpick.node.replica.ReplicaStatus;
+import dev.unpick.replication.link.Links;
 import io.netty.channel.ConnectTimeoutException;
 import io.vertx.core.Future;
 import io.vertx.core.http.HttpClient;
@@ -62,7 +63,8 @@ final class StatusRoutes {
       ClusterStatus.Traffic traffic,
       List<ReplicaStatus> replicas,
       @Nullable List<String> hears,
-      @Nullable String trouble) {}
+      @Nullable String trouble,
+      @Nullable String linkVersion) {}
 
   StatusRoutes(
       String self,
@@ -181,7 +183,8 @@ final class StatusRoutes {
         metrics.lastSecond(),
         groups.localStatus(),
         withPeers ? groups.heardLately() : null,
-        trouble.get().orElse(null));
+        trouble.get().orElse(null),
+        Links.VERSION);
   }
 
   private ClusterStatus gather(Exchange exchange) {

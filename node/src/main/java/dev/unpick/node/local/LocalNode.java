@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.NodeSpec;
 import dev.unpick.node.replica.StopLimits;
+import dev.unpick.replication.link.Links;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
@@ -29,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * run/NAME.pid} and its output in {@code logs/NAME.log}, beside the cluster file.
  */
 public final class LocalNode {
+  /** That of the nodes which this build starts. */
+  public static final String LINK_VERSION = Links.VERSION;
+
   private static final Duration EXIT_PATIENCE = Duration.ofSeconds(30);
   private static final Duration PORT_PATIENCE = Duration.ofSeconds(2);
   private static final long LOG_BYTES_KEPT_AT_START = 64L << 20;

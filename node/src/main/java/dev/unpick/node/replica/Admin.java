@@ -59,7 +59,11 @@ final class Admin implements Links.Service {
 
   /** A replica gives way only to a lineage that is later than its own. */
   record Order(
-      int group, Verb verb, @Nullable List<String> members, @Nullable Resumption resumption, long lineage) {
+      int group,
+      Verb verb,
+      @Nullable List<String> members,
+      @Nullable Resumption resumption,
+      long lineage) {
     Order(int group, Verb verb) {
       this(group, verb, null, null, 0);
     }
@@ -147,7 +151,10 @@ final class Admin implements Links.Service {
         throw new IllegalStateException(failure);
       }
       triedTerm = leader.term();
-      failure = send(leader.node(), new Order(group, Verb.MOVE, nodes, null, 0), CHANGE_TIMEOUT).join().error();
+      failure =
+          send(leader.node(), new Order(group, Verb.MOVE, nodes, null, 0), CHANGE_TIMEOUT)
+              .join()
+              .error();
       if (failure == null) {
         return;
       }
@@ -357,7 +364,8 @@ final class Admin implements Links.Service {
           case MOVE -> logOf(replica).changeMembers(requireNonNull(order.members()));
           case HALT -> logOf(replica).halt();
           case RESUME -> logOf(replica).resume(requireNonNull(order.resumption()));
-          case GIVE_WAY -> CompletableFuture.runAsync(() -> empty(replica, order.lineage()), workers);
+          case GIVE_WAY ->
+              CompletableFuture.runAsync(() -> empty(replica, order.lineage()), workers);
         };
     return done.thenApply(_ -> standing(replica));
   }

@@ -26,6 +26,7 @@ class RollCallTest {
           new ClusterStatus.Traffic(0, 0, 0),
           List.of(),
           List.of("busy", "just-killed"),
+          null,
           null);
 
   @Test

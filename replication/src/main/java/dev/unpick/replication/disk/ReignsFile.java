@@ -11,8 +11,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The {@link Reign}s in a replica's history. Any of them may be missing, so a file that is old, lost
- * or damaged stops nothing.
+ * The {@link Reign}s in a replica's history. Any of them may be missing, so a file that is old,
+ * lost or damaged stops nothing.
  *
  * <pre>
  * int CRC32C of the rest | int count | for each: long term, long index, long token

@@ -21,6 +21,9 @@ import java.util.function.Consumer;
  * on one lane arrives in order, though a broken connection loses part of it.
  */
 public final class Links implements AutoCloseable {
+  /** Only nodes that have the same one can link. */
+  public static final String VERSION = Handshake.VERSION;
+
   public static final int MAX_BODY_BYTES = 96 << 20;
 
   static final String STOPPING = "this node is stopping";

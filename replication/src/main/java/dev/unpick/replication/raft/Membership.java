@@ -131,7 +131,8 @@ final class Membership {
     } else {
       state.installGroupMembers(view);
       // MicroRaft promotes a learner only for a change at a later index. Taking it back keeps that.
-      state.updateGroupMembers(view.getLogIndex() + 1, view.getMembers(), view.getVotingMembers(), 0);
+      state.updateGroupMembers(
+          view.getLogIndex() + 1, view.getMembers(), view.getVotingMembers(), 0);
       state.revertGroupMembers();
     }
     forced = true;
