@@ -171,10 +171,12 @@ final class SeenValues {
     public List<String> scan(
         int table, String from, String to, int limit, Function<List<String>, String> end) {
       for (Reads.Scan scan : reads.scans()) {
+        // Release 0.3.0 ended the scan of a prefix a little sooner.
+        boolean isWholePrefix = scan.to().equals(from + Character.MAX_VALUE);
         if (scan.table() == table
             && scan.from().equals(from)
             && scan.to().compareTo(to) < 0
-            && end.apply(scan.keys()).compareTo(scan.to()) <= 0
+            && (isWholePrefix || end.apply(scan.keys()).compareTo(scan.to()) <= 0)
             && !isUpdated(own(new RowRef(table, from), 0))) {
           return scan.keys();
         }

@@ -101,7 +101,7 @@ final class KeptRun {
 
   /** Step 2: takes each of today's changes with which the handler still succeeds. */
   void approachToday() {
-    for (int pass = 0; pass < 2 && run.isDone(); pass++) {
+    for (int pass = 0; pass < 2 && run.isDone() && !code.apply(run.input()).isFact(); pass++) {
       take(Objects.requireNonNull(subject.offered()), inputs, reads);
       for (int count = inputs + 1; count <= orders.inputs(); count++) {
         take(offered, count, reads);

@@ -57,7 +57,7 @@ final class Runs {
   }
 
   /** Release 0.3.0 ended the scan of a prefix at its U+FFFF, and later ones at its successor. */
-  private static Reads.Scan withTodaysEnd(Reads.Scan scan) {
+  static Reads.Scan withTodaysEnd(Reads.Scan scan) {
     String prefix = scan.from();
     if (!scan.to().equals(prefix + Character.MAX_VALUE)) {
       return scan;

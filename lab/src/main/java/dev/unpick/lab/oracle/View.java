@@ -52,6 +52,7 @@ record View(World world, int partition, List<Reads> earlier) {
         .filter(scans -> !scans.isEmpty())
         .limit(1)
         .flatMap(List::stream)
+        .map(Runs::withTodaysEnd)
         .filter(scan -> end.apply(below(scan.keys(), to)).compareTo(scan.to()) <= 0)
         .map(scan -> below(scan.keys(), to))
         .findFirst()

@@ -3,17 +3,20 @@ package dev.unpick.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.model.history.Doubt;
+import dev.unpick.sdk.Context;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Row;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
+import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import org.junit.jupiter.api.Test;
 
-/** The record tells what a scan found, also if the handler's own rows took part in it. */
-final class ScanAfterInsertTest {
+/** A kept run gets what its scan had found from the record. */
+final class RecordedScanTest {
   record Arrival(String key) {}
 
   private final Table parcel = Table.scannable("depot", "parcel");
@@ -22,6 +25,9 @@ final class ScanAfterInsertTest {
   private final Field<Long> version = parcel.integer("version");
   private final TestCluster unpick = TestCluster.of(depot(1));
 
+  private BiFunction<Context, Integer, List<Row>> scan =
+      (context, _) -> context.scan(parcel, "dock/", 1);
+
   private Service depot(int number) {
     Handler<Arrival> handler =
         Handler.of(
@@ -29,13 +35,25 @@ final class ScanAfterInsertTest {
             number,
             (context, in) -> {
               Row own = context.row(parcel, in.key() + "/9").insert().set(version, (long) number);
-              own.set(behind, context.scan(parcel, in.key() + "/", 1).getFirst().key());
+              own.set(behind, scan.apply(context, number).getFirst().key());
             });
     return Service.named("depot").tables(parcel).handler(handler.fact()).build();
   }
 
   @Test
-  void aPatchedFactKeepsWhatItsScanHadFound() {
+  void alsoIfItsOwnRowTookPartInTheScan() {
+    assertAPatchedFactKeepsWhatItFound();
+  }
+
+  @Test
+  void alsoIfAnEarlierReleaseEndedThePrefixSooner() {
+    scan =
+        (context, number) ->
+            context.scan(parcel, "dock/", number == 1 ? "dock/" + Character.MAX_VALUE : "dock0", 9);
+    assertAPatchedFactKeepsWhatItFound();
+  }
+
+  private void assertAPatchedFactKeepsWhatItFound() {
     unpick.as("bot").insert(parcel, "dock/1", Map.of());
     unpick.as("ann").insert(parcel, "dock/2", Map.of());
     unpick.as("ann").call(arrive, new Arrival("dock"));
