@@ -1,6 +1,7 @@
 package dev.unpick.cli.attach;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -28,6 +29,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** What is promised of an attached database's repairs. */
@@ -293,6 +295,31 @@ class RepairTest extends OnPostgres {
         .decide(DecisionOrder.ofGroup("send", "test", shop.asked("refused").getFirst().group()));
     shop.settle();
     assertThat(shop.admin.number("select count(*) from n where v = id")).isEqualTo(4000);
+  }
+
+  @Test
+  void wideRowsWithLongKeysAndManyParentsFitInActions() throws Exception {
+    String columns =
+        IntStream.range(0, 90).mapToObj(n -> "c" + n + " int default 1").collect(joining(", "));
+    attach(
+        """
+        create table wide (id text primary key, %s);
+        create table thin (id int primary key, parent text references wide);
+        """
+            .formatted(columns));
+    String key = "repeat(E'/\\n\u00e9', 100) || i";
+    shop.as("clerk", "insert into wide (id) select " + key + " from generate_series(1, 170) i");
+    shop.as(
+        "bot",
+        "insert into thin select 9 * i + j, "
+            + key
+            + " from generate_series(1, 170) i, generate_series(1, 3) j",
+        "update thin set id = -id",
+        "update wide set c89 = c89 + 1");
+    shop.revoke("bot");
+
+    assertThat(shop.rows("thin")).isEmpty();
+    assertThat(shop.admin.number("select sum(c89) from wide")).isEqualTo(170);
   }
 
   @Test

@@ -11,6 +11,7 @@ import dev.unpick.core.repair.Repairs;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Receipt;
+import dev.unpick.model.api.Refusal;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Call;
 import dev.unpick.model.history.Origin;
@@ -139,6 +140,11 @@ public final class Runner {
     }
     if (reader.isWaiting()) {
       return new Fetching();
+    }
+    if (header.isReported() && !run.isDone()) {
+      // Recorded as failed, it would have no effect to void, and would never be undone.
+      throw new Refusal(
+          Problem.HANDLER_FAILED, "A transaction cannot be recorded: " + run.answer());
     }
     Repairs.Admission admission =
         repairs.admit(
