@@ -87,6 +87,7 @@ public final class Undoer {
   private long newsNanos = System.nanoTime();
   private long succeeded;
   private boolean exposed = true;
+  private boolean anew = true;
 
   /**
    * The connection is its own, and does not commit by itself. After a lull, no more steps are
@@ -149,12 +150,15 @@ public final class Undoer {
     // They go with the outcomes, so that a repair has its questions when it is settled.
     List<Exposure> found = exposed ? exposures.list() : List.of();
     List<Synced.Step> steps =
-        partition.apply(Sync.undoing(journal, found, List.copyOf(told), STEPS_PER_FETCH)).steps();
+        partition
+            .apply(Sync.undoing(journal, found, List.copyOf(told), STEPS_PER_FETCH, anew))
+            .steps();
     if (exposed) {
       exposures.clear();
       sql.connection().commit();
       exposed = false;
     }
+    anew = false;
     boolean any = !told.isEmpty();
     told.clear();
     if (steps.isEmpty()) {

@@ -170,7 +170,8 @@ begin
   -- Unpick's copy of a row that others refer to must not go stale while a foreign key is away.
   described := described || jsonb_strip_nulls(jsonb_build_object('referenced', nullif(earlier.body -> 'referenced', 'false')));
   if converted or described is distinct from earlier.body or earlier.oid <> target then
-    converted := converted or earlier.oid is distinct from target or earlier.body -> 'key' <> described -> 'key'
+    converted := converted or earlier.id is null or earlier.body -> 'key' <> described -> 'key'
+      or earlier.oid <> target and earlier.body -> 'columns' <> described -> 'columns'
       or described -> 'key' = '[]' and jsonb_path_query_array(earlier.body, '$.columns.slot') <> jsonb_path_query_array(described, '$.columns.slot')
       or exists (
         select from jsonb_array_elements(earlier.body -> 'columns') a join jsonb_array_elements(described -> 'columns') b on a -> 'slot' = b -> 'slot'

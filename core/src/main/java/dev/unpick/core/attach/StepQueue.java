@@ -11,7 +11,9 @@ import dev.unpick.model.attach.Sync;
 import dev.unpick.model.attach.Synced;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The attempts that wait for the adapter to come for them. A new leader's outbox makes them anew.
@@ -23,6 +25,7 @@ public final class StepQueue {
 
   private final Outbox outbox;
   private final ArrayDeque<Attempt> waiting = new ArrayDeque<>();
+  private final Map<EffectId, Attempt> fetched = new LinkedHashMap<>();
 
   public StepQueue(Outbox outbox) {
     this.outbox = outbox;
@@ -37,6 +40,7 @@ public final class StepQueue {
     var steps = new ArrayList<Synced.Step>();
     while (steps.size() < most && !waiting.isEmpty()) {
       Attempt attempt = waiting.remove();
+      fetched.put(attempt.effect(), attempt);
       steps.add(
           new Synced.Step(
               attempt.effect().toString(),
@@ -49,7 +53,18 @@ public final class StepQueue {
     return steps;
   }
 
+  /** Otherwise the outbox would wait over a minute for the steps of an adapter that has gone. */
+  public void giveUpOnFetched(long now) {
+    fetched
+        .values()
+        .forEach(
+            attempt ->
+                outbox.submit(attempt.ended(Outcome.unknown("The adapter started again")), now));
+    fetched.clear();
+  }
+
   public void end(Sync.Ended step, long now) {
+    fetched.remove(EffectId.parse(step.effect()));
     outbox.submit(
         new OutboxCommand.Attempted(
             EffectId.parse(step.effect()), step.attempt(), step.outcome(), null),

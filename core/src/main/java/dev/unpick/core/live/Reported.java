@@ -149,6 +149,9 @@ public final class Reported {
       stored.set(next);
     }
     lag.note(sync, now);
+    if (sync.anew()) {
+      steps.giveUpOnFetched(now);
+    }
     for (Exposure exposure : sync.exposures()) {
       String table = parts.service().name() + "." + exposure.table();
       parts

@@ -14,6 +14,7 @@ import java.util.List;
  * @param current the journal has nothing after them
  * @param outcomes of steps
  * @param room for how many more steps
+ * @param anew the adapter has started, so the steps that were fetched before have no answer coming
  * @param detach the journal is being removed, so no repair is to wait for it
  */
 public record Sync(
@@ -25,6 +26,7 @@ public record Sync(
     List<Exposure> exposures,
     List<Ended> outcomes,
     int room,
+    boolean anew,
     boolean detach) {
 
   /**
@@ -52,15 +54,17 @@ public record Sync(
 
   public static Sync feeding(
       long journal, long enforced, List<Shape> tables, List<Entry> entries, boolean current) {
-    return new Sync(journal, enforced, tables, entries, current, List.of(), List.of(), 0, false);
+    return new Sync(
+        journal, enforced, tables, entries, current, List.of(), List.of(), 0, false, false);
   }
 
   public static Sync undoing(
-      long journal, List<Exposure> exposures, List<Ended> outcomes, int room) {
-    return new Sync(journal, 0, List.of(), List.of(), false, exposures, outcomes, room, false);
+      long journal, List<Exposure> exposures, List<Ended> outcomes, int room, boolean anew) {
+    return new Sync(
+        journal, 0, List.of(), List.of(), false, exposures, outcomes, room, anew, false);
   }
 
   public static Sync detaching() {
-    return new Sync(0, 0, List.of(), List.of(), false, List.of(), List.of(), 0, true);
+    return new Sync(0, 0, List.of(), List.of(), false, List.of(), List.of(), 0, false, true);
   }
 }

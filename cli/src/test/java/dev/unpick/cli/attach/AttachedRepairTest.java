@@ -1,5 +1,6 @@
 package dev.unpick.cli.attach;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -24,6 +25,7 @@ import dev.unpick.model.view.Paging;
 import dev.unpick.model.view.Version;
 import dev.unpick.terminal.ChangeText;
 import dev.unpick.terminal.RepairText;
+import java.io.InputStream;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -33,7 +35,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** What is promised of an attached database's repairs. */
-class RepairTest extends OnPostgres {
+class AttachedRepairTest extends OnPostgres {
 
   @Test
   void anAgentsWritesAreUndoneAndEverybodyElsesStay() throws Exception {
@@ -252,6 +254,21 @@ class RepairTest extends OnPostgres {
   }
 
   @Test
+  void aNewAdapterGetsTheStepsOfTheLastAtOnce() throws Exception {
+    attach(ITEMS);
+    shop.as("bot", BAD_PRICE);
+    shop.unpick.startRevoking("bot");
+    shop.feed();
+    shop.feed();
+    long journal = Installation.require(shop.admin, "shop").journal();
+    assertThat(shop.sync(Sync.undoing(journal, List.of(), List.of(), 9, false)).steps()).hasSize(1);
+
+    shop.restartAdapter();
+    shop.settle();
+    assertThat(shop.rows("items")).contains("(1,2.50,100,tea)");
+  }
+
+  @Test
   void aSecondAgentIsUndoneOnTopOfTheFirstRepair() throws Exception {
     attach(
         "create table sums (id int primary key, total numeric); insert into sums values (1, 1.5)");
@@ -356,6 +373,19 @@ class RepairTest extends OnPostgres {
     assertThatThrownBy(shop::restartAdapter).hasMessageContaining("has lost transactions");
     shop.admin.run("update unpick.installation set format = format + 1");
     assertThatThrownBy(shop::restartAdapter).hasMessageContaining("has format");
+  }
+
+  /**
+   * The dump has a packed chunk, and a change that still waits in the inbox. Never make it anew.
+   */
+  @Test
+  void aDumpOfFormatOneIsRepaired() throws Exception {
+    try (InputStream dump = getClass().getResourceAsStream("format-1.sql")) {
+      attach(new String(dump.readAllBytes(), UTF_8) + "reset search_path");
+    }
+    shop.revoke("bot");
+    assertThat(shop.refusals()).isEmpty();
+    assertThat(shop.rows("items")).containsExactly("(1,105,tea)", "(2,50,)");
   }
 
   @Test

@@ -1,0 +1,59 @@
+# Attaching PostgreSQL
+
+**The problem.** A service had to be rewritten in Java, with its data moved in. That was the first reason not to adopt Unpick.
+
+Remote handlers in other languages still need the rewrite. A proxy sees results and not their source rows. Replaying SQL replays literals that were computed
+from wrong values. So triggers record row changes, an undo recomputes cells, and what cannot be known is asked.
+
+## How to undo
+
+A first study undid 4,000 transactions under 1,500 live ones a second, on PostgreSQL 15, and counted the wrong cells that nobody was told of.
+
+| Method | By run | Why |
+|---|---|---|
+| Compare-and-set | 87, 69 | An equal value does not prove that nobody wrote |
+| The same, with balances as deltas | 411, 241 | A delta is wrong after a stocktake |
+| Fold a record that is 200 ms old | 1, 2 | A write falls in between |
+| **Lock, then fold** | 0, 0, 0, 0 | Under its lock, a row's journal is complete |
+
+`lab bench attach --undo-by METHOD` keeps the first three, to show that its oracle can fail a run. With 3,000 transactions under 400 a second they left 4, 19 and 14 wrong rows unlisted. Its fold is older than 200 ms by the time it is applied.
+
+## How to record
+
+The study's trigger wrote straight into a journal with two indexes, pinned four settings, and queried a block list. That left `pgbench` 0.60 to 0.65 of its throughput, at 1.4 KB a transaction.
+Now it writes to an inbox with one index, and the adapter packs that into compressed chunks. Settings are pinned only for tables whose text depends on them, and the block list is a function that the planner inlines.
+These were not measured one by one. Draining by `DELETE ... RETURNING` also removed the study's snapshot cursor, and gave gapless numbers.
+
+@COST@
+
+Decoding was not chosen:
+
+- It still needs triggers, to name the role and the statement and to refuse a revoked one.
+- A slot that nobody reads keeps all WAL, so an adapter that is down could stop the database.
+- In one trial on 18.6, a failover slot was made just before its standby started, and read every second under 500 transactions a second. After 36 s the standby's copy was still temporary, and promotion lost it. A longer wait may well have saved it. The journal needs no such care.
+- An undo would hold its locks until decoding had caught up. That wait was not measured.
+
+The journal has no index by row. Each chunk lists a hash of its rows, and an undo reads those from its oldest transaction on. A busy row is in every chunk anyway.
+
+## How the engine sees it
+
+| First design | Built | Why |
+|---|---|---|
+| A transaction is a `fact()`, with a second rule for one that arrives after publishing | The handler compares what the transaction found with what is right, and its answer is the question | One rule for both, and the question ends with a reinstatement. The study had missed 213 of 967 overwrites |
+| The adapter is an HTTP receiver | It fetches steps from its partition | No port, connector or secret. A connector has 64 requests open, and this has 12,288 |
+| Each live transaction sends its effect | The effect counts as sent from the start | A plan holds unsent effects and a repair drops them, so that transaction would never be undone |
+| A row for each cell | A row for 30 columns | A set rests on its whole row |
+| A revoked principal's late work is recorded, then cancelled | The partition takes no new repair's rulings until the database enforces the block and the journal is drained | To the coordinator it is a slow partition |
+
+At first the partition ignored whole directives while it waited. Reading showed a deadlock: a second revocation would stop the first repair's frontier, whose fence would refuse the drain.
+
+A run with faults took 89 s, since the outbox waited its full minute for the steps that a killed adapter had fetched. A new adapter now says that it has started, and they are repeated at once.
+The test of a stored dump found that installing again after `pg_restore` ended every table's generation, as its oid had changed.
+
+## Left open
+
+- A transaction of over 4,000 cells is several actions. A revocation undoes them together, but a decision is about one. The design was for them to share rulings, which needs a verdict on one action to reach earlier ones.
+- A refused undo leaves Unpick's cells right and the database's wrong, so later writes there go on being asked about.
+- An application that saves whole rows keeps a bad value standing through its first save, so its questions come one round at a time.
+- The simulator and `lab faults` have no attached service. Restoring Unpick beside a database that has gone on is untested.
+- Managed databases that give no true superuser are refused.
