@@ -24,7 +24,7 @@ The study's trigger wrote straight into a journal with two indexes, pinned four 
 Now it writes to an inbox with one index, and the adapter packs that into compressed chunks. Settings are pinned only for tables whose text depends on them, and the block list is a function that the planner inlines.
 These were not measured one by one. Draining by `DELETE ... RETURNING` also removed the study's snapshot cursor, and gave gapless numbers.
 
-@COST@
+`lab bench attach` compares that with logical decoding.
 
 Decoding was not chosen:
 

@@ -283,6 +283,21 @@ class AttachedRepairTest extends OnPostgres {
   }
 
   @Test
+  void aRepairThatIsStoppedAtItsLimitLeavesTheDatabaseAlone() throws Exception {
+    attach(ITEMS);
+    shop.as("bot", BAD_PRICE);
+    var always = new Ruling.Revoke("bot", 0, Long.MAX_VALUE);
+    RepairView plan =
+        shop.unpick.order(new Control.Revoke(shop.unpick.author(), List.of(always), false));
+    shop.order(new Control.Apply(shop.unpick.author(), plan.id(), 0L));
+    shop.order(new Control.Stop(shop.unpick.author(), plan.id()));
+
+    assertThat(shop.unpick.show(plan).state()).isEqualTo(RepairView.State.STOPPED);
+    assertThat(shop.rows("unpick.steps")).isEmpty();
+    assertThat(shop.rows("items")).contains("(1,250.00,100,tea)");
+  }
+
+  @Test
   void twoRevocationsAtOnceBothEnd() throws Exception {
     attach(ITEMS);
     shop.as("bot", BAD_PRICE);
