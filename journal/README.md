@@ -49,6 +49,8 @@ their day. The current ones are in [performance](../docs/performance.md).
 | [Moves, resumes and disks](moves-resumes-and-disks.md) | Founding a group once, choosing one survivor, and never destroying the only copy |
 | [Forked histories](forked-histories.md) | Why rank only stops a side, and an operator names the winner |
 | [Going back in time](going-back-in-time.md) | Numbers that are issued again after a resume or a restore, calls that only one side remembers, and repairs that are done again |
+| [One check for lost history](one-check-for-lost-history.md) | Stamps on every message, so that a new leader asks nobody |
+| [A loss is a question](a-loss-is-a-question.md) | The double payment after a restore, serial numbers, and why the probe went |
 | [News of moved effects](news-of-moved-effects.md) | How a bounce or a late report follows an effect to another action |
 | [Elections](elections.md) | Telling a dead leader from a slow one |
 | [Catching up](catching-up.md) | Why skipping files by name copied the whole store, and the scrub |

@@ -3,6 +3,8 @@
 A resume, or a restore from some of the folders, leaves a group with an earlier log than its peers have heard of. Every number that it had
 issued since is then issued again: packets, terms, revocation versions, epochs and repair ids. No leader can tell this from its own store.
 
+This is the design of 0.4.0. [One check](one-check-for-lost-history.md) has since replaced its questions between leaders, and [a question](a-loss-is-a-question.md) its probe and second redo.
+
 ## The rule
 
 A leader that has been replaced also finds its peers ahead of it. The difference is that it cannot commit. So a leader acts on such evidence

@@ -11,6 +11,8 @@ and delivers it when the receiver is back and the sender is silent. To the links
 
 ## Why a parcel carries a proof
 
+This was the design of 0.4.0. Every message [has such a proof](one-check-for-lost-history.md) now.
+
 [Going back in time](going-back-in-time.md) is found by questions that only the leader that asked may use the answer to. With turns, that leader is gone before
 the answer comes. Storing the question for the next leader is wrong: a store that has gone back has the question too, and would take an old answer.
 

@@ -16,3 +16,5 @@ since a question needs an action. The whole fix would redo each repair by itself
 and would move the work since the resume back and forth.
 
 **Test.** `LostRepairTest.aVoidThatLeftBetweenTwoLostRepairsIsAskedAbout_andMadeUpFor`, and the two after it. `andOneBetweenTwoAmendments` is expected to fail.
+
+**Closed in 0.5.0.** What was left of this now [goes to a person](../a-loss-is-a-question.md).

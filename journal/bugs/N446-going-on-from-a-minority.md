@@ -9,3 +9,5 @@
 - **Considered.** A real lineage would have to be chosen by one replica, and each decides alone.
 - **Cost.** Such a restore is followed by a redo, and by questions about the effects that were due, even if nothing was lost.
 - **Not covered.** The note is in memory. It is lost if every replica restarts after a majority has some log again and before the first batch commits. A majority of disks that are old, and not empty, looks like a reboot.
+
+**Closed in 0.5.0.** What was left of this now [goes to a person](../a-loss-is-a-question.md).

@@ -11,3 +11,5 @@
 **What is left.** If a lost repair had changed the same row, the first redo's notices reach the reader, and it is replayed unasked. To ask in that redo would also ask about the readers that only the repair changes.
 
 **Test.** `LostWorkTest.whatLookedUpALostWriteIsAskedAbout_andCanRunWithoutIt`, and the one after it. `alsoIfThatRepairHadChangedTheSameRow` is expected to fail.
+
+**Closed in 0.5.0.** What was left of this now [goes to a person](../a-loss-is-a-question.md).

@@ -1,7 +1,5 @@
 # Postings that a replica missed before the upgrade are lost at a resume after it
 
-**Open.**
-
 **Found by** an outside check of the fixes, by a model.
 
 **How it shows.** Under the earlier release, a replica was down during ten postings. After the upgrade the ledger was resumed from it, and lacked them. A revocation then reversed them all the same.
@@ -12,3 +10,5 @@
 That still misses reversals, and a backlog from before that time.
 
 **Test.** `LostWorkTest.alsoThoseThatAnEarlierReleaseHadSent`, expected to fail.
+
+**Closed in 0.5.0.** What was left of this now [goes to a person](../a-loss-is-a-question.md).

@@ -1,6 +1,7 @@
 """The client and its sessions."""
 
 import secrets
+import time
 from collections.abc import Hashable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, Literal
@@ -21,7 +22,8 @@ class Saved:
 
 
 def _new_key() -> str:
-    return secrets.token_urlsafe(12)
+    """After a restore, the date shows that its request is no repeat of a lost one."""
+    return f"@{int(time.time())}.{secrets.token_urlsafe(12)}"
 
 
 class Client:

@@ -8,6 +8,7 @@ import dev.unpick.client.wire.Schema;
 import dev.unpick.client.wire.Topology;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Json;
+import dev.unpick.model.api.DatedKeys;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.view.Inspector;
@@ -19,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -312,7 +314,8 @@ public final class UnpickClient implements AutoCloseable {
 
   /** Short, since a key is stored with its action. */
   String newKey() {
-    return keyPrefix + Long.toString(keys.incrementAndGet(), Character.MAX_RADIX);
+    String count = Long.toString(keys.incrementAndGet(), Character.MAX_RADIX);
+    return DatedKeys.of(Instant.now(), keyPrefix + count);
   }
 
   private static String randomPrefix() {

@@ -31,6 +31,8 @@ function effectEditor({ choice }, size, example) {
   };
   if (choice === "send" && example.group.startsWith("receiver-unknown"))
     return editor("receiver", "Where it went", example.detail, (box) => ({ receiver: box.value }));
+  if (choice === "send" && size === 1 && /^(key-unknown|maybe-sent)/.test(example.group))
+    return editor("key", "The key that it left under", example.detail, (it) => ({ key: it.value }));
   if (choice === "happened" && size === 1)
     return editor("answer", "What its receiver answered", "As JSON, if a handler takes it.", json);
 }

@@ -90,6 +90,7 @@ final class Liaison {
     withheld = staging.register(Spaces.META, 'W', Codec.NUMBERS, List.of());
     outbox.withhold(withheld.get());
     outbox.releaseCorrections(repairs.standing().released());
+    outbox.mayHaveLeftThrough(parts.loss().inQuestionThrough());
   }
 
   /**
@@ -168,7 +169,8 @@ final class Liaison {
     }
     stamp.setLazily(mandate.stamp());
     gossip.directed(now);
-    recovery.heeded();
+    parts.loss().follow(mandate);
+    outbox.mayHaveLeftThrough(parts.loss().inQuestionThrough());
     earlierFailures.directed();
     if (isEnlisted()) {
       obeyed.setLazily(directive.version());
@@ -279,8 +281,8 @@ final class Liaison {
             stamp.get(),
             standing,
             revocations.digest(),
-            recovery.lossFoundAt(),
-            recovery.lastLoss());
+            parts.loss().foundAt(),
+            parts.loss().get());
     parts
         .post()
         .send(

@@ -55,9 +55,9 @@ public interface Machine {
   }
 
   /**
-   * Says when the group was last resumed, or went on from a minority by itself, or 0. The host
-   * calls it before anything else. The first leader after that may lack work whose outside effects
-   * have left.
+   * Says when the group last went on from a log that may have been too short, or 0. The host calls
+   * it before anything else. The first leader after that may lack work whose outside effects have
+   * left.
    */
   default void resumed(long lineage, long now) {}
 

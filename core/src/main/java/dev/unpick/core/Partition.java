@@ -9,7 +9,6 @@ import dev.unpick.core.link.Delivery;
 import dev.unpick.core.link.Envelope;
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.link.Posting;
-import dev.unpick.core.live.CallRecovery;
 import dev.unpick.core.live.Inbox;
 import dev.unpick.core.live.LookAhead;
 import dev.unpick.core.live.Lookups;
@@ -18,13 +17,14 @@ import dev.unpick.core.live.Reported;
 import dev.unpick.core.live.Reposts;
 import dev.unpick.core.live.Requests;
 import dev.unpick.core.live.Runner;
-import dev.unpick.core.live.SentCalls;
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.core.partition.CodeWatch;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.partition.SentPostings;
 import dev.unpick.core.query.Queries;
+import dev.unpick.core.recovery.CallRecovery;
 import dev.unpick.core.recovery.Recovery;
+import dev.unpick.core.recovery.SentCalls;
 import dev.unpick.core.repair.Repairs;
 import dev.unpick.core.revocation.GossipPeers;
 import dev.unpick.core.state.Backlog;
@@ -149,7 +149,7 @@ final class Partition implements Machine, Outbox.Host, Repairs.Host {
 
   private void serve(long ticket, Command command, long now) {
     switch (command) {
-      case Command.Write write -> requests.submit(ticket, write, inbox.mayHaveRun(write), now);
+      case Command.Write write -> requests.submit(ticket, write, inbox.mayHaveRun(write, now), now);
       case Command.Report report -> Objects.requireNonNull(reported).submit(ticket, report, now);
       case Command.Get get -> respond(ticket, () -> read(get, now));
       case Query query -> ask(ticket, query, now);

@@ -109,6 +109,7 @@ public final class Node implements AutoCloseable {
     var credentials = new Credentials(cluster.name(), cluster.secrets());
     LinkConfig links = links(cluster, self);
     LayoutRecord.verify(cluster, self);
+    RestoredSignal.take(self.data());
     RocksLibrary.load(self.data().resolve("native"));
     var kept = new KeptCode(self.data());
     List<Service> last = kept.lastStarted(checked.fingerprint());

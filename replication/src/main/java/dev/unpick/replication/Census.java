@@ -5,9 +5,11 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** What nodes have said of one group: whose log is the best, and who may have a better one. */
@@ -71,14 +73,28 @@ public final class Census {
   }
 
   /**
-   * Whether entries may have committed that nobody has now: most voters are empty, and the best log
-   * is not a leader's.
+   * Whether entries may have committed that nobody has now: most voters are empty or restored, and
+   * the best log is not a leader's.
    */
   public boolean mayLackEntries() {
     LogStatus best = best();
-    return !best.blank()
-        && !best.leads()
-        && best.members().stream().filter(this::isEmpty).count() > best.members().size() / 2;
+    return !best.blank() && !best.leads() && isMajority(this::hasForgotten);
+  }
+
+  private boolean isMajority(Predicate<String> voters) {
+    List<String> members = best().members();
+    return members.stream().filter(voters).count() > members.size() / 2;
+  }
+
+  private boolean isIntact(String node) {
+    return survivors().contains(node)
+        && !hasForgotten(node)
+        && Objects.requireNonNull(logs.get(node)).disk() != LogStatus.Disk.CATCHING_UP;
+  }
+
+  private boolean hasForgotten(String node) {
+    LogStatus status = logs.get(node);
+    return isEmpty(node) || (status != null && status.restored());
   }
 
   public long latestLineage() {
@@ -128,7 +144,8 @@ public final class Census {
         Math.max(nowMillis, latestLineage() + 1),
         latestTerm(),
         best.last(),
-        members);
+        members,
+        !isMajority(this::isIntact));
   }
 
   /** The replicas that can follow the best log without giving up their own. The best is first. */

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param changingMembers whether that list has yet to commit
  * @param learner whether its log has it as a newcomer that does not vote yet
  * @param hasRun whether its node knows that the group has run, here or elsewhere
+ * @param restored whether its folder was found copied, rolled back or half refilled, and has not
+ *     been current since
  * @param waitingFor while its disk is unproven, the nodes that it has not heard from
  */
 public record LogStatus(
@@ -28,6 +30,7 @@ public record LogStatus(
     boolean changingMembers,
     boolean learner,
     boolean hasRun,
+    boolean restored,
     List<String> waitingFor) {
 
   public boolean leads() {

@@ -47,9 +47,9 @@ public interface ReplicatedLog extends AutoCloseable {
   boolean isDisputed();
 
   /**
-   * Zero, unless the group has gone on from a minority's log since most voters were empty. Then it
-   * is the last term of that log, after whose end committed entries may be lost. Each leader is
-   * told by its voters, for as long as one of them has run since. It never blocks.
+   * Zero, unless the group has gone on while most voters were empty, restored or gone. Then
+   * committed entries may be lost after those of the terms up to this one. Each leader is told by
+   * its voters. It never blocks.
    */
   long doubtedTerm();
 

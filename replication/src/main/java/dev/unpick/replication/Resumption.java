@@ -10,5 +10,12 @@ import java.util.List;
  * @param term the highest of any survivor
  * @param last the end of that log
  * @param members the voters from here on
+ * @param mayLackEntries whether some may have committed that are not in that log
  */
-public record Resumption(long from, long lineage, long term, Position last, List<String> members) {}
+public record Resumption(
+    long from,
+    long lineage,
+    long term,
+    Position last,
+    List<String> members,
+    boolean mayLackEntries) {}

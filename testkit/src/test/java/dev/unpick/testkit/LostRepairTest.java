@@ -6,9 +6,9 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.core.Settings;
 import dev.unpick.core.inspect.Viewer;
 import dev.unpick.core.state.Staging;
-import dev.unpick.knownbugs.KnownBug;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
+import dev.unpick.model.Json;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.codec.Codec;
@@ -22,6 +22,7 @@ import dev.unpick.model.view.Decision;
 import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.DecisionOrder;
 import dev.unpick.model.view.Page;
+import dev.unpick.model.view.QuestionItem;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Handler;
@@ -32,6 +33,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -171,7 +173,7 @@ final class LostRepairTest {
     assertBothHold("ab");
     assertThat(unpick.receivers().standing(TillAndLedger.PAYMENT)).hasSize(1);
     unpick.apply(repair);
-    unpick.advance(Duration.ofSeconds(2));
+    answer("send"); // An earlier approval may have been lost too.
     assertThat(unpick.receivers().standing(TillAndLedger.PAYMENT)).isEmpty();
     assertThat(unpick.repairs()).extracting(RepairView::state).containsOnly(RepairView.State.DONE);
   }
@@ -205,25 +207,17 @@ final class LostRepairTest {
   }
 
   @Test
-  void aVoidThatLeftBetweenTwoLostRepairsIsAskedAbout_andMadeUpFor() {
+  void aVoidThatLeftBetweenTwoLostRepairsIsAskedAbout() {
     Group.Point point = shop.ledger.point();
     unpick.revoke("bot");
     RepairView reinstatement = withhold(new Control.Reinstate(unpick.author(), "bot", false));
+
     resume(shop.ledger, point);
     unpick.apply(reinstatement);
+
     assertBothHold("aPb");
-
-    answer("happened"); // The void.
-    answer("lost"); // The new payment.
-
-    assertThat(unpick.receivers().standing(TillAndLedger.PAYMENT)).hasSize(1);
-    assertThat(causes()).isEmpty();
-    assertThat(unpick.repairs())
-        .filteredOn(repair -> repair.orders().getFirst().command().equals("probe"))
-        .extracting(RepairView::state)
-        .containsExactly(RepairView.State.DISCARDED);
-    shop.sell("bot", "c");
-    assertBothHold("aPbc");
+    assertListsRepairs(1, 2);
+    assertThat(unpick.repairs()).as("with one redo").hasSize(3);
   }
 
   @Test
@@ -231,13 +225,24 @@ final class LostRepairTest {
     Group.Point point = shop.ledger.point();
     unpick.revoke("bot");
     unpick.reinstate("bot");
+    String rebooking = unpick.receivers().log().getLast().key();
     resume(shop.ledger, point);
-    answer("happened");
-    answer("happened");
 
     unpick.revoke("bot");
+    assertThat(causes()).singleElement().asString().startsWith("maybe-sent");
+    answer("send", Json.MAPPER.createObjectNode().put("key", rebooking));
 
     assertThat(unpick.receivers().standing(TillAndLedger.PAYMENT)).isEmpty();
+  }
+
+  private void assertListsRepairs(int first, int second) {
+    assertThat(unpick.questions()).hasSize(1);
+    assertThat(unpick.listed(unpick.questions().getFirst()))
+        .map(QuestionItem::note)
+        .filteredOn(note -> note.contains("outside effects"))
+        .map(note -> note.replaceFirst(",.*", ""))
+        .containsExactlyInAnyOrder(
+            "ledger/0 has lost repair " + first, "ledger/0 has lost repair " + second);
   }
 
   @Test
@@ -248,7 +253,7 @@ final class LostRepairTest {
     resume(shop.ledger, point);
 
     assertBothHold("aPb");
-    assertThat(causes()).singleElement().asString().startsWith("outcome-unknown");
+    assertListsRepairs(1, 2);
   }
 
   @Test
@@ -266,7 +271,7 @@ final class LostRepairTest {
     resume(shop.ledger, point);
 
     assertBothHold("aPbR");
-    assertThat(causes()).isNotEmpty().allMatch(cause -> cause.startsWith("outcome-unknown"));
+    assertListsRepairs(2, 3);
   }
 
   @Test
@@ -278,7 +283,7 @@ final class LostRepairTest {
     resume(shop.ledger, point);
 
     assertBothHold("aPb");
-    KnownBug.stillBreaks(() -> assertThat(causes()).isNotEmpty());
+    assertListsRepairs(1, 2);
   }
 
   private RepairView undoThePayment() {
@@ -291,10 +296,17 @@ final class LostRepairTest {
   }
 
   private void answer(String choice) {
+    answer(choice, null);
+  }
+
+  private void answer(String choice, @Nullable ObjectNode input) {
     unpick.advance(Duration.ofSeconds(2));
     var inspector = unpick.cluster().inspector(Viewer.operator("operator"));
     Decision open = Page.all(paging -> inspector.decisions(DecisionFilter.OPEN, paging)).getFirst();
-    inspector.decide(DecisionOrder.of(choice, "checked", List.of(open.id())).asSeen(open.seen()));
+    inspector.decide(
+        DecisionOrder.of(choice, "checked", List.of(open.id()))
+            .asSeen(open.seen())
+            .withInput(input));
     unpick.advance(Duration.ofSeconds(2));
   }
 

@@ -5,15 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.unpick.core.Settings;
 import dev.unpick.core.inspect.Viewer;
 import dev.unpick.core.state.Staging;
-import dev.unpick.knownbugs.KnownBug;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Outcome;
+import dev.unpick.model.api.Question;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.DecisionOrder;
 import dev.unpick.model.view.Page;
+import dev.unpick.model.view.QuestionItem;
 import dev.unpick.sdk.Context;
 import dev.unpick.sdk.EffectKind;
 import dev.unpick.sdk.Endpoint;
@@ -162,20 +163,17 @@ final class LostWorkTest {
   }
 
   @Test
-  void alsoThoseThatAnEarlierReleaseHadSent() {
-    Group.Point point = bank.point();
-    call("clerk", SELL, 10);
-    shop.stop(0);
-    // It kept no copies.
-    var older = new Staging(shop.store(), 1, 16);
-    older.drop(Spaces.SENT_POSTINGS);
-    shop.store().apply(older.seal());
-    shop.start();
+  void thoseThatAnEarlierReleaseHadSentAreAskedAbout() {
+    bank.resumeFrom(bank.point());
+    // That release kept no copies of postings, and no record of its leaders.
+    var older = new Staging(bank.store(), 1, 16);
+    older.put(Spaces.PACKETS, new byte[] {'>'}, null);
+    bank.store().apply(older.seal());
 
-    resume(bank, point);
+    bank.start();
 
-    boolean isRightOrAsked = balance() == 110 || !causes().isEmpty();
-    KnownBug.stillBreaks(() -> assertThat(isRightOrAsked).isTrue());
+    assertThat(listed(Question.Kind.HISTORY_LOST))
+        .anyMatch(item -> item.note().startsWith("bank/0 went back to before release 0.4.0"));
   }
 
   @Test
@@ -273,8 +271,7 @@ final class LostWorkTest {
 
     resume(shop, point);
 
-    long balance = balance();
-    KnownBug.stillBreaks(() -> assertThat(balance).isEqualTo(119));
+    assertThat(balance()).isEqualTo(119);
   }
 
   @Test
@@ -307,8 +304,7 @@ final class LostWorkTest {
     unpick.revoke("bot");
 
     assertThat(unpick.get(PRICE, "tea")).isEqualTo(5);
-    boolean isRightOrAsked = balance() == 105 || !causes().isEmpty();
-    KnownBug.stillBreaks(() -> assertThat(isRightOrAsked).isTrue());
+    assertThat(listed(Question.Kind.READERS_KEPT)).hasSize(1);
   }
 
   @Test
@@ -393,7 +389,8 @@ final class LostWorkTest {
 
     unpick.decide(Ruling.Verdict.cancel(swipe));
 
-    KnownBug.stillBreaks(() -> assertThat(unpick.receivers().log()).hasSize(2));
+    assertThat(unpick.receivers().log()).hasSize(2);
+    assertThat(causes()).containsExactly("maybe-sent:shop:charge");
   }
 
   @Test
@@ -414,6 +411,14 @@ final class LostWorkTest {
 
     assertThat(causes()).hasSize(4);
     assertThat(unpick.receivers().log()).hasSize(4);
+  }
+
+  private List<QuestionItem> listed(Question.Kind kind) {
+    unpick.advance(Duration.ofSeconds(3));
+    return unpick.questions().stream()
+        .filter(question -> question.kind() == kind)
+        .flatMap(question -> unpick.listed(question).stream())
+        .toList();
   }
 
   private void answer(String choice) {

@@ -57,4 +57,24 @@ final class NoticingLossTest {
 
     assertThat(shop.posted()).isEmpty();
   }
+
+  @Test
+  void aLostCallIsUndoneAgainIfItsCalleeThenGoesBackToo() {
+    var shop = new TillAndLedger();
+    shop.sell("clerk", "a");
+    Group.Point till = shop.till.point();
+    shop.sell("clerk", "x");
+    Group.Point ledger = shop.ledger.point();
+    shop.coordinator.stop(0);
+    shop.till.resumeFrom(till);
+    shop.till.start();
+    shop.unpick.cluster().timeline().runFor(Duration.ofSeconds(3));
+
+    shop.ledger.resumeFrom(ledger);
+    shop.ledger.start();
+    shop.coordinator.start();
+    shop.unpick.cluster().timeline().runFor(Duration.ofSeconds(5));
+
+    assertThat(shop.posted()).isEqualTo("a");
+  }
 }

@@ -9,11 +9,13 @@ import dev.unpick.client.Request;
 import dev.unpick.client.Saved;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Limits;
+import dev.unpick.model.api.DatedKeys;
 import dev.unpick.model.api.Problem;
 import dev.unpick.terminal.CommandFailure;
 import dev.unpick.terminal.Terminal;
 import dev.unpick.terminal.Words;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -33,7 +35,7 @@ abstract class WritingCommand extends SessionCommand {
       names = "--idempotency-key",
       paramLabel = "KEY",
       description = "Repeating the command with this key changes nothing.")
-  private String idempotencyKey = UUID.randomUUID().toString();
+  private String idempotencyKey = DatedKeys.of(Instant.now(), UUID.randomUUID().toString());
 
   record Written(ActionId action, @Nullable JsonNode answer, @Nullable String receipt) {}
 

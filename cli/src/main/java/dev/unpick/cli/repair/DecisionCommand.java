@@ -379,9 +379,16 @@ public final class DecisionCommand {
         description = "With send, where the effect went, if that is what is asked.")
     private @Nullable String receiver;
 
+    @Option(
+        names = "--sent-key",
+        paramLabel = "KEY",
+        description = "With send, the key that the effect left under, if a resume has lost it.")
+    private @Nullable String sentKey;
+
     @Override
     protected Object run(Terminal terminal, Connection connection) throws InterruptedException {
       String input = repair == null ? answer : Json.write(Map.of("repair", repair));
+      input = sentKey == null ? input : Json.write(Map.of("key", sentKey));
       return decide(
           terminal,
           connection,

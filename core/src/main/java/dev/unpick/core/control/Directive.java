@@ -93,9 +93,13 @@ public record Directive(
    * @param changed the revocations that it adds or ends
    * @param patches those that it makes or ends. Null for none
    * @param redo null unless it also does earlier repairs again, whose rulings then come first
-   * @param probe null unless it only looks for the effects that lost repairs had changed back here
    */
-  @JsonIgnoreProperties({"takenBack", "shaken", "revokesToo"}) // Release 0.4.0 stored these.
+  @JsonIgnoreProperties({
+    "takenBack",
+    "shaken",
+    "revokesToo",
+    "probe"
+  }) // Release 0.4.0 stored these.
   public record Brief(
       long repair,
       @Nullable Integer from,
@@ -105,20 +109,11 @@ public record Directive(
       List<Ruling.Revoke> changed,
       List<VerdictLog.Entry> verdicts,
       @Nullable List<Ruling> patches,
-      @Nullable Redo redo,
-      @Nullable Probe probe) {
+      @Nullable Redo redo) {
     public int first() {
       return from == null ? 0 : from;
     }
   }
-
-  /**
-   * Asks about the effects that its plan would change.
-   *
-   * @param redo the repair that has done the lost ones again
-   * @param lastClock the lost history had none of the later actions that are here
-   */
-  public record Probe(long redo, long lastClock) {}
 
   /**
    * Some partition may have lost what was published from an epoch on.
@@ -126,8 +121,7 @@ public record Directive(
    * @param repairs in the order of publishing, with the brief's own last
    * @param givenBy the one whose verdicts the brief has
    * @param mayHaveLeft whether the outside effects that it changes may have been sent before
-   * @param lostAfter by partition, the clock value after which it may have lost actions. Null
-   *     unless the redo has no rulings, and only checks what rests on those
+   * @param lostAfter by partition, the actions that it may have lost
    */
   @JsonIgnoreProperties("reinstates")
   public record Redo(
@@ -135,7 +129,7 @@ public record Directive(
       List<Redone> repairs,
       long givenBy,
       boolean mayHaveLeft,
-      @Nullable Map<Integer, Long> lostAfter) {}
+      @Nullable Map<Integer, HistoryLost> lostAfter) {}
 
   /** A repair, and the patches that it makes or ends. */
   @JsonIgnoreProperties("asked")

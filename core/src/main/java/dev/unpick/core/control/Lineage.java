@@ -39,24 +39,32 @@ public final class Lineage {
    * Goes with a directive.
    *
    * @param vetted the partition's own stamp, once this leader has found it in its history
+   * @param lossFoundAt of the partition's last loss that the coordinator has heard of
+   * @param lossIsOpen whether a person has yet to close the question about that
    */
-  public record Mandate(Stamp stamp, @Nullable Stamp vetted) {
+  public record Mandate(Stamp stamp, @Nullable Stamp vetted, long lossFoundAt, boolean lossIsOpen) {
     public static final Codec<Mandate> CODEC =
         new Codec<>(
             (out, it) -> {
               Stamp.CODEC.writer().accept(out, it.stamp);
               out.optional(it.vetted, Stamp.CODEC.writer());
+              out.number(it.lossFoundAt).flag(it.lossIsOpen);
             },
-            in -> new Mandate(Stamp.CODEC.reader().apply(in), in.optional(Stamp.CODEC.reader())));
+            in ->
+                new Mandate(
+                    Stamp.CODEC.reader().apply(in),
+                    in.optional(Stamp.CODEC.reader()),
+                    in.number(),
+                    in.flag()));
 
     /** Whether a partition that has obeyed as far as a stamp may go on from there. */
     public boolean follows(Stamp obeyed) {
       return obeyed.tenure == stamp.tenure || obeyed.equals(vetted);
     }
 
-    /** Whether the partition could not obey an earlier one, and can obey this. */
-    public boolean vetsAnew(Mandate earlier) {
-      return vetted != null && !earlier.follows(vetted);
+    /** Whether the partition could not obey an earlier one, or would act otherwise. */
+    public boolean isNewsAfter(Mandate earlier) {
+      return (vetted != null && !earlier.follows(vetted)) || lossIsOpen != earlier.lossIsOpen;
     }
   }
 

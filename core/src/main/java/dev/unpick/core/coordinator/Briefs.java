@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Tells partitions of one repair's rulings, a bounded part at a time. */
 final class Briefs {
@@ -100,18 +99,7 @@ final class Briefs {
                 withRedone().map(each -> new Directive.Redone(each.id, patchesOf(each))).toList(),
                 source.id,
                 repair.redo.mayHaveLeft(),
-                Redos.checksLosses(repair) ? repair.redo.lostAfter() : null),
-        probeOf(partition));
-  }
-
-  private Directive.@Nullable Probe probeOf(int partition) {
-    Repair after =
-        repair.kind == Repair.Kind.PROBE
-            ? docket.findOrThrow(Objects.requireNonNull(repair.follows))
-            : null;
-    return after == null || after.redo == null || !after.redo.losses().containsKey(partition)
-        ? null
-        : new Directive.Probe(after.id, after.redo.losses().get(partition));
+                repair.redo.lostAfter()));
   }
 
   private Stream<Repair> withRedone() {

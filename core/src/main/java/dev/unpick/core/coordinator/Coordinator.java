@@ -98,6 +98,7 @@ public final class Coordinator implements Machine {
     upkeep = new Upkeep(staging, docket, reports, settings.retention(), now);
     redos = new Redos(staging, docket);
     vetting = new Vetting(staging, docket, redos, reports, catalog, post, term, now);
+    docket.open().stream().filter(plan -> plan.kind == Repair.Kind.PROBE).forEach(docket::discard);
     director = new Director(post, reports, vetting);
     schedule();
   }
@@ -358,8 +359,6 @@ public final class Coordinator implements Machine {
       redos.noteDone(repair);
       reversals.finish(repair, course.shares(), now);
       redos.follow(repair, now);
-    } else if (repair.kind == Repair.Kind.PROBE && course.hasCaughtUp()) {
-      docket.discard(repair);
     }
   }
 

@@ -75,10 +75,6 @@ final class CourseOrders {
 
   Repair approve(Repair repair, @Nullable Long limit, Control.Author author, long now) {
     require(
-        repair.kind != Repair.Kind.PROBE,
-        Problem.CONFLICT,
-        "Plan " + repair.id + " is only a probe");
-    require(
         repair.cascades.isEmpty(),
         Problem.CONFLICT,
         "Plan " + repair.id + " is still following a cascade. Apply it once it is planned");

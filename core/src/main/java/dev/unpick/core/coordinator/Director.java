@@ -70,7 +70,7 @@ final class Director {
               report == null ? List.of() : report.questions());
       Last last = sent.get(partition);
       if (last == null
-          || mandate.vetsAnew(last.mandate)
+          || mandate.isNewsAfter(last.mandate)
           || Math.abs(now - last.at) >= (current && courses.isEmpty() ? QUIET_MICROS : BUSY_MICROS)
           || isNews(directive, last.directive, report)) {
         count++;

@@ -6,6 +6,7 @@ import dev.unpick.core.control.Report;
 import dev.unpick.core.recovery.Tenures;
 import dev.unpick.core.revocation.PrincipalState;
 import dev.unpick.model.api.Control;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -26,6 +27,7 @@ final class LostOrders {
   private final Report report;
   private final Lineage.Footing footing;
   private final long now;
+  private final List<Long> noted = new ArrayList<>();
   private boolean recorded;
 
   LostOrders(Docket docket, Report report, Lineage.Footing footing, long now) {
@@ -83,6 +85,7 @@ final class LostOrders {
       return;
     }
     repair.record("lost", AUTHOR, now);
+    noted.add(repair.id);
     if (repair.phase().isApproved()) {
       repair.endedBefore = true;
       docket.save(repair);
@@ -134,6 +137,14 @@ final class LostOrders {
     }
   }
 
+  /** Call it last. */
+  void ask() {
+    for (long id : noted) {
+      String note = "The coordinator has lost the orders of repair " + id;
+      docket.questions().add(LossQuestions.of(noted.getLast()), null, note, now);
+    }
+  }
+
   private void recordUpTo(long lastRepair) {
     while (docket.books().lastRepair < lastRepair) {
       var repair = new Repair();
@@ -153,6 +164,7 @@ final class LostOrders {
       repair.doneMicros = ended ? now : 0;
       docket.save(repair);
       recorded = true;
+      noted.add(repair.id);
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.unpick.core.coordinator;
 
+import dev.unpick.core.control.HistoryLost;
 import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.api.Control;
@@ -34,7 +35,7 @@ final class Redos {
    * @param rulings how many they have together
    * @param principals those whose revocations were changed by repairs that are not on record
    * @param mayHaveLeft whether outside effects that they changed may have been sent
-   * @param lostAfter by partition, the clock value after which it may have lost actions
+   * @param lostAfter by partition, the actions that it may have lost
    */
   record Redo(
       long fromEpoch,
@@ -42,8 +43,8 @@ final class Redos {
       int rulings,
       List<String> principals,
       boolean mayHaveLeft,
-      @Nullable Map<Integer, Long> lostAfter) {
-    Map<Integer, Long> losses() {
+      @Nullable Map<Integer, HistoryLost> lostAfter) {
+    Map<Integer, HistoryLost> losses() {
       return Objects.requireNonNullElse(lostAfter, Map.of());
     }
   }
@@ -61,40 +62,30 @@ final class Redos {
     doneByEpoch.put(repair.epoch(), repair.id);
   }
 
-  /**
-   * Whether a redo is left with nothing but what others have built on lost actions. Only then is
-   * each difference that a reader finds due to the loss, and not to a ruling.
-   */
-  static boolean checksLosses(Repair repair) {
-    Redo redo = Objects.requireNonNull(repair.redo);
-    return repair.rulings.isEmpty()
-        && redo.repairs.isEmpty()
-        && redo.principals.isEmpty()
-        && !redo.mayHaveLeft;
-  }
-
-  /** Call it when a repair is done. */
+  /** Call it when a repair is done. A redo of format 3 left the lost actions to a second one. */
   void follow(Repair done, long now) {
-    if (done.redo != null && !done.redo.losses().isEmpty() && !checksLosses(done)) {
-      new Probes(docket).follow(done, now);
-      begin(done.epoch() + 1, List.of(), false, done.redo.losses(), now);
+    var unchecked =
+        new TreeMap<Integer, HistoryLost>(done.redo == null ? Map.of() : done.redo.losses());
+    unchecked.values().removeIf(HistoryLost::hasEnd);
+    if (!unchecked.isEmpty()) {
+      begin(done.epoch() + 1, List.of(), false, unchecked, now);
     }
   }
 
   /** A partition has lost some of its history, and knows the epochs up to one to be done. */
-  void partitionWentBack(int partition, long lostAfter, long lastDone, long now) {
+  Repair partitionWentBack(int partition, HistoryLost lost, long lastDone, long now) {
     docket.keepDrafts(repair -> repair.phase().mayHavePublished());
-    begin(lastDone + 1, List.of(), false, Map.of(partition, lostAfter), now);
+    return begin(lastDone + 1, List.of(), false, Map.of(partition, lost), now);
   }
 
   /**
    * @param unrecorded whether some of the epochs from that one on were done in a lost history
    */
-  void begin(
+  Repair begin(
       long fromEpoch,
       Collection<String> principals,
       boolean unrecorded,
-      Map<Integer, Long> losses,
+      Map<Integer, HistoryLost> losses,
       long now) {
     Repair repair = carrier(now);
     Redo earlier =
@@ -106,7 +97,9 @@ final class Redos {
     names.addAll(earlier.principals);
     boolean mayHaveLeft = unrecorded || earlier.mayHaveLeft;
     var lostAfter = new TreeMap<>(losses);
-    earlier.losses().forEach((partition, clock) -> lostAfter.merge(partition, clock, Math::min));
+    earlier
+        .losses()
+        .forEach((partition, lost) -> lostAfter.merge(partition, lost, HistoryLost::plus));
     var ids = new ArrayList<Long>();
     int rulings = 0;
     for (long epoch = docket.books().lastDone; epoch >= from; epoch--) {
@@ -122,10 +115,12 @@ final class Redos {
           mayHaveLeft |= done.redo.mayHaveLeft;
           done.redo
               .losses()
-              .forEach((partition, clock) -> lostAfter.merge(partition, clock, Math::min));
+              .forEach((partition, lost) -> lostAfter.merge(partition, lost, HistoryLost::plus));
         }
       }
     }
+    lostAfter.replaceAll(
+        (_, lost) -> lost.hasEnd() ? lost : lost.until(Math.max(now, lost.afterClock() + 1)));
     repair.redo =
         new Redo(
             from, List.copyOf(ids.reversed()), rulings, List.copyOf(names), mayHaveLeft, lostAfter);
@@ -133,6 +128,7 @@ final class Redos {
       repair.outsideLimit = 0L;
     }
     docket.publishAnew(repair);
+    return repair;
   }
 
   private Repair carrier(long now) {

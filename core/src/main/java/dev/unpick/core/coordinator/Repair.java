@@ -28,7 +28,7 @@ final class Repair {
     FOLLOW_UP,
     /** It only does again what a resume or a restore may have lost. */
     REDO,
-    /** See {@link Probes}. */
+    /** A plan of release 0.4.0 that only looked for lost outside effects. */
     PROBE,
     /** It stands for one whose record the coordinator has lost. */
     LOST

@@ -6,7 +6,6 @@ import dev.unpick.model.codec.Codec;
 import dev.unpick.model.store.Spaces;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /** Says whose turn it is: one repair publishes at a time, and plans are drafted in between. */
 final class Scheduler {
@@ -57,20 +56,14 @@ final class Scheduler {
   private boolean isPlansTurn() {
     Repair next = docket.applying();
     return (next == null || next.phase() == Phase.QUEUED)
-        && (plansTurn.get().precedes(docket.books().lastOrder + 1) || !probes().isEmpty());
+        && plansTurn.get().precedes(docket.books().lastOrder + 1);
   }
 
   /** The unapproved repairs that are drafted whenever none is publishing. */
   private List<Repair> plans() {
-    return Stream.concat(probes().stream(), docket.open().stream())
+    return docket.open().stream()
         .filter(repair -> repair.phase() == Phase.PLAN)
-        .distinct()
         .limit(MAX_PLANS)
         .toList();
-  }
-
-  /** They go first, since a repair could hide what they look for, or send under a lost key. */
-  private List<Repair> probes() {
-    return docket.open().stream().filter(repair -> repair.kind == Repair.Kind.PROBE).toList();
   }
 }

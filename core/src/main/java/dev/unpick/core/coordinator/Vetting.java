@@ -37,9 +37,19 @@ final class Vetting {
   private final HistoryCheck check;
   private final Tenures tenures;
   private final LostRevocations lostRevocations;
-  private final Shelf<Integer, Long> setbacks;
+  private final Shelf<Integer, Heeded> heeded;
   private final Map<Integer, Lineage.Stamp> vetted = new HashMap<>();
   private final Map<Integer, Survey> surveys = new HashMap<>();
+
+  /** A partition's last loss, and the repair that asks about it. Format 3 has none. */
+  private record Heeded(long foundAt, long redo) {
+    static final Heeded NONE = new Heeded(0, 0);
+
+    static final Codec<Heeded> CODEC =
+        new Codec<>(
+            (out, it) -> out.number(it.foundAt).number(it.redo),
+            in -> new Heeded(in.number(), in.hasMore() ? in.number() : 0));
+  }
 
   /** A partition's latest word, and its revocation log as far as that has been read. */
   private record Survey(Report report, Lineage.Footing footing, LostRevocations.Reading log) {}
@@ -68,12 +78,21 @@ final class Vetting {
             tenures,
             () -> docket.books().lastRepair,
             new HistoryCheck.Listener() {});
-    setbacks = staging.shelf(Spaces.CONTROL, '^', id -> Keys.of(id.longValue()), Codec.NUMBER);
+    heeded = staging.shelf(Spaces.CONTROL, '^', id -> Keys.of(id.longValue()), Heeded.CODEC);
     lostRevocations = new LostRevocations(staging, docket.revocations());
   }
 
   Lineage.Mandate mandateFor(int partition) {
-    return new Lineage.Mandate(tenures.stamp(docket.books().lastRepair), vetted.get(partition));
+    Heeded loss = heededOf(partition);
+    return new Lineage.Mandate(
+        tenures.stamp(docket.books().lastRepair),
+        vetted.get(partition),
+        loss.foundAt,
+        docket.questions().isOpen(LossQuestions.of(loss.redo)));
+  }
+
+  private Heeded heededOf(int partition) {
+    return Objects.requireNonNullElse(heeded.get(partition), Heeded.NONE);
   }
 
   HistoryCheck check() {
@@ -83,9 +102,9 @@ final class Vetting {
   boolean admit(int partition, Report report, Lineage.Footing footing, long now) {
     if (!isAhead(footing) && lostRevocations.knows(footing.digest())) {
       vetted.put(partition, footing.obeyed());
-      if (footing.lossFoundAt() > Objects.requireNonNullElse(setbacks.get(partition), 0L)) {
-        setbacks.put(partition, footing.lossFoundAt());
-        heedSetback(partition, report, footing.lost(), now);
+      if (footing.lossFoundAt() > heededOf(partition).foundAt) {
+        long redo = heedLoss(partition, report, footing.lost(), now);
+        heeded.put(partition, new Heeded(footing.lossFoundAt(), redo));
       }
       return true;
     }
@@ -99,8 +118,8 @@ final class Vetting {
     return false;
   }
 
-  /** No leader of the partition has obeyed a directive since it went back. */
-  private void heedSetback(int partition, Report report, HistoryLost lost, long now) {
+  /** No leader of the partition has obeyed a directive since it went back. Returns the redo. */
+  private long heedLoss(int partition, Report report, HistoryLost lost, long now) {
     Books books = docket.amend();
     Report last = reports.of(partition);
     if (last == null || last.version().tenure() != report.version().tenure()) {
@@ -113,11 +132,9 @@ final class Vetting {
         books.nettingLostThrough.put(service.firstPartition() + index, books.lastDone);
       }
     }
-    redos.partitionWentBack(
-        partition,
-        lost.startedEmpty() ? 0 : Math.max(1, lost.afterClock()),
-        report.lastDone(),
-        now);
+    Repair redo = redos.partitionWentBack(partition, lost, report.lastDone(), now);
+    new LossQuestions(docket, catalog).ask(redo, partition, lost, report.lastDone(), now);
+    return redo.id;
   }
 
   /** The numbers count too, since a store of value format 2 has no stamp. */
@@ -155,6 +172,7 @@ final class Vetting {
     Revocations before = docket.revocations().current();
     List<PrincipalState> changed = survey.log.merge(survey.footing.digest());
     lost.takeOverRevocations(changed);
+    lost.ask();
     // Gossip may have brought this partition the revocations of repairs that it has not seen.
     boolean revoked =
         changed.stream()

@@ -1,6 +1,7 @@
 package dev.unpick.core.history;
 
 import dev.unpick.core.state.Clock;
+import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.Deployment;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 public final class Serials {
   private static final char CLAIMS = 'r';
 
+  /** No partition issues the numbers of one sequence faster than this for long. */
+  private static final long MICROS_PER_NUMBER = 10;
+
   /** Release 0.2.0 and earlier store no clock. */
   private static final long UNDATED = 0;
 
@@ -28,6 +32,10 @@ public final class Serials {
   private final Clock clock;
   private final Shelf<String, Long> issued;
   private final Shelf<Claim, Granted> replayed;
+
+  /** How many numbers every sequence has left out, since lost histories may have issued them. */
+  private final Register<Long> lost;
+
   private final int shard;
   private final int shards;
 
@@ -49,6 +57,7 @@ public final class Serials {
     this.clock = clock;
     issued = staging.shelf(Spaces.SERIALS, 's', Serials::key, Codec.NUMBER);
     replayed = staging.shelf(Spaces.SERIALS, CLAIMS, Claim::key, GRANTED);
+    lost = staging.register(Spaces.SERIALS, 'l', Codec.NUMBER, 0L);
     shard = partition - service.firstPartition();
     shards = service.partitions();
   }
@@ -57,7 +66,12 @@ public final class Serials {
    * The number that would be issued after skipping some. A live run that is dropped leaves no gap.
    */
   public long peek(String sequence, long skipped) {
-    return (count(sequence) + skipped) * shards + shard + 1;
+    return (lost.get() + count(sequence) + skipped) * shards + shard + 1;
+  }
+
+  /** Leaves out every number that may have been issued in a time of which there is no record. */
+  public void skipLost(long micros) {
+    lost.set(lost.get() + micros / MICROS_PER_NUMBER);
   }
 
   public long issue(String sequence) {

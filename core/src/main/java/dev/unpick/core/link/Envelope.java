@@ -98,6 +98,7 @@ public record Envelope(int from, @Nullable Stamps stamps, List<Frame> frames) {
               .signed(f.answers())
               .number(f.acknowledged())
               .number(f.received())
+              .flag(f.skipped())
               .optional(f.lost(), HistoryLost.CODEC.writer());
       case Frame.Resumed f -> out.number(19).number(f.clock());
       case Frame.Ping _ -> out.number(14);
@@ -141,6 +142,7 @@ public record Envelope(int from, @Nullable Stamps stamps, List<Frame> frames) {
               in.signed(),
               in.number(),
               in.number(),
+              in.flag(),
               in.optional(HistoryLost.CODEC.reader()));
       case 11 -> new Frame.MissingCalls(in.number());
       case 12 ->

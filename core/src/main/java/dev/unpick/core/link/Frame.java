@@ -20,7 +20,8 @@ public sealed interface Frame {
    *
    * @param question not 0 if it wants the same in return
    * @param answers the question that it answers, or 0
-   * @param lost null unless it has found that it lost packets. They are all of those actions
+   * @param skipped whether it has left out packets, having lost track of which it had sent
+   * @param lost the last of its losses of which the receiver may have had calls, if any
    */
   record Align(
       long epoch,
@@ -28,6 +29,7 @@ public sealed interface Frame {
       long answers,
       long acknowledged,
       long received,
+      boolean skipped,
       @Nullable HistoryLost lost)
       implements Frame {}
 

@@ -6,6 +6,8 @@ import dev.unpick.core.link.Frame;
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.partition.WaitingCalls;
+import dev.unpick.core.recovery.CallRecovery;
+import dev.unpick.core.recovery.CallsInDoubt;
 import dev.unpick.core.repair.Repairs;
 import dev.unpick.core.state.Growth;
 import dev.unpick.model.Limits;
@@ -113,8 +115,8 @@ public final class Inbox {
   }
 
   /** Whether a request may have run in what a resume has lost. */
-  public boolean mayHaveRun(Command.Write write) {
-    return inDoubt.mayHaveCome(write);
+  public boolean mayHaveRun(Command.Write write, long now) {
+    return inDoubt.mayHaveCome(write, now);
   }
 
   public void callerResumed(int source, long clock) {

@@ -7,6 +7,8 @@ import dev.unpick.core.link.Delivery;
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.core.partition.Parts;
+import dev.unpick.core.recovery.Reruns;
+import dev.unpick.core.recovery.SentCalls;
 import dev.unpick.core.repair.Repairs;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.Problem;
@@ -225,6 +227,9 @@ public final class Runner {
     Action action = header.with(run.withWrites(writes));
     parts.history().append(action, task.program != null && task.program.isFact());
     writes.forEach(parts.rows()::apply);
+    if (task.again) {
+      Reruns.note(parts, action);
+    }
     return action;
   }
 }

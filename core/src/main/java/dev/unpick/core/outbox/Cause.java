@@ -34,5 +34,7 @@ public enum Cause {
   MAYBE_SENT,
 
   /** An earlier release both reversed a posting, and let a person undo or amend it. */
-  TAKEN_BACK_TWICE
+  TAKEN_BACK_TWICE,
+  /** It is to be taken back, and a resume or a restore has lost the key that it left under. */
+  KEY_UNKNOWN
 }

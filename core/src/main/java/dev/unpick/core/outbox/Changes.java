@@ -55,25 +55,13 @@ record Changes(
     return kinds.isLate(action.position(), effect, now - action.wallMicros());
   }
 
-  /** See {@link Outbox#mayHaveChangedBack}. */
-  void mayHaveChangedBack(
-      Action action,
-      Run.@Nullable Effect stands,
-      Run.@Nullable Effect meanwhile,
-      long repair,
-      long now) {
-    Run.Effect subject = Objects.requireNonNull(stands == null ? meanwhile : stands);
-    Entry entry = book.spelledOut(idOf(action, subject), stands);
-    if (entry.stage == Stage.SETTLED && !entry.isLeftAlone() && entry.listing(repair) == null) {
-      entry.key = action.key();
-      listings.open(entry, repair, subject);
-      lostSteps.askAboutDetour(entry, meanwhile, clock.read(now));
-    }
-  }
-
   /** Changes nothing. */
   Tally.Outside forecast(
-      Action action, Run.@Nullable Effect before, Run.@Nullable Effect after, long now) {
+      Action action,
+      Run.@Nullable Effect before,
+      Run.@Nullable Effect after,
+      long doubtedThrough,
+      long now) {
     Run.Effect subject = Objects.requireNonNull(before == null ? after : before);
     EffectId id = idOf(action, subject);
     Entry entry = book.find(id);
@@ -90,7 +78,8 @@ record Changes(
     if (Objects.equals(held, after)) {
       return new Tally.Outside(1, 0, 0, 0);
     }
-    if (entry != null && (entry.isLeftAlone() || entry.isUnsure())) {
+    if (action.position().clock() <= doubtedThrough
+        || (entry != null && (entry.isLeftAlone() || entry.isUnsure()))) {
       return new Tally.Outside(0, 0, 0, 1);
     }
     if (held == null) {

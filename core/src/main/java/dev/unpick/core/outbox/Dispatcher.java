@@ -281,6 +281,9 @@ final class Dispatcher {
     long deadline = Retries.begin(kind, operation, now);
     Attempt.Verb verb =
         operation.step == Operation.Step.VOID ? Attempt.Verb.VOID : Attempt.Verb.SEND;
+    if (!operation.lookingUp) {
+      PresumedKeys.use(entry, operation.number);
+    }
     host.dispatch(
         new Attempt(
             entry.id,
@@ -288,7 +291,7 @@ final class Dispatcher {
             operation.lookingUp ? Attempt.Verb.LOOK_UP : verb,
             lanes.target(kind, operation.payload(), inDoubtSince),
             kind.name(),
-            entry.key(settings.cluster(), operation.number),
+            PresumedKeys.plain(entry.key(settings.cluster(), operation.number)),
             operation.subject.reference(),
             operation.payload(),
             operations.amends(entry),

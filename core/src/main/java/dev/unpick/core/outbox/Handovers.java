@@ -301,7 +301,7 @@ final class Handovers {
 
     Entry spare = spare(holding, origin, "#replaced-" + round.pass(), round.repair);
     spare.epoch = round.epoch;
-    if (round.doubted && spare.question == null) {
+    if (round.doubts(origin) && spare.question == null) {
       spare.question = Cause.MAYBE_SENT;
     }
     spare.unsureSinceMicros = origin.unsureSinceMicros;

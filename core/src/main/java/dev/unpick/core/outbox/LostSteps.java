@@ -4,7 +4,6 @@ import dev.unpick.model.history.Run;
 import dev.unpick.sdk.Compensation;
 import java.util.Objects;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Asks people about steps that have not left from here, but may have in a history that a resume or
@@ -14,11 +13,23 @@ import org.jspecify.annotations.Nullable;
 record LostSteps(Kinds kinds, Reconciler reconciler, Operations operations) {
   static final String UNSURE = "It may have left in what a resume or a restore has lost";
 
+  private static final String RAN_BEFORE =
+      "Its action may have run before, in what a resume or a restore has lost. It would have left"
+          + " under another key. If that one has been taken back since, send this one";
+
   /** Too long ago for any receiver to remember a key. */
   static final long ANY_TIME = 1;
 
+  /** Asks whether an earlier run of a new effect's action has sent it. */
+  void askIfSentBefore(Entry entry, long now) {
+    entry.unsureSinceMicros = ANY_TIME;
+    doubt(entry, RAN_BEFORE, now);
+    operations.presumeKey(entry);
+    reconciler.reconcile(entry, now);
+  }
+
   /** Asks whether an effect's next step has been carried out. */
-  void ask(Entry entry, String why, long now) {
+  private void ask(Entry entry, String why, long now) {
     Entry carrier = reconciler.carrierOf(entry);
     carrier.unsureSinceMicros = carrier.isUnsure() ? carrier.unsureSinceMicros : ANY_TIME;
     doubt(carrier, why, now);
@@ -49,23 +60,12 @@ record LostSteps(Kinds kinds, Reconciler reconciler, Operations operations) {
       ask(entry, UNSURE, now);
     }
     entry.unsureSinceMicros = 0;
-    addDetour(entry, entry.wanted, now);
-  }
-
-  /** Asks whether an effect that is right was made something else, and then right again. */
-  void askAboutDetour(Entry entry, Run.@Nullable Effect meanwhile, long now) {
-    addDetour(entry, meanwhile, now);
-    entry.unsureSinceMicros = ANY_TIME;
-    reconciler.reconcile(entry, now);
-  }
-
-  private void addDetour(Entry entry, Run.@Nullable Effect goal, long now) {
-    entry.detours = Entry.plus(entry.detours, Optional.ofNullable(goal));
+    entry.detours = Entry.plus(entry.detours, Optional.ofNullable(entry.wanted));
     goOn(entry, now);
   }
 
   /**
-   * Opens the next step of an entry's detours as a question, under the key that it would have had.
+   * Opens the next step of an entry's detours as a question, under the key that it may have had.
    * The caller reconciles the entry.
    */
   void goOn(Entry entry, long now) {
@@ -82,13 +82,20 @@ record LostSteps(Kinds kinds, Reconciler reconciler, Operations operations) {
   }
 
   /**
-   * A person says that the step of a {@link Cause#MAYBE_SENT} question was taken. It gets the key
-   * that it had then, which later steps have to name. A correction is named by nothing.
+   * A person says that an effect's step was taken. If that was in a lost history, its key is only
+   * presumed, but for that of a surviving action's first send. A correction is named by nothing.
    */
   void recall(Entry entry, long now) {
     if (isAskedIfSent(entry) && (entry.held == null || !reconciler.isCorrected(entry))) {
       entry.unsureSinceMicros = ANY_TIME;
       doubt(entry, UNSURE, now);
+    }
+    Operation step = entry.operation;
+    if (step != null && step.step == Operation.Step.SEND) {
+      boolean isLost = entry.isUnsure() || !entry.detours.isEmpty();
+      if (isLost && entry.inherited.containsKey(step.number)) {
+        operations.presumeKey(entry);
+      }
     }
   }
 

@@ -121,7 +121,7 @@ final class Netting {
             : listings.page(round.repair, round.cursor, PAGE);
     for (EffectId id : page) {
       Entry entry = book.findOrDelivered(id);
-      if (!parked && (round.doubted || abandoned)) {
+      if (!parked && (round.doubts(entry) || abandoned)) {
         doubt(entry);
       }
       if (!abandoned && (!parked || Handovers.isLeftOver(entry, round))) {

@@ -91,12 +91,17 @@ final class Operations {
     return operation;
   }
 
+  void presumeKey(Entry carrier) {
+    int number = Objects.requireNonNull(carrier.operation).number;
+    PresumedKeys.presume(carrier, number, carrier.key(settings.cluster(), number));
+  }
+
   /** The keys of the sends that a carrier's operation takes back. */
   List<String> amends(Entry carrier) {
     return Objects.requireNonNull(carrier.operation).step == Step.SEND
         ? List.of()
         : reconciler.groupOf(carrier).stream()
-            .map(one -> one.sendKey(settings.cluster(), one.heldOperation))
+            .map(one -> PresumedKeys.plain(one.sendKey(settings.cluster(), one.heldOperation)))
             .toList();
   }
 

@@ -218,11 +218,7 @@ public final class Outbox {
   /** The action that has just requested its effects may have run before, under other keys. */
   public void mayHaveLeft(Action action, long now) {
     for (Run.Effect effect : action.run().effects()) {
-      lostSteps.ask(
-          book.get(id(action.position(), effect.name())),
-          "Its call may have run before, in what a resume or a restore has lost. It would have left"
-              + " under another key. If that one has been taken back since, send this one",
-          clock.read(now));
+      lostSteps.askIfSentBefore(book.get(id(action.position(), effect.name())), clock.read(now));
     }
   }
 
@@ -252,7 +248,7 @@ public final class Outbox {
   /** What publishing one changed, new or vanished effect would mean now. Changes nothing. */
   public Tally.Outside forecast(
       Action action, Run.@Nullable Effect before, Run.@Nullable Effect after, long now) {
-    return changes.forecast(action, before, after, now);
+    return changes.forecast(action, before, after, rounds.doubtedThrough, now);
   }
 
   /**
@@ -316,16 +312,11 @@ public final class Outbox {
   }
 
   /**
-   * Lost repairs had changed an effect and changed it back, so its receiver may be anywhere on that
-   * way. People are asked about each step, unless the effect is open anyway. It may be said again.
+   * So may whatever repairs change of the actions up to a clock value. It is not stored, so tell
+   * each new leader before it publishes.
    */
-  public void mayHaveChangedBack(
-      Action action,
-      Run.@Nullable Effect stands,
-      Run.@Nullable Effect meanwhile,
-      long repair,
-      long now) {
-    changes.mayHaveChangedBack(action, stands, meanwhile, repair, now);
+  public void mayHaveLeftThrough(long clock) {
+    rounds.doubtedThrough = clock;
   }
 
   /** A partition of the service may have lost its part of the netting of the epochs up to one. */

@@ -114,6 +114,9 @@ final class Questions {
                   + " whether it covered this effect too";
           case NOT_LOST -> "A step that a person had called lost was carried out after all";
           case MAYBE_SENT -> "A resume or a restore has lost whether it was put right";
+          case KEY_UNKNOWN ->
+              "A resume or a restore has lost the key that it left under. That may have been "
+                  + PresumedKeys.plain(reconciler.heldKey(carrier));
           case TAKEN_BACK_TWICE ->
               "An earlier release reversed this posting in full, and also let a person undo or"
                   + " amend it. send posts it once more, which makes up for an undo";

@@ -389,6 +389,9 @@ final class Reconciler {
     if (!isFinal && !kinds.receiversInDoubt(carrier).isEmpty()) {
       return Cause.RECEIVER_UNKNOWN;
     }
+    if (!isFinal && !declared.isInside() && lacksKey(carrier)) {
+      return Cause.KEY_UNKNOWN;
+    }
     if (carrier.operation != null) {
       return isFinal && carrier.operation.step == Operation.Step.VOID && declared.isInside()
           ? Cause.NO_COMPENSATION
@@ -398,6 +401,13 @@ final class Reconciler {
       return Cause.NO_COMPENSATION;
     }
     return carrier.held != null && carrier.question == Cause.LATE ? null : carrier.question;
+  }
+
+  private boolean lacksKey(Entry carrier) {
+    return carrier.held != null
+        && (carrier.operation != null || carrier.question == null || carrier.question == Cause.LATE)
+        && PresumedKeys.isPresumed(carrier.inherited.getOrDefault(carrier.heldOperation, ""))
+        && !isCorrected(carrier);
   }
 
   /** Whether what an entry holds is taken back by a correction. */

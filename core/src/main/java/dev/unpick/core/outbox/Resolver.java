@@ -135,6 +135,7 @@ final class Resolver {
         requireOpen(entry, command);
         Entry carrier = reconciler.carrierOf(entry);
         var _ = chosenReceiver(carrier, command.resolution(), command.answer());
+        var _ = givenKey(carrier, command.resolution(), command.answer());
         plan.carriers.put(carrier.id, carrier);
       } else if (earlier == null && !isKnownToHaveFailed(id, plan)) {
         addFailures(entry, Results.parse(command.answer()).path("repair").asLong(), plan);
@@ -148,9 +149,18 @@ final class Resolver {
     return failure != null && failure.question == Cause.FAILED_LATER;
   }
 
+  /** The key that a word says an effect left under, if any. */
+  private @Nullable String givenKey(Entry carrier, Resolution word, String answer) {
+    Cause cause = word == SEND && carrier.held != null ? reconciler.causeOf(carrier) : null;
+    // Lost repairs may have taken it back, and sent the same again.
+    return cause == Cause.KEY_UNKNOWN || (cause == Cause.MAYBE_SENT && !answer.isEmpty())
+        ? PresumedKeys.given(answer, reconciler.heldKey(carrier))
+        : null;
+  }
+
   /** Where a word says that an effect went, if that is what it was asked. */
   private Kinds.@Nullable Declared chosenReceiver(Entry carrier, Resolution word, String answer) {
-    if (word != SEND) {
+    if (word != SEND || givenKey(carrier, word, answer) != null) {
       return null;
     }
     String name = Results.parse(answer).path("receiver").asText("");
@@ -260,6 +270,11 @@ final class Resolver {
     Resolution word = decision.resolution();
     boolean asksNext = word == LEAVE && holdsUpAnother(carrier);
     Kinds.Declared receiver = chosenReceiver(carrier, word, answer);
+    String key = givenKey(carrier, word, answer);
+    boolean onlyGivesKey = key != null && reconciler.causeOf(carrier) == Cause.KEY_UNKNOWN;
+    if (key != null) {
+      PresumedKeys.put(carrier, carrier.heldOperation, key);
+    }
     for (Entry member : reconciler.groupOf(carrier)) {
       if (receiver != null) {
         kinds.stamp(member, receiver);
@@ -275,7 +290,7 @@ final class Resolver {
           word != LEAVE && member.question == Cause.LEFT_BEFORE ? null : member.question;
       book.save(member);
     }
-    if (receiver != null) {
+    if (receiver != null || onlyGivesKey) {
       reconciler.reconcile(carrier, now);
       return;
     }

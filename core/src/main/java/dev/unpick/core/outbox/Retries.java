@@ -62,7 +62,10 @@ final class Retries {
   static void doubtSince(EffectKind<?> kind, Operation operation, long micros, String why) {
     operation.doubt = Operation.MANY_DOUBTS;
     operation.firstSeenMicros = micros;
-    operation.keyLifetimeMicros = Math.min(operation.keyLifetimeMicros, keyLifetimeMicros(kind));
+    // After its patience, a person may have called it lost and had it sent under a new key.
+    long unchanged = kind.route() instanceof EffectKind.Inside ? Long.MAX_VALUE : PATIENCE_MICROS;
+    operation.keyLifetimeMicros =
+        Math.min(operation.keyLifetimeMicros, Math.min(unchanged, keyLifetimeMicros(kind)));
     operation.lookingUp = false;
     operation.note = why;
   }

@@ -48,10 +48,17 @@ final class Rounds {
     /** Its effects may have left in a history that is lost. */
     boolean doubted;
 
+    /** So may those of the actions up to this clock value. */
+    long doubtedThrough;
+
     boolean hasBegun;
 
     /** How many peers' messages have been passed over up to its beginning. */
     int peersBegun;
+
+    boolean doubts(Entry entry) {
+      return doubted || entry.position().clock() <= doubtedThrough;
+    }
 
     long pass() {
       return 2 * epoch + (byPayload ? 0 : 1);
@@ -68,6 +75,9 @@ final class Rounds {
   private final int self;
   private final Register<State> state;
 
+  /** What the next changes pass on to their rounds. */
+  long doubtedThrough;
+
   Rounds(Staging staging, int self) {
     this.self = self;
     state = staging.register(Book.NETTING, 's', Codec.json(State.class), new State());
@@ -76,8 +86,9 @@ final class Rounds {
   /** Notes that a repair has changed an effect here. */
   void changed(long epoch, long repair) {
     Round round = open(epoch);
-    if (round.repair != repair) {
+    if (round.repair != repair || round.doubtedThrough < doubtedThrough) {
       round.repair = repair;
+      round.doubtedThrough = Math.max(round.doubtedThrough, doubtedThrough);
       save();
     }
   }

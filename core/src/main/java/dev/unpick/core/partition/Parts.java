@@ -13,6 +13,7 @@ import dev.unpick.core.link.Delivery;
 import dev.unpick.core.link.Links;
 import dev.unpick.core.link.Post;
 import dev.unpick.core.question.QuestionLists;
+import dev.unpick.core.recovery.LastLoss;
 import dev.unpick.core.revocation.RevocationLog;
 import dev.unpick.core.state.Clock;
 import dev.unpick.core.state.Staging;
@@ -46,6 +47,7 @@ public record Parts(
     Readers readers,
     RevocationLog revocations,
     Coverage coverage,
+    LastLoss loss,
     QuestionLists questions,
     Workers workers) {
 
@@ -83,6 +85,7 @@ public record Parts(
         new Readers(staging, clock),
         new RevocationLog(staging),
         new Coverage(staging, clock),
+        new LastLoss(staging),
         new QuestionLists(staging, clock::read),
         workers);
   }

@@ -37,7 +37,8 @@ public enum DecisionCause {
   MAYBE_FAILED("May have been corrected by a message that has since failed"),
   NOT_LOST("Was called lost, but has been carried out after all"),
   MAYBE_SENT("May have been put right already, in what a resume or a restore has lost"),
-  TAKEN_BACK_TWICE("Was reversed, and also undone or amended by a person");
+  TAKEN_BACK_TWICE("Was reversed, and also undone or amended by a person"),
+  KEY_UNKNOWN("Is to be taken back, and a resume or a restore has lost the key that it left under");
 
   private static final Option KEEP =
       new Option(
@@ -108,6 +109,8 @@ public enum DecisionCause {
       new Option(
           "send",
           "It goes on at the receiver that you name, or else at the one of its action's time.");
+  private static final Option SEND_FOR_KEY =
+      new Option("send", "It is taken back under the key that you give, or else the one shown.");
   private static final Option LOST =
       new Option(
           "lost",
@@ -155,6 +158,7 @@ public enum DecisionCause {
       case NO_COMPENSATION, KIND_MISSING -> List.of(HAPPENED, LEAVE);
       case OUTCOME_UNKNOWN -> List.of(HAPPENED, SEND_IN_DOUBT, LEAVE, LOST);
       case REPLACES_LEFT -> List.of(HAPPENED, SEND_BESIDE, LEAVE);
+      case KEY_UNKNOWN -> List.of(HAPPENED, SEND_FOR_KEY, LEAVE);
       case RECEIVER_UNKNOWN -> List.of(HAPPENED, SEND_THERE, LEAVE);
       case LATE,
           COMPENSATION_THREW,

@@ -12,6 +12,7 @@ import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.store.Spaces;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,12 +24,8 @@ final class Alignment {
 
   /** What the owner of the links does about a loss. */
   interface Losses {
-    /**
-     * The packets up to one will not come.
-     *
-     * @param lost what their sender has lost, or null if this end has lost them
-     */
-    void gap(int peer, long packets, @Nullable HistoryLost lost);
+    /** The packets that a peer counts as acknowledged will not come. */
+    void gap(int peer, Frame.Align theirs);
   }
 
   /**
@@ -50,13 +47,14 @@ final class Alignment {
       long lastPacket = in.number();
       long clock = in.number();
       int flags = in.count();
-      var lost = new HistoryLost(clock, clock, (flags & STARTED_EMPTY) != 0);
+      var lost = new HistoryLost(clock, clock, (flags & STARTED_EMPTY) != 0, false);
       return new Unconfirmed(lastPacket, lost.plus(HistoryLost.after(clock)), (flags & AHEAD) != 0);
     }
   }
 
   private final Links<?> links;
   private final Post post;
+  private final IntFunction<@Nullable HistoryLost> lossSeenBy;
   private final Losses losses;
   private final Register<Map<Integer, Unconfirmed>> unconfirmed;
 
@@ -68,7 +66,14 @@ final class Alignment {
   /**
    * @param tag in {@link Spaces#PACKETS}
    */
-  Alignment(Staging staging, char tag, Links<?> links, Post post, Losses losses) {
+  Alignment(
+      Staging staging,
+      char tag,
+      Links<?> links,
+      Post post,
+      IntFunction<@Nullable HistoryLost> lossSeenBy,
+      Losses losses) {
+    this.lossSeenBy = lossSeenBy;
     this.links = links;
     this.post = post;
     this.losses = losses;
@@ -105,7 +110,7 @@ final class Alignment {
 
   void receive(int from, Frame.Align theirs, long now) {
     if (theirs.acknowledged() > links.receivedFrom(from)) {
-      losses.gap(from, theirs.acknowledged(), theirs.lost());
+      losses.gap(from, theirs);
     }
     Unconfirmed at = unconfirmed.get().get(from);
     if (at != null && question != 0 && theirs.answers() == question) {
@@ -138,6 +143,7 @@ final class Alignment {
             answers,
             links.acknowledgedBy(peer),
             links.receivedFrom(peer),
-            at != null && at.ahead ? at.lost : null));
+            at != null && at.ahead,
+            at == null ? lossSeenBy.apply(peer) : at.lost));
   }
 }

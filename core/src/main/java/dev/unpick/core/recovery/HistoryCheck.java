@@ -1,5 +1,6 @@
 package dev.unpick.core.recovery;
 
+import dev.unpick.core.control.HistoryLost;
 import dev.unpick.core.control.Lineage.Stamp;
 import dev.unpick.core.link.Envelope;
 import dev.unpick.core.link.Frame;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stamps a group's messages, and checks the stamps of those that it gets. A message is taken only
@@ -119,6 +121,12 @@ public final class HistoryCheck {
   /** Whether a peer has compared all that it had heard with this leader's history. */
   boolean isConfirmedBy(int peer) {
     return echoes.getOrDefault(peer, Stamp.NONE).tenure() == tenures.own();
+  }
+
+  /** The last loss that a peer has shown. If that goes back too, it has to deal with it again. */
+  @Nullable HistoryLost lossSeenBy(int peer) {
+    Stamp lost = disowned.get(peer);
+    return lost == null ? null : tenures.lostWith(lost);
   }
 
   /** Changes if a peer that would have refused a message might take the next. */

@@ -7,7 +7,6 @@ import dev.unpick.core.link.Frame;
 import dev.unpick.core.link.Links;
 import dev.unpick.core.link.Post;
 import dev.unpick.core.link.RelayMessage;
-import dev.unpick.core.live.CallRecovery;
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.repair.Repairs;
@@ -42,14 +41,6 @@ public final class Recovery implements HistoryCheck.Listener {
   private final Relay relay;
   private final Register<Long> lineage;
 
-  /** When a loss was last found, and the last such time that the coordinator has answered. */
-  private final Register<Long> foundAt;
-
-  private final Register<Long> heeded;
-
-  /** It covers all that the coordinator has not answered. */
-  private final Register<HistoryLost> lost;
-
   public Recovery(
       Parts parts, CallRecovery recovery, Links<?> outboxLinks, Repairs repairs, long now) {
     this.parts = parts;
@@ -60,18 +51,12 @@ public final class Recovery implements HistoryCheck.Listener {
     tenures = new Tenures(staging, Spaces.PACKETS, parts.term(), issued, now);
     check = new HistoryCheck(staging, post, tenures, parts.clock()::read, this);
     patrol = new Patrol(post, check, parts.id(), parts.catalog().partitionCount(), now);
-    calls =
-        new Alignment(
-            staging, 'A', parts.calls(), post, (peer, _, loss) -> recovery.begin(peer, loss));
+    calls = new Alignment(staging, 'A', parts.calls(), post, check::lossSeenBy, recovery::begin);
     // The outbox's messages are about a repair's changes, and were lost together with those.
-    outbox =
-        new Alignment(
-            staging, 'O', outboxLinks, post, (peer, last, _) -> outboxLinks.passOver(peer, last));
+    Alignment.Losses passOver = (peer, theirs) -> outboxLinks.passOver(peer, theirs.acknowledged());
+    outbox = new Alignment(staging, 'O', outboxLinks, post, check::lossSeenBy, passOver);
     relay = new Relay(parts.id(), post, check, tenures.own(), parts.calls(), repairs::links);
     lineage = staging.register(Spaces.PACKETS, 'N', Codec.NUMBER, 0L);
-    foundAt = staging.register(Spaces.PACKETS, 'S', Codec.NUMBER, 0L);
-    heeded = staging.register(Spaces.PACKETS, 'D', Codec.NUMBER, 0L);
-    lost = staging.register(Spaces.PACKETS, 'B', HistoryLost.CODEC, HistoryLost.NONE);
     if (tenures.followsUnstamped()) {
       for (int peer = 1; peer <= parts.catalog().partitionCount(); peer++) {
         realign(peer, tenures.lostBefore(now));
@@ -86,9 +71,11 @@ public final class Recovery implements HistoryCheck.Listener {
     }
     lineage.set(resume);
     // A resume also founds groups. If one that is empty has lost anything, a peer says so.
-    if (parts.clock().read() == 0) {
+    if (tenures.lostBefore(now).startedEmpty()) {
       return false;
     }
+    // A clock that was a little ahead has only counted, from where this one would go on.
+    parts.clock().advance(now + UNSTAMPED_MICROS);
     raise(tenures.lostBefore(now), now);
     return true;
   }
@@ -96,7 +83,7 @@ public final class Recovery implements HistoryCheck.Listener {
   @Override
   public void lost(int witness, Stamp heard, long now) {
     HistoryLost found = tenures.lostWith(heard);
-    if (foundAt.get() == 0 || !lost.get().covers(found)) {
+    if (parts.loss().foundAt() == 0 || !parts.loss().get().covers(found)) {
       // The wall clock may have yet to reach the lost positions, which must not be used again.
       parts.clock().advance(heard.mark() + UNSTAMPED_MICROS);
       raise(found, now);
@@ -113,9 +100,8 @@ public final class Recovery implements HistoryCheck.Listener {
   private void raise(HistoryLost found, long now) {
     long until = parts.clock().advance(now);
     parts.clock().advance(until + 1); // So that no later stamp passes for a part of this loss.
-    var whole = new HistoryLost(found.afterClock(), until, found.startedEmpty());
-    lost.set(heeded.get() < foundAt.get() ? whole.plus(lost.get()) : whole);
-    foundAt.set(Math.max(foundAt.get() + 1, now));
+    parts.loss().add(found.until(until), now);
+    parts.serials().skipLost(until - found.afterClock());
     repairs.wentBack();
     patrol.pingEverybody();
   }
@@ -154,22 +140,6 @@ public final class Recovery implements HistoryCheck.Listener {
   /** Tells this leader from all others. */
   public long tenure() {
     return tenures.own();
-  }
-
-  /** When this partition last found that it had lost some of its history, or 0. */
-  public long lossFoundAt() {
-    return foundAt.get();
-  }
-
-  public HistoryLost lastLoss() {
-    return lost.get();
-  }
-
-  /** The coordinator has answered a report of this leader. */
-  public void heeded() {
-    if (heeded.get() < foundAt.get()) {
-      heeded.setLazily(foundAt.get());
-    }
   }
 
   /** Those of some peers that may yet say that this partition has lost repair messages. */

@@ -128,8 +128,10 @@ public final class Tenures {
     return lostAfter(parting, stamp.mark());
   }
 
-  private static HistoryLost lostAfter(End end, long untilClock) {
-    return new HistoryLost(end.issued.clock, untilClock, end.batch == 0);
+  private HistoryLost lostAfter(End end, long untilClock) {
+    // Leaders are on record from the same release on as copies of postings.
+    boolean unrecorded = end.batch > 0 && end.equals(endOf(NOBODY));
+    return new HistoryLost(end.issued.clock, untilClock, end.batch == 0, unrecorded);
   }
 
   /** The epochs and repairs up to these are the same here as in the history of a stamp. */

@@ -97,7 +97,7 @@ public final class Epoch {
     tallies = new Tallies(staging, space);
     messenger = new Messenger(parts, space, number);
     drafts = new Drafts(parts, number);
-    forecasts = new Forecasts(parts, space, outbox, tallies, rulings);
+    forecasts = new Forecasts(parts, space, outbox, tallies);
     keys = new OpenKeys(staging, space, parts.clock(), parts.settings(), allotment);
     queue = new RepairQueue(staging, space, keys, parts.settings(), allotment);
     sweeps = new Sweeps(parts, space, queue, drafts, jobs);

@@ -1,8 +1,6 @@
 package dev.unpick.core.repair;
 
 import dev.unpick.core.control.ControlCodec;
-import dev.unpick.core.control.Directive;
-import dev.unpick.core.history.History;
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.replay.Differences;
@@ -13,7 +11,6 @@ import dev.unpick.model.Position;
 import dev.unpick.model.api.Tally;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Keys;
-import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Run;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,8 +25,6 @@ final class Forecasts {
           in -> in.list(i -> new Forecast(i.text(), ControlCodec.readOutside(i))));
 
   private final Shelf<Position, List<Forecast>> stored;
-  private final History history;
-  private final Rulings rulings;
   private final Outbox outbox;
   private final Tallies tallies;
   private final TwinForecasts twins;
@@ -37,10 +32,8 @@ final class Forecasts {
   /** What will become of one changed outside effect. */
   record Forecast(String kind, Tally.Outside fate) {}
 
-  Forecasts(Parts parts, int space, Outbox outbox, Tallies tallies, Rulings rulings) {
+  Forecasts(Parts parts, int space, Outbox outbox, Tallies tallies) {
     Staging staging = parts.staging();
-    history = parts.history();
-    this.rulings = rulings;
     stored = shelf(staging, space);
     this.outbox = outbox;
     this.tallies = tallies;
@@ -80,23 +73,7 @@ final class Forecasts {
           }
         });
     twins.redrafted(position, candidates);
-    probe(draft, now);
     stored.put(position, hasEffects && draft.listing() != 0 ? forecasts : null);
-  }
-
-  private void probe(Finding.Drafted draft, long now) {
-    Directive.Probe probe = rulings.probe();
-    Action action = draft.action();
-    if (probe != null
-        && action.position().clock() <= probe.lastClock()
-        && history.get(action.position()) != null) {
-      Differences.forEach(
-          draft.published(),
-          draft.drafted(),
-          Run.Effect::name,
-          (stands, meanwhile) ->
-              outbox.mayHaveChangedBack(action, stands, meanwhile, probe.redo(), now));
-    }
   }
 
   void published(Position position) {

@@ -1,6 +1,7 @@
 package dev.unpick.core.repair;
 
 import dev.unpick.core.control.Directive;
+import dev.unpick.core.control.HistoryLost;
 import dev.unpick.core.link.Posting;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.partition.SentPostings;
@@ -16,8 +17,6 @@ import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Ruling;
-import java.util.Collections;
-import java.util.Map;
 
 /**
  * In a {@linkplain Directive.Redo redo}, finds what this partition still has of the histories that
@@ -64,9 +63,9 @@ final class LossScan {
 
   /** Call it when the rulings have come. */
   void begin(long horizon) {
-    if (!rulings.lostAfter().isEmpty()) {
-      long from = Math.max(horizon, Collections.min(rulings.lostAfter().values()));
-      actions.set(Position.before(from));
+    if (!rulings.losses().isEmpty()) {
+      HistoryLost all = rulings.losses().values().stream().reduce(HistoryLost::plus).orElseThrow();
+      actions.set(Position.before(Math.max(horizon, all.afterClock())));
       postings.set(actions.get());
       lastClock.set(parts.clock().read());
       notBefore = parts.staging().openBatch();
@@ -121,12 +120,17 @@ final class LossScan {
 
   /** All its readers would be asked about, and none has any value to run on. */
   private boolean isEmptied(int partition) {
-    return rulings.lostAfter().getOrDefault(partition, Long.MAX_VALUE) == 0;
+    return lossOf(partition).startedEmpty();
   }
 
   private boolean mayBeLost(int partition, Position position) {
-    Map<Integer, Long> lostAfter = rulings.lostAfter();
-    return position.clock() > lostAfter.getOrDefault(partition, Long.MAX_VALUE);
+    // No stamp goes with a posting or a receipt, so a lost clock may have been past the loss's end.
+    return rulings.losses().containsKey(partition)
+        && position.clock() > lossOf(partition).afterClock();
+  }
+
+  private HistoryLost lossOf(int partition) {
+    return rulings.losses().getOrDefault(partition, HistoryLost.NONE);
   }
 
   void receive(int from, Message.Sender message) {

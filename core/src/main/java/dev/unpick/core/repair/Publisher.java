@@ -2,6 +2,7 @@ package dev.unpick.core.repair;
 
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.core.partition.Parts;
+import dev.unpick.core.recovery.Reruns;
 import dev.unpick.core.replay.FinalRows;
 import dev.unpick.core.replay.JobStore;
 import dev.unpick.core.replay.KeyView;
@@ -338,6 +339,7 @@ final class Publisher {
       }
       if (entry.ref().revises()) {
         tallies.countPublished();
+        Reruns.revised(parts, position, setting.rulings().repair());
       }
       if (entry.undecided() != null) {
         parts.listings().setUndecided(position, entry.undecided());

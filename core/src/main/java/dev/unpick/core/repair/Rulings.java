@@ -1,6 +1,7 @@
 package dev.unpick.core.repair;
 
 import dev.unpick.core.control.Directive;
+import dev.unpick.core.control.HistoryLost;
 import dev.unpick.core.exec.Patches;
 import dev.unpick.core.history.History;
 import dev.unpick.core.history.Terms;
@@ -57,8 +58,7 @@ final class Rulings {
             space,
             'b',
             Codec.json(Directive.Brief.class),
-            new Directive.Brief(
-                0, 0, 0, List.of(), List.of(), List.of(), List.of(), null, null, null));
+            new Directive.Brief(0, 0, 0, List.of(), List.of(), List.of(), List.of(), null, null));
     verdicts = staging.shelf(space, RulingSet.VERDICTS, Keys::of, HistoryCodec.VERDICTS);
     verdictCount = staging.register(space, 'V', Codec.NUMBER, 0L);
     index();
@@ -73,13 +73,9 @@ final class Rulings {
   }
 
   /** See {@link Directive.Redo}. */
-  Map<Integer, Long> lostAfter() {
+  Map<Integer, HistoryLost> losses() {
     Directive.Redo redo = brief.get().redo();
     return redo == null || redo.lostAfter() == null ? Map.of() : redo.lostAfter();
-  }
-
-  Directive.@Nullable Probe probe() {
-    return brief.get().probe();
   }
 
   /** 0 until the coordinator's brief arrives. */
@@ -129,8 +125,7 @@ final class Rulings {
             List.of(),
             List.of(),
             next.patches(),
-            next.redo(),
-            next.probe()));
+            next.redo()));
     index();
   }
 
@@ -219,13 +214,7 @@ final class Rulings {
       }
     }
     snapshot =
-        new RulingSet(
-            repair(),
-            service,
-            revocations,
-            verdictCount.get() > 0,
-            recoders,
-            !lostAfter().isEmpty());
+        new RulingSet(repair(), service, revocations, verdictCount.get() > 0, recoders, losses());
   }
 
   /** The patches of this service that the repair makes or ends. */

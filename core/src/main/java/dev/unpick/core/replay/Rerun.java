@@ -278,10 +278,16 @@ final class Rerun {
     for (Revision revision : hearing.stored.revisions().reversed()) {
       if (revision.doubt() != null && revision.doubt().cause() == Doubt.Cause.READ_LOST) {
         Ruled then = revision.verdicts().sum();
-        return setting.rulings().checksLosses()
+        return hasLostARead()
             || (then.edits().containsAll(ruled.edits()) && Objects.equals(then.run(), ruled.run()));
       }
     }
-    return setting.rulings().checksLosses();
+    return hasLostARead();
+  }
+
+  private boolean hasLostARead() {
+    List<Reads.Remote> lookUps = hearing.stored.current().reads().remotes();
+    return !setting.rulings().losses().isEmpty()
+        && source.firstChange(lookUps.stream().filter(setting.rulings()::isLost).toList()) != null;
   }
 }

@@ -1,16 +1,19 @@
 package dev.unpick.core.replay;
 
+import dev.unpick.core.control.HistoryLost;
 import dev.unpick.core.revocation.Revocations;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.Position;
 import dev.unpick.model.codec.HistoryCodec;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.VerdictLog;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.StoreReader;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -18,8 +21,7 @@ import java.util.stream.Stream;
  * The rulings under which an epoch replays, at one moment.
  *
  * @param recoders the repairs whose patches it makes or ends. It is only asked, and has no order
- * @param checksLosses it has no rulings, and checks the reads of what a resume or a restore has
- *     lost
+ * @param losses by partition, what a resume or a restore may have lost, if it is a redo
  */
 public record RulingSet(
     long repair,
@@ -27,7 +29,7 @@ public record RulingSet(
     Revocations revocations,
     boolean hasVerdicts,
     Set<Long> recoders,
-    boolean checksLosses) {
+    Map<Integer, HistoryLost> losses) {
   /** Their tag in the epoch's space. There may be a million, so they are not held in memory. */
   public static final char VERDICTS = 'v';
 
@@ -68,5 +70,11 @@ public record RulingSet(
                     ? new VerdictLog.Entry(repair, each.order(), each.verdict())
                     : each)
         .toList();
+  }
+
+  /** Whether a look-up was made at a time of which its source may have lost the record. */
+  boolean isLost(Reads.Remote read) {
+    HistoryLost lost = losses.get(read.partition());
+    return lost != null && lost.spans(read.point().clock());
   }
 }

@@ -8,11 +8,11 @@ import static dev.unpick.core.outbox.Rig.effect;
 import static dev.unpick.core.outbox.Rig.text;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.unpick.knownbugs.KnownBug;
 import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.OutboxCommand.Resolution;
 import dev.unpick.model.api.Outcome;
+import dev.unpick.model.api.Reply;
 import dev.unpick.model.history.Run;
 import java.time.Duration;
 import java.util.List;
@@ -166,7 +166,7 @@ class ResumedOutboxTest {
     assertThat(rig.parked()).extracting(EffectView::cause).containsExactly(Cause.MAYBE_SENT);
     say(Resolution.HAPPENED);
     rig.repair(rebooking.effect(), null);
-    assertThat(rig.next().amends()).containsExactly(rebooking.key());
+    assertVoidsOnceItIsGiven(rebooking.key());
   }
 
   @ParameterizedTest
@@ -188,7 +188,7 @@ class ResumedOutboxTest {
     assertOnlyAsked();
     say(Resolution.HAPPENED);
 
-    assertThat(rig.next().amends()).containsExactly(rebooking.key());
+    assertVoidsOnceItIsGiven(rebooking.key());
     assertThat(rig.parked()).isEmpty();
   }
 
@@ -200,18 +200,38 @@ class ResumedOutboxTest {
     EffectId id = lost.delivered(stands);
     lost.repair(id, meanwhile);
     lost.answer(lost.next(), DONE);
-    lost.repair(id, stands);
+    lost.repair(id, effect(SMS, "ann", "7"));
     Attempt rebooking = lost.next();
     rig.delivered(stands);
-    rig.outbox.mayHaveChangedBack(rig.action(id), stands, meanwhile, ++rig.repair, rig.now);
-    for (Resolution word : List.of(Resolution.HAPPENED, Resolution.LOST, Resolution.HAPPENED)) {
-      assertOnlyAsked();
-      say(word);
-    }
-
+    rig.outbox.mayHaveLeftThrough(id.action().position().clock());
+    rig.repair(id, effect(SMS, "ann", "7"));
+    rig.soon();
+    say(Resolution.HAPPENED);
+    say(Resolution.HAPPENED);
     rig.repair(id, null);
 
-    List<String> voided = rig.next().amends();
-    KnownBug.stillBreaks(() -> assertThat(voided).containsExactly(rebooking.key()));
+    assertVoidsOnceItIsGiven(rebooking.key());
+  }
+
+  @Test
+  void aKeyThatNoEffectCouldHaveIsRefused() {
+    rig.outbox.mayHaveLeft(1);
+    rebook(rig);
+    rig.soon();
+    EffectId id = rig.parked().getFirst().id();
+    say(Resolution.HAPPENED);
+    say(Resolution.HAPPENED);
+    rig.repair(id, null);
+    rig.soon();
+
+    assertThat(rig.resolve(Resolution.SEND, rig.parked().getFirst(), "{\"key\": \"../x\"}"))
+        .isInstanceOf(Reply.Refused.class);
+  }
+
+  private void assertVoidsOnceItIsGiven(String key) {
+    assertThat(rig.soon()).isEmpty();
+    assertThat(rig.parked()).extracting(EffectView::cause).containsExactly(Cause.KEY_UNKNOWN);
+    rig.resolve(Resolution.SEND, rig.parked().getFirst(), "{\"key\": \"" + key + "\"}");
+    assertThat(rig.next().amends()).containsExactly(key);
   }
 }

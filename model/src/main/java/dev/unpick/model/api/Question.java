@@ -61,7 +61,21 @@ public record Question(
         false,
         "%s is in an attached database, where reads are not recorded. Anybody may have read its"
             + " wrong values",
-        "Check what was made of them: other rows, reports, mail and caches");
+        "Check what was made of them: other rows, reports, mail and caches"),
+    HISTORY_LOST(
+        false,
+        false,
+        "A resume or a restore may have lost work, and the record of what was sent for it. While"
+            + " this is open, outside effects that could repeat lost ones await a decision",
+        "Compare the receivers' records of the listed times with what is here. Give lost orders"
+            + " again, and have clients repeat their lost requests"),
+    READERS_KEPT(
+        false,
+        true,
+        "This repair has changed calls that ran a second time after a resume or a restore. What had"
+            + " looked up their first runs keeps its results",
+        "Find the actions that were asked about as read-lost then, and amend or undo those that are"
+            + " now wrong");
 
     private final boolean holdsEffects;
     private final boolean endsWithRepair;

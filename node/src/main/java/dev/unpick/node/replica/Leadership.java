@@ -125,13 +125,13 @@ final class Leadership {
       this.term = term;
     }
 
-    /** Going on from a minority counts as a resume, until a later leader has saved a batch. */
+    /** 0 unless the group may have lost entries, and no leader has saved a batch since. */
     private long resumedAtMillis() {
       long lineage = replica.log().status().lineage();
       long doubted = replica.log().doubtedTerm();
       return doubted > 0 && Staging.termOf(replica.store().lastBatch()) <= doubted
           ? Math.max(lineage + 1, services.clock().millis())
-          : lineage;
+          : 0;
     }
 
     void open() {

@@ -33,11 +33,13 @@ public final class ReplicaDisk implements Closeable {
   private final SerialsFile serials;
   private final ReignsFile reigns;
   private final WrittenFile written;
+  private final OriginalFile original;
   private final SegmentLog log;
   private final SharedLog shared;
   private final SharedTail tail;
   private final Map<String, Long> storedSerials;
   private boolean provenCurrent;
+  private volatile boolean restored;
   private Map<String, Long> provenSerials = Map.of();
   private long scrubbed;
   private List<Outlined> found = new ArrayList<>();
@@ -58,6 +60,7 @@ public final class ReplicaDisk implements Closeable {
     serials = new SerialsFile(directory);
     storedSerials = serials.read();
     reigns = new ReignsFile(directory);
+    original = new OriginalFile(directory);
     // Replicas append the same bytes, and should not all start a new file for the same entry.
     long segmentBytes = ThreadLocalRandom.current().nextLong(SEGMENT_BYTES * 7 / 8, SEGMENT_BYTES);
     written = new WrittenFile(directory);
@@ -90,6 +93,11 @@ public final class ReplicaDisk implements Closeable {
   /** Whether the mark showed, at opening, that nothing promised was lost. */
   public boolean provenCurrent() {
     return provenCurrent;
+  }
+
+  /** See {@link dev.unpick.replication.LogStatus#restored}. */
+  public boolean isRestored() {
+    return restored;
   }
 
   /** Those in the mark, if it proved the disk. */
@@ -153,6 +161,10 @@ public final class ReplicaDisk implements Closeable {
   /** Starts moving the mark, now that the disk is known to be current. Any thread may. */
   public void trust() throws IOException {
     mark.arm();
+    if (!original.isNoted()) {
+      original.renew();
+    }
+    restored = false;
   }
 
   /** Until it is trusted again, no restart finds it proven. Any thread may say so. */
@@ -166,6 +178,14 @@ public final class ReplicaDisk implements Closeable {
 
   public void saveLineage(long lineage) throws IOException {
     votes.saveLineage(lineage);
+  }
+
+  public long doubtedTerm() {
+    return votes.doubtedTerm();
+  }
+
+  public void saveDoubt(long term) throws IOException {
+    votes.saveDoubt(term);
   }
 
   public void save(VoteFile.Vote vote) throws IOException {
@@ -285,6 +305,11 @@ public final class ReplicaDisk implements Closeable {
       provenSerials = promised.serials();
       mark.noteSerials(provenSerials);
     } else {
+      restored = promised != null || original.isDisproved();
+      // A blank one may restart when it has only a part of the log back.
+      if (restored || (log.lastIndex() == 0 && snapshot.index() == 0)) {
+        original.revoke();
+      }
       // It would not follow what this disk promises from now on.
       mark.erase();
     }

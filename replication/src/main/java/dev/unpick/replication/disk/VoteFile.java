@@ -12,17 +12,18 @@ import java.nio.file.Path;
 import java.util.zip.CRC32C;
 
 /**
- * The current term, the vote cast in it, and the lineage. They fill one disk sector, which is
- * overwritten in place: that takes one sync, and works on a full disk.
+ * The current term, the vote cast in it, the lineage and the doubted term. They fill one disk
+ * sector, which is overwritten in place: that takes one sync, and works on a full disk.
  *
  * <pre>
- * int CRC32C of the rest | int version | long term | int length | the vote | long lineage | zeros
+ * int CRC32C of the rest | int version | long term | int length | the vote | long lineage
+ * | long doubted term | zeros
  * </pre>
  */
 public final class VoteFile {
   private static final int SECTOR_BYTES = 512;
 
-  /** Earlier versions have zeros for the lineage. */
+  /** Earlier versions have zeros for the lineage. A doubted term of 0 is none. */
   private static final int VERSION = 3;
 
   /** A term, and whom this replica voted for in it: nobody, if the candidate is empty. */
@@ -33,6 +34,7 @@ public final class VoteFile {
   private volatile Vote vote = new Vote(0, "");
 
   private volatile long lineage;
+  private volatile long doubtedTerm;
 
   public VoteFile(Path directory) throws IOException {
     path = directory.resolve("vote");
@@ -57,11 +59,20 @@ public final class VoteFile {
     save(vote);
   }
 
+  public long doubtedTerm() {
+    return doubtedTerm;
+  }
+
+  public synchronized void saveDoubt(long term) throws IOException {
+    doubtedTerm = term;
+    save(vote);
+  }
+
   public synchronized void save(Vote next) throws IOException {
     byte[] candidate = next.candidate().getBytes(UTF_8);
     ByteBuffer sector = ByteBuffer.allocate(SECTOR_BYTES);
     sector.putInt(0).putInt(VERSION).putLong(next.term()).putInt(candidate.length).put(candidate);
-    sector.putLong(lineage);
+    sector.putLong(lineage).putLong(doubtedTerm);
     sector.putInt(0, checksum(sector.array()));
     writes.run(
         () -> {
@@ -84,6 +95,7 @@ public final class VoteFile {
     long term = sector.getLong();
     int length = sector.getInt();
     lineage = sector.getLong(sector.position() + length);
+    doubtedTerm = sector.getLong(sector.position() + length + Long.BYTES);
     return new Vote(term, new String(bytes, sector.position(), length, UTF_8));
   }
 

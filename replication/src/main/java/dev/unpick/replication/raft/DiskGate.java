@@ -108,6 +108,10 @@ final class DiskGate {
   /** Notes an answer that came after this replica started, from one that knows its mark. */
   void heard(LogStatus status, boolean confirmedLeader) {
     strangers.remove(status.node());
+    if (!status.blank() && heard.logs().stream().allMatch(LogStatus::blank)) {
+      // The others may have answered just before the group was founded, and would pass for wiped.
+      heard = new Census();
+    }
     heard.add(status);
     if (confirmedLeader && status.lineage() >= lineage) {
       confirmed = status;

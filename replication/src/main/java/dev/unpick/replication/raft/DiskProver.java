@@ -75,6 +75,7 @@ final class DiskProver {
    * before it stands, or two nodes that were declared gone could elect each other.
    */
   void start() throws IOException {
+    gate.doubt(disk.doubtedTerm());
     if (disk.provenCurrent()) {
       disk.trust();
       gate.lift();
@@ -178,6 +179,9 @@ final class DiskProver {
   void resume(Resumption order) {
     if (gate.disk() != Disk.CURRENT) {
       gate.close();
+    }
+    if (order.mayLackEntries()) {
+      gate.doubt(order.term());
     }
     adopt(new DiskGate.Floor(order.lineage(), order.term(), order.last()));
   }
@@ -296,6 +300,9 @@ final class DiskProver {
 
   /** Moves on to the floor's term and spends its vote, in case it once cast it and forgot. */
   private void adopt(DiskGate.Floor floor) {
+    if (gate.doubtedTerm() > disk.doubtedTerm()) {
+      writes.saveDoubt(gate.doubtedTerm());
+    }
     if (floor.lineage() != gate.lineage()) {
       writes.saveLineage(floor.lineage());
     }

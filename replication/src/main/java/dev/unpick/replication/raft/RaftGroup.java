@@ -259,6 +259,7 @@ final class RaftGroup implements ReplicatedLog {
         seen.changingMembers(),
         seen.learner(),
         where.hasRun(),
+        disk.isRestored(),
         seen.waitingFor());
   }
 
@@ -510,6 +511,7 @@ final class RaftGroup implements ReplicatedLog {
         consensus.isChangingMembers(),
         consensus.members().learners().contains(host.self()),
         where.hasRun(),
+        disk.isRestored(),
         gate.waitingFor());
   }
 

@@ -168,7 +168,8 @@ final class Wire {
         Objects.requireNonNullElse(status.leader(), ""));
     text(position(out, status.last()).putLong(status.appliedIndex()), status.disk().name());
     flag(names(out, status.members()), status.changingMembers());
-    return names(flag(flag(out, status.learner()), status.hasRun()), status.waitingFor());
+    flag(flag(out, status.learner()), status.hasRun());
+    return names(flag(out, status.restored()), status.waitingFor());
   }
 
   private static LogStatus status(ByteBuffer in) {
@@ -185,6 +186,7 @@ final class Wire {
         in.getLong(),
         LogStatus.Disk.valueOf(text(in)),
         names(in),
+        flag(in),
         flag(in),
         flag(in),
         flag(in),

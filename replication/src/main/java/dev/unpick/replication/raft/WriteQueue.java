@@ -141,6 +141,10 @@ final class WriteQueue {
     add(() -> disk.saveLineage(lineage));
   }
 
+  void saveDoubt(long term) {
+    add(() -> disk.saveDoubt(term));
+  }
+
   void append(LogEntry entry) {
     byte[] record = requireNonNull(Model.record(entry));
     Batch batch = open();

@@ -3,6 +3,7 @@ package dev.unpick.replication.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.replication.LogStatus.Disk;
+import dev.unpick.replication.disk.OriginalFile;
 import dev.unpick.replication.raft.SimulatedCluster.Replica;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -212,6 +213,57 @@ class ResumeSimulationTest extends SimulatedGroup {
     assertThat(leader().log.doubtedTerm()).isEqualTo(doubts ? term : 0);
     cluster.kill(leader().name);
     assertThat(leader().log.doubtedTerm()).isEqualTo(doubts ? term : 0);
+
+    List.copyOf(cluster.replicas.keySet()).forEach(cluster::kill);
+    finishMove();
+    assertThat(leader().log.doubtedTerm()).isEqualTo(doubts ? term : 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a, false", "ab, true", "abc, true"})
+  void soDoThoseAfterAMajorityWasRestored_thoughItsMachinesHaveRebooted(
+      String restored, boolean doubts) throws IOException {
+    found(1);
+    Path backup = backUp("abc");
+    finishMove();
+    for (String name : names("abc")) {
+      cluster.cutPower(name);
+    }
+
+    restore(backup, restored);
+    cluster.forgetTerms();
+    finishMove();
+
+    assertThat(leader().log.doubtedTerm() > 0).isEqualTo(doubts);
+  }
+
+  @Test
+  void orWasDeclaredToBe() throws IOException {
+    found(1);
+    for (String name : names("abc")) {
+      cluster.cutPower(name);
+      new OriginalFile(cluster.folder(name)).revoke();
+    }
+
+    finishMove();
+
+    assertThat(leader().log.doubtedTerm()).isPositive();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ab, false", "a, true"})
+  void aResumeLosesNothingIfAMajorityHasItsLogs(String survivors, boolean doubts)
+      throws IOException {
+    found(1);
+    for (String name : names("abc")) {
+      cluster.cutPower(name);
+    }
+    start(survivors, "abc");
+    network.runFor(500);
+
+    cluster.resume(0);
+
+    assertThat(leader().log.doubtedTerm() > 0).isEqualTo(doubts);
   }
 
   /** The move to a, d and e was made once before, in the history that a restore has forgotten. */

@@ -96,7 +96,8 @@ final class RedoneOrdersTest {
     unpick.stop(patch);
 
     depot.assertOwed(0);
-    assertThat(depot.asked()).containsExactly("call-failed");
+    // An approval may have been lost too.
+    assertThat(depot.asked()).containsExactly("call-failed", "outcome-unknown");
   }
 
   @Test

@@ -1,4 +1,4 @@
-package dev.unpick.core.live;
+package dev.unpick.core.recovery;
 
 import dev.unpick.core.control.HistoryLost;
 import dev.unpick.core.link.Delivery;
@@ -115,23 +115,20 @@ public final class CallRecovery {
             .shelf(Spaces.PACKETS, 'M', source -> Keys.of(source.longValue()), Codec.NUMBER);
   }
 
-  boolean isUnderway(int source) {
+  public boolean isUnderway(int source) {
     return searches.get().containsKey(source);
   }
 
-  void taken(int source, Delivery delivery) {
+  public void taken(int source, Delivery delivery) {
     long clock = delivery.cause().clock();
     if (clock - markOf(source) > MARK_MICROS) {
       marks.putLazily(source, clock - 1);
     }
   }
 
-  /**
-   * A source's next packets will not come.
-   *
-   * @param theirs what the source has lost, or null if this partition has lost them
-   */
-  public void begin(int source, @Nullable HistoryLost theirs) {
+  /** A source's next packets will not come. Either partition may have lost them. */
+  public void begin(int source, Frame.Align word) {
+    HistoryLost theirs = word.lost();
     Search last = searches.get().get(source);
     long from = Math.min(markOf(source), theirs == null ? Long.MAX_VALUE : theirs.afterClock());
     if (last == null
@@ -139,7 +136,7 @@ public final class CallRecovery {
       marks.put(source, from);
       from = Math.max(from, horizon.getAsLong());
       boolean callers = theirs != null;
-      boolean calls = last == null ? !callers : last.lostCalls;
+      boolean calls = last == null ? !word.skipped() : last.lostCalls;
       Lost lost = theirs == null ? Lost.NONE : theirs.startedEmpty() ? Lost.ALL : Lost.SOME;
       save(source, new Search(from, lost, calls, callers ? from : Search.ALL, from));
       lastCalls.remove(source);
@@ -147,7 +144,7 @@ public final class CallRecovery {
     }
   }
 
-  void tick(long now) {
+  public void tick(long now) {
     for (int source : List.copyOf(searches.get().keySet())) {
       if (Math.abs(now - askedAt.getOrDefault(source, 0L)) >= REPEAT_MICROS) {
         ask(source, now);
@@ -222,7 +219,7 @@ public final class CallRecovery {
   }
 
   /** Hands over those of a page's calls that have not run here. */
-  void receive(int source, Frame.FoundCalls page, Consumer<Delivery> inbox, long now) {
+  public void receive(int source, Frame.FoundCalls page, Consumer<Delivery> inbox, long now) {
     Search search = searches.get().get(source);
     if (search == null
         || search.checked != Search.ALL

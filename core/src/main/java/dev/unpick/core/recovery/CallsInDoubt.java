@@ -1,4 +1,4 @@
-package dev.unpick.core.live;
+package dev.unpick.core.recovery;
 
 import dev.unpick.core.link.Delivery;
 import dev.unpick.core.link.Frame;
@@ -17,7 +17,7 @@ import java.util.Map;
  * The calls that were on their way here when this partition was resumed. They may have run in the
  * history that it has lost, though no acknowledgement shows that.
  */
-final class CallsInDoubt {
+public final class CallsInDoubt {
   /** A caller that ran on for this long would have saved the acknowledgement of an earlier call. */
   private static final long UNACKNOWLEDGED_MICROS = 2_000_000;
 
@@ -41,7 +41,7 @@ final class CallsInDoubt {
 
   private record First(long resumedAt, long clock) {}
 
-  CallsInDoubt(Parts parts) {
+  public CallsInDoubt(Parts parts) {
     this.parts = parts;
     resumedAt = parts.staging().register(Spaces.INBOX, 's', Codec.NUMBER, 0L);
     lastWaiting = parts.staging().register(Spaces.INBOX, 't', Codec.NUMBER, 0L);
@@ -57,17 +57,17 @@ final class CallsInDoubt {
                     in -> new First(in.number(), in.number())));
   }
 
-  void resumed(long now) {
+  public void resumed(long now) {
     resumedAt.set(Math.max(now, parts.clock().read()));
     lastWaiting.set(parts.waiting().lastNumber());
   }
 
-  void callerResumed(int source, long clock) {
+  public void callerResumed(int source, long clock) {
     callersResumedAt.put(source, clock);
   }
 
   /** A caller that has gone back too may have lost the acknowledgements of any backlog. */
-  void markCalls() {
+  public void markCalls() {
     if (resumedAt.get() != 0) {
       parts
           .post()
@@ -78,26 +78,28 @@ final class CallsInDoubt {
   }
 
   /** Whether a waiting call was already waiting then. */
-  boolean wasWaiting(long number) {
+  public boolean wasWaiting(long number) {
     return number <= lastWaiting.get();
   }
 
   /** Whether a call was made before then. */
-  boolean isEarlier(Delivery call) {
+  public boolean isEarlier(Delivery call) {
     return call.cause().clock() <= resumedAt.get();
   }
 
-  /** Whether a request is the repeat of a posting that may have come before then. */
-  boolean mayHaveCome(Command.Write write) {
+  /** Whether a request may be the repeat of one that came before then. */
+  public boolean mayHaveCome(Command.Write write, long now) {
     Command.Posting posting = write instanceof Command.Invoke invoke ? invoke.posting() : null;
-    return posting != null
-        && posting.inDoubtSinceMicros() != 0
+    if (posting == null) {
+      return parts.loss().mayHaveUsed(write.idempotencyKey(), now);
+    }
+    return posting.inDoubtSinceMicros() != 0
         && resumedAt.get() != 0
         && posting.inDoubtSinceMicros() <= resumedAt.get() + CLOCKS_APART_MICROS;
   }
 
   /** Whether a call that has come in a packet may have come before. */
-  boolean mayHaveCome(Delivery call) {
+  public boolean mayHaveCome(Delivery call) {
     if (!isEarlier(call) || !(call.origin() instanceof Origin.Called origin)) {
       return false;
     }

@@ -1,4 +1,4 @@
-package dev.unpick.core.live;
+package dev.unpick.core.recovery;
 
 import dev.unpick.core.link.Delivery;
 import dev.unpick.core.link.Frame;
@@ -42,7 +42,7 @@ public final class SentCalls {
     parts.post().send(callee, new Frame.FoundCalls(missing.afterClock(), reached, found, packets));
   }
 
-  static Delivery deliveryOf(Parts parts, Action parent, Call call) {
+  public static Delivery deliveryOf(Parts parts, Action parent, Call call) {
     var origin =
         new Origin.Called(
             parts.id(),

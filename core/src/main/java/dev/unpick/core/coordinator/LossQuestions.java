@@ -1,0 +1,49 @@
+package dev.unpick.core.coordinator;
+
+import dev.unpick.core.control.HistoryLost;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.api.Question;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/** Puts what a resume or a restore has lost to a person, as one question of the redo. */
+record LossQuestions(Docket docket, Catalog catalog) {
+  static Question.Key of(long repair) {
+    return new Question.Key(repair, Question.Kind.HISTORY_LOST, "");
+  }
+
+  /**
+   * @param lastDone the partition may lack any part of the epochs after this one
+   */
+  void ask(Repair redo, int partition, HistoryLost lost, long lastDone, long now) {
+    Consumer<String> list =
+        note -> docket.questions().add(of(redo.id), null, catalog.groupName(partition) + note, now);
+    list.accept(
+        lost.startedEmpty()
+            ? " has lost all that it did before " + time(lost.untilClock())
+            : " may have lost what it did from %s to %s"
+                .formatted(time(lost.afterClock()), time(lost.untilClock())));
+    if (lost.predatesCopies()) {
+      list.accept(" went back to before release 0.4.0, whose postings are not sent to it again");
+    }
+    for (long id : Objects.requireNonNull(redo.redo).repairs()) {
+      Repair repair = docket.findOrThrow(id);
+      long effects =
+          repair.shares.stream()
+              .filter(share -> share.partition() == partition)
+              .mapToLong(share -> share.tally().outsideCount())
+              .sum();
+      if (effects > 0 && repair.epoch() > lastDone) {
+        list.accept(
+            " has lost repair %d, which had changed %d of its outside effects"
+                .formatted(id, effects));
+      }
+    }
+  }
+
+  private static Instant time(long clock) {
+    return Instant.EPOCH.plus(clock, ChronoUnit.MICROS).truncatedTo(ChronoUnit.MILLIS);
+  }
+}

@@ -1,0 +1,196 @@
+package dev.unpick.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.unpick.core.Settings;
+import dev.unpick.core.inspect.Inspection;
+import dev.unpick.core.inspect.Viewer;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.Json;
+import dev.unpick.model.api.Caller;
+import dev.unpick.model.api.Command;
+import dev.unpick.model.api.DatedKeys;
+import dev.unpick.model.api.Outcome;
+import dev.unpick.model.api.Question;
+import dev.unpick.model.api.Reply;
+import dev.unpick.model.view.Decision;
+import dev.unpick.model.view.DecisionFilter;
+import dev.unpick.model.view.DecisionOrder;
+import dev.unpick.model.view.Page;
+import dev.unpick.sdk.EffectKind;
+import dev.unpick.sdk.Endpoint;
+import dev.unpick.sdk.Handler;
+import dev.unpick.sdk.Service;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Every group goes back to a backup, and neither the clients nor the receivers do. */
+final class RestoreTest {
+  record Sum(String account, long amount) {}
+
+  private static final Endpoint<Sum> PAY = new Endpoint<>("bank", "pay", Sum.class, "account");
+  private static final Endpoint<Sum> ORDER = new Endpoint<>("bank", "order", Sum.class, "account");
+  private static final Endpoint<Sum> BILL = new Endpoint<>("bank", "bill", Sum.class, "account");
+  private static final EffectKind<Sum> WIRE =
+      EffectKind.through("wires", "wire", Sum.class).voidable().deduplicatedFor(Duration.ofDays(1));
+
+  private final TestCluster unpick =
+      TestCluster.of(
+          new Catalog()
+              .add(
+                  Service.named("bank")
+                      .effect(WIRE)
+                      .handler(Handler.of(PAY, 1, (c, sum) -> c.effect("w", WIRE, "r", sum)))
+                      .handler(Handler.of(ORDER, 1, (c, sum) -> c.call("pay", PAY, sum)))
+                      .handler(
+                          Handler.answering(
+                              BILL, 1, (c, sum) -> new Sum(sum.account, c.serial("bills", "n"))))
+                      .build(),
+                  2),
+          Settings.defaults("test"));
+
+  private List<Group.Point> backup = List.of();
+
+  @BeforeEach
+  void beginWithABackup() {
+    unpick.settle();
+    backUp();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"pay", "order"})
+  void aRepeatedRequestPaysNobodyTwiceUnasked(String handler) {
+    request(handler, "day-1");
+
+    restore();
+    request(handler, "day-1");
+
+    assertThat(unpick.receivers().log()).hasSize(1);
+    assertThat(open()).map(Decision::group).containsExactly("outcome-unknown:bank:wire");
+  }
+
+  @Test
+  void itsFirstPaymentIsVoidedUnderTheKeyThatAPersonGives() {
+    request("pay", "day-1");
+    String first = unpick.receivers().log().getFirst().key();
+    restore();
+    request("pay", "day-1");
+    answer("happened", null);
+    closeTheLoss();
+
+    unpick.revoke("clerk");
+    assertThat(open()).map(Decision::group).containsExactly("key-unknown:bank:wire");
+    answer("send", Json.MAPPER.createObjectNode().put("key", first));
+
+    assertThat(unpick.receivers().standing(WIRE)).isEmpty();
+  }
+
+  @Test
+  void aKeyThatWasMadeAfterTheRestoreNeedsNobody_unlessItsClockIsAhead() {
+    String before = datedKey(Duration.ZERO);
+    restore();
+
+    request("pay", before);
+    request("pay", datedKey(Duration.ofHours(1)));
+    assertThat(unpick.receivers().log()).isEmpty();
+
+    request("pay", datedKey(Duration.ZERO));
+    assertThat(unpick.receivers().log()).hasSize(1);
+  }
+
+  @Test
+  void onceTheLossIsClosedNobodyIsAsked() {
+    request("pay", "day-1");
+    backUp();
+    restore();
+
+    closeTheLoss();
+    request("pay", "day-2");
+    assertThat(unpick.receivers().standing(WIRE)).hasSize(2);
+
+    unpick.revoke("clerk");
+    assertThat(unpick.receivers().standing(WIRE)).isEmpty();
+  }
+
+  @Test
+  void aKeyThatAPersonMayHaveReplacedIsNotRepeated() {
+    unpick.receivers().behave(WIRE, _ -> Outcome.notSent("HTTP 429", 0));
+    request("pay", "day-1");
+    backUp();
+    unpick.receivers().behave(WIRE, _ -> Outcome.done(""));
+    unpick.advance(Duration.ofHours(2));
+
+    restore();
+
+    assertThat(open()).map(Decision::group).containsExactly("outcome-unknown:bank:wire");
+  }
+
+  @Test
+  void noSerialNumberIsIssuedTwice_thoughOneBackupIsRestoredTwice() {
+    var numbers = new ArrayList<Long>();
+    for (int round = 0; round < 3; round++) {
+      numbers.addAll(List.of(bill(), bill()));
+      restore();
+    }
+
+    assertThat(numbers).doesNotHaveDuplicates().isSorted();
+  }
+
+  private long bill() {
+    return Json.read(unpick.as("till").call(BILL, new Sum("ann", 0)).answer(), Sum.class).amount;
+  }
+
+  private void request(String handler, String key) {
+    String input = Json.write(new Sum("ann", 500));
+    var command = new Command.Invoke(Caller.of("clerk"), key, handler, input, List.of());
+    unpick.send("bank", "ann", command, Reply.Done.class);
+    unpick.advance(Duration.ofSeconds(1));
+  }
+
+  private String datedKey(Duration ahead) {
+    long now = unpick.cluster().timeline().now();
+    return DatedKeys.of(Instant.EPOCH.plus(now, ChronoUnit.MICROS).plus(ahead), "k");
+  }
+
+  private void backUp() {
+    backup = unpick.cluster().groups().stream().map(Group::point).toList();
+  }
+
+  private void restore() {
+    for (Group group : unpick.cluster().groups()) {
+      group.resumeFrom(backup.get(group.number()));
+    }
+    unpick.cluster().timeline().runFor(Duration.ofSeconds(5));
+    unpick.cluster().groups().forEach(Group::start);
+    unpick.advance(Duration.ofSeconds(3));
+  }
+
+  private void closeTheLoss() {
+    assertThat(unpick.questions()).map(Question::kind).containsExactly(Question.Kind.HISTORY_LOST);
+    unpick.close(unpick.questions().getFirst());
+  }
+
+  private List<Decision> open() {
+    return Page.all(paging -> inspector().decisions(DecisionFilter.OPEN, paging));
+  }
+
+  private void answer(String choice, @Nullable ObjectNode input) {
+    Decision asked = open().getFirst();
+    var order = DecisionOrder.of(choice, "checked", List.of(asked.id())).asSeen(asked.seen());
+    inspector().decide(order.withInput(input));
+    unpick.advance(Duration.ofSeconds(1));
+  }
+
+  private Inspection inspector() {
+    return unpick.cluster().inspector(Viewer.operator("operator"));
+  }
+}
