@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A checked cluster file, with its defaults filled in and its paths absolute.
@@ -33,7 +34,12 @@ public record Cluster(
 
   public record Jar(Path path, Map<String, String> settings) {}
 
-  public record ServiceSpec(String name, int partitions, boolean attached) {}
+  /** Nodes store it, and earlier releases stored no {@code attached}. So false is null. */
+  public record ServiceSpec(String name, int partitions, @Nullable Boolean attached) {
+    public ServiceSpec {
+      attached = Boolean.TRUE.equals(attached) ? attached : null;
+    }
+  }
 
   public NodeSpec nodeOrThrow(String node) {
     return nodes.stream()
@@ -86,7 +92,7 @@ public record Cluster(
     var catalog = new Catalog().withFingerprint(Fingerprint.of(jars));
     for (ServiceSpec spec : services) {
       List<Service> matches =
-          spec.attached()
+          spec.attached() != null
               ? List.of(Attached.service(spec.name()))
               : provided.stream().filter(service -> service.name().equals(spec.name())).toList();
       if (matches.size() != 1) {
