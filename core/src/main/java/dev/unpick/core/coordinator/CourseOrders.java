@@ -159,11 +159,8 @@ final class CourseOrders {
         repair.phase().isPublished() && !repair.isAutomatic() && repair.verdicts() > 0,
         Problem.CONFLICT,
         "Repair " + repair.id + " has applied nobody's decision or amendment");
-    Phase earlier =
-        repair.reopenedBy == null ? null : docket.findOrThrow(repair.reopenedBy).phase();
-    require(
-        !repair.phase().isStopped()
-            && (earlier == null || earlier == Phase.DISCARDED || earlier == Phase.STOPPED),
+    Repair earlier = repair.reopenedBy == null ? null : docket.findOrThrow(repair.reopenedBy);
+ require(!repair.phase().isStopped() && (earlier == null || earlier.phase() == Phase.DISCARDED || earlier.phase() == Phase.STOPPED || !reversals.of(earlier).isEmpty()),
         Problem.CONFLICT,
         "The decisions of repair " + repair.id + " have been taken back already");
     return reversals.reopen(repair, command.author(), now);

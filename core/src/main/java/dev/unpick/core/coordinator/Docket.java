@@ -15,6 +15,7 @@ import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.view.Standing;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -243,7 +244,12 @@ final class Docket {
                 order != null
                     && order.names().contains(name)
                     && (!(ruling instanceof Ruling.Revoke range) || range.spans(order.atMicros()));
-        List<Ruling.Recall> recalls = Verdicts.recalls(other, Ruling.Choice.REVIEW, isCovered);
+        var recalls = new ArrayList<>(Verdicts.recalls(other, Ruling.Choice.REVIEW, isCovered));
+        for (Ruling.Recall each : other.reopenings()) {
+          if (isCovered.test(other.authorityOf(0))) {
+            recalls.add(new Ruling.Recall(each.repair(), each.from(), each.to(), Ruling.Choice.RESTORE, true));
+          }
+        }
         reviews.addAll(recalls);
         if (!recalls.isEmpty() && other.earliestClock < books().horizon) {
           repair.expiredBeforeMicros = books().horizon;

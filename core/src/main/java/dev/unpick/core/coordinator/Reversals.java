@@ -51,7 +51,8 @@ final class Reversals {
         .flatMap(
             ruling ->
                 switch (ruling) {
-                  case Ruling.Recall recall -> Stream.of(recall.repair());
+                  case Ruling.Recall recall when recall.choice() == Ruling.Choice.RESTORE -> Stream.concat(Stream.of(recall.repair()), Stream.ofNullable(docket.findOrThrow(recall.repair()).reopenedBy));
+ case Ruling.Recall recall -> Stream.of(recall.repair());
                   case Ruling.Reinstate(String principal) ->
                       docket.stateOf(principal).inForce().stream()
                           .map(PrincipalState.InForce::repair);
@@ -74,7 +75,7 @@ final class Reversals {
     return switch (later.rulings.getFirst()) {
       case Ruling.TakeBack back when back.stopped() -> "took it back";
       case Ruling.Reinstate(String principal) -> "reinstated " + principal;
-      case Ruling.Revoke _ -> "revoked an author of its decisions";
+      case Ruling.Revoke _ -> "revoked an author of its decisions, or of their reopening";
       default -> "took its decisions back";
     };
   }
@@ -128,7 +129,7 @@ final class Reversals {
     }
     Repair reverse = docket.create(withoutVerdicts(repair, false, taken), "decide", author, now);
     reverse.expiredBeforeMicros = taken < all ? horizon : 0;
-    repair.reopenedBy = reverse.id;
+    reverse.earliestClock = Math.max(1, repair.earliestClock); reverse.latestClock = repair.latestClock; docket.deciders().add(reverse); repair.reopenedBy = reverse.id;
     docket.approve(reverse);
     docket.save(repair);
     docket.save(reverse);

@@ -34,12 +34,13 @@ final class Orders {
     final Ruling.Verdict verdict;
     final boolean amendment;
 
-    /** The answers that were given to its action while it was revoked. */
+    /** The answers that were given to its action while it was revoked or reopened. */
     final List<Order> overruledBy = new ArrayList<>(0);
 
-    boolean revoked;
+    /** The reopenings of it whose authors are revoked. */
+    final Set<Long> revokedTakers = new HashSet<>();
 
-    Order(long repair, GivenOrder given) {
+ boolean revoked; Order(long repair, GivenOrder given) {
       this.repair = repair;
       this.given = given;
       verdict = given.verdict();
@@ -196,6 +197,9 @@ final class Orders {
   private final RevokedAuthors authors = new RevokedAuthors();
   private final BiPredicate<@Nullable Selector, ActionId> selects;
 
+  /** By reopened repair. */
+  private final Map<Long, List<RepairView>> reopenings = new HashMap<>();
+
   /** The orders whose authors are known. */
   private final List<Order> signed = new ArrayList<>();
 
@@ -244,7 +248,24 @@ final class Orders {
         order.revoked = isRevoked(order);
       }
     }
-    orders.forEach(each -> add(new Order(repair.id(), each)));
+    if (!named.isEmpty() && !reopenings.isEmpty()) {
+      given.values().stream().flatMap(List::stream)
+          .filter(order -> order.verdict.action().position().clock() >= repair.expiredBeforeMicros())
+          .forEach(order -> reviewReopenings(order, named));
+    }
+    orders.forEach(each -> add(new Order(repair.id(), each))); }
+
+  private void reviewReopenings(Order order, Set<String> named) {
+    for (RepairView reopening : reopenings.getOrDefault(order.repair, List.of())) {
+      RepairView.Order by = reopening.orders().getFirst();
+      if (named.contains(by.principal())) {
+        var signed = new GivenOrder(order.verdict, false, List.of(by.principal()), by.atMicros(), reopening.id());
+        order.revokedTakers.remove(reopening.id());
+        if (isRevoked(new Order(reopening.id(), signed))) {
+          order.revokedTakers.add(reopening.id());
+        }
+      }
+    }
   }
 
   private void add(Order order) {
@@ -255,7 +276,7 @@ final class Orders {
     List<Order> all =
         given.computeIfAbsent(moves.nameOf(order.verdict.action()), _ -> new ArrayList<>());
     for (Order earlier : all) {
-      if (earlier.revoked && earlier.answers() && order.answers()) {
+      if ((earlier.revoked || (isTakenBack(earlier) && !isOfEarlierRelease.test(order.repair))) && earlier.answers() && order.answers()) {
         earlier.overruledBy.add(order);
       }
     }
@@ -274,21 +295,20 @@ final class Orders {
 
   private void takeBack(RepairView repair, Ruling.TakeBack back) {
 
-    horizons.put(repair.id(), repair.expiredBeforeMicros());
+    if (!back.stopped() && !isOfEarlierRelease.test(repair.id())) { reopenings.computeIfAbsent(back.repair(), _ -> new ArrayList<>()).add(repair); } horizons.put(repair.id(), repair.expiredBeforeMicros());
     takers.computeIfAbsent(back.repair(), _ -> new HashSet<>()).add(repair.id());
   }
 
   private boolean stands(Order order) {
-    long clock = order.verdict.action().position().clock();
-    if (order.revoked || order.overruledBy.stream().anyMatch(this::stands)) {
-      return false;
-    }
+ return !order.revoked && !isTakenBack(order) && order.overruledBy.stream().noneMatch(this::stands); }
+
+ private boolean isTakenBack(Order order) { long clock = order.verdict.action().position().clock();
     // Up to release 0.4.0, a take-back left the decisions to replace and to run.
     boolean lasted = order.reruns() && !order.amendment;
-    return takers.getOrDefault(order.repair, Set.of()).stream()
+    return !takers.getOrDefault(order.repair, Set.of()).stream()
         .allMatch(
             taker ->
-                takers.containsKey(taker)
+                takers.containsKey(taker) || order.revokedTakers.contains(taker)
                     || clock < horizons.getOrDefault(taker, 0L)
                     || (lasted && isOfEarlierRelease.test(taker)));
   }

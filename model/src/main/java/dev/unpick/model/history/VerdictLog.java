@@ -75,7 +75,7 @@ public record VerdictLog(List<Entry> entries) {
         case RETRY, OVERRULE -> {}
         case KEEP, UNDO, REPLACE, EDIT -> {
           for (Entry old : List.copyOf(all)) {
-            if (old.revoked && old.verdict.answers() && next.verdict.answers()) {
+            if ((old.revoked || old.takenBack) && old.verdict.answers() && next.verdict.answers()) {
               var overruling = new Verdict(next.verdict.action(), Choice.OVERRULE, old.name(), 0);
               all.add(new Entry(next.repair, next.order, overruling));
             }
@@ -92,13 +92,12 @@ public record VerdictLog(List<Entry> entries) {
           all.add(next);
         }
         case TAKE_BACK, RESTORE -> {
-          boolean ends = next.verdict.choice() == Choice.TAKE_BACK;
+          boolean ends = next.verdict.choice() == Choice.TAKE_BACK || (!next.verdict.input().isEmpty()
+ && Stream.of(Json.read(next.verdict.input(), Selector[][].class)).anyMatch(revoking -> !covers(revoking, service, action)));
           mark(all, next, old -> new Entry(old.repair, old.order, old.verdict, ends, old.revoked));
         }
         case REVIEW -> {
-          boolean covered =
-              Stream.of(Json.read(next.verdict.input(), Selector[].class))
-                  .anyMatch(only -> only.matches(service, action));
+          boolean covered = covers(Json.read(next.verdict.input(), Selector[].class), service, action);
           mark(
               all,
               next,
@@ -109,12 +108,14 @@ public record VerdictLog(List<Entry> entries) {
     return new VerdictLog(List.copyOf(all));
   }
 
-  private static void mark(List<Entry> all, Entry recall, UnaryOperator<Entry> change) {
+  private static boolean covers(Selector[] revoking, String service, Action action) { return Stream.of(revoking).anyMatch(only -> only.matches(service, action)); }
+
+ private static void mark(List<Entry> all, Entry recall, UnaryOperator<Entry> change) {
     all.replaceAll(old -> old.isNamedBy(recall) ? change.apply(old) : old);
   }
 
   /**
-   * Those that hold, oldest first. A question takes one answer, so one that was revoked does not
+   * Those that hold, oldest first. A question takes one answer, so one that was revoked or reopened does not
    * come back while another holds that was given meanwhile.
    */
   public List<Entry> inForce() {
