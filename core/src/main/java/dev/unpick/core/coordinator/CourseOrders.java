@@ -160,7 +160,12 @@ final class CourseOrders {
         Problem.CONFLICT,
         "Repair " + repair.id + " has applied nobody's decision or amendment");
     Repair earlier = repair.reopenedBy == null ? null : docket.findOrThrow(repair.reopenedBy);
- require(!repair.phase().isStopped() && (earlier == null || earlier.phase() == Phase.DISCARDED || earlier.phase() == Phase.STOPPED || !reversals.of(earlier).isEmpty()),
+    require(
+        !repair.phase().isStopped()
+            && (earlier == null
+                || earlier.phase() == Phase.DISCARDED
+                || earlier.phase() == Phase.STOPPED
+                || !reversals.of(earlier).isEmpty()),
         Problem.CONFLICT,
         "The decisions of repair " + repair.id + " have been taken back already");
     return reversals.reopen(repair, command.author(), now);

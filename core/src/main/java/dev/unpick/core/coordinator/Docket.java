@@ -6,6 +6,7 @@ import dev.unpick.core.revocation.RevocationLog;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
+import dev.unpick.core.state.Timestamps;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Refusal;
@@ -220,11 +221,12 @@ final class Docket {
     }
   }
 
-  /** Requests may have slipped in ever since its principal was first blocked. */
+  /** Requests may have slipped in from a little before its principal was first blocked. */
   private long reachOf(Ruling.Revoke revocation) {
     PrincipalState state = stateOf(revocation.principal());
     return Math.min(
-        revocation.earliestMicros(), state.isBlocked() ? state.blockedMicros() : Long.MAX_VALUE);
+        revocation.earliestMicros(),
+        state.isBlocked() ? state.blockedMicros() - Timestamps.MAX_SKEW_MICROS : Long.MAX_VALUE);
   }
 
   /** A principal's decisions and amendments come and go with its requests. */
@@ -247,7 +249,9 @@ final class Docket {
         var recalls = new ArrayList<>(Verdicts.recalls(other, Ruling.Choice.REVIEW, isCovered));
         for (Ruling.Recall each : other.reopenings()) {
           if (isCovered.test(other.authorityOf(0))) {
-            recalls.add(new Ruling.Recall(each.repair(), each.from(), each.to(), Ruling.Choice.RESTORE, true));
+            recalls.add(
+                new Ruling.Recall(
+                    each.repair(), each.from(), each.to(), Ruling.Choice.RESTORE, true));
           }
         }
         reviews.addAll(recalls);

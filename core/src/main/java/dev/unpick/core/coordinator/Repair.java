@@ -215,9 +215,13 @@ final class Repair {
     return rulings.stream().mapToLong(Ruling::verdicts).sum();
   }
 
-  /** What it has reopened, unless an earlier release did that, which noted too little to undo it. */
+  /**
+   * What it has reopened, unless an earlier release did that, which noted too little to undo it.
+   */
   List<Ruling.Recall> reopenings() {
-    return !rulings.isEmpty() && rulings.getFirst() instanceof Ruling.TakeBack back && !back.stopped()
+    return !rulings.isEmpty()
+            && rulings.getFirst() instanceof Ruling.TakeBack back
+            && !back.stopped()
         ? rulingsOf(Ruling.Recall.class).stream().filter(each -> each.whole() != null).toList()
         : List.of();
   }

@@ -51,8 +51,11 @@ final class Reversals {
         .flatMap(
             ruling ->
                 switch (ruling) {
-                  case Ruling.Recall recall when recall.choice() == Ruling.Choice.RESTORE -> Stream.concat(Stream.of(recall.repair()), Stream.ofNullable(docket.findOrThrow(recall.repair()).reopenedBy));
- case Ruling.Recall recall -> Stream.of(recall.repair());
+                  case Ruling.Recall recall when recall.choice() == Ruling.Choice.RESTORE ->
+                      Stream.concat(
+                          Stream.of(recall.repair()),
+                          Stream.ofNullable(docket.findOrThrow(recall.repair()).reopenedBy));
+                  case Ruling.Recall recall -> Stream.of(recall.repair());
                   case Ruling.Reinstate(String principal) ->
                       docket.stateOf(principal).inForce().stream()
                           .map(PrincipalState.InForce::repair);
@@ -129,7 +132,10 @@ final class Reversals {
     }
     Repair reverse = docket.create(withoutVerdicts(repair, false, taken), "decide", author, now);
     reverse.expiredBeforeMicros = taken < all ? horizon : 0;
-    reverse.earliestClock = Math.max(1, repair.earliestClock); reverse.latestClock = repair.latestClock; docket.deciders().add(reverse); repair.reopenedBy = reverse.id;
+    reverse.earliestClock = Math.max(1, repair.earliestClock);
+    reverse.latestClock = repair.latestClock;
+    docket.deciders().add(reverse);
+    repair.reopenedBy = reverse.id;
     docket.approve(reverse);
     docket.save(repair);
     docket.save(reverse);

@@ -120,8 +120,11 @@ final class Verdicts {
             .map(verdict -> new VerdictLog.Entry(repair.id, order, verdict))
             .toList();
       }
-      case Ruling.Recall recall when recall.choice() == Ruling.Choice.RESTORE && !repair.isAutomatic() -> recalled(recall, takeBacksLeft(repair, repairs.apply(recall.repair()), review));
- case Ruling.Recall recall -> repair.rulings.getFirst() instanceof Ruling.TakeBack back && !back.stopped()
+      case Ruling.Recall recall
+          when recall.choice() == Ruling.Choice.RESTORE && !repair.isAutomatic() ->
+          recalled(recall, takeBacksLeft(repair, repairs.apply(recall.repair()), review));
+      case Ruling.Recall recall ->
+          repair.rulings.getFirst() instanceof Ruling.TakeBack back && !back.stopped()
               ? reopened(recall)
               : recalled(recall, review);
       default -> List.of();
@@ -145,24 +148,36 @@ final class Verdicts {
 
   /** The take-backs of a source's verdicts that stand once a repair is done, each as its review. */
   private String takeBacksLeft(Repair repair, Repair source, Function<Authority, String> review) {
-    List<String> reviews = source.reversedBy.stream()
-        .filter(id -> !id.equals(repair.follows))
-        .map(repairs::apply)
-        .filter(later -> later.phase() != Phase.STOPPED)
-        .filter(later -> later.rulings.getFirst() instanceof Ruling.TakeBack)
-        .map(later -> later.reopenings().isEmpty() ? "[]" : review.apply(Objects.requireNonNull(later.authorityOf(0))))
-        .toList();
+    List<String> reviews =
+        source.reversedBy.stream()
+            .filter(id -> !id.equals(repair.follows))
+            .map(repairs::apply)
+            .filter(later -> later.phase() != Phase.STOPPED)
+            .filter(later -> later.rulings.getFirst() instanceof Ruling.TakeBack)
+            .map(
+                later ->
+                    later.reopenings().isEmpty()
+                        ? "[]"
+                        : review.apply(Objects.requireNonNull(later.authorityOf(0))))
+            .toList();
     return reviews.isEmpty() || reviews.contains("") ? "" : "[" + String.join(",", reviews) + "]";
   }
 
   List<VerdictLog.Entry> recalled(Ruling.Recall recall, Function<Authority, String> review) {
     Repair source = repairs.apply(recall.repair());
-    return recalled(recall, recall.choice() == Ruling.Choice.REVIEW ? review.apply(Objects.requireNonNull(source.authorityOf(recall.from()))) : "");
+    return recalled(
+        recall,
+        recall.choice() == Ruling.Choice.REVIEW
+            ? review.apply(Objects.requireNonNull(source.authorityOf(recall.from())))
+            : "");
   }
 
   private List<VerdictLog.Entry> recalled(Ruling.Recall recall, String input) {
     Repair source = repairs.apply(recall.repair());
-    boolean all = recall.whole() != null || recall.choice() == Ruling.Choice.REVIEW || source.rulings.get(recall.from()) instanceof Ruling.Amend;
+    boolean all =
+        recall.whole() != null
+            || recall.choice() == Ruling.Choice.REVIEW
+            || source.rulings.get(recall.from()) instanceof Ruling.Amend;
     int order = source.orderNumberOf(recall.from());
     return IntStream.range(recall.from(), recall.to())
         .boxed()

@@ -40,7 +40,9 @@ final class Orders {
     /** The reopenings of it whose authors are revoked. */
     final Set<Long> revokedTakers = new HashSet<>();
 
- boolean revoked; Order(long repair, GivenOrder given) {
+    boolean revoked;
+
+    Order(long repair, GivenOrder given) {
       this.repair = repair;
       this.given = given;
       verdict = given.verdict();
@@ -249,17 +251,22 @@ final class Orders {
       }
     }
     if (!named.isEmpty() && !reopenings.isEmpty()) {
-      given.values().stream().flatMap(List::stream)
-          .filter(order -> order.verdict.action().position().clock() >= repair.expiredBeforeMicros())
+      given.values().stream()
+          .flatMap(List::stream)
+          .filter(
+              order -> order.verdict.action().position().clock() >= repair.expiredBeforeMicros())
           .forEach(order -> reviewReopenings(order, named));
     }
-    orders.forEach(each -> add(new Order(repair.id(), each))); }
+    orders.forEach(each -> add(new Order(repair.id(), each)));
+  }
 
   private void reviewReopenings(Order order, Set<String> named) {
     for (RepairView reopening : reopenings.getOrDefault(order.repair, List.of())) {
       RepairView.Order by = reopening.orders().getFirst();
       if (named.contains(by.principal())) {
-        var signed = new GivenOrder(order.verdict, false, List.of(by.principal()), by.atMicros(), reopening.id());
+        var signed =
+            new GivenOrder(
+                order.verdict, false, List.of(by.principal()), by.atMicros(), reopening.id());
         order.revokedTakers.remove(reopening.id());
         if (isRevoked(new Order(reopening.id(), signed))) {
           order.revokedTakers.add(reopening.id());
@@ -276,7 +283,9 @@ final class Orders {
     List<Order> all =
         given.computeIfAbsent(moves.nameOf(order.verdict.action()), _ -> new ArrayList<>());
     for (Order earlier : all) {
-      if ((earlier.revoked || (isTakenBack(earlier) && !isOfEarlierRelease.test(order.repair))) && earlier.answers() && order.answers()) {
+      if ((earlier.revoked || (isTakenBack(earlier) && !isOfEarlierRelease.test(order.repair)))
+          && earlier.answers()
+          && order.answers()) {
         earlier.overruledBy.add(order);
       }
     }
@@ -295,20 +304,28 @@ final class Orders {
 
   private void takeBack(RepairView repair, Ruling.TakeBack back) {
 
-    if (!back.stopped() && !isOfEarlierRelease.test(repair.id())) { reopenings.computeIfAbsent(back.repair(), _ -> new ArrayList<>()).add(repair); } horizons.put(repair.id(), repair.expiredBeforeMicros());
+    if (!back.stopped() && !isOfEarlierRelease.test(repair.id())) {
+      reopenings.computeIfAbsent(back.repair(), _ -> new ArrayList<>()).add(repair);
+    }
+    horizons.put(repair.id(), repair.expiredBeforeMicros());
     takers.computeIfAbsent(back.repair(), _ -> new HashSet<>()).add(repair.id());
   }
 
   private boolean stands(Order order) {
- return !order.revoked && !isTakenBack(order) && order.overruledBy.stream().noneMatch(this::stands); }
+    return !order.revoked
+        && !isTakenBack(order)
+        && order.overruledBy.stream().noneMatch(this::stands);
+  }
 
- private boolean isTakenBack(Order order) { long clock = order.verdict.action().position().clock();
+  private boolean isTakenBack(Order order) {
+    long clock = order.verdict.action().position().clock();
     // Up to release 0.4.0, a take-back left the decisions to replace and to run.
     boolean lasted = order.reruns() && !order.amendment;
     return !takers.getOrDefault(order.repair, Set.of()).stream()
         .allMatch(
             taker ->
-                takers.containsKey(taker) || order.revokedTakers.contains(taker)
+                takers.containsKey(taker)
+                    || order.revokedTakers.contains(taker)
                     || clock < horizons.getOrDefault(taker, 0L)
                     || (lasted && isOfEarlierRelease.test(taker)));
   }

@@ -165,16 +165,27 @@ final class Operator {
         dice.percent(20)
             ? new Control.Discard(author(), repair.id())
             : new Control.Apply(author(), repair.id(), limit);
-    later(dice.around(120_000), () -> {
-      if (verdict instanceof Control.Apply apply && repair.id() % 2 == 0) { readAndApply(apply); } else { order(verdict, this::perhapsStop); }
-    }); }
+    later(
+        dice.around(120_000),
+        () -> {
+          if (verdict instanceof Control.Apply apply && repair.id() % 2 == 0) {
+            readAndApply(apply);
+          } else {
+            order(verdict, this::perhapsStop);
+          }
+        });
+  }
 
   /** Other repairs may publish while the operator reads a plan, so the approval may lapse. */
   private void readAndApply(Control.Apply apply) {
-    order(new Control.Show(apply.repair()), plan -> {
-      var asShown = new Control.Apply(apply.author(), plan.id(), apply.outsideLimit(), null, plan.draft());
-      later(100_000, () -> order(asShown, this::perhapsStop));
-    });
+    order(
+        new Control.Show(apply.repair()),
+        plan -> {
+          var asShown =
+              new Control.Apply(
+                  apply.author(), plan.id(), apply.outsideLimit(), null, plan.draft());
+          later(100_000, () -> order(asShown, this::perhapsStop));
+        });
   }
 
   private void perhapsStop(RepairView repair) {
@@ -239,14 +250,17 @@ final class Operator {
   private void perhapsReopen(RepairView repair) {
     for (int i = features.contains(Feature.STOPS) ? dice.oneOf(0, 0, 1, 2) : 0; i > 0; i--) {
       boolean byDeputy = features.contains(Feature.REVOKED_DECIDERS) && i == 1;
- var reopen = new Control.Reopen(author(byDeputy ? Desk.DEPUTY : Desk.OPERATOR), repair.id());
+      var reopen = new Control.Reopen(author(byDeputy ? Desk.DEPUTY : Desk.OPERATOR), repair.id());
       later(dice.around(200_000), () -> order(reopen, this::perhapsStop));
     }
   }
 
-  private Control.Author author() { return author(Desk.OPERATOR); }
+  private Control.Author author() {
+    return author(Desk.OPERATOR);
+  }
 
- private Control.Author author(String principal) { return new Control.Author(principal, "reason " + orders, "order" + orders++);
+  private Control.Author author(String principal) {
+    return new Control.Author(principal, "reason " + orders, "order" + orders++);
   }
 
   /** An order may be refused because others have overtaken it. That is the operator's problem. */

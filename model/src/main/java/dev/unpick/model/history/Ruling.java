@@ -390,7 +390,10 @@ public sealed interface Ruling {
     ANSWERED,
     /** Ends an earlier order's verdict. */
     TAKE_BACK,
-    /** Undoes the take-backs. Its input lists those that remain, each as the selectors that revoke it. */
+    /**
+     * Undoes the take-backs. Its input lists those that remain, each as the selectors that revoke
+     * it.
+     */
     RESTORE,
     /** Its input lists the {@link Selector}s of the revocations that cover an earlier order. */
     REVIEW,

@@ -92,12 +92,16 @@ public record VerdictLog(List<Entry> entries) {
           all.add(next);
         }
         case TAKE_BACK, RESTORE -> {
-          boolean ends = next.verdict.choice() == Choice.TAKE_BACK || (!next.verdict.input().isEmpty()
- && Stream.of(Json.read(next.verdict.input(), Selector[][].class)).anyMatch(revoking -> !covers(revoking, service, action)));
+          boolean ends =
+              next.verdict.choice() == Choice.TAKE_BACK
+                  || (!next.verdict.input().isEmpty()
+                      && Stream.of(Json.read(next.verdict.input(), Selector[][].class))
+                          .anyMatch(revoking -> !covers(revoking, service, action)));
           mark(all, next, old -> new Entry(old.repair, old.order, old.verdict, ends, old.revoked));
         }
         case REVIEW -> {
-          boolean covered = covers(Json.read(next.verdict.input(), Selector[].class), service, action);
+          boolean covered =
+              covers(Json.read(next.verdict.input(), Selector[].class), service, action);
           mark(
               all,
               next,
@@ -108,15 +112,17 @@ public record VerdictLog(List<Entry> entries) {
     return new VerdictLog(List.copyOf(all));
   }
 
-  private static boolean covers(Selector[] revoking, String service, Action action) { return Stream.of(revoking).anyMatch(only -> only.matches(service, action)); }
+  private static boolean covers(Selector[] revoking, String service, Action action) {
+    return Stream.of(revoking).anyMatch(only -> only.matches(service, action));
+  }
 
- private static void mark(List<Entry> all, Entry recall, UnaryOperator<Entry> change) {
+  private static void mark(List<Entry> all, Entry recall, UnaryOperator<Entry> change) {
     all.replaceAll(old -> old.isNamedBy(recall) ? change.apply(old) : old);
   }
 
   /**
-   * Those that hold, oldest first. A question takes one answer, so one that was revoked or reopened does not
-   * come back while another holds that was given meanwhile.
+   * Those that hold, oldest first. A question takes one answer, so one that was revoked or reopened
+   * does not come back while another holds that was given meanwhile.
    */
   public List<Entry> inForce() {
     if (entries.isEmpty()) {

@@ -141,7 +141,8 @@ final class OutdatedPlansTest {
     unpick.finish(unpick.order(new Control.Reinstate(CHIEF, "operator", true)));
 
     assertThat(reversals(amendment))
-        .containsExactly("2 revoked an author of its decisions, or of their reopening", "3 reinstated operator");
+        .containsExactly(
+            "2 revoked an author of its decisions, or of their reopening", "3 reinstated operator");
     assertThat(reversals(revocation)).containsExactly("3 reinstated operator");
   }
 }

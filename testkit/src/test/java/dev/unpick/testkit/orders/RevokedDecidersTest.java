@@ -3,7 +3,6 @@ package dev.unpick.testkit.orders;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.core.inspect.Viewer;
-
 import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.view.DecisionOrder;
@@ -97,25 +96,25 @@ final class RevokedDecidersTest {
     unpick.revoke("rogue");
 
     depot.assertOwed(50);
- unpick.reinstate("rogue");
- depot.assertOwed(4505);
- unpick.revoke("rogue");
- depot.reopen(amendment);
- unpick.reinstate("rogue");
- unpick.revoke("rogue");
- depot.assertOwed(4505);
- }
+    unpick.reinstate("rogue");
+    depot.assertOwed(4505);
+    unpick.revoke("rogue");
+    depot.reopen(amendment);
+    unpick.reinstate("rogue");
+    unpick.revoke("rogue");
+    depot.assertOwed(4505);
+  }
 
- @Test
- void butAnAnswerThatWasGivenSinceOverrulesTheOneThatReturns() {
- unpick.revoke("bot");
- RepairView undo = depot.decide("undo");
- depot.finish(unpick.cluster().inspector(Viewer.operator("rogue")).reopen(undo.id(), "a test"));
- depot.decide("keep");
+  @Test
+  void butAnAnswerThatWasGivenSinceOverrulesTheOneThatReturns() {
+    unpick.revoke("bot");
+    RepairView undo = depot.decide("undo");
+    depot.finish(unpick.cluster().inspector(Viewer.operator("rogue")).reopen(undo.id(), "a test"));
+    depot.decide("keep");
 
- unpick.revoke("rogue");
+    unpick.revoke("rogue");
 
- assertThat(depot.owed()).isEqualTo(5);
- assertThat(depot.asked()).isEmpty();
- }
+    assertThat(depot.owed()).isEqualTo(5);
+    assertThat(depot.asked()).isEmpty();
+  }
 }
