@@ -155,7 +155,7 @@ final class Rerun {
     if (strays(program)) {
       return doubts.ask(NOW_THROWS, Reproduction.STRAYS, run.reads());
     }
-    if (run.status() == Run.Status.REJECTED && kept.exists()) {
+    if (run.status() == Run.Status.REJECTED && (kept.exists() || isRetriedByHand())) {
       return program instanceof Program.Edit edit && edit.kind() != EditInput.Kind.INSERT
           ? doubts.ask(ROW_MISSING, run.answer(), run.reads())
           : askAboutRefusal(NOW_REJECTED, program, run);
@@ -230,6 +230,12 @@ final class Rerun {
         || (action.home().position().isLive()
             && recorded.status() != Run.Status.REJECTED
             && asSent);
+  }
+
+  /** Whoever has had a failed call run again must hear if it is rejected. */
+  private boolean isRetriedByHand() {
+    return recorded.status() == Run.Status.FAILED
+        && (ruled.run() != null || !ruled.edits().isEmpty());
   }
 
   /** Release 0.3.0 dropped a call that found no handler, and somebody may have made up for it. */

@@ -63,6 +63,22 @@ final class KeptRunTest {
     assertThat(depot.asked()).containsExactly("now-rejected");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aFailedCallThatSomebodyRanIsAskedAboutIfItIsRejected(boolean runsFirst) {
+    depot.cap("owner", 500);
+    depot.cap("lax", 5000);
+    depot.price("owner", 913);
+    depot.place();
+    depot.deploy(Depot.ledger(2));
+
+    List<Runnable> orders = List.of(() -> depot.decide("run"), () -> unpick.revoke("lax"));
+    (runsFirst ? orders : orders.reversed()).forEach(Runnable::run);
+
+    assertThat(depot.asked()).containsExactly("now-rejected");
+    depot.assertOwed(0);
+  }
+
   private void placeAFactAfterTwoWrongPrices() {
     depot.deploy(Depot.ledger(2).fact());
     depot.price("first", 300);

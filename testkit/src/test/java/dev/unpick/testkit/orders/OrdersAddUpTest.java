@@ -132,11 +132,9 @@ final class OrdersAddUpTest {
   void keepLeavesTheCodeThatRunGave() {
     depot.price("owner", 113);
     depot.price("bot", 913);
-    depot.price("rounder", 900);
     depot.cap("owner", 500);
     depot.cap("lax", 5000);
     depot.place();
-    unpick.revoke("rounder");
     depot.deploy(Depot.ledger(2));
     depot.decide("run");
     unpick.revoke("lax");
