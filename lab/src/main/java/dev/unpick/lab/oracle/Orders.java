@@ -155,6 +155,11 @@ final class Orders {
       return input;
     }
 
+    /** Whether a person has given it an input or a run. */
+    boolean isRetriedByHand() {
+      return last(order -> order.reruns() && !order.is(Choice.ANSWERED)) >= 0;
+    }
+
     boolean isLetRun() {
       return last(order -> order.is(Choice.REPLACE) && !order.givesInput()) >= 0;
     }

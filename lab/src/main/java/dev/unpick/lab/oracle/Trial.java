@@ -168,7 +168,9 @@ final class Trial {
     if (handler != null && handler.isReadOnly() && !isCall() && keptRun().changesNothing()) {
       return null;
     }
-    if (run.status() == Run.Status.REJECTED && keptRun().isDone()) {
+    boolean wasToBeMended =
+        isCall() && first.status() == Run.Status.FAILED && orders.isRetriedByHand();
+    if (run.status() == Run.Status.REJECTED && (wasToBeMended || keptRun().isDone())) {
       boolean rowMissing =
           isEdit() && Json.read(input, EditInput.class).kind() != EditInput.Kind.INSERT;
       return rowMissing ? Cause.ROW_MISSING : Cause.NOW_REJECTED;
