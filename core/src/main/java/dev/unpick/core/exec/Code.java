@@ -194,10 +194,6 @@ public final class Code {
     return program;
   }
 
-  public boolean isPatched(Action action, long decided) {
-    return patchInForce(action, decided) != null;
-  }
-
   private Ruling.@Nullable Patch patchInForce(Action action, long decided) {
     for (Patches.Entry entry : patchesOf(action, decided).reversed()) {
       if (entry.endedBy() == 0 && decided <= entry.patch().lastClock()) {

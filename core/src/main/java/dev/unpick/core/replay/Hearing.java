@@ -72,8 +72,9 @@ final class Hearing {
     return ruled.codeClock() != 0 || isPatched();
   }
 
+  /** Whether its own code has been found faulty, even if a decision has since given it a third. */
   boolean isPatched() {
-    return !patches.isEmpty() && setting.code().isPatched(action, ruled.codeClock());
+    return !patches.isEmpty() && patches.stream().anyMatch(patch -> patch.endedBy() == 0);
   }
 
   /** A chain stops at the limit, and at each double of it, until somebody lets it run on. */

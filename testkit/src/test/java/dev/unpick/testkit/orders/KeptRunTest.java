@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.model.ActionId;
 import dev.unpick.model.api.RepairView;
+import dev.unpick.sdk.Handler;
 import dev.unpick.testkit.Group;
 import dev.unpick.testkit.TestCluster;
 import java.time.Duration;
@@ -77,6 +78,24 @@ final class KeptRunTest {
 
     assertThat(depot.asked()).containsExactly("now-rejected");
     depot.assertOwed(0);
+  }
+
+  @Test
+  void aRunOnCodeLaterThanItsPatchDoesNotBringTheRecordedResultsBack() {
+    depot.charge("till", 100);
+    depot.deploy(
+        Handler.of(
+            Depot.CHARGE,
+            2,
+            (_, _) -> {
+              throw new IllegalStateException("Still faulty");
+            }));
+    unpick.patch(Depot.CHARGE, 1, 2);
+    depot.deploy(Depot.ledger(3));
+
+    depot.decide("run");
+
+    depot.assertOwed(103);
   }
 
   private void placeAFactAfterTwoWrongPrices() {
