@@ -37,6 +37,7 @@ Orders from earlier releases have no such values, and take them from the revisio
 - Bug N32 had a call at 1,000 withdrawn by one revocation, and made again and rejected after a second. Its fix kept nothing. The same revocations in the other sequence are an
   ordinary `now-rejected` call that keeps 1,000, so the first law forces 1,000. It is now a relapse, and nothing is charged unasked.
 - A call that only a repair had let succeed, and that a later one rejects, is no longer asked about. It is rejected, as it would have been live.
+  The only pure alternative asks about every rejected call of a replay. A failed call that somebody has run is the exception: it is asked about, but has no results meanwhile.
 
 ## Wrong guesses
 
@@ -45,3 +46,4 @@ Orders from earlier releases have no such values, and take them from the revisio
 - Relapses were first found by comparing with the published reads. A doubt's reads are the values that were right, not those of its kept run, so a step towards the right price counted too.
   The published kept run is now worked out again.
 - That hid the relapse of a doubt which 0.4.0 had stored with its last run. The recomputed run now counts only if it gives the published results, or no repair ever ran the action.
+- A `run` on code newer than a patch counted as "not patched", so an action with unchanged reads got its faulty recorded results back. Seed 92000147 showed it.
