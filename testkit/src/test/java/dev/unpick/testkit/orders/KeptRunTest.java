@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.sdk.Handler;
+import dev.unpick.sdk.Row;
 import dev.unpick.testkit.Group;
 import dev.unpick.testkit.TestCluster;
 import java.time.Duration;
@@ -96,6 +97,29 @@ final class KeptRunTest {
     depot.decide("run");
 
     depot.assertOwed(103);
+  }
+
+  @Test
+  void aKeptRunFollowsAValueThatOnlyItsPatchedCodeReads() {
+    depot.price("bot", 999);
+    unpick.as("buyer").call(Depot.RETURN, new Depot.Purchase("ann", -5));
+    depot.citingCharge("till", 100);
+    unpick.revoke("bot");
+    depot.deploy(
+        Handler.of(
+            Depot.CHARGE,
+            2,
+            (context, in) -> {
+              Row account = context.row(Depot.ACCOUNTS, in.key());
+              account.add(Depot.OWED, in.amount() + account.get(Depot.BOUGHT));
+            }));
+    unpick.patch(Depot.CHARGE, 1, 2);
+    assertThat(depot.owed()).isEqualTo(105);
+
+    unpick.revoke("buyer");
+
+    assertThat(depot.owed()).isEqualTo(100);
+    assertThat(depot.asked()).containsExactly("cited-read-changed");
   }
 
   private void placeAFactAfterTwoWrongPrices() {
