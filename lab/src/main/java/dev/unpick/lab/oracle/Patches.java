@@ -15,10 +15,11 @@ final class Patches {
    *
    * @param inForce the one that gives it its code, if any
    * @param lastOrder of the last repair that made or ended one of them, or 0 if there is none
+   * @param anyStands whether one is not taken back, even if a later run gives the code
    */
-  record Naming(Ruling.@Nullable Patch inForce, long lastOrder) {}
+  record Naming(Ruling.@Nullable Patch inForce, long lastOrder, boolean anyStands) {}
 
-  private static final Naming NONE = new Naming(null, 0);
+  private static final Naming NONE = new Naming(null, 0, false);
 
   /** Like a revocation, it is made and ended only for the clock values that had not expired. */
   private record Made(
@@ -59,6 +60,7 @@ final class Patches {
     Ruling.Patch inForce = null;
 
     long lastOrder = 0;
+    boolean anyStands = false;
     for (Made made : all) {
       Ruling.Patch patch = made.patch;
       if (patch.service().equals(deployed.serviceOf(subject))
@@ -71,11 +73,12 @@ final class Patches {
         boolean ended = clock >= made.untilClock;
         if (!ended) {
           versions.add(patch.to());
+          anyStands = true;
         }
         lastOrder = Math.max(lastOrder, ended ? made.endOrder : made.order);
         inForce = ended || codeClock > patch.lastClock() ? inForce : patch;
       }
     }
-    return new Naming(inForce, lastOrder);
+    return new Naming(inForce, lastOrder, anyStands);
   }
 }

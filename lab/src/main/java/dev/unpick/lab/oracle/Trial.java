@@ -42,7 +42,7 @@ final class Trial {
 
   /** Whether it has the input and the reads that were recorded, and no patch. */
   boolean isAsRecorded() {
-    return patches.inForce() == null
+    return !patches.anyStands()
         && (first.isDone()
             || (isCall()
                 && !first.isCancelled()
