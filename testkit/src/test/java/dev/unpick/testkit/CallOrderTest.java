@@ -1,14 +1,15 @@
 package dev.unpick.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.core.inspect.Inspection;
 import dev.unpick.core.inspect.Viewer;
-import dev.unpick.knownbugs.KnownBug;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Control;
+import dev.unpick.model.api.Question;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Doubt;
@@ -19,6 +20,7 @@ import dev.unpick.model.view.Amendment;
 import dev.unpick.model.view.AmendmentOrder;
 import dev.unpick.model.view.EffectFilter;
 import dev.unpick.model.view.Page;
+import dev.unpick.model.view.QuestionItem;
 import dev.unpick.model.view.TimeRange;
 import dev.unpick.sdk.Context;
 import dev.unpick.sdk.Endpoint;
@@ -338,7 +340,7 @@ final class CallOrderTest {
   }
 
   @Test
-  void anOrderOnAPlanAlsoFollowsANewCallWhoseParentMoves() {
+  void anOrderThatMissesANewCallWhoseParentMovesHoldsItsRepair() {
     clerk.insert(desk, "vase", Map.of("claims", "", "barred", ""));
     unpick.as("strict").set(barred, "vase", "ab");
     clerk.insert(lot, "vase/0", Map.of("bidders", "ab"));
@@ -355,10 +357,28 @@ final class CallOrderTest {
             .toList();
     operator.amend(unpick.author(), new AmendmentOrder(undos, "a test", plan.id(), null));
 
-    unpick.revoke("bot");
-    unpick.apply(plan);
+    assertThat(unpick.await(plan, RepairView.State.PLANNED).questions()).isEmpty();
 
+    unpick.revoke("bot");
+    unpick.order(new Control.Apply(unpick.author(), plan.id(), null));
+    unpick.cluster().groups().forEach(Group::restart);
+    unpick.advance(Duration.ofSeconds(2));
+
+    Question missed =
+        unpick.await(plan, RepairView.State.NEEDS_APPROVAL).openQuestions().getFirst();
     assertThat(unpick.get(claims, "vase")).isEqualTo("ab");
-    KnownBug.stillBreaks(() -> assertThat(stamps("ab")).containsOnly("null"));
+    assertThat(unpick.listed(missed))
+        .hasSameSizeAs(stamps("ab").stream().filter(stamp -> !stamp.equals("null")).toList())
+        .extracting(QuestionItem::action)
+        .isSubsetOf(undos.stream().map(Amendment::action).toList());
+    assertThatThrownBy(() -> unpick.apply(plan)).hasMessageContaining("Close that first");
+    unpick.amend(
+        Page.all(paging -> operator.effects(plan.id(), all, paging)).stream()
+            .map(AffectedAction::action)
+            .filter(each -> each.handler().equals("invoice"))
+            .map(each -> Amendment.undo(each.id()))
+            .toArray(Amendment[]::new));
+    assertThat(unpick.close(missed).state()).isEqualTo(RepairView.State.DONE);
+    assertThat(stamps("ab")).containsOnly("null");
   }
 }

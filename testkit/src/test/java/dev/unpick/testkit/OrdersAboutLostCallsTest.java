@@ -7,11 +7,13 @@ import dev.unpick.core.inspect.Viewer;
 import dev.unpick.knownbugs.KnownBug;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
+import dev.unpick.model.api.Question;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Archive;
 import dev.unpick.model.view.Decision;
 import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.Page;
+import dev.unpick.model.view.QuestionItem;
 import dev.unpick.sdk.Context;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Field;
@@ -133,15 +135,34 @@ final class OrdersAboutLostCallsTest {
     Group.Point callee = b.point();
     send("x", "b");
     Group.Point caller = a.point();
-    unpick.decide(Ruling.Verdict.cancel(last(b)));
+    ActionId lost = last(b);
+    unpick.decide(Ruling.Verdict.cancel(lost));
 
     a.goBackTo(caller);
     resume(b, callee);
     a.start();
 
-    int asked = questions().size();
+    unpick.advance(Duration.ofSeconds(2));
     assertThat(booked("a")).isEqualTo("-x");
-    KnownBug.stillBreaks(() -> assertThat(asked == 1 || booked("b").equals("-")).isTrue());
+    assertThat(unpick.questions())
+        .filteredOn(
+            question -> question.kind() == Question.Kind.MISSED_ORDER && question.holdsEffects())
+        .flatExtracting(unpick::listed)
+        .extracting(QuestionItem::action)
+        .containsExactly(lost);
+  }
+
+  @Test
+  void alsoIfTheLostCallerIsFarAboveIt() {
+    Group.Point point = b.point();
+    send("x", "b" + "c".repeat(70));
+    unpick.decide(Ruling.Verdict.amend(last(c), "{\"item\":\"y\"}"));
+
+    resume(b, point);
+
+    boolean asked =
+        !questions().isEmpty() || unpick.questions().stream().anyMatch(Question::holdsEffects);
+    KnownBug.stillBreaks(() -> assertThat(asked || booked("c").endsWith("y")).isTrue());
   }
 
   private void send(String item, String route) {

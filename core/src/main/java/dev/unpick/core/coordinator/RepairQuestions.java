@@ -182,11 +182,11 @@ final class RepairQuestions {
       return repair;
     }
     require(
-        !repair.phase().isApproved(),
+        !repair.phase().isOpen(),
         Problem.CONFLICT,
         "Repair "
             + repair.id
-            + " is being applied, so the list is not complete. Close it once that is done");
+            + " has not been published, so the list may still change. Close it afterwards");
     require(
         command.seen() == null || command.seen() >= question.count(),
         Problem.CONFLICT,

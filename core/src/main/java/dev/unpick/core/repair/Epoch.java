@@ -51,6 +51,7 @@ public final class Epoch {
   private final Tallies tallies;
   private final Messenger messenger;
   private final Drafts drafts;
+  private final MissedOrders missed;
   private final Forecasts forecasts;
   private final OpenKeys keys;
   private final RepairQueue queue;
@@ -97,6 +98,7 @@ public final class Epoch {
     tallies = new Tallies(staging, space);
     messenger = new Messenger(parts, space, number);
     drafts = new Drafts(parts, number);
+    missed = new MissedOrders(parts, space, rulings, drafts);
     forecasts = new Forecasts(parts, space, outbox, tallies);
     keys = new OpenKeys(staging, space, parts.clock(), parts.settings(), allotment);
     queue = new RepairQueue(staging, space, keys, parts.settings(), allotment);
@@ -139,7 +141,7 @@ public final class Epoch {
     var findings =
         new Findings(
             parts, queue, sweeps, drafts, tallies, forecasts, notices, messenger, scouting, serials,
-            trickle);
+            trickle, missed);
     var losses = new LossScan(parts, space, rulings, queue, messenger, notices, host);
     var trail = new OrderTrail(parts, number, drafts, messenger);
     var recheck =
@@ -226,6 +228,9 @@ public final class Epoch {
     if (drive.brief() != null) {
       boolean first = rulings.count() == 0;
       rulings.take(drive.brief(), horizon, sweeps);
+      if (rulings.count() > 0) {
+        missed.take(drive.brief().verdicts(), horizon);
+      }
       if (first) {
         patchScan.begin(horizon);
         this.horizon.set(horizon);

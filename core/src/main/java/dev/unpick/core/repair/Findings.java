@@ -28,6 +28,7 @@ final class Findings {
   private final Scouting scouting;
   private final ReplaySerials serials;
   private final Trickle trickle;
+  private final MissedOrders missed;
 
   Findings(
       Parts parts,
@@ -40,7 +41,9 @@ final class Findings {
       Messenger messenger,
       Scouting scouting,
       ReplaySerials serials,
-      Trickle trickle) {
+      Trickle trickle,
+      MissedOrders missed) {
+    this.missed = missed;
     this.trickle = trickle;
     this.serials = serials;
     this.parts = parts;
@@ -60,6 +63,7 @@ final class Findings {
     visits.counts().forEach(tallies::count);
     trickle.earn(visits.requests());
     visits.forEachRedrafted(drafts::put);
+    visits.forEachRedrafted((position, _, _) -> missed.redrafted(position));
     visits.forEachJudged(scouting::visited);
   }
 

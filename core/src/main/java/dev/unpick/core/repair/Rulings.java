@@ -159,7 +159,7 @@ final class Rulings {
   }
 
   /** A call may have moved since an order named it. */
-  private Set<Position> placesOf(Position position) {
+  Set<Position> placesOf(Position position) {
     var places = new TreeSet<>(history.placesOf(homeOf(position)));
     for (Position place : homeOf(position).isName() ? List.copyOf(places) : List.<Position>of()) {
       places.addAll(history.placesOf(homeOf(place)));

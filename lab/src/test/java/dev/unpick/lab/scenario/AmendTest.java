@@ -12,6 +12,7 @@ import dev.unpick.model.ActionId;
 import dev.unpick.model.Json;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.Control;
+import dev.unpick.model.api.Question;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.view.Amendment;
@@ -135,7 +136,12 @@ class AmendTest extends Scenario {
               .toList();
       unpick.order(new Control.Amend(unpick.author(), large.id(), filler, page < 19));
     }
-    unpick.apply(large);
+    unpick.order(new Control.Apply(unpick.author(), large.id(), null));
+    Question missed =
+        new Question.Key(large.id(), Question.Kind.MISSED_ORDER, "")
+            .among(unpick.await(large, RepairView.State.NEEDS_APPROVAL).questions());
+    assertThat(missed.count()).isEqualTo(200_000);
+    unpick.close(missed);
 
     assertThat(unpick.get(STOCK, "tea")).isEqualTo(97);
     unpick.finish(unpick.order(new Control.Reopen(unpick.author(), large.id())));

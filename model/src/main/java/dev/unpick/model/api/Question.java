@@ -75,7 +75,13 @@ public record Question(
         "This repair has changed calls that ran a second time after a resume or a restore. What had"
             + " looked up their first runs keeps its results",
         "Find the actions that were asked about as read-lost then, and amend or undo those that are"
-            + " now wrong");
+            + " now wrong"),
+    MISSED_ORDER(
+        true,
+        true,
+        "These orders found no action. Each action has moved, is no longer made, or was lost in a"
+            + " resume or a restore. It may have run elsewhere, under no order",
+        "Where it has, give the order again about that action");
 
     private final boolean holdsEffects;
     private final boolean endsWithRepair;

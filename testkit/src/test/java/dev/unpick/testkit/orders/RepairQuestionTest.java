@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.unpick.core.Settings;
+import dev.unpick.model.ActionId;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Question;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.view.EffectFilter;
+import dev.unpick.model.view.Page;
 import dev.unpick.testkit.Group;
 import dev.unpick.testkit.TestCluster;
 import java.time.Duration;
@@ -109,6 +112,42 @@ final class RepairQuestionTest {
         .as("only the last list's number")
         .hasSize(1);
     unpick.revoke("operator");
+    assertThat(unpick.questions()).isEmpty();
+  }
+
+  /**
+   * The plan brings a sale's call back, and gives it another note. By its turn the sale is undone.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneThatHoldsEffectsLetsThemGoOnlyWhenItIsClosed(boolean stopped) {
+    depot.price("bot", 0);
+    depot.charge("bot", 5);
+    unpick.as("till").call(Depot.PLACE, new Depot.Order("ann"));
+    RepairView plan = unpick.plan("bot");
+    ActionId call =
+        Page.all(paging -> depot.operator.effects(plan.id(), EffectFilter.ALL, paging)).stream()
+            .map(each -> each.action().id())
+            .filter(id -> !id.position().isLive())
+            .findFirst()
+            .orElseThrow();
+    depot.plan(plan, Depot.change(call, "note", "second"));
+    unpick.revoke("till");
+    Question missed = unpick.await(plan, RepairView.State.PLANNED).openQuestions().getFirst();
+    assertThatThrownBy(() -> unpick.close(missed)).hasMessageContaining("may still change");
+
+    unpick.order(new Control.Apply(unpick.author(), plan.id(), null));
+    restartAll();
+    unpick.advance(Duration.ofMinutes(5));
+    assertThat(depot.owed()).isZero();
+    assertThat(depot.card()).containsExactly(5L);
+    assertThat(depot.operator.backlogs().troubles())
+        .singleElement()
+        .asString()
+        .contains(missed.id());
+
+    var _ = stopped ? unpick.stop(plan) : unpick.close(missed);
+    depot.assertOwed(stopped ? 5 : 0);
     assertThat(unpick.questions()).isEmpty();
   }
 

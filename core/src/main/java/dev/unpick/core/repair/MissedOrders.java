@@ -1,0 +1,95 @@
+package dev.unpick.core.repair;
+
+import dev.unpick.core.partition.Parts;
+import dev.unpick.core.state.Register;
+import dev.unpick.core.state.Shelf;
+import dev.unpick.model.ActionId;
+import dev.unpick.model.Position;
+import dev.unpick.model.api.Question;
+import dev.unpick.model.codec.HistoryCodec;
+import dev.unpick.model.codec.Keys;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Ruling;
+import dev.unpick.model.history.VerdictLog;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Lists the orders that find no action. An order names its action by a position, which a restore
+ * can lose, and which a call that only a plan makes can leave. One is listed until a draft has its
+ * action.
+ */
+final class MissedOrders {
+  private final Parts parts;
+  private final Rulings rulings;
+  private final Drafts drafts;
+
+  /** By the name of their position, the orders whose actions history lacks. */
+  private final Shelf<Position, VerdictLog> watched;
+
+  private final Register<Boolean> watching;
+
+  MissedOrders(Parts parts, int space, Rulings rulings, Drafts drafts) {
+    this.parts = parts;
+    this.rulings = rulings;
+    this.drafts = drafts;
+    watched = parts.staging().shelf(space, '$', Keys::of, HistoryCodec.VERDICTS);
+    watching = parts.staging().register(space, '%', Epoch.FLAG, false);
+  }
+
+  /** Takes the verdicts of a brief, which may be a repeated one. */
+  void take(List<VerdictLog.Entry> orders, long horizon) {
+    for (VerdictLog.Entry order : orders) {
+      Position position = order.verdict().action().position();
+      if (position.clock() >= horizon
+          && mayMissUnseen(order.verdict())
+          && parts.history().get(position) == null) {
+        var all = new LinkedHashSet<>(ordersAbout(position));
+        all.add(order);
+        watched.put(position.name(), new VerdictLog(List.copyOf(all)));
+        watching.set(true);
+        review(position, false);
+      }
+    }
+  }
+
+  /** A drafted call that escapes its decision is asked about again. */
+  private static boolean mayMissUnseen(Ruling.Verdict verdict) {
+    return (verdict.choice() == Ruling.Choice.UNDO || verdict.edits())
+        && (verdict.action().position().isLive() || !verdict.answers());
+  }
+
+  /** The action at a position has another draft, or none. */
+  void redrafted(Position position) {
+    if (!watching.get()) {
+      return;
+    }
+    Action action = drafts.action(position);
+    review(position, action != null);
+    if (action != null) {
+      parts.history().placesOf(action.home().position()).forEach(place -> review(place, true));
+    }
+  }
+
+  private void review(Position place, boolean found) {
+    var question = new Question.Key(rulings.repair(), Question.Kind.MISSED_ORDER, "");
+    for (VerdictLog.Entry order : ordersAbout(place)) {
+      ActionId named = order.verdict().action();
+      String note =
+          "Repair %d was to %s it"
+              .formatted(order.repair(), order.verdict().edits() ? "amend" : "undo");
+      if (found
+          || rulings.placesOf(named.position()).stream()
+              .anyMatch(each -> drafts.action(each) != null)) {
+        parts.questions().remove(question, named, note);
+      } else {
+        parts.questions().add(question, named, note);
+      }
+    }
+  }
+
+  private List<VerdictLog.Entry> ordersAbout(Position position) {
+    return Objects.requireNonNullElse(watched.get(position.name()), VerdictLog.NONE).entries();
+  }
+}
