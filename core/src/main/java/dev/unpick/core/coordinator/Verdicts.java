@@ -120,8 +120,7 @@ final class Verdicts {
             .map(verdict -> new VerdictLog.Entry(repair.id, order, verdict))
             .toList();
       }
-      case Ruling.Recall recall
-          when recall.choice() == Ruling.Choice.RESTORE && !repair.isAutomatic() ->
+      case Ruling.Recall recall when recall.choice() == Ruling.Choice.RESTORE ->
           recalled(recall, takeBacksLeft(repair, repairs.apply(recall.repair()), review));
       case Ruling.Recall recall ->
           repair.rulings.getFirst() instanceof Ruling.TakeBack back && !back.stopped()
