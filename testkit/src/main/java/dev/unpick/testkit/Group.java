@@ -32,6 +32,7 @@ public final class Group {
   private long lineage;
   private long skewMicros;
   private long storeReads;
+  private boolean electionsHeld;
   private boolean commitsHeld;
   private boolean repairHeld;
 
@@ -106,9 +107,14 @@ public final class Group {
     }
   }
 
+  /** While held, it has no majority, and {@link #start} elects nobody. */
+  public void holdElections(boolean held) {
+    electionsHeld = held;
+  }
+
   /** Elects a leader, unless there is one. */
   public void start() {
-    if (leader == null) {
+    if (leader == null && !electionsHeld) {
       List<Catalog> all = replicas();
       Catalog catalog = Objects.requireNonNullElse(oldCatalog, all.get((int) (term % all.size())));
       leader =
@@ -151,6 +157,11 @@ public final class Group {
     start();
   }
 
+  /** The batches that are committed, oldest first. */
+  public List<Batch> log() {
+    return List.copyOf(log);
+  }
+
   /** A point in its log, for {@link #goBackTo}. */
   public record Point(int batches, long term) {}
 
@@ -164,6 +175,8 @@ public final class Group {
    */
   public void goBackTo(Point point) {
     stop(0);
+    deposed.forEach(Leader::end);
+    deposed.clear();
     log.subList(point.batches, log.size()).clear();
     term = point.term;
     store = new MemoryStore();

@@ -48,6 +48,7 @@ public final class Network {
   private final MemoryCluster cluster;
   private final List<Hold> holds = new ArrayList<>();
 
+  private int drops;
   private Tap tap = (_, _, _) -> {};
 
   Network(MemoryCluster cluster) {
@@ -59,6 +60,12 @@ public final class Network {
     var hold = new Hold(route);
     holds.add(hold);
     return hold;
+  }
+
+  /** Loses every message that is held or on its way. */
+  public void dropAll() {
+    holds.forEach(hold -> hold.held.clear());
+    drops++;
   }
 
   public void setTap(Tap next) {
@@ -78,8 +85,17 @@ public final class Network {
         return;
       }
     }
+    int dropsBefore = drops;
     for (long delay : cluster.conditions().messageDelays(from, to)) {
-      cluster.timeline().after(delay, () -> cluster.group(to).receive(message));
+      cluster
+          .timeline()
+          .after(
+              delay,
+              () -> {
+                if (drops == dropsBefore) {
+                  cluster.group(to).receive(message);
+                }
+              });
     }
   }
 }

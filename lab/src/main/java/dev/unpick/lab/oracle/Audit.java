@@ -69,7 +69,9 @@ final class Audit {
     decisions += right.awaitsDecision() ? 1 : 0;
     if (latest != null) {
       checkStatus(subject, latest, right);
-      checkRevisions(subject);
+      if (rulings.lost == null) {
+        checkRevisions(subject);
+      }
 
       checkTrue(resultsRight, WRONG_RECORD, "its results are wrong", subject, right);
       checkTrue(readsRight, WRONG_RECORD, "its input or reads are wrong", subject, right);

@@ -54,11 +54,13 @@ final class Calls {
 
   private final Catalog catalog;
   private final Findings findings;
+  private final @Nullable LostHistory lost;
   private final Map<Lane, ArrayDeque<Sent>> lanes = new HashMap<>();
   private final PriorityQueue<Created> created =
       new PriorityQueue<>(Comparator.comparing((Created call) -> call.action.position()));
 
-  Calls(Catalog catalog, Findings findings) {
+  Calls(Catalog catalog, Findings findings, @Nullable LostHistory lost) {
+    this.lost = lost;
     this.catalog = catalog;
     this.findings = findings;
   }
@@ -184,7 +186,9 @@ final class Calls {
     ArrayDeque<Sent> waiting = lanes.get(lane);
     Sent sent = waiting == null ? null : find(waiting, action, origin);
     if (waiting == null || sent == null) {
-      findings.add(BROKEN_CALL, 1, () -> "ran twice, unsent or before its parent: " + action);
+      boolean isOrphan = lost != null && lost.has(origin.parent());
+      findings.add(
+          BROKEN_CALL, isOrphan ? 0 : 1, () -> "ran twice, unsent or before its parent: " + action);
       return null;
     }
     Sent first = waiting.getFirst();
@@ -214,9 +218,11 @@ final class Calls {
   void checkAllRan(boolean liveCallsMayBeInFlight) {
     for (ArrayDeque<Sent> waiting : lanes.values()) {
       for (Sent sent : waiting) {
+        // A lost call is not run again if a repair has withdrawn it.
+        boolean isDue = !liveCallsMayBeInFlight && (lost == null || sent.input != null);
         findings.add(
             BROKEN_CALL,
-            sent.followers.size() + (liveCallsMayBeInFlight ? 0 : 1),
+            sent.followers.size() + (isDue ? 1 : 0),
             () -> "never ran, or holds up a replay's: " + sent.call + " of " + sent.parent);
       }
     }

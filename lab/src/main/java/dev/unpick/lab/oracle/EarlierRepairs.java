@@ -93,7 +93,7 @@ final class EarlierRepairs {
     Rulings rulings = all.asOf(repair);
     var world = new World(catalog, watched.afresh());
     // The replay of all the rulings has judged the live calls.
-    var calls = new Calls(catalog, new Findings());
+    var calls = new Calls(catalog, new Findings(), null);
     var judge = new Judge(world, rulings, deployed, false);
     Predicate<Revised> published =
         entry ->

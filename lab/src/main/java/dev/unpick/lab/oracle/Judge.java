@@ -1,5 +1,6 @@
 package dev.unpick.lab.oracle;
 
+import dev.unpick.model.history.Doubt;
 import dev.unpick.model.history.Doubt.Cause;
 import java.util.HashSet;
 import java.util.List;
@@ -32,6 +33,12 @@ final class Judge {
     }
     Judgement right = weigh(subject);
     Orders.Standing orders = orders(subject);
+    if (right.cause() == null && !right.run().isCancelled() && orders.isAsked()) {
+      Doubt asked = subject.recorded().standing().doubt();
+      boolean kept = asked != null && orders.keeps(asked.seen());
+      return new Judgement(
+          right.run(), Cause.RUN_LOST, kept, right.wouldSucceed(), right.executed());
+    }
     if (right.cause() != null
         || !right.run().isDone()
         || right.run().changesNothing()

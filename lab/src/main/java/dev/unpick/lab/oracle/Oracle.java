@@ -4,6 +4,7 @@ import dev.unpick.model.Catalog;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.RepairView;
+import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.store.Store;
 import java.util.ArrayList;
@@ -53,6 +54,7 @@ public final class Oracle {
   private final Moves moves;
   private Function<RepairView, List<GivenOrder>> ordersOf = Orders::recordedIn;
   private long lastOfEarlierRelease;
+  private @Nullable LostHistory lost;
   private Consumer<Effect> effects = _ -> {};
   private BiFunction<Long, Long, Presence> presence = (_, _) -> Presence.LOADED;
   private Consumer<List<String>> firstErrors = _ -> {};
@@ -101,6 +103,16 @@ public final class Oracle {
    */
   public Oracle upgradedAfter(long repair) {
     lastOfEarlierRelease = repair;
+    return this;
+  }
+
+  /**
+   * Judges what is left of a history. Calls may have lost their parents, readers may be asked about
+   * what they saw, and a repair may have come to an action twice. Only for use with {@link
+   * #thoroughly}.
+   */
+  public Oracle afterLosing(LostHistory history) {
+    lost = history;
     return this;
   }
 
@@ -187,12 +199,12 @@ public final class Oracle {
     var closure = new Closure(catalog, findings);
     var feeds = new ArrayList<Feed>();
     stores.forEach(store -> feeds.add(new Feed(feeds.size() + 1, store, readers)));
-    var calls = new Calls(catalog, findings);
+    var calls = new Calls(catalog, findings, lost);
     var replay = new Replay(catalog, calls, player.audit(), effects);
     replay.run(
         feeds,
         subject -> {
-          Judgement right = player.play(subject);
+          Judgement right = player.play(orphaned(subject));
           closure.addIfAffected(subject, right);
           return right;
         });
@@ -201,8 +213,18 @@ public final class Oracle {
     return Audit.report(findings, List.of(player.audit()));
   }
 
+  /** A call whose parent is lost has the input that it last had. */
+  private Subject orphaned(Subject subject) {
+    return lost != null
+            && subject.action().origin() instanceof Origin.Called call
+            && lost.has(call.parent())
+            && call.parent().isLive()
+        ? new Subject(subject.partition(), subject.recorded(), subject.recorded().offered())
+        : subject;
+  }
+
   private Rulings rulings() {
-    return new Rulings(catalog, repairs, moves, ordersOf, lastOfEarlierRelease);
+    return new Rulings(catalog, repairs, moves, ordersOf, lastOfEarlierRelease, lost);
   }
 
   private Player player(World world, Rulings rulings, Findings findings) {

@@ -50,7 +50,7 @@ final class Orders {
     }
 
     boolean answers() {
-      return !amendment && !is(Choice.ANSWERED);
+      return !amendment && !is(Choice.ANSWERED) && !is(Choice.ASK);
     }
 
     boolean is(Choice choice) {
@@ -58,11 +58,11 @@ final class Orders {
     }
 
     boolean givesInput() {
-      return !verdict.input().isEmpty();
+      return reruns() && !verdict.input().isEmpty();
     }
 
     boolean reruns() {
-      return !is(Choice.KEEP) && !is(Choice.UNDO);
+      return !is(Choice.KEEP) && !is(Choice.UNDO) && !is(Choice.ASK);
     }
   }
 
@@ -158,6 +158,11 @@ final class Orders {
     /** Whether a person has given it an input or a run. */
     boolean isRetriedByHand() {
       return last(order -> order.reruns() && !order.is(Choice.ANSWERED)) >= 0;
+    }
+
+    /** Whether a loss has put it to a person. */
+    boolean isAsked() {
+      return last(order -> order.is(Choice.ASK)) > last(Order::givesInput);
     }
 
     boolean isLetRun() {

@@ -61,7 +61,7 @@ final class ParallelReplay {
   /** Stops at the first window with a finding. */
   Report check(Consumer<Oracle.Effect> effects, boolean callsInFlight) {
     List<Audit> audits = partitions.stream().map(PartitionReplay::audit).toList();
-    var calls = new Calls(world.catalog(), findings);
+    var calls = new Calls(world.catalog(), findings, null);
     var serial = new Replay(world.catalog(), calls, audits.getFirst(), effects);
     List<List<Played>> previous = List.of();
     for (long end : world.watched().windowEnds()) {

@@ -31,6 +31,7 @@ final class Rulings {
   final Patches patches = new Patches();
   final Orders verdicts;
   final Moves moves;
+  final @Nullable LostHistory lost;
 
   /** The repairs that are stopped and taken back. They count as never ordered. */
   private final Set<Long> stopped = new HashSet<>();
@@ -47,7 +48,9 @@ final class Rulings {
       List<RepairView> repairs,
       Moves moves,
       Function<RepairView, List<GivenOrder>> ordersOf,
-      long lastOfEarlierRelease) {
+      long lastOfEarlierRelease,
+      @Nullable LostHistory lost) {
+    this.lost = lost;
     this.repairs = repairs;
     this.lastOfEarlierRelease = lastOfEarlierRelease;
     this.ordersOf = ordersOf;
@@ -205,7 +208,8 @@ final class Rulings {
         repairs.stream().filter(one -> one.order() <= last.order()).toList(),
         moves,
         ordersOf,
-        lastOfEarlierRelease);
+        lastOfEarlierRelease,
+        lost);
   }
 
   /** A repair's place among those that are done, from 1, or 0 if it is not done. */

@@ -140,7 +140,14 @@ final class Trial {
     if (unordered && deployed.wasGivenUp(subject) && !deployed.wasRevisedBeforeUpgrade(subject)) {
       return Cause.CALL_FAILED;
     }
-    Doubt claimed = subject.recorded().standing().doubt();
+    Revision standing = subject.recorded().standing();
+    Doubt claimed = standing.doubt();
+    if (claimed != null
+        && claimed.cause() == Cause.READ_LOST
+        && rulings.lost != null
+        && standing.run().reads().remotes().stream().anyMatch(rulings.lost::mayHaveShown)) {
+      return Cause.READ_LOST;
+    }
     boolean missing =
         switch (code(input).presence()) {
           case LOADED -> false;

@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 /** Runs a range of seeds, each on a thread of its own. */
 final class Campaign {
   private static final int FAILURES_KEPT = 100;
+  private static final int PERCENT_WITH_LOSSES = 25;
 
   /**
    * A seed that failed.
@@ -78,10 +79,14 @@ final class Campaign {
     if (runs.size() == 1 && new Dice(seed, "kinds").percent(30)) {
       runs.add(Feature.withChangingKinds(runs.getFirst()));
     }
+    var losses = new Dice(seed, "losses");
+    if (losses.percent(PERCENT_WITH_LOSSES)) {
+      runs.add(Feature.withLosses(runs.getFirst(), losses));
+    }
     for (Set<Feature> features : runs) {
       try {
         coverage = coverage.plus(new Simulation(seed, features).run());
-        if (!features.contains(Feature.CHANGING_KINDS)) {
+        if (Simulation.runsOf(seed).contains(features)) {
           WorkIsLinear.checkSome(seed, features);
         }
         if (features.equals(runs.getFirst())) {

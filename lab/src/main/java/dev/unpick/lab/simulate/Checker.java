@@ -31,6 +31,9 @@ interface Checker {
   /** A repair has just become done, and the next one cannot have begun to publish. */
   default void repairDone(RepairView repair) {}
 
+  /** A group has just lost the end of its log, and with that its actions after a clock value. */
+  default void wentBack(int group, long lastClock) {}
+
   /** Everything has healed and come to rest. */
   default void ended() {}
 

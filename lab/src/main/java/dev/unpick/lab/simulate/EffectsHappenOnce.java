@@ -5,11 +5,14 @@ import dev.unpick.lab.oracle.Oracle;
 import dev.unpick.lab.standin.OutsideAudit;
 import dev.unpick.lab.standin.Received;
 import dev.unpick.model.Catalog;
+import dev.unpick.model.Position;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.RepairView;
+import dev.unpick.model.history.Run;
 import dev.unpick.model.view.Decision;
 import dev.unpick.testkit.MemoryCluster;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -28,6 +31,7 @@ final class EffectsHappenOnce implements Checker, Consumer<Oracle.Effect> {
   private final MemoryCluster cluster;
   private final Replicas replicas;
   private final Repairs repairs;
+  private final Losses losses;
   private final List<Map.Entry<EffectId, Long>> words = new ArrayList<>();
   private final OutsideAudit audit = new OutsideAudit();
 
@@ -36,7 +40,9 @@ final class EffectsHappenOnce implements Checker, Consumer<Oracle.Effect> {
       MemoryCluster cluster,
       Replicas replicas,
       Repairs repairs,
-      Rollout rollout) {
+      Rollout rollout,
+      Losses losses) {
+    this.losses = losses;
     heard = application.asHeard();
     changes =
         application.changesKinds()
@@ -45,6 +51,36 @@ final class EffectsHappenOnce implements Checker, Consumer<Oracle.Effect> {
     this.cluster = cluster;
     this.replicas = replicas;
     this.repairs = repairs;
+  }
+
+  /**
+   * Whatever was right in any history may have left. What only lost actions wanted is beyond any
+   * repair, unless an action that ran in their place asked for the same.
+   */
+  void allowForLosses() {
+
+    var wanted = new HashSet<List<Object>>();
+    losses
+        .effects()
+        .forEach(
+            (id, forms) -> {
+              forms.forEach(form -> audit.wasOnceRight(id, form));
+              Position action = id.action().position();
+              if (!losses.has(action)) {
+                wanted.add(List.of(losses.lineage(action), forms.iterator().next()));
+              }
+            });
+    losses
+        .effects()
+        .forEach(
+            (id, forms) -> {
+              Position action = id.action().position();
+              for (Run.Effect form : forms) {
+                if (losses.has(action) && !wanted.contains(List.of(losses.lineage(action), form))) {
+                  audit.lost(id, form);
+                }
+              }
+            });
   }
 
   /** A listing expires with its history, so an old change need not be listed any more. */

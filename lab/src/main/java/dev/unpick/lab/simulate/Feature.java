@@ -70,7 +70,13 @@ enum Feature {
   /** Weeks pass after people have cleared their inbox, and while a repair waits for approval. */
   EXPIRY_AMID_ORDERS(10),
   /** Some decisions skip the checks, as those that an earlier release stored may have. */
-  UNCHECKED_DECISIONS(15);
+  UNCHECKED_DECISIONS(15),
+  /** Partitions are resumed from replicas that lag. See {@link Setbacks}. */
+  RESUMES(0),
+  /** So is the coordinator. */
+  RESUMED_COORDINATOR(0),
+  /** The whole cluster is restored from a backup. */
+  RESTORES(0);
 
   private final int percent;
 
@@ -100,6 +106,19 @@ enum Feature {
       drawn.remove(TURNS);
     }
     return drawn;
+  }
+
+  /** The features of one more run, in which groups go back in time. */
+  static Set<Feature> withLosses(Set<Feature> drawn, Dice dice) {
+    Set<Feature> more = EnumSet.of(CALLS, LOOK_UPS, EFFECTS);
+    more.addAll(drawn);
+    more.add(dice.percent(20) ? RESTORES : RESUMES);
+    if (more.contains(RESUMES) && dice.percent(35)) {
+      more.add(RESUMED_COORDINATOR);
+      // AdoptedOrders cannot tell which patches are in force, or what had expired by each order.
+      more.removeAll(EnumSet.of(PATCHES, RETENTION));
+    }
+    return more;
   }
 
   /** The features of one more run, in which deployments change kinds. */

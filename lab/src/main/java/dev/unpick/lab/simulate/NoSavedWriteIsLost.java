@@ -42,6 +42,18 @@ final class NoSavedWriteIsLost implements Checker {
     }
   }
 
+  /** What a majority has lost is beyond the promise. */
+  @Override
+  public void wentBack(int group, long lastClock) {
+    recorded
+        .values()
+        .removeIf(
+            action ->
+                action.position().partition() == group && action.position().clock() > lastClock);
+    firstAnsweredAt.keySet().retainAll(recorded.keySet());
+    answered.remove(group);
+  }
+
   @Override
   public void answered(Exchange exchange) {
     NavigableMap<Long, Long> clocks =

@@ -227,6 +227,9 @@ final class Operator {
 
   private void decide(@Nullable Long plan) {
     for (Desk.Answer answer : desk.decide(plan)) {
+      if (!repairs.has(answer.repair())) {
+        continue; // The coordinator has lost it meanwhile.
+      }
       RepairView repair = repairs.of(answer.repair()).view;
       if (answer.cascades()) {
         follow(repair, plan != null);

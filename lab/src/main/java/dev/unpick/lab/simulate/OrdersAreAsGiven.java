@@ -60,6 +60,11 @@ final class OrdersAreAsGiven implements Checker {
     sent.put(order.reason(), new Sent(author, null, amendments));
   }
 
+  @Override
+  public void wentBack(int group, long lastClock) {
+    byRepair.clear();
+  }
+
   /** Those of a repair that is done. */
   List<GivenOrder> of(RepairView repair) {
     return byRepair.computeIfAbsent(repair.id(), _ -> find(repair));
@@ -84,8 +89,8 @@ final class OrdersAreAsGiven implements Checker {
                 Stream.concat(Stream.of(order.principal()), words.author.via().stream()).toList(),
                 order.atMicros(),
                 repairs.of(repair.id()).lastRepairs.get(repair.orders().indexOf(order))));
-      } else if (verdict.choice() == Choice.ANSWERED) {
-        orders.add(new GivenOrder(verdict, false, List.of(), 0, 0));
+      } else if (verdict.choice() == Choice.ANSWERED || Repairs.isAutomatic(repair)) {
+        orders.add(new GivenOrder(verdict, verdict.choice() == Choice.UNDO, List.of(), 0, 0));
       }
     }
     for (RepairView.Order order : repair.orders()) {

@@ -13,6 +13,7 @@ import dev.unpick.testkit.Group;
 import dev.unpick.testkit.MemoryCluster;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -57,6 +58,10 @@ final class Repairs {
     return List.copyOf(lives.values());
   }
 
+  static boolean isAutomatic(RepairView repair) {
+    return repair.orders().getFirst().principal().startsWith("$");
+  }
+
   boolean anyOpen() {
     return lives.values().stream().anyMatch(Life::isOpen);
   }
@@ -85,6 +90,27 @@ final class Repairs {
       }
     }
     return completed;
+  }
+
+  /** The coordinator has gone back. */
+  void wentBack() {
+    List<Long> known = List.copyOf(lives.keySet());
+    Iterator<Reply> replies =
+        ask(known.stream().map(id -> new Control.Show(id, true)).toList()).iterator();
+    for (long id : known) {
+      if (replies.next() instanceof Reply.Repairs(List<RepairView> views)) {
+        Life life = of(id);
+        life.view = views.getFirst();
+        life.doneAt = life.view.doneMicros() == 0 ? NEVER : life.doneAt;
+        life.lastRepairs.subList(life.view.orders().size(), life.lastRepairs.size()).clear();
+      } else {
+        lives.remove(id);
+      }
+    }
+  }
+
+  boolean has(long repair) {
+    return lives.containsKey(repair);
   }
 
   /** A repair's verdicts, each with the order that gave it. */

@@ -9,23 +9,31 @@ import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.MemoryStore;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
+import dev.unpick.testkit.Group;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /**
  * A copy of each partition without drafts, in which nothing expires, for checkers to read. It has
  * each revised action whole.
  */
 final class Replicas {
-  private final List<MemoryStore> stores;
-  private final List<RevisionWatch> watches;
+  private final List<MemoryStore> stores = new ArrayList<>();
+  private final List<RevisionWatch> watches = new ArrayList<>();
 
   Replicas(Catalog catalog) {
-    stores = Stream.generate(MemoryStore::new).limit(catalog.partitionCount()).toList();
-    watches = Stream.generate(RevisionWatch::new).limit(catalog.partitionCount()).toList();
+    for (int partition = 1; partition <= catalog.partitionCount(); partition++) {
+      stores.add(new MemoryStore());
+      watches.add(new RevisionWatch());
+    }
+  }
+
+  void wentBack(Group partition) {
+    stores.set(partition.number() - 1, new MemoryStore());
+    watches.set(partition.number() - 1, new RevisionWatch());
+    partition.log().forEach(batch -> committed(partition.number(), batch));
   }
 
   /** Every action of a store with its revisions. */

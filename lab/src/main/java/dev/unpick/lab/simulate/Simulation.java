@@ -13,6 +13,7 @@ import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.testkit.Group;
 import dev.unpick.testkit.MemoryCluster;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
@@ -76,12 +77,16 @@ final class Simulation {
   private final Repairs repairs;
   private final Replicas replicas;
   private final Clients clients;
+  private final OrdersAreAsGiven orders;
   private final Desk desk;
   private final Reviewer reviewer;
   private final Operator operator;
   private final EffectsHappenOnce effects;
   private final StateEqualsSerialReplay replay;
-  private final List<Checker> checkers;
+  private final Losses losses = new Losses();
+  private final Setbacks setbacks;
+  private final List<Checker> afterLoss;
+  private List<Checker> checkers;
   private long handlerSteps;
   private long allowedSteps = SPARE_STEPS;
 
@@ -99,16 +104,37 @@ final class Simulation {
     lateService = new LateService(new Dice(seed, "late service"), cluster);
     repairs = new Repairs(cluster);
     replicas = new Replicas(application.catalog());
-    effects = new EffectsHappenOnce(application, cluster, replicas, repairs, rollout);
+    effects = new EffectsHappenOnce(application, cluster, replicas, repairs, rollout, losses);
+    setbacks = new Setbacks(new Dice(seed, "setbacks"), features, cluster, this::wentBack);
     var inspector = cluster.inspector(Viewer.operator(Desk.OPERATOR));
-    var orders = new OrdersAreAsGiven(inspector, repairs);
+    orders = new OrdersAreAsGiven(inspector, repairs);
     replay =
         new StateEqualsSerialReplay(
-            application.catalog(), replicas, repairs, rollout, orders, effects);
-
+            application.catalog(),
+            replicas,
+            repairs,
+            rollout,
+            orders,
+            effects,
+            losses,
+            features.contains(Feature.RESUMED_COORDINATOR)
+                ? new AdoptedOrders(cluster, replicas, repairs)
+                : null);
+    var saved = new NoSavedWriteIsLost(cluster);
+    var listed = new QuestionsAreListed(inspector, replicas, rollout);
+    afterLoss =
+        List.of(
+            losses,
+            saved,
+            new OnlyOrphansAreUndone(losses, replicas, repairs),
+            new LossesAreTold(losses, replicas, repairs),
+            replay,
+            effects,
+            listed);
     checkers =
         List.of(
-            new NoSavedWriteIsLost(cluster),
+            losses,
+            saved,
             new PublishedHistoryIsFinal(repairs),
             new OnlyTheClosureChanges(replicas, repairs),
             new RevokedAgentsAreBlocked(repairs, replicas),
@@ -123,8 +149,8 @@ final class Simulation {
             new StatusesOnlyMoveForward(cluster, repairs),
             new SourcesAreWhole(cluster, inspector, replicas),
             orders,
-            new QuestionsAreListed(inspector, replicas, rollout),
             new FixesByHandAreListed(application, cluster, inspector, replicas, repairs),
+            listed,
             new ReportsAreExact(cluster, inspector, replicas, repairs));
 
     clients =
@@ -192,8 +218,8 @@ final class Simulation {
           EverythingEnds.class, "The work has no bound, at " + cluster.timeline().now() + repairs);
     }
     if (group == Catalog.COORDINATOR) {
-      repairs
-          .committed(batch)
+      repairs.committed(batch).stream()
+          .filter(_ -> !losses.any())
           .forEach(done -> checkers.forEach(checker -> checker.repairDone(done)));
     } else {
       Batch whole = replicas.committed(group, batch);
@@ -201,6 +227,24 @@ final class Simulation {
       allowedSteps += STEPS_PER_RUN * (batch.records().size() + revisions);
       checkers.forEach(checker -> checker.committed(group, whole));
     }
+  }
+
+  /** From now on only the end is judged, since a repair can be done before a loss is noticed. */
+  private void wentBack(Group group) {
+    if (group.number() == Catalog.COORDINATOR) {
+      repairs.wentBack();
+    } else {
+      replicas.wentBack(group);
+    }
+    checkers = afterLoss;
+    long lastClock =
+        group.log().stream()
+            .flatMap(batch -> batch.records().stream())
+            .mapToLong(Batch.Append::clock)
+            .max()
+            .orElse(0);
+    orders.wentBack(group.number(), lastClock);
+    checkers.forEach(checker -> checker.wentBack(group.number(), lastClock));
   }
 
   /** Throws a {@link Violation}, or whatever the engine throws. */
@@ -220,6 +264,9 @@ final class Simulation {
     if (features.contains(Feature.RETENTION)) {
       storm(stormMicros / 2);
       letWeeksPass();
+    }
+    if (features.contains(Feature.RESUMES) || features.contains(Feature.RESTORES)) {
+      goBackAmidAStorm(stormMicros);
     }
     storm(stormMicros);
     for (int i = dice.oneOf(0, 0, 1, 3) + (features.contains(Feature.REVOKED_DECIDERS) ? 3 : 0);
@@ -243,6 +290,9 @@ final class Simulation {
           EverythingEnds.class,
           "Neither settled nor with a person: " + effectsOnTheirWay() + repairs);
     }
+    if (losses.any()) {
+      effects.allowForLosses();
+    }
     checkers.forEach(Checker::ended);
     Report report = replay.report();
     return new Coverage(
@@ -250,7 +300,7 @@ final class Simulation {
         report.changedActions(),
         report.decisions(),
         repairs.all().size(),
-        faults.count());
+        faults.count() + setbacks.count());
   }
 
   private List<EffectId> effectsOnTheirWay() {
@@ -260,7 +310,16 @@ final class Simulation {
         .toList();
   }
 
-  private void storm(long micros) {
+  /** Afterwards the groups that went back are about to return. */
+  private void goBackAmidAStorm(long micros) {
+    cluster.timeline().runFor(POLL);
+    setbacks.strikeWithin(micros);
+    rage(micros);
+    clients.stop();
+    cluster.timeline().runFor(Setbacks.HALT.minus(micros, ChronoUnit.MICROS));
+  }
+
+  private void rage(long micros) {
     weather.worsen();
     clients.start();
     faults.start();
@@ -270,11 +329,15 @@ final class Simulation {
     operator.start(micros);
     cluster.timeline().runFor(Duration.of(micros, ChronoUnit.MICROS));
     faults.stop();
+  }
+
+  private void storm(long micros) {
+    rage(micros);
     weather.heal();
     receivers.heal();
     if (features.contains(Feature.ENDLESS_TRAFFIC)) {
       List<Repairs.Life> open = repairs.all();
-      await(() -> open.stream().noneMatch(Repairs.Life::isOpen));
+      await(() -> repairs.all().stream().filter(open::contains).noneMatch(Repairs.Life::isOpen));
     }
     clients.stop();
     comeToRest();
@@ -326,6 +389,7 @@ final class Simulation {
         () ->
             clients.waiting() + operator.waiting() == 0
                 && faults.areMended()
+                && setbacks.areOver()
                 && !rollout.isUnderway()
                 && !repairs.anyOpen();
     long deadline = cluster.timeline().now() + TimeUnit.MICROSECONDS.convert(PATIENCE);

@@ -19,6 +19,8 @@ final class StateEqualsSerialReplay implements Checker {
   private final Rollout rollout;
   private final OrdersAreAsGiven orders;
   private final Consumer<Oracle.Effect> effects;
+  private final Losses losses;
+  private final @Nullable AdoptedOrders adopted;
   private @Nullable Report last;
 
   StateEqualsSerialReplay(
@@ -27,7 +29,11 @@ final class StateEqualsSerialReplay implements Checker {
       Repairs repairs,
       Rollout rollout,
       OrdersAreAsGiven orders,
-      Consumer<Oracle.Effect> effects) {
+      Consumer<Oracle.Effect> effects,
+      Losses losses,
+      @Nullable AdoptedOrders adopted) {
+    this.losses = losses;
+    this.adopted = adopted;
     this.catalog = catalog;
     this.replicas = replicas;
     this.repairs = repairs;
@@ -52,13 +58,21 @@ final class StateEqualsSerialReplay implements Checker {
   }
 
   private Oracle oracle() {
-    return Oracle.of(catalog, replicas.stores(), repairs.views())
-        .withDeployments(
-            (release, repair) ->
-                rollout.presence(release, repairs.of(repair).createdAt, repairs.of(repair).doneAt))
-        .withOrders(orders::of)
+    Oracle oracle =
+        adopted != null && losses.any()
+            ? Oracle.of(catalog, replicas.stores(), adopted.views()).withOrders(adopted::verdicts)
+            : Oracle.of(catalog, replicas.stores(), repairs.views()).withOrders(orders::of);
+    return (losses.any() ? oracle.afterLosing(losses) : oracle)
+        .withDeployments(this::presence)
         .onEffect(effects)
         .thoroughly();
+  }
+
+  /** After a loss, a repair's number no longer tells when it ran. */
+  private Oracle.Presence presence(long release, long repair) {
+    return losses.any()
+        ? rollout.presence(release, 0, Repairs.NEVER - 1)
+        : rollout.presence(release, repairs.of(repair).createdAt, repairs.of(repair).doneAt);
   }
 
   private void check(Oracle oracle) {

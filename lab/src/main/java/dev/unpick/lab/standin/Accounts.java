@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * History as a provider sees it, which knows references and payloads but no actions. It covers the
  * references under which one action lost an effect and another gained one. For those only the net
- * change of each stage may show.
+ * change of each stage may show. After a loss it covers them all.
  */
 final class Accounts {
   /** A receiver inside is not told the reference, so all of its kind's are one account. */
@@ -74,7 +74,7 @@ final class Accounts {
     this.catalog = catalog;
     var changed = new LinkedHashMap<Name, Set<Course>>();
     for (Course course : history.byToken().values()) {
-      if (course.from(0).size() > 1) {
+      if (history.hasGaps() || course.from(0).size() > 1) {
         names(course)
             .forEach(name -> changed.computeIfAbsent(name, _ -> new LinkedHashSet<>()).add(course));
       }
@@ -82,7 +82,7 @@ final class Accounts {
     var open = new ArrayDeque<Name>();
     changed.forEach(
         (name, courses) -> {
-          if (mayMove(name, courses)) {
+          if (history.hasGaps() || mayMove(name, courses)) {
             open.add(name);
           }
         });

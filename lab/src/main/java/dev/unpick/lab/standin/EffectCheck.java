@@ -76,7 +76,7 @@ public final class EffectCheck {
     this.history = history;
     this.questions = questions;
     accounts = new Accounts(catalog, history);
-    provider = new ProviderCheck(accounts, questions, findings);
+    provider = new ProviderCheck(accounts, questions, history.hasGaps(), findings);
   }
 
   /**

@@ -5,6 +5,7 @@ import dev.unpick.core.outbox.EffectView;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.sdk.Compensation;
 import dev.unpick.sdk.EffectKind;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -19,6 +20,7 @@ final class OpenQuestions {
 
   private final Map<String, List<EffectView>> asked;
   private final Map<String, Long> settled;
+  private final Map<String, List<String>> lost = new HashMap<>();
 
   /** A person has answered for each settled effect, and may have done anything at its receiver. */
   OpenQuestions(List<EffectView> asked, Set<EffectId> settled) {
@@ -41,6 +43,19 @@ final class OpenQuestions {
   /** How many of an effect and what it has set aside a person has settled. */
   long settled(String token) {
     return settled.getOrDefault(token, 0L);
+  }
+
+  /**
+   * Only the question about a whole loss covers these payloads, since nothing is left of their
+   * actions.
+   */
+  OpenQuestions withLost(Map<String, List<String>> byToken) {
+    lost.putAll(byToken);
+    return this;
+  }
+
+  boolean isLost(String token, EffectKind<?> kind, String payload) {
+    return lost.getOrDefault(token, List.of()).stream().anyMatch(it -> is(kind, it, payload));
   }
 
   /**

@@ -9,12 +9,14 @@ import dev.unpick.model.Deployment;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Status;
 import dev.unpick.model.store.Archive;
 import dev.unpick.model.store.Store;
 import dev.unpick.sdk.EffectKind;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -56,6 +58,7 @@ public final class OutsideAudit implements Consumer<Oracle.Effect> {
   private final OutsideHistory history = new OutsideHistory();
   private final Set<EffectId> changed = new LinkedHashSet<>();
   private final Set<EffectId> resolved = new HashSet<>();
+  private final Map<String, List<String>> lost = new HashMap<>();
 
   @Override
   public void accept(Oracle.Effect effect) {
@@ -76,6 +79,19 @@ public final class OutsideAudit implements Consumer<Oracle.Effect> {
    */
   public void recall(List<? extends Store> stores, List<RepairView> repairs) {
     history.readRevisions(stores, repairs);
+  }
+
+  /**
+   * After a loss, notes an effect as any history had it. Then only what stands in the end is
+   * judged.
+   */
+  public void wasOnceRight(EffectId id, Run.Effect effect) {
+    history.wasOnceRight(id, effect);
+  }
+
+  /** Notes one of those that may stand, though no record is left of it. */
+  public void lost(EffectId id, Run.Effect effect) {
+    lost.computeIfAbsent(id.token(), _ -> new ArrayList<>()).add(effect.payload());
   }
 
   /** Notes that a person has settled an effect, so that its receiver may differ from history. */
@@ -129,7 +145,8 @@ public final class OutsideAudit implements Consumer<Oracle.Effect> {
     // An effect may be reversed in one partition and sent again to another.
     received.subList(outside.size(), received.size()).sort(Received.BY_OPERATION);
     EffectCheck.Result receivers =
-        EffectCheck.of(catalog, history, received, new OpenQuestions(asked, resolved));
+        EffectCheck.of(
+            catalog, history, received, new OpenQuestions(asked, resolved).withLost(lost));
     var examples = new ArrayList<>(receivers.examples());
     changed.stream().limit(MAX_EXAMPLES).forEach(id -> examples.add("Not listed: " + id));
     pending.stream().limit(MAX_EXAMPLES).forEach(view -> examples.add("Still pending: " + view));

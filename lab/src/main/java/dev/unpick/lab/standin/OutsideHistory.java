@@ -65,6 +65,7 @@ final class OutsideHistory {
 
   private final Map<String, Course> byToken = new HashMap<>();
   private long stage = 1;
+  private boolean hasGaps;
 
   /** Takes the stages so far from the engine's revisions. Call it before any replay is noted. */
   void readRevisions(List<? extends Store> stores, List<RepairView> repairs) {
@@ -76,6 +77,17 @@ final class OutsideHistory {
           .forEachRevised(revised -> noteRevisions(number, revised, orders));
     }
     stage += orders.values().stream().reduce(0L, Math::max);
+  }
+
+  /** Notes what was right at some time, in a history of which a part is lost. */
+  void wasOnceRight(EffectId id, Run.Effect effect) {
+    hasGaps = true;
+    open(id, effect).add(new State(stage++, effect, 0));
+  }
+
+  /** If so, the order of its states means nothing, and only the last counts. */
+  boolean hasGaps() {
+    return hasGaps;
   }
 
   /** Notes one effect of a replay. */

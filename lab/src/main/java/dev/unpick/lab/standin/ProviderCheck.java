@@ -29,11 +29,13 @@ final class ProviderCheck {
   private final Accounts accounts;
   private final Findings findings;
   private final OpenQuestions questions;
+  private final boolean endsOnly;
   private final Map<String, Item> standing = new HashMap<>();
   private final Map<Account, Map<Object, Item>> opposites = new HashMap<>();
   private final Set<Account> amended = new HashSet<>();
 
-  ProviderCheck(Accounts accounts, OpenQuestions questions, Findings findings) {
+  ProviderCheck(Accounts accounts, OpenQuestions questions, boolean endsOnly, Findings findings) {
+    this.endsOnly = endsOnly;
     this.accounts = accounts;
     this.findings = findings;
     this.questions = questions;
@@ -48,7 +50,7 @@ final class ProviderCheck {
       send(account, item, request);
       // A recipient's messages do not replace each other.
       boolean replaces = !(account.kind.compensation() instanceof Compensation.Correction);
-      if (replaces && account.room < 0 && allowance(account) == 0) {
+      if (replaces && !endsOnly && account.room < 0 && allowance(account) == 0) {
         findings.wrong("Sent before the one that it replaces was taken back", request);
       }
     } else if (!request.amends().stream().allMatch(standing::containsKey)) {
@@ -109,7 +111,9 @@ final class ProviderCheck {
 
   /** A correction of several effects that waits for a person cannot pass one of them on. */
   private boolean isInDoubt(Account account) {
-    return account.kind.compensation() instanceof Compensation.Correction && allowance(account) > 0;
+    return endsOnly
+        || (account.kind.compensation() instanceof Compensation.Correction
+            && allowance(account) > 0);
   }
 
   private long allowance(Account account) {
@@ -196,7 +200,11 @@ final class ProviderCheck {
       long spareTooFew = spareTooMany;
       var unshown = new ArrayList<String>();
       for (Item item : account.items.values()) {
-        for (long n = item.wanted; n < item.held; n++) {
+        long forgotten =
+            tokens.stream()
+                .filter(token -> questions.isLost(token, account.kind, item.payload))
+                .count();
+        for (long n = item.wanted + forgotten; n < item.held; n++) {
           if (!use(warnings, it -> OpenQuestions.shows(it, account.kind, item.payload))) {
             unshown.add(item.payload);
           }

@@ -1,0 +1,121 @@
+package dev.unpick.lab.simulate;
+
+import dev.unpick.lab.oracle.LostHistory;
+import dev.unpick.model.ActionId;
+import dev.unpick.model.Position;
+import dev.unpick.model.api.EffectId;
+import dev.unpick.model.codec.HistoryCodec;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Origin;
+import dev.unpick.model.history.Reads;
+import dev.unpick.model.history.Revised;
+import dev.unpick.model.history.Run;
+import dev.unpick.model.history.Write;
+import dev.unpick.model.store.Batch;
+import dev.unpick.model.store.Spaces;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** What resumes and restores have really lost, which no machine knows. */
+final class Losses implements Checker, LostHistory {
+  private final Map<Position, Action> everRecorded = new HashMap<>();
+  private final Set<Position> lost = new HashSet<>();
+  private final NavigableSet<Position> justLost = new TreeSet<>();
+  private final Map<EffectId, Set<Run.Effect>> everRight = new LinkedHashMap<>();
+  private final Set<Integer> resumed = new HashSet<>();
+
+  @Override
+  public void committed(int partition, Batch batch) {
+    for (Batch.Append append : batch.records()) {
+      Action action = HistoryCodec.ACTION.decode(append.bytes());
+      require(
+          !lost.contains(action.position()), () -> "A lost action had the position of " + action);
+      note(partition, Revised.never(action));
+    }
+    for (Batch.Put put : batch.puts()) {
+      byte[] value = put.value();
+      if (put.space() == Spaces.REVISED && value != null) {
+        note(partition, HistoryCodec.REVISED.decode(value));
+      }
+    }
+  }
+
+  private void note(int partition, Revised action) {
+    var id = new ActionId(partition, action.action().position());
+    everRecorded.put(id.position(), action.action());
+    for (Run.Effect effect : action.current().effects()) {
+      everRight
+          .computeIfAbsent(new EffectId(id, effect.name()), _ -> new LinkedHashSet<>())
+          .add(effect);
+    }
+  }
+
+  @Override
+  public void wentBack(int group, long lastClock) {
+    resumed.add(group);
+    justLost.clear();
+    everRecorded.keySet().stream()
+        .filter(at -> at.isLive() && at.partition() == group)
+        .filter(at -> at.clock() > lastClock)
+        .filter(at -> !lost.contains(at))
+        .forEach(justLost::add);
+    lost.addAll(justLost);
+  }
+
+  boolean any() {
+    return !resumed.isEmpty();
+  }
+
+  @Override
+  public boolean mayHaveShown(Reads.Remote read) {
+    return resumed.contains(read.partition());
+  }
+
+  @Override
+  public boolean has(Position action) {
+    Action made = action.isLive() ? null : everRecorded.get(action);
+    return made == null ? lost.contains(action) : has(((Origin.Called) made.origin()).parent());
+  }
+
+  boolean hasActions() {
+    return !lost.isEmpty();
+  }
+
+  /** Those of a read's cells that the actions of the last loss had written by then. */
+  long cellsBehind(Reads.Remote read) {
+    long cells = 0;
+    for (Position at : justLost.headSet(read.point())) {
+      Write write = Objects.requireNonNull(everRecorded.get(at)).run().write(read.row());
+      cells |=
+          write == null || at.partition() != read.partition()
+              ? 0
+              : write.setMask() | write.addMask();
+    }
+    return cells & read.mask();
+  }
+
+  /** Every form that each effect has had, in any history. */
+  Map<EffectId, Set<Run.Effect>> effects() {
+    return everRight;
+  }
+
+  /** What a lost action has in common with the one that ran in its place. */
+  String lineage(Position position) {
+    Action action = everRecorded.get(position);
+    return action == null
+        ? position.toString()
+        : switch (action.origin()) {
+          case Origin.Request request -> request.idempotencyKey();
+          case Origin.Called call ->
+              String.join("/", lineage(call.parent()), call.name(), action.key());
+          case Origin.Result result -> lineage(result.action()) + ":" + result.effect();
+        };
+  }
+}

@@ -1,0 +1,110 @@
+package dev.unpick.lab.simulate;
+
+import dev.unpick.testkit.Group;
+import dev.unpick.testkit.MemoryCluster;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** Takes groups back in time, as a resume from a lagging replica does, or a restore. */
+final class Setbacks {
+  /** The least that an operator needs. Clocks that are a second off have then passed the loss. */
+  static final Duration HALT = Duration.ofSeconds(4);
+
+  private final Dice dice;
+  private final MemoryCluster cluster;
+  private final Set<Feature> features;
+  private final Consumer<Group> observer;
+  private final List<Group> halted = new ArrayList<>();
+  private final Pasts pasts;
+  private long floorMicros;
+  private int due;
+  private int count;
+
+  Setbacks(Dice dice, Set<Feature> features, MemoryCluster cluster, Consumer<Group> observer) {
+    this.dice = dice;
+    this.cluster = cluster;
+    this.observer = observer;
+    this.features = features;
+    pasts = new Pasts(cluster);
+  }
+
+  /**
+   * Strikes in the coming time, and may strike again while the cluster recovers. What is committed
+   * by now is never lost.
+   */
+  void strikeWithin(long micros) {
+    floorMicros = cluster.timeline().now();
+    Runnable strike = features.contains(Feature.RESTORES) ? this::restore : this::resume;
+    long first = dice.between((int) micros / 4, (int) micros);
+    later(first, strike);
+    if (dice.percent(25)) {
+      later(first + TimeUnit.MICROSECONDS.convert(HALT) + dice.around(200_000), strike);
+    }
+  }
+
+  private void resume() {
+    var victims = new ArrayList<Group>();
+    victims.add(
+        features.contains(Feature.RESUMED_COORDINATOR)
+            ? cluster.coordinator()
+            : dice.pick(cluster.partitions()));
+    int others = dice.oneOf(0, 0, 30, 100);
+    for (Group group : cluster.partitions()) {
+      if (!victims.contains(group) && dice.percent(others)) {
+        victims.add(group);
+      }
+    }
+    victims.forEach(group -> takeBack(group, pasts.rewind(group, earlier())));
+  }
+
+  /** Every node stops, so no message from before outlives it. */
+  private void restore() {
+    long backup = earlier();
+    cluster.network().dropAll();
+    cluster.groups().forEach(group -> takeBack(group, pasts.rewind(group, backup)));
+  }
+
+  private long earlier() {
+    long lag = dice.around(dice.oneOf(10_000, 100_000, 500_000));
+    return Math.max(floorMicros, cluster.timeline().now() - lag);
+  }
+
+  private void takeBack(Group group, Group.Point point) {
+    group.resumeFrom(point);
+    observer.accept(group);
+    count++;
+    group.holdElections(true);
+    halted.add(group);
+    later(
+        TimeUnit.MICROSECONDS.convert(HALT) + dice.around(50_000),
+        () -> {
+          halted.remove(group);
+          group.holdElections(halted.contains(group));
+          group.start();
+        });
+  }
+
+  private void later(long delayMicros, Runnable task) {
+    due++;
+    cluster
+        .timeline()
+        .after(
+            delayMicros,
+            () -> {
+              due--;
+              task.run();
+            });
+  }
+
+  boolean areOver() {
+    return due == 0;
+  }
+
+  int count() {
+    return count;
+  }
+}
