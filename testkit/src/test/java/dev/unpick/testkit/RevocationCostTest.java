@@ -3,11 +3,19 @@ package dev.unpick.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.unpick.core.Settings;
+import dev.unpick.core.control.ControlCodec;
+import dev.unpick.core.link.Envelope;
+import dev.unpick.core.link.Frame;
+import dev.unpick.model.Catalog;
 import dev.unpick.model.codec.BatchCodec;
 import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
+import java.time.Instant;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -29,6 +37,33 @@ final class RevocationCostTest {
     long last = costOfRevoking("last");
 
     assertThat(last).isLessThan(first * 3 / 2);
+  }
+
+  @Test
+  void aPartitionIsBriefedWithItsOwnCutAlone() {
+    var catalog = new Catalog();
+    catalog.add(shop, 8);
+    TestCluster wide = TestCluster.of(catalog, Settings.defaults("test"));
+    wide.settle();
+    var cutsSent = new TreeMap<Integer, Set<Integer>>();
+    wide.cluster()
+        .network()
+        .setTap(
+            (from, to, message) -> {
+              for (Frame frame : Envelope.CODEC.decode(message).frames()) {
+                if (from == Catalog.COORDINATOR && frame instanceof Frame.Control control) {
+                  ControlCodec.DIRECTIVE.decode(control.bytes()).drafts().stream()
+                      .filter(drive -> drive.brief() != null)
+                      .forEach(
+                          drive ->
+                              cutsSent.put(to, drive.brief().inForce().getFirst().cuts().keySet()));
+                }
+              }
+            });
+
+    wide.revoke("bot", Instant.EPOCH, Instant.EPOCH.plusSeconds(1));
+
+    assertThat(cutsSent).hasSize(8).allSatisfy((to, cuts) -> assertThat(cuts).containsExactly(to));
   }
 
   @Test
