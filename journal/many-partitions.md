@@ -31,6 +31,14 @@ The bottleneck moved six times. These runs shared 11 cores with other work, so t
 | Before the last step, one run | 42, with 20 for the start cache | 3.5, not waiting for the drill | 1.95 | 5.5 | 12.1 |
 | After it, one run | 24.9 | 1.29 | 0.30 | 0.82 | 9.3 |
 
+In that run live writes took 17 cores, against 5.5 on 12 partitions, since nearly each has a log entry to itself. Their p99 was 315 ms, and 1.5 s during the repair,
+in one second of which none was acknowledged. A run that was stopped by a time limit during its check printed missing mails, probably since its receivers' logs were being deleted.
+
+The plain night is as it was: 4.4 s (4.1 to 4.9) against eb0069d9's 4.6 (4.4 to 5.8), in three alternating runs. That includes other work on the engine.
+
+An idle node's CPU goes to its machines' ticks and reports (30%), to parking and waking replica threads (about 23%), to Raft's ticks and heartbeats (20%), and to
+socket writes (7%). Reports still leave one at a time, two a second from each partition. Sending them by node, and letting idle machines go without ticks, is the next step.
+
 ## Sleep
 
 | Option (argued) | |
