@@ -211,14 +211,16 @@ final class KeptRun {
     return all;
   }
 
-  /** An insert counts as replacing a row only if this run, or the recorded one, knew of it. */
+  /** An insert counts as replacing a row only if this run read it, or the record replaced it. */
   private Run withKnownRows(Run run) {
     Set<RowRef> known =
         Stream.concat(
                 run.reads().rows().stream()
                     .filter(it -> it.values().exists())
                     .map(Reads.Local::row),
-                recorded.writes().stream().filter(it -> it.before().exists()).map(Write::row))
+                recorded.writes().stream()
+                    .filter(it -> it.values().exists() && it.before().exists())
+                    .map(Write::row))
             .collect(Collectors.toSet());
     Cells existing = Cells.of(Value.Flag.TRUE);
     return run.withWrites(
