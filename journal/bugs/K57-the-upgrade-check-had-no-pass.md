@@ -24,3 +24,4 @@ The first three rows are of an earlier state of this release. The next two are o
 - **Seed 180422296 is not fully explained.** The check printed 12 of its errors. Nine are the same dropped question, of a repair that was published before the kill.
   Three are one result action, which the earlier release had amended and a repair of this release withdrew. That voided the amendment's run, and the oracle says "it voids a run from before what is taken back".
   The engine ends an earlier release's whole verdict when an answer changes, and the oracle probably does not know that. That was not tested, and the other 20 errors were not seen.
+- **Since 0.5.0** the check lists every error, and judges the earlier release's repairs by their values only. [Checks without excuses](../checks-without-excuses.md) has what it then found.

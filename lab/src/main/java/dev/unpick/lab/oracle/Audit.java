@@ -112,10 +112,13 @@ final class Audit {
     if (right.run().isCancelled()) {
       return true;
     }
+    Reads replayed = right.run().reads();
+    // A run that does not succeed also depends on whatever could give it a kept run.
     boolean seesTheReplay =
-        right.executed()
-            ? Runs.sameReads(held.reads(), right.run().reads())
-            : world.stillShows(subject.partition(), held.reads());
+        (right.executed() && Runs.sameReads(held.reads(), replayed))
+            || (!(right.executed() && right.run().isDone())
+                && (!right.executed() || Runs.atoms(held.reads()).containsAll(Runs.atoms(replayed)))
+                && world.stillShows(subject.partition(), held.reads()));
     return seesTheReplay
         && held.input().equals(right.run().input())
         && world.stillShows(held.reads().citations());

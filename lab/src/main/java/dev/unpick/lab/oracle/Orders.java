@@ -204,6 +204,9 @@ final class Orders {
 
   private final LongPredicate isOfEarlierRelease;
 
+  /** A repair names it only if its own rulings reach back that far. */
+  private long horizon;
+
   private final Moves moves;
 
   private final RevokedAuthors authors = new RevokedAuthors();
@@ -240,6 +243,7 @@ final class Orders {
 
   /** Call it for each repair that is done, in the order of publishing. */
   void add(RepairView repair, List<GivenOrder> orders) {
+    horizon = Math.max(horizon, repair.expiredBeforeMicros());
     var named = new HashSet<String>();
     for (Ruling ruling : repair.rulings()) {
       switch (ruling) {
@@ -256,7 +260,7 @@ final class Orders {
     }
     for (Order order : signed) {
       if (!Collections.disjoint(named, order.given.names())
-          && order.verdict.action().position().clock() >= repair.expiredBeforeMicros()) {
+          && order.verdict.action().position().clock() >= horizon) {
         order.revoked = isRevoked(order);
       }
     }
