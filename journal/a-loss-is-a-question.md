@@ -39,3 +39,10 @@ The first version also took a store that is installed with no log for one, so th
 | Refuse to issue any until the question is closed | An outage of all billing |
 | List the sequences in the question | The numbers are out before anybody reads it |
 | Skip 100,000 for each lost second | Chosen. A lost day leaves a gap of 8.6 billion, times the service's partitions, so a handler must treat a serial number as a `long` |
+
+## What the simulator found
+
+With resumes and restores among its faults, the earlier recovery failed 21 of 600 seeds. One later failure was a redo that never ended: it waited for room in its queue, which live traffic kept full, while no fence could
+begin before it was through. It now goes on whenever all that is queued lies ahead of it.
+
+Of the 400 seeds from 1,000 on, three still failed, and were not traced: a needless decision, a kept run that differs from the oracle's, and a withdrawn call that the oracle has rejected.

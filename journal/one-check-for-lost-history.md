@@ -35,3 +35,4 @@ in the whole cluster. A partition that has found one loss pings everybody, since
 
 - The new timing made `SetbackTest` throw in 2 of 205 runs, both of seed 181. A redo's first job read the store before the last step of an epoch that had ended alone was committed. An epoch now closes only after that.
 - A callee that went back too forgot the calls that it was to undo, and the caller had already disowned their stamp. The caller now repeats its loss in every answer.
+- A replaced leader took each echo of its successor for a new loss, skipped a second each time, and spread that through its fetches, which wait for no commit. One simulated clock was 17 s ahead after 0.8 s. A leader that has found a loss now sends nothing early until that is committed.

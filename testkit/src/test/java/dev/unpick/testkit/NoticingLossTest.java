@@ -4,9 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.core.Settings;
 import dev.unpick.model.Catalog;
+import dev.unpick.model.Json;
+import dev.unpick.model.api.Caller;
+import dev.unpick.model.api.Command;
+import dev.unpick.model.api.Reply;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** What it takes, and what it costs, to find out that a partition has lost some of its history. */
@@ -76,5 +82,28 @@ final class NoticingLossTest {
     shop.unpick.cluster().timeline().runFor(Duration.ofSeconds(5));
 
     assertThat(shop.posted()).isEqualTo("a");
+  }
+
+  /** It takes each word of its successor for a loss, and skips a second for that. */
+  @Test
+  void aLeaderThatWasReplacedMovesNoClock() {
+    var shop = new TillAndLedger();
+    shop.setSpecial("owner", "s");
+    shop.ledger.depose(0, Duration.ofMinutes(1));
+    String input = Json.write(new TillAndLedger.Sale("ann", ""));
+    var lookUp = new Command.Invoke(Caller.of("clerk"), "", "post-special", input, List.of());
+    var leads = new ArrayList<Long>();
+
+    for (int round = 0; round < 10; round++) {
+      shop.ledger.submitToDeposed(lookUp, _ -> {});
+      shop.ledger.submit(
+          lookUp,
+          reply ->
+              leads.add(
+                  ((Reply.Done) reply).action().position().clock() - shop.ledger.wallClock()));
+      shop.unpick.cluster().timeline().runFor(Duration.ofMillis(300));
+    }
+
+    assertThat(leads).hasSize(10).allMatch(micros -> micros < 500_000);
   }
 }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -21,6 +22,7 @@ public final class Post {
   private final Map<Integer, List<Frame>> frames = new TreeMap<>();
   private final Map<Integer, List<Frame>> hints = new TreeMap<>();
   private List<Output> outputs = new ArrayList<>();
+  private BooleanSupplier muted = () -> false;
   private boolean hasReads;
 
   public Post(int group) {
@@ -66,7 +68,13 @@ public final class Post {
 
   /** Unlike all else, a hint does not wait for the commit. */
   public void hint(int to, Frame.Early hint) {
-    hints.computeIfAbsent(to, _ -> new ArrayList<>()).add(hint);
+    if (!muted.getAsBoolean()) {
+      hints.computeIfAbsent(to, _ -> new ArrayList<>()).add(hint);
+    }
+  }
+
+  public void dropHintsWhile(BooleanSupplier condition) {
+    muted = condition;
   }
 
   public List<Output.Send> takeHints() {

@@ -102,6 +102,9 @@ public final class Recovery implements HistoryCheck.Listener {
     parts.clock().advance(until + 1); // So that no later stamp passes for a part of this loss.
     parts.loss().add(found.until(until), now);
     parts.serials().skipLost(until - found.afterClock());
+    // A fetch waits for no commit, and would spread the new clock of a leader that was replaced.
+    long batch = parts.staging().openBatch();
+    parts.post().dropHintsWhile(() -> parts.staging().committedBatch() < batch);
     repairs.wentBack();
     patrol.pingEverybody();
   }

@@ -87,6 +87,14 @@ final class Recheck {
     return epochs.get().isEmpty() ? Position.END : Position.START;
   }
 
+  /**
+   * Whether all that is queued is past where it has got to, or past a position once it is done. A
+   * redo then goes on though the queue is full, which live traffic could keep so for ever.
+   */
+  boolean isBehindTheQueue(Position afterwards) {
+    return (epochs.get().isEmpty() ? afterwards : reached.get()).isBefore(queue.lowMark());
+  }
+
   /** Does a slice, and returns whether there was one. */
   boolean work() {
     if (epochs.get().isEmpty() || parts.staging().committedBatch() < notBefore) {

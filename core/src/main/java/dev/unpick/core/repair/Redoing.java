@@ -19,7 +19,8 @@ record Redoing(Recheck recheck, LossScan losses, OrderTrail trail, OrphanedOrder
 
   @Override
   public boolean work(boolean queueIsFull) {
-    return !queueIsFull && (recheck.work() || losses.work());
+    return (!queueIsFull || recheck.isBehindTheQueue(losses.lowMark()))
+        && (recheck.work() || losses.work());
   }
 
   void receive(int from, Message.AboutLoss message) {
