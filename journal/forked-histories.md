@@ -19,6 +19,12 @@ Rank decides only who stops. A stopped replica is emptied unasked only if the se
 - **The choice is a resume.** Both sides halt, the winner's is resumed in a lineage and a term above both, and only then do the losers give way, each only to a later lineage than its own.
   So an order that is cut short leaves the choice open, and the engine sees nothing new. A winner that already serves in a later lineage is left alone, which saves a second redo.
 
+## What the tests found
+
+- A choice that was cut short could leave one of the winner's replicas halted, in 7 of 150 seeds of the gone majority. The side is now resumed if any of it is.
+- Of the 49 cases of `ForkSimulationTest`, `forks-are-settled-by-rank` fails 43, and `leader-overwrites-strangers` 5.
+- On three real nodes, one side had 20 rows of its own and the other 10. Choosing either left exactly its rows, and a later revocation undid them all.
+
 ## Considered, and not built
 
 - Letting a resume name its survivors' marks, as N822 proposed. It would guess better, but a gone majority's writes were acknowledged too.

@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -46,6 +47,14 @@ public final class ReplicaCommand {
 
     final boolean isNamed(ClusterStatus.Group group) {
       return names.contains(group.name());
+    }
+
+    static Optional<Replicas> outcome(CompletableFuture<Replicas> order, String ifRefused) {
+      try {
+        return Optional.of(await(order));
+      } catch (RefusedException refused) {
+        throw new CommandFailure(ifRefused + ": " + refused.getMessage(), refused);
+      }
     }
 
     /** Returns nothing for a group that it has no business with. */
@@ -174,12 +183,8 @@ public final class ReplicaCommand {
       }
       List<String> gone = replicas.isHaltedBy(loss.gone) ? loss.gone : List.of();
       var order = new Orders.Resume(gone, reason.text(), loss.startEmpty);
-      try {
-        return Optional.of(await(Replicas.order(connection, group, "resume", order)));
-      } catch (RefusedException refused) {
-        throw new CommandFailure(
-            group.name() + " was not resumed: " + refused.getMessage(), refused);
-      }
+      return outcome(
+          Replicas.order(connection, group, "resume", order), group.name() + " was not resumed");
     }
   }
 
@@ -205,12 +210,9 @@ public final class ReplicaCommand {
         return Optional.empty();
       }
       var order = new Orders.Choose(winner, reason.text());
-      try {
-        return Optional.of(await(Replicas.order(connection, group, "choose", order)));
-      } catch (RefusedException refused) {
-        throw new CommandFailure(
-            "No history of " + group.name() + " was chosen: " + refused.getMessage(), refused);
-      }
+      return outcome(
+          Replicas.order(connection, group, "choose", order),
+          "No history of " + group.name() + " was chosen");
     }
   }
 }
