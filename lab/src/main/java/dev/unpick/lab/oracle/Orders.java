@@ -267,8 +267,7 @@ final class Orders {
     if (!named.isEmpty() && !reopenings.isEmpty()) {
       given.values().stream()
           .flatMap(List::stream)
-          .filter(
-              order -> order.verdict.action().position().clock() >= repair.expiredBeforeMicros())
+          .filter(order -> order.verdict.action().position().clock() >= horizon)
           .forEach(order -> reviewReopenings(order, named));
     }
     orders.forEach(each -> add(new Order(repair.id(), each)));
