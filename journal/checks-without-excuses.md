@@ -42,3 +42,28 @@ It judges only the end, because a repair can be done before anybody has noticed 
 - The earlier recovery failed 21 of 600 seeds, all silently: a replica with no actions was taken for one started empty, a second loss dropped the first one's clean-up, and a client's retry sent its effects again.
 - **Open.** A lost position can still be issued again, in about 2 of 900 runs with losses. Those traced had two resumes. The `Losses` checker reports it.
 - **Not covered.** After a resume of the coordinator the orders in force are read from the stores, so a dropped order is left to `SetbackTest`. Those runs have no patches and no expiry. No run starts a group empty.
+
+## Upgrade runs
+
+| From | Seed | Result |
+|---|---|---|
+| eb0069d9 | 276585071 | Wrong: 3 mails, by the check that was too strict |
+| eb0069d9 | 2159620646 | Right, 1,280,806 actions |
+| c61fad5d | 2025020451 | Stopped after it had shown such mails too |
+| c61fad5d | 2637832553 | Right, 1,277,308 actions |
+| 54952cf | 1215927622 | Wrong: the scan above |
+| 54952cf | 2239915283 | No result: the nodes refused the earlier `layout.json`, since mended |
+| 54952cf | 138739950 | Right, 1,286,997 actions |
+
+## Seeds that fail at 916eeeac
+
+Of 1,500 fresh seeds, 4 failed. A seed repeats only at its commit. The causes are read from the failures, and not confirmed.
+
+| Seed | Shows |
+|---|---|
+| 95000719 | A lost position is issued again |
+| 95000547 | After a resume with the coordinator, a void leaves for a hold that does not stand |
+| 95000648 | A `no-compensation` question says that a hold was sent, though a step is in doubt and the receiver has nothing |
+| 95000240 | An action stays kept while its code is missing, and the oracle expects `handler-missing`. Probably the oracle's fault |
+| 5100790 | A failed call is `handler-missing` after a take-back, and `call-failed` without that order. The rows agree |
+| 5100298 | A call that moves to depth 33 runs, and is not asked about as `too-deep` |
