@@ -24,7 +24,10 @@ The study's trigger wrote straight into a journal with two indexes, pinned four 
 Now it writes to an inbox with one index, and the adapter packs that into compressed chunks. Settings are pinned only for tables whose text depends on them, and the block list is a function that the planner inlines.
 These were not measured one by one. Draining by `DELETE ... RETURNING` also removed the study's snapshot cursor, and gave gapless numbers.
 
-`lab bench attach` compares that with logical decoding.
+| Share of plain `pgbench`, medians of three noisy rounds | PostgreSQL 15 | 18 |
+|---|---|---|
+| The journal, at 85 bytes a transaction | 0.70 | 0.81 |
+| `pgoutput` with full identity, and a trigger that emits the role and statement | 0.99 | 0.81 |
 
 Decoding was not chosen:
 
@@ -52,6 +55,7 @@ The test of a stored dump found that installing again after `pg_restore` ended e
 
 ## Left open
 
+- The target was 90,000 transactions in 30 s, and it takes about 75. On a busy machine, a run of 94,361 with faults was right in every check, and spent 44 of its 100 s before the first undo could leave. A database is one key, so its jobs run one after another, and no void leaves until all is published. The adapter also rereads the busy rows' journal for each 12,288 steps. None of this has been tuned.
 - A transaction of over 4,000 cells is several actions. A revocation undoes them together, but a decision is about one. The design was for them to share rulings, which needs a verdict on one action to reach earlier ones.
 - A refused undo leaves Unpick's cells right and the database's wrong, so later writes there go on being asked about.
 - An application that saves whole rows keeps a bad value standing through its first save, so its questions come one round at a time.
