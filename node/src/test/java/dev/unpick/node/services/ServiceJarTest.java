@@ -160,7 +160,7 @@ class ServiceJarTest {
                 new Class<?>[] {Source.class},
                 (_, method, _) -> {
                   loaded.set(new byte[1 << 20]);
-                  return method.getName().equals("keys") ? List.of() : null;
+                  return method.getName().equals("scan") ? List.of() : null;
                 });
 
     Run run =
