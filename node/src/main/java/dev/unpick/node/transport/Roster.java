@@ -142,7 +142,7 @@ public final class Roster {
     var led = new ArrayList<>(lines.entrySet());
     led.removeIf(each -> each.getValue().version == NOT_LED || !leaders.exists(each.getKey()));
     // Otherwise one that is stuck would be the only one to be asked, for good.
-    Collections.shuffle(led);
+    Collections.rotate(led, (int) round);
     var byVersion = new TreeMap<Long, Integer>();
     for (var each : led) {
       leaders.confirm(each.getKey(), node);
