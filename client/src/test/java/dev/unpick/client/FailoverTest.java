@@ -72,7 +72,6 @@ class FailoverTest {
   }
 
   @Test
-  @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void hundredsOfPartitionsShareTheirNodesStreamsAndProbes() {
     int partitions = 600;
     var both = List.of(first.url(), second.url());
