@@ -12,8 +12,12 @@ import org.jspecify.annotations.Nullable;
 final class EarlierFixes {
   private EarlierFixes() {}
 
-  static Judgement weigh(Subject subject, Orders.Standing orders, Judgement replayed) {
-    if (replayed.cause() != null || !isGuess(subject.recorded().standing().doubt())) {
+  static Judgement weigh(
+      Subject subject, Orders.Standing orders, Judgement replayed, Rulings rulings) {
+    if (replayed.cause() != null
+        || !isGuess(subject.recorded().standing().doubt())
+        || subject.recorded().revisions().stream()
+            .noneMatch(it -> isGuess(it.doubt()) && rulings.isOfEarlierRelease(it.repair()))) {
       return replayed;
     }
     boolean kept =

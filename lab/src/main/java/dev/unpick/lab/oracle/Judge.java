@@ -54,7 +54,7 @@ final class Judge {
   private Judgement weigh(Subject subject) {
     Judgement replayed = replay(subject);
     Judgement right = replayed.cause() == null ? restoredRows.weigh(subject, replayed) : replayed;
-    return EarlierFixes.weigh(subject, orders(subject), right);
+    return EarlierFixes.weigh(subject, orders(subject), right, rulings);
   }
 
   private Judgement replay(Subject subject) {

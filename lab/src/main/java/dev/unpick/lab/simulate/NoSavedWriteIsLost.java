@@ -3,6 +3,7 @@ package dev.unpick.lab.simulate;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.codec.HistoryCodec;
 import dev.unpick.model.history.Action;
@@ -10,6 +11,8 @@ import dev.unpick.model.history.Origin;
 import dev.unpick.model.store.Batch;
 import dev.unpick.node.http.Exchange;
 import dev.unpick.testkit.MemoryCluster;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -96,5 +99,15 @@ final class NoSavedWriteIsLost implements Checker {
         && (reply instanceof Reply.Done done
             ? action.run().isDone() && action.run().answer().equals(done.answer())
             : !action.run().isDone());
+  }
+
+  /** Other checkers pass over what a repair says has expired. */
+  @Override
+  public void repairDone(RepairView repair) {
+    var kept =
+        Duration.of(cluster.timeline().now() - repair.expiredBeforeMicros(), ChronoUnit.MICROS);
+    require(
+        kept.plusMinutes(1).compareTo(cluster.settings().retention()) > 0,
+        () -> "History has expired early, says repair " + repair.id());
   }
 }

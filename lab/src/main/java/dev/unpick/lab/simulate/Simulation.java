@@ -44,6 +44,9 @@ final class Simulation {
   /** Each action that is recorded, and each revision that is published, allows this many more. */
   private static final int STEPS_PER_RUN = 10;
 
+  /** Otherwise a repair that publishes without end would pay for itself. */
+  private static final int MOST_STEPS = 1_000_000;
+
   /**
    * Decoding an input and running its handler once. Clients retry without backing off, so this much
    * of each refusal is their work and not the engine's. How long they may be refused has its own
@@ -225,6 +228,7 @@ final class Simulation {
       Batch whole = replicas.committed(group, batch);
       long revisions = whole.puts().stream().filter(put -> put.space() == Spaces.REVISED).count();
       allowedSteps += STEPS_PER_RUN * (batch.records().size() + revisions);
+      allowedSteps = Math.min(allowedSteps, MOST_STEPS);
       checkers.forEach(checker -> checker.committed(group, whole));
     }
   }
