@@ -55,6 +55,9 @@ It judges only the end, because a repair can be done before anybody has noticed 
 | 54952cf | 2239915283 | No result: the nodes refused the earlier `layout.json`, since mended |
 | 54952cf | 138739950 | Right, 1,286,997 actions |
 
+At 8316009c the runs from eb0069d9 and 54952cf were right. The one from c61fad5d (seed 1356711392) was wrong, with one `wrong_records` and nothing else. It had given a
+`replace` on a plan and then discarded that plan, which drops its verdicts. The check looked for the verdict all the same, and now passes over discarded plans.
+
 ## Seeds that fail at 916eeeac
 
 Of 1,500 fresh seeds, 4 failed. A seed repeats only at its commit. The causes are read from the failures, and not confirmed.
@@ -67,3 +70,11 @@ Of 1,500 fresh seeds, 4 failed. A seed repeats only at its commit. The causes ar
 | 95000240 | An action stays kept while its code is missing, and the oracle expects `handler-missing`. Probably the oracle's fault |
 | 5100790 | A failed call is `handler-missing` after a take-back, and `call-failed` without that order. The rows agree |
 | 5100298 | A call that moves to depth 33 runs, and is not asked about as `too-deep` |
+
+At 8316009c, 3 of 2,000 fresh seeds failed. All three lose history, and none is traced.
+
+| Seed | Shows |
+|---|---|
+| 77100197 | A lost and redone repair asks `read-lost`, and the same orders without the loss do not |
+| 77100831 | After a resume, with expiry, a revoked agent's rejected request is never revised |
+| 77101172 | After a resume, a payment stands that should not |

@@ -263,7 +263,9 @@ final class Commander {
   /** The oracle takes a replacement from the record, so the record is held to the order. */
   private void auditReplacement(RepairView repair, String reason) {
     ObjectNode change = replacements.get(reason);
+    // A discarded plan keeps its orders, and drops their verdicts.
     if (change != null
+        && repair.state() != RepairView.State.DISCARDED
         && repair.rulings().stream()
             .noneMatch(
                 ruling ->
