@@ -56,7 +56,7 @@ final class Partition implements Machine, Outbox.Host, Repairs.Host {
   private final Parts parts;
   private final Outbox outbox;
   private final Repairs repairs;
-  private final Liaison liaison;
+  private final CoordinatorClient coordinatorClient;
   private final Lookups lookups;
   private final LookAhead lookAhead;
   private final Reading reading;
@@ -72,7 +72,7 @@ final class Partition implements Machine, Outbox.Host, Repairs.Host {
   private final Recovery recovery;
   private final Queries queries;
   private final Sweeper sweeper;
-  private final Doorstep doorstep;
+  private final StartupQueue startupQueue;
   private final CodeWatch codeWatch;
   private final Backlog questions;
   private final ChangeLog changes;
@@ -95,11 +95,11 @@ final class Partition implements Machine, Outbox.Host, Repairs.Host {
         Attached.is(parts.service().service())
             ? new Reported(parts, repairs, lookups, runner, outbox, this::requestVerdict)
             : null;
-    liaison = new Liaison(parts, reported, repairs, outbox, recovery);
+    coordinatorClient = new CoordinatorClient(parts, reported, repairs, outbox, recovery);
     inbox = new Inbox(parts, repairs, lookups, runner, outbox, lostCalls);
     sentCalls = new SentCalls(parts);
-    requests = new Requests(parts, repairs, lookups, runner, liaison::isBlocked);
-    reposts = new Reposts(parts, requests, liaison::requestVerdict);
+    requests = new Requests(parts, repairs, lookups, runner, coordinatorClient::isBlocked);
+    reposts = new Reposts(parts, requests, coordinatorClient::requestVerdict);
     sweeper =
         new Sweeper(
             parts.staging(),
@@ -110,10 +110,10 @@ final class Partition implements Machine, Outbox.Host, Repairs.Host {
             (from, limit, before) ->
                 repairs.isOpen() ? from : parts.readers().sweep(from, limit, before),
             parts.settings().retention());
-    doorstep = new Doorstep(parts.post());
-    codeWatch = new CodeWatch(parts, liaison::requestVerdict);
+    startupQueue = new StartupQueue(parts.post());
+    codeWatch = new CodeWatch(parts, coordinatorClient::requestVerdict);
     changes = new ChangeLog(parts.staging());
-    queries = new Queries(parts, repairs, outbox, changes, liaison::isBlocked);
+    queries = new Queries(parts, repairs, outbox, changes, coordinatorClient::isBlocked);
   }
 
   @Override
@@ -126,13 +126,13 @@ final class Partition implements Machine, Outbox.Host, Repairs.Host {
 
   @Override
   public void gossipWith(GossipPeers peers) {
-    liaison.gossipWith(peers);
+    coordinatorClient.gossipWith(peers);
   }
 
   @Override
   public void submit(long ticket, Command command, long now) {
     if (!letIn(now) && !(command instanceof Query)) {
-      doorstep.hold(ticket, command, now);
+      startupQueue.hold(ticket, command, now);
     } else {
       serve(ticket, command, now);
     }
@@ -140,9 +140,9 @@ final class Partition implements Machine, Outbox.Host, Repairs.Host {
 
   /** Returns whether commands may be served, and if so serves those that have waited for that. */
   private boolean letIn(long now) {
-    boolean open = liaison.mayServe(now);
-    if (open && !doorstep.isEmpty()) {
-      doorstep.letIn((ticket, command) -> serve(ticket, command, now));
+    boolean open = coordinatorClient.mayServe(now);
+    if (open && !startupQueue.isEmpty()) {
+      startupQueue.letIn((ticket, command) -> serve(ticket, command, now));
     }
     return open;
   }
@@ -153,7 +153,8 @@ final class Partition implements Machine, Outbox.Host, Repairs.Host {
       case Command.Report report -> Objects.requireNonNull(reported).submit(ticket, report, now);
       case Command.Get get -> respond(ticket, () -> read(get, now));
       case Query query -> ask(ticket, query, now);
-      case OutboxCommand.Resolve order when liaison.isBlocked(order.author().principal()) ->
+      case OutboxCommand.Resolve order
+          when coordinatorClient.isBlocked(order.author().principal()) ->
           respond(
               ticket,
               () -> Reply.refuse(Problem.REVOKED, order.author().principal() + " is revoked"));
@@ -167,7 +168,7 @@ final class Partition implements Machine, Outbox.Host, Repairs.Host {
         parts.post().respond(ticket, outbox.submit(report, now));
       }
       case OutboxCommand effect -> parts.post().respond(ticket, outbox.submit(effect, now));
-      case Command.Vouch vouch -> respond(ticket, () -> vouch.answer(liaison::isBlocked));
+      case Command.Vouch vouch -> respond(ticket, () -> vouch.answer(coordinatorClient::isBlocked));
       case Control _, Command.ListVerdicts _, AuditCommand _ ->
           parts
               .post()
@@ -179,7 +180,7 @@ final class Partition implements Machine, Outbox.Host, Repairs.Host {
 
   private Reply read(Command.Get get, long now) {
     Caller reader = get.reader();
-    if (reader != null && reader.isAmong(liaison::isBlocked)) {
+    if (reader != null && reader.isAmong(coordinatorClient::isBlocked)) {
       return Reply.refuse(Problem.REVOKED, reader.principal() + " is revoked");
     }
     return reading.get(get, now);
@@ -213,7 +214,7 @@ final class Partition implements Machine, Outbox.Host, Repairs.Host {
     if (envelope.from() <= parts.catalog().partitionCount() && recovery.admit(envelope, now)) {
       receive(envelope, now);
     } else if (envelope.from() == Catalog.COORDINATOR) {
-      liaison.reportAgain();
+      coordinatorClient.reportAgain();
     }
   }
 
@@ -221,7 +222,7 @@ final class Partition implements Machine, Outbox.Host, Repairs.Host {
     int from = envelope.from();
     for (Frame frame : envelope.frames()) {
       switch (frame) {
-        case Frame.Ping _ when from == Catalog.COORDINATOR -> liaison.reportAgain();
+        case Frame.Ping _ when from == Catalog.COORDINATOR -> coordinatorClient.reportAgain();
         case Frame.Ping _ -> parts.post().address(from);
         case Frame.Resumed it -> inbox.callerResumed(from, it.clock());
         case Frame.Relayed it ->
@@ -229,7 +230,7 @@ final class Partition implements Machine, Outbox.Host, Repairs.Host {
         case Frame.Callers callers -> sentCalls.serve(from, callers);
         case Frame.LostCallers lost -> lostCalls.receive(from, lost, now);
         case Frame.Packet packet when packet.epoch() == 0 -> {
-          if (liaison.isEnlisted()) {
+          if (coordinatorClient.isEnlisted()) {
             inbox.receive(from, packet, now);
           }
         }
@@ -244,7 +245,7 @@ final class Partition implements Machine, Outbox.Host, Repairs.Host {
         case Frame.Align align -> recovery.receive(from, align, now);
         case Frame.MissingCalls missing -> sentCalls.serve(from, missing);
         case Frame.FoundCalls page -> {
-          if (liaison.isEnlisted()) {
+          if (coordinatorClient.isEnlisted()) {
             inbox.receive(from, page, now);
           }
         }
@@ -254,16 +255,17 @@ final class Partition implements Machine, Outbox.Host, Repairs.Host {
         case Frame.Preview preview -> lookAhead.receive(from, preview);
         case Frame.Fetched fetched -> lookups.receive(fetched, now);
         case Frame.Control control -> {
-          liaison.obey(
+          coordinatorClient.obey(
               ControlCodec.DIRECTIVE.decode(control.bytes()),
               Lineage.Mandate.CODEC.decode(control.lineage()),
               now);
           letIn(now);
         }
-        case Frame.Recall recall -> liaison.recall(Lineage.Recall.CODEC.decode(recall.bytes()));
+        case Frame.Recall recall ->
+            coordinatorClient.recall(Lineage.Recall.CODEC.decode(recall.bytes()));
         case Frame.Inquiry inquiry -> answer(Inquiry.CODEC.decode(inquiry.bytes()), now);
         case Frame.Gossip gossip -> {
-          liaison.hear(from, gossip, now);
+          coordinatorClient.hear(from, gossip, now);
           letIn(now);
         }
       }
@@ -277,9 +279,9 @@ final class Partition implements Machine, Outbox.Host, Repairs.Host {
 
   @Override
   public void tick(long now) {
-    liaison.tick(now);
+    coordinatorClient.tick(now);
     letIn(now);
-    doorstep.tick(now);
+    startupQueue.tick(now);
     requests.tick(now);
     if (reported != null) {
       reported.tick(now);
@@ -290,7 +292,7 @@ final class Partition implements Machine, Outbox.Host, Repairs.Host {
     changes.tick(now);
     codeWatch.tick(repairs.standing().lastDone(), now);
     if (!repairs.isBounding()) {
-      sweeper.tick(liaison.expiredBefore());
+      sweeper.tick(coordinatorClient.expiredBefore());
     }
   }
 
@@ -340,7 +342,7 @@ final class Partition implements Machine, Outbox.Host, Repairs.Host {
     lookups.flush(now);
     recovery.flush(now);
     parts.calls().flush(now);
-    liaison.flush(now);
+    coordinatorClient.flush(now);
     parts.clock().secure(now);
     inbox.markCalls();
     recovery.stampMessages();
@@ -391,6 +393,6 @@ final class Partition implements Machine, Outbox.Host, Repairs.Host {
 
   @Override
   public void requestVerdict(Ruling.Verdict verdict) {
-    liaison.requestVerdict(verdict);
+    coordinatorClient.requestVerdict(verdict);
   }
 }

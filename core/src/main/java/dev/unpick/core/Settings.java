@@ -31,7 +31,7 @@ public record Settings(
     long actionBytes,
     BooleanSupplier largeTurn,
     BooleanSupplier overtime,
-    Consumer<Piece> watch) {
+    Consumer<CodeInvocation> watch) {
   private static final long USUAL_HEAP_BYTES = 512 << 20;
 
   /** Less than the largest entry of the log, by what shares a batch with such an action. */
@@ -84,7 +84,7 @@ public record Settings(
         watch);
   }
 
-  public Settings withWatch(Consumer<Piece> other) {
+  public Settings withWatch(Consumer<CodeInvocation> other) {
     return new Settings(
         cluster,
         retention,
@@ -98,7 +98,7 @@ public record Settings(
   }
 
   /** Call it before each piece of a service's code. */
-  public void begin(Piece piece) {
+  public void begin(CodeInvocation piece) {
     beforeHandler.run();
     watch.accept(piece);
   }

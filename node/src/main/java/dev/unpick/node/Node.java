@@ -20,9 +20,9 @@ import dev.unpick.node.http.HttpApi;
 import dev.unpick.node.http.Routes;
 import dev.unpick.node.inspect.InspectRoutes;
 import dev.unpick.node.mcp.McpRoutes;
-import dev.unpick.node.replica.Chores;
 import dev.unpick.node.replica.Groups;
 import dev.unpick.node.replica.GroupsConfig;
+import dev.unpick.node.replica.PeriodicTasks;
 import dev.unpick.node.replica.Placement;
 import dev.unpick.node.replica.ReplicaStatus;
 import dev.unpick.node.services.KeptCode;
@@ -137,7 +137,8 @@ public final class Node implements AutoCloseable {
       node.close();
       throw e;
     }
-    Chores.repeat(node.watcher, Duration.ofSeconds(1), Duration.ofSeconds(1), node::followFiles);
+    PeriodicTasks.repeat(
+        node.watcher, Duration.ofSeconds(1), Duration.ofSeconds(1), node::followFiles);
     LOG.info(
         "{} listens at {} and holds {}",
         name,

@@ -9,12 +9,12 @@ import java.util.Set;
  * @param lineage as its folder has it
  * @param reigns oldest first. Any may be missing, which makes logs seem to share less than they do.
  */
-public record LogHistory(long lineage, Position last, List<Reign> reigns) {
+public record LogHistory(long lineage, Position last, List<CommittedTerm> reigns) {
 
   /** Whether these cannot both be from one history. */
-  public static boolean contradict(List<Reign> some, List<Reign> others) {
+  public static boolean contradict(List<CommittedTerm> some, List<CommittedTerm> others) {
     int next = 0;
-    for (Reign reign : some) {
+    for (CommittedTerm reign : some) {
       while (next < others.size() && others.get(next).start().index() < reign.start().index()) {
         next++;
       }
@@ -34,7 +34,7 @@ public record LogHistory(long lineage, Position last, List<Reign> reigns) {
 
   /** How many entries at the end of this log the other may lack. Any of them may have committed. */
   public long entriesBeyond(LogHistory other) {
-    Set<Reign> theirs = Set.copyOf(other.reigns);
+    Set<CommittedTerm> theirs = Set.copyOf(other.reigns);
     return last.index()
         - reigns.reversed().stream()
             .filter(theirs::contains)
@@ -44,7 +44,7 @@ public record LogHistory(long lineage, Position last, List<Reign> reigns) {
   }
 
   /** The last index at which this log is known to have an entry of that reign. */
-  private long endOf(Reign reign) {
+  private long endOf(CommittedTerm reign) {
     long term = reign.start().term();
     if (last.term() == term) {
       return last.index();

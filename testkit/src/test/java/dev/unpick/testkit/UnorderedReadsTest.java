@@ -2,7 +2,7 @@ package dev.unpick.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.unpick.core.exec.Bar;
+import dev.unpick.core.exec.StatefulHandlerCheck;
 import dev.unpick.core.exec.Watched;
 import dev.unpick.knownbugs.KnownBug;
 import dev.unpick.model.Json;
@@ -38,7 +38,7 @@ final class UnorderedReadsTest {
   /** Like the code of a jar that calls System.nanoTime(). */
   private final class Sum implements Handler.Body<Tab>, Watched {
     private final IntPredicate reverses;
-    private final Bar bar = new Bar();
+    private final StatefulHandlerCheck bar = new StatefulHandlerCheck();
     private int runs;
 
     Sum(IntPredicate reverses) {
@@ -68,7 +68,7 @@ final class UnorderedReadsTest {
     }
 
     @Override
-    public Bar bar() {
+    public StatefulHandlerCheck bar() {
       return bar;
     }
   }

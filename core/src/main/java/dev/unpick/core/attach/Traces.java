@@ -1,8 +1,8 @@
 package dev.unpick.core.attach;
 
 import dev.unpick.core.state.Register;
-import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
+import dev.unpick.core.state.StateTable;
 import dev.unpick.model.Limits;
 import dev.unpick.model.attach.CellChange;
 import dev.unpick.model.attach.CellTable;
@@ -38,8 +38,8 @@ public final class Traces {
   private record Replaced(long micros, boolean deleted, List<CellChange> cells) {}
 
   private final String service;
-  private final Shelf<RowName, RowChange> parents;
-  private final Shelf<RowName, Replaced> replaced;
+  private final StateTable<RowName, RowChange> parents;
+  private final StateTable<RowName, Replaced> replaced;
   private final Register<Long> lastUndoMicros;
 
   public Traces(String service, Staging staging) {

@@ -1,7 +1,7 @@
 package dev.unpick.core.coordinator;
 
-import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
+import dev.unpick.core.state.StateTable;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Problem;
@@ -24,13 +24,13 @@ final class Answers {
   /** An order, by its repair and its place there. */
   private record Given(long repair, int order) {}
 
-  private final Docket docket;
+  private final RepairStore repairStore;
 
   /** Those of the repairs that were open when it was written, and of the last that was done. */
-  private final Shelf<ActionId, List<Given>> orders;
+  private final StateTable<ActionId, List<Given>> orders;
 
-  Answers(Staging staging, Docket docket) {
-    this.docket = docket;
+  Answers(Staging staging, RepairStore repairStore) {
+    this.repairStore = repairStore;
     orders =
         staging.shelf(
             Spaces.CONTROL,
@@ -52,7 +52,7 @@ final class Answers {
       kept.removeIf(
           each ->
               each.repair == repair.id
-                  || (!docket.is(each.repair, Phase::isOpen)
+                  || (!repairStore.is(each.repair, Phase::isOpen)
                       && placeIfDone(each.repair, places) < Math.max(1, lastDone)));
       kept.add(new Given(repair.id, order));
       orders.put(verdict.action(), kept);
@@ -71,7 +71,7 @@ final class Answers {
           answered = command.plan() != null && other.order >= basis.planOrders();
         } else {
           answered =
-              docket.is(other.repair, Phase::isApproved)
+              repairStore.is(other.repair, Phase::isApproved)
                   || (command.plan() == null && isDoneAfter(other.repair, asker, places));
         }
         if (answered) {
@@ -103,7 +103,7 @@ final class Answers {
     return known.computeIfAbsent(
         id,
         _ -> {
-          Repair repair = docket.find(id);
+          Repair repair = repairStore.find(id);
           return repair == null || !repair.phase().isPublished() ? 0 : repair.order;
         });
   }

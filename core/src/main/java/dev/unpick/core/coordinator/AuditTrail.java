@@ -1,8 +1,8 @@
 package dev.unpick.core.coordinator;
 
 import dev.unpick.core.state.Register;
-import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
+import dev.unpick.core.state.StateTable;
 import dev.unpick.model.Hashes;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.AuditCommand;
@@ -21,8 +21,8 @@ final class AuditTrail {
   private static final int MAX_LISTED = 1000;
 
   private final Register<Long> count;
-  private final Shelf<Long, AuditEntry> entries;
-  private final Shelf<Long, Long> numbersByOrder;
+  private final StateTable<Long, AuditEntry> entries;
+  private final StateTable<Long, Long> numbersByOrder;
 
   AuditTrail(Staging staging) {
     count = staging.register(Spaces.META, 'A', Codec.NUMBER, 0L);

@@ -2,7 +2,7 @@ package dev.unpick.core.coordinator;
 
 import dev.unpick.core.control.Inquiry;
 import dev.unpick.core.link.Frame;
-import dev.unpick.core.link.Post;
+import dev.unpick.core.link.Outputs;
 import dev.unpick.core.query.GroupKey;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
@@ -37,7 +37,7 @@ final class Cascade {
   private final long lastClock;
   private final Set<String> spared;
   private final long room;
-  private final Post post;
+  private final Outputs post;
   private final long epoch;
   private final int round;
   private final Query.Selection selection;
@@ -48,7 +48,7 @@ final class Cascade {
   private final Set<String> found = new LinkedHashSet<>();
   private long askedAt;
 
-  Cascade(Repair plan, String group, Catalog catalog, Post post) {
+  Cascade(Repair plan, String group, Catalog catalog, Outputs post) {
     this.post = post;
     Bounds bounds = plan.cascadeBounds.getOrDefault(group, new Bounds(Long.MAX_VALUE, List.of()));
     lastClock = bounds.lastClock;

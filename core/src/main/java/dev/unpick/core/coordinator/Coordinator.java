@@ -7,11 +7,11 @@ import dev.unpick.core.control.ControlCodec;
 import dev.unpick.core.control.Inquiry;
 import dev.unpick.core.control.Lineage;
 import dev.unpick.core.control.Report;
-import dev.unpick.core.link.Depot;
 import dev.unpick.core.link.Envelope;
 import dev.unpick.core.link.Frame;
-import dev.unpick.core.link.Post;
+import dev.unpick.core.link.Outputs;
 import dev.unpick.core.link.RelayMessage;
+import dev.unpick.core.link.RelayStore;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.Catalog;
@@ -49,25 +49,25 @@ public final class Coordinator implements Machine {
 
   private final Catalog catalog;
   private final Staging staging;
-  private final Post post = new Post(Catalog.COORDINATOR);
-  private final Depot depot = new Depot(post);
-  private final Docket docket;
+  private final Outputs post = new Outputs(Catalog.COORDINATOR);
+  private final RelayStore relayStore = new RelayStore(post);
+  private final RepairStore repairStore;
   private final Scheduler scheduler;
   private final OutdatedPlans outdated;
   private final Register<Long> losingEpoch;
   private final Reports reports;
-  private final Moments moments;
+  private final OrderPositions moments;
 
   private final Orders orders;
   private final Reversals reversals;
   private final Redos redos;
-  private final Upkeep upkeep;
-  private final Vetting vetting;
-  private final Director director;
+  private final Maintenance maintenance;
+  private final ReportValidator reportValidator;
+  private final DirectiveSender directiveSender;
   private final AuditTrail trail;
 
   /** By epoch. */
-  private final Map<Long, Course> courses = new TreeMap<>();
+  private final Map<Long, RepairProgress> courses = new TreeMap<>();
 
   /** By plan, the round that is under way. */
   private final Map<Long, Cascade> cascades = new TreeMap<>();
@@ -78,28 +78,31 @@ public final class Coordinator implements Machine {
   public Coordinator(Catalog catalog, Settings settings, Store store, long term, long now) {
     this.catalog = catalog;
     staging = new Staging(store, term, settings.cacheEntries());
-    docket = new Docket(staging);
-    scheduler = new Scheduler(staging, docket);
-    outdated = new OutdatedPlans(docket);
+    repairStore = new RepairStore(staging);
+    scheduler = new Scheduler(staging, repairStore);
+    outdated = new OutdatedPlans(repairStore);
     losingEpoch = staging.register(Spaces.CONTROL, 'S', Codec.NUMBER, 0L);
     trail = new AuditTrail(staging);
     reports = new Reports(staging, catalog);
-    moments = new Moments(staging, reports, now);
+    moments = new OrderPositions(staging, reports, now);
 
-    reversals = new Reversals(docket);
+    reversals = new Reversals(repairStore);
     orders =
         new Orders(
             staging,
-            docket,
+            repairStore,
             reversals,
             moments,
             catalog,
             repair -> view(repair, List.of(), steppedAt));
-    upkeep = new Upkeep(staging, docket, reports, settings.retention(), now);
-    redos = new Redos(staging, docket);
-    vetting = new Vetting(staging, docket, redos, reports, catalog, post, term, now);
-    docket.open().stream().filter(plan -> plan.kind == Repair.Kind.PROBE).forEach(docket::discard);
-    director = new Director(post, reports, vetting);
+    maintenance = new Maintenance(staging, repairStore, reports, settings.retention(), now);
+    redos = new Redos(staging, repairStore);
+    reportValidator =
+        new ReportValidator(staging, repairStore, redos, reports, catalog, post, term, now);
+    repairStore.open().stream()
+        .filter(plan -> plan.kind == Repair.Kind.PROBE)
+        .forEach(repairStore::discard);
+    directiveSender = new DirectiveSender(post, reports, reportValidator);
     schedule();
   }
 
@@ -110,17 +113,19 @@ public final class Coordinator implements Machine {
       reply =
           switch (command) {
             case Command.ListVerdicts list ->
-                docket
+                repairStore
                     .verdicts()
-                    .list(docket.findOrThrow(list.repair()), list.action(), list.paging());
+                    .list(repairStore.findOrThrow(list.repair()), list.action(), list.paging());
             case Control control -> execute(control, now);
             case AuditCommand audit -> trail.submit(audit, now);
             case Query.ShowRepairWaits query ->
-                new Waits(catalog, docket, this::courseOf).answer(query, now);
-            case Query.ShowStanding query -> new Query.Stands(docket.standing(query.principal()));
-            case Query.ListQuestions _ -> new Query.Questions(docket.questions().open());
-            case Query.ListItems list -> docket.questions().items(list);
-            case Command.Vouch vouch -> vouch.answer(docket.revocations().current()::isBlocked);
+                new Waits(catalog, repairStore, this::courseOf).answer(query, now);
+            case Query.ShowStanding query ->
+                new Query.Stands(repairStore.standing(query.principal()));
+            case Query.ListQuestions _ -> new Query.Questions(repairStore.questions().open());
+            case Query.ListItems list -> repairStore.questions().items(list);
+            case Command.Vouch vouch ->
+                vouch.answer(repairStore.revocations().current()::isBlocked);
             default -> Reply.refuse(Problem.BAD_REQUEST, "That is a command for a partition");
           };
     } catch (Refusal e) {
@@ -132,14 +137,14 @@ public final class Coordinator implements Machine {
   private Reply execute(Control control, long now) {
     List<Repair> repairs =
         switch (control) {
-          case Control.Show c -> List.of(docket.findOrThrow(c.repair()));
+          case Control.Show c -> List.of(repairStore.findOrThrow(c.repair()));
           case Control.ListRepairs c ->
               Stream.iterate(
-                      Math.min(c.beforeRepair() - 1, docket.books().lastRepair),
+                      Math.min(c.beforeRepair() - 1, repairStore.coordinatorState().lastRepair),
                       id -> id > 0,
                       id -> id - 1)
                   .limit(Math.clamp(c.limit(), 0, MAX_LISTED))
-                  .map(docket::findOrThrow)
+                  .map(repairStore::findOrThrow)
                   .toList();
           default -> List.of(orders.take(control, now));
         };
@@ -150,13 +155,13 @@ public final class Coordinator implements Machine {
         repairs.stream().map(repair -> view(repair, shownRulings(repair, control), now)).toList());
   }
 
-  private @Nullable Course courseOf(Repair repair) {
+  private @Nullable RepairProgress courseOf(Repair repair) {
     return repair.attempt == null ? null : courses.get(repair.epoch());
   }
 
   /** What operators are told of a phase. */
   private RepairView.State shown(Repair repair) {
-    Course course = courseOf(repair);
+    RepairProgress course = courseOf(repair);
     return switch (repair.phase()) {
       case PLAN, STARTING, PUBLISHING -> course == null ? RepairView.State.WAITING : course.state();
       case QUEUED -> RepairView.State.WAITING;
@@ -170,14 +175,14 @@ public final class Coordinator implements Machine {
 
   private List<Ruling> shownRulings(Repair repair, Control control) {
     return switch (control) {
-      case Control.Show show when show.whole() -> docket.verdicts().expand(repair);
+      case Control.Show show when show.whole() -> repairStore.verdicts().expand(repair);
       case Control.ListRepairs _ -> RepairView.withoutDecisions(repair.rulings);
-      default -> docket.verdicts().show(repair);
+      default -> repairStore.verdicts().show(repair);
     };
   }
 
   private RepairView view(Repair repair, List<Ruling> rulings, long now) {
-    Course course = courseOf(repair);
+    RepairProgress course = courseOf(repair);
     var holdups = new ArrayList<RepairView.Holdup>();
     if (course != null) {
       course
@@ -203,7 +208,7 @@ public final class Coordinator implements Machine {
         repair.fences,
         isSettled(repair),
         sharesOf(repair),
-        docket.questions().of(repair),
+        repairStore.questions().of(repair),
         course != null && shown(repair) == RepairView.State.PLANNED ? course.draft() : null,
         reversals.of(repair));
   }
@@ -211,12 +216,12 @@ public final class Coordinator implements Machine {
   private boolean isSettled(Repair repair) {
     return repair.phase().isPublished()
         && !repair.isActive()
-        && (repair.attempt == null || repair.epoch() <= docket.books().settled)
+        && (repair.attempt == null || repair.epoch() <= repairStore.coordinatorState().settled)
         && !redos.isUnderway(repair);
   }
 
   private List<RepairView.Share> sharesOf(Repair repair) {
-    Course course = courseOf(repair);
+    RepairProgress course = courseOf(repair);
     return course == null ? List.copyOf(repair.shares) : course.shares();
   }
 
@@ -249,27 +254,27 @@ public final class Coordinator implements Machine {
   @Override
   public void receive(byte[] message, long now) {
     Envelope envelope = Envelope.CODEC.decode(message);
-    if (!vetting.check().admit(envelope, now)) {
+    if (!reportValidator.check().admit(envelope, now)) {
       return;
     }
     for (Frame frame : envelope.frames()) {
       if (frame instanceof Frame.Control control) {
         Report report = ControlCodec.REPORT.decode(control.bytes());
-        if (vetting.admit(
+        if (reportValidator.admit(
             envelope.from(), report, Lineage.Footing.CODEC.decode(control.lineage()), now)) {
           reports.take(envelope.from(), report, now);
           if (report.equals(reports.of(envelope.from()))) {
-            docket.questions().take(envelope.from(), report.questions(), now);
+            repairStore.questions().take(envelope.from(), report.questions(), now);
           }
           news = true;
         }
       } else if (frame instanceof Frame.Ping) {
         post.address(envelope.from());
       } else if (frame instanceof Frame.Recall page) {
-        vetting.take(envelope.from(), Lineage.Recall.CODEC.decode(page.bytes()), now);
+        reportValidator.take(envelope.from(), Lineage.Recall.CODEC.decode(page.bytes()), now);
         schedule();
       } else if (frame instanceof Frame.Relayed(RelayMessage.Carried parcel)) {
-        depot.take(envelope.from(), parcel);
+        relayStore.take(envelope.from(), parcel);
       } else if (frame instanceof Frame.Inquiry answer) {
         Inquiry inquiry = Inquiry.CODEC.decode(answer.bytes());
         cascades.values().forEach(cascade -> cascade.take(envelope.from(), inquiry));
@@ -290,7 +295,7 @@ public final class Coordinator implements Machine {
     if (Math.abs(now - steppedAt) >= pauseMicros()) {
       step(now);
     }
-    vetting.check().stampMessages();
+    reportValidator.check().stampMessages();
     return post.drain(staging.seal());
   }
 
@@ -307,12 +312,12 @@ public final class Coordinator implements Machine {
     news = false;
 
     schedule();
-    for (Repair repair : docket.open()) {
+    for (Repair repair : repairStore.open()) {
       if (repair.blockedMicros == 0 && notBlocked(repair).isEmpty()) {
         repair.blockedMicros = now;
-        docket.save(repair);
+        repairStore.save(repair);
       }
-      Course course = courseOf(repair);
+      RepairProgress course = courseOf(repair);
       if (course != null) {
         advance(repair, course, now);
       }
@@ -321,16 +326,16 @@ public final class Coordinator implements Machine {
     redos.release();
     settleResumed();
     scheduler.timePlans(plan -> shown(plan) == RepairView.State.PLANNED, now);
-    upkeep.run(now);
+    maintenance.run(now);
     schedule();
     reports.save(now);
     moments.tick(now);
     reports.enlist();
-    director.direct(docket, courses.values(), now);
+    directiveSender.direct(repairStore, courses.values(), now);
     if (courses.isEmpty()) {
-      depot.clear();
+      relayStore.clear();
     } else {
-      depot.run(
+      relayStore.run(
           reports.partitions(),
           reports::peersOf,
           partition -> reports.isSilent(partition, now),
@@ -338,24 +343,25 @@ public final class Coordinator implements Machine {
     }
   }
 
-  private void advance(Repair repair, Course course, long now) {
+  private void advance(Repair repair, RepairProgress course, long now) {
     boolean published = course.advance(now);
     if (published || course.hasIssuedFrontier()) {
-      docket.frontierIssued(repair);
+      repairStore.frontierIssued(repair);
     }
     boolean waits =
-        course.needsApproval() || (repair.phase().isApplying() && docket.questions().hold(repair));
+        course.needsApproval()
+            || (repair.phase().isApplying() && repairStore.questions().hold(repair));
     if (waits && repair.hold == Repair.Hold.NONE) {
-      docket.hold(repair, Repair.Hold.OVER_LIMIT);
+      repairStore.hold(repair, Repair.Hold.OVER_LIMIT);
     } else if (published && !waits) {
       // Only now is the count whole: a new leader's starts from nothing.
-      docket.hold(repair, Repair.Hold.NONE);
+      repairStore.hold(repair, Repair.Hold.NONE);
     }
     if (!repair.cascades.isEmpty() && course.hasCaughtUp()) {
       followCascade(repair, now);
     }
     if (published) {
-      docket.endRevocations(repair, reports.furthestClock());
+      repairStore.endRevocations(repair, reports.furthestClock());
       redos.noteDone(repair);
       reversals.finish(repair, course.shares(), now);
       redos.follow(repair, now);
@@ -373,40 +379,40 @@ public final class Coordinator implements Machine {
       } else {
         orders.cascade(plan, verdicts);
       }
-      docket.save(plan);
+      repairStore.save(plan);
       cascades.remove(plan.id);
     }
   }
 
   private void settleResumed() {
-    List<Repair> lifted = docket.active(repair -> repair.hold == Repair.Hold.LIFTED);
-    List<Long> withheld = docket.withheld();
+    List<Repair> lifted = repairStore.active(repair -> repair.hold == Repair.Hold.LIFTED);
+    List<Long> withheld = repairStore.withheld();
     if (!lifted.isEmpty()
-        && docket.applying() == null
+        && repairStore.applying() == null
         && reports.all(
             report ->
-                report.lastDone() == docket.books().lastDone
+                report.lastDone() == repairStore.coordinatorState().lastDone
                     && report.withheld().equals(withheld)
                     && report.unanswered() == 0
                     && report.followUps().isEmpty())) {
-      lifted.forEach(repair -> docket.hold(repair, Repair.Hold.NONE));
+      lifted.forEach(repair -> repairStore.hold(repair, Repair.Hold.NONE));
     }
   }
 
   private void schedule() {
     scheduler.run();
     var epochs = new HashSet<Long>();
-    for (Repair repair : docket.open()) {
+    for (Repair repair : repairStore.open()) {
       if (repair.attempt != null) {
         epochs.add(repair.epoch());
         courses.computeIfAbsent(
-            repair.epoch(), _ -> new Course(repair, docket, reports, losingEpoch));
+            repair.epoch(), _ -> new RepairProgress(repair, repairStore, reports, losingEpoch));
       }
     }
     courses.keySet().retainAll(epochs);
     cascades
         .entrySet()
-        .removeIf(each -> docket.open().stream().noneMatch(each.getValue()::isAbout));
+        .removeIf(each -> repairStore.open().stream().noneMatch(each.getValue()::isAbout));
   }
 
   @Override

@@ -2,8 +2,8 @@ package dev.unpick.core.coordinator;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
+import dev.unpick.core.state.StateTable;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.store.Spaces;
 import java.util.List;
@@ -15,7 +15,7 @@ final class Deciders {
   private static final char TAG = 'd';
 
   /** By the principal, a NUL and the repair. */
-  private final Shelf<String, Long> repairs;
+  private final StateTable<String, Long> repairs;
 
   Deciders(Staging staging) {
     repairs = staging.shelf(Spaces.CONTROL, TAG, key -> key.getBytes(UTF_8), Codec.NUMBER);

@@ -10,7 +10,7 @@ import java.util.List;
 final class EarlierGrants {
   private EarlierGrants() {}
 
-  static void ask(Docket docket, Repair repair, long now) {
+  static void ask(RepairStore repairStore, Repair repair, long now) {
     for (Ruling.Revoke revocation : repair.rulingsOf(Ruling.Revoke.class)) {
       if (!revocation.principal().startsWith(Caller.GRANT)) {
         continue;
@@ -18,15 +18,16 @@ final class EarlierGrants {
       var question =
           new Question.Key(repair.id, Question.Kind.UNKNOWN_GRANT, revocation.principal());
       Repair old;
-      for (long id = 1; (old = docket.find(id)) != null && old.isOfEarlierFormat(); id++) {
+      for (long id = 1; (old = repairStore.find(id)) != null && old.isOfEarlierFormat(); id++) {
         boolean stands =
             old.phase() != Phase.DISCARDED
-                && (old.doneMicros == 0 || old.doneMicros >= docket.books().horizon);
+                && (old.doneMicros == 0
+                    || old.doneMicros >= repairStore.coordinatorState().horizon);
         for (RepairView.Order order : old.orders) {
           if (stands
               && List.of("decide", "amend").contains(order.command())
               && revocation.spans(order.atMicros())) {
-            docket
+            repairStore
                 .questions()
                 .add(
                     question,

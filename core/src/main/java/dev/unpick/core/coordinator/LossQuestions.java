@@ -9,7 +9,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 
 /** Puts what a resume or a restore has lost to a person, as one question of the redo. */
-record LossQuestions(Docket docket, Catalog catalog) {
+record LossQuestions(RepairStore repairStore, Catalog catalog) {
   static Question.Key of(long repair) {
     return new Question.Key(repair, Question.Kind.HISTORY_LOST, "");
   }
@@ -19,7 +19,10 @@ record LossQuestions(Docket docket, Catalog catalog) {
    */
   void ask(Repair redo, int partition, HistoryLost lost, long lastDone, long now) {
     Consumer<String> list =
-        note -> docket.questions().add(of(redo.id), null, catalog.groupName(partition) + note, now);
+        note ->
+            repairStore
+                .questions()
+                .add(of(redo.id), null, catalog.groupName(partition) + note, now);
     list.accept(
         lost.startedEmpty()
             ? " has lost all that it did before " + time(lost.untilClock())
@@ -29,7 +32,7 @@ record LossQuestions(Docket docket, Catalog catalog) {
       list.accept(" went back to before release 0.4.0, whose postings are not sent to it again");
     }
     for (long id : Objects.requireNonNull(redo.redo).repairs()) {
-      Repair repair = docket.findOrThrow(id);
+      Repair repair = repairStore.findOrThrow(id);
       long effects =
           repair.shares.stream()
               .filter(share -> share.partition() == partition)

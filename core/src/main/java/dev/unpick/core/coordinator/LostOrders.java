@@ -3,7 +3,7 @@ package dev.unpick.core.coordinator;
 import dev.unpick.core.control.Directive;
 import dev.unpick.core.control.Lineage;
 import dev.unpick.core.control.Report;
-import dev.unpick.core.recovery.Tenures;
+import dev.unpick.core.recovery.LeaderTerms;
 import dev.unpick.core.revocation.PrincipalState;
 import dev.unpick.model.api.Control;
 import java.util.ArrayList;
@@ -23,15 +23,15 @@ final class LostOrders {
               + " it had ended, and whom it had blocked stays blocked. Give its order again",
           "");
 
-  private final Docket docket;
+  private final RepairStore repairStore;
   private final Report report;
   private final Lineage.Footing footing;
   private final long now;
   private final List<Long> noted = new ArrayList<>();
   private boolean recorded;
 
-  LostOrders(Docket docket, Report report, Lineage.Footing footing, long now) {
-    this.docket = docket;
+  LostOrders(RepairStore repairStore, Report report, Lineage.Footing footing, long now) {
+    this.repairStore = repairStore;
     this.report = report;
     this.footing = footing;
     this.now = now;
@@ -41,21 +41,21 @@ final class LostOrders {
    * No epoch above the shared ones means the same in both histories. Returns whether one that does
    * not go on here may have published something, which other partitions may lack.
    */
-  boolean takeOverNumbers(int partition, Tenures.Issued common) {
+  boolean takeOverNumbers(int partition, LeaderTerms.Issued common) {
     Directive.Standing theirs = footing.standing();
     var publishing = new HashSet<Long>();
     report.drafts().stream()
         .filter(Report.Progress::applying)
         .forEach(draft -> publishing.add(draft.epoch()));
-    boolean published = theirs.lastDone() > docket.books().lastDone;
+    boolean published = theirs.lastDone() > repairStore.coordinatorState().lastDone;
     report.withheld().forEach(this::keepWithheld);
-    for (Repair repair : docket.open()) {
+    for (Repair repair : repairStore.open()) {
       if (repair.id <= Math.min(common.lastRepair(), footing.obeyed().mark())
           && !theirs.openRepairs().contains(repair.id)) {
         noteEnd(repair, common);
       }
     }
-    for (Repair repair : docket.open()) {
+    for (Repair repair : repairStore.open()) {
       if (repair.attempt == null || repair.epoch() > theirs.lastEpoch()) {
         continue;
       }
@@ -63,24 +63,24 @@ final class LostOrders {
       if (goesOn(repair, shared)) {
         publishing.remove(repair.epoch());
       } else if (repair.phase().mayHavePublished() || (repair.phase().isApplying() && shared)) {
-        docket.frontierIssued(repair);
+        repairStore.frontierIssued(repair);
         published = true;
       } else {
-        docket.redraft(repair);
+        repairStore.redraft(repair);
       }
     }
-    Books books = docket.amend();
-    books.lastEpoch = Math.max(books.lastEpoch, theirs.lastEpoch());
-    books.lastDone = Math.max(books.lastDone, theirs.lastDone());
-    books.released = Math.max(books.released, theirs.released());
-    books.horizon = Math.max(books.horizon, theirs.horizon());
-    books.followUpsTaken.merge(partition, report.firstFollowUp(), Math::max);
+    CoordinatorState coordinatorState = repairStore.amend();
+    coordinatorState.lastEpoch = Math.max(coordinatorState.lastEpoch, theirs.lastEpoch());
+    coordinatorState.lastDone = Math.max(coordinatorState.lastDone, theirs.lastDone());
+    coordinatorState.released = Math.max(coordinatorState.released, theirs.released());
+    coordinatorState.horizon = Math.max(coordinatorState.horizon, theirs.horizon());
+    coordinatorState.followUpsTaken.merge(partition, report.firstFollowUp(), Math::max);
     recordUpTo(footing.obeyed().mark());
     return published || !publishing.isEmpty();
   }
 
   /** One that is open here has ended in the lost history, and later ones may have followed it. */
-  private void noteEnd(Repair repair, Tenures.Issued common) {
+  private void noteEnd(Repair repair, LeaderTerms.Issued common) {
     if (repair.endedBefore || report.withheld().contains(repair.id)) {
       return;
     }
@@ -88,30 +88,30 @@ final class LostOrders {
     noted.add(repair.id);
     if (repair.phase().isApproved()) {
       repair.endedBefore = true;
-      docket.save(repair);
+      repairStore.save(repair);
     } else if (repair.attempt != null
         && footing.standing().lastDone() < repair.epoch()
         && repair.epoch() <= common.lastEpoch()) {
-      docket.discard(repair);
+      repairStore.discard(repair);
     } else {
       repair.attempt = null;
       repair.doneMicros = now;
-      docket.move(repair, Phase.DONE);
+      repairStore.move(repair, Phase.DONE);
     }
   }
 
   /** Its limit may be lost, and its effects can no longer be counted, so a person must look. */
   private void keepWithheld(long id) {
-    Repair repair = docket.find(id);
+    Repair repair = repairStore.find(id);
     if (repair != null && repair.phase() == Phase.DONE) {
-      docket.move(repair, Phase.WITHHELD);
+      repairStore.move(repair, Phase.WITHHELD);
     } else if (repair != null && repair.phase().isOpen() && !repair.phase().isStopped()) {
       if (repair.phase() == Phase.PLAN) {
-        docket.approve(repair);
+        repairStore.approve(repair);
       }
       repair.outsideLimit = 0L;
       repair.hold = Repair.Hold.UNCOUNTED;
-      docket.save(repair);
+      repairStore.save(repair);
     }
   }
 
@@ -126,13 +126,15 @@ final class LostOrders {
   void takeOverRevocations(List<PrincipalState> changed) {
     changed.forEach(state -> recordUpTo(state.lastRevokedBy()));
     if (!changed.isEmpty() && !recorded) {
-      recordUpTo(docket.books().lastRepair + 1); // New repairs have taken the lost ones' numbers.
+      recordUpTo(
+          repairStore.coordinatorState().lastRepair
+              + 1); // New repairs have taken the lost ones' numbers.
     }
-    for (Repair repair : docket.open()) {
+    for (Repair repair : repairStore.open()) {
       // The partition's version has counted other changes.
       if (repair.blockVersion != 0 && repair.blockedMicros == 0) {
-        repair.blockVersion = docket.revocations().version();
-        docket.save(repair);
+        repair.blockVersion = repairStore.revocations().version();
+        repairStore.save(repair);
       }
     }
   }
@@ -141,14 +143,14 @@ final class LostOrders {
   void ask() {
     for (long id : noted) {
       String note = "The coordinator has lost the orders of repair " + id;
-      docket.questions().add(LossQuestions.of(noted.getLast()), null, note, now);
+      repairStore.questions().add(LossQuestions.of(noted.getLast()), null, note, now);
     }
   }
 
   private void recordUpTo(long lastRepair) {
-    while (docket.books().lastRepair < lastRepair) {
+    while (repairStore.coordinatorState().lastRepair < lastRepair) {
       var repair = new Repair();
-      repair.id = ++docket.amend().lastRepair;
+      repair.id = ++repairStore.amend().lastRepair;
       repair.createdMicros = now;
       repair.record("lost", AUTHOR, now);
       repair.kind = Repair.Kind.LOST;
@@ -162,7 +164,7 @@ final class LostOrders {
         repair.moveTo(Phase.WITHHELD);
       }
       repair.doneMicros = ended ? now : 0;
-      docket.save(repair);
+      repairStore.save(repair);
       recorded = true;
       noted.add(repair.id);
     }

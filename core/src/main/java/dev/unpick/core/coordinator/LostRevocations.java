@@ -3,8 +3,8 @@ package dev.unpick.core.coordinator;
 import dev.unpick.core.revocation.PrincipalState;
 import dev.unpick.core.revocation.RevocationLog;
 import dev.unpick.core.revocation.Revocations;
-import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
+import dev.unpick.core.state.StateTable;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.store.Spaces;
@@ -19,7 +19,7 @@ final class LostRevocations {
   private final RevocationLog log;
 
   /** The digests and the changes of other logs that have been merged. */
-  private final Shelf<Long, Long> merged;
+  private final StateTable<Long, Long> merged;
 
   LostRevocations(Staging staging, RevocationLog log) {
     this.log = log;

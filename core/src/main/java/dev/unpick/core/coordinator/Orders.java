@@ -1,7 +1,7 @@
 package dev.unpick.core.coordinator;
 
-import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
+import dev.unpick.core.state.StateTable;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Hashes;
 import dev.unpick.model.Json;
@@ -23,27 +23,27 @@ final class Orders {
   static final int MAX_RULINGS = 200_000;
   private static final int REASON_CHARS = 2000;
 
-  private final Docket docket;
+  private final RepairStore repairStore;
   private final PrincipalOrders principals;
-  private final CourseOrders courses;
+  private final RepairOrders courses;
   private final VerdictOrders verdicts;
 
   /** Repairs by the idempotency key or the content of the command that made them. */
-  private final Shelf<String, Long> known;
+  private final StateTable<String, Long> known;
 
   Orders(
       Staging staging,
-      Docket docket,
+      RepairStore repairStore,
       Reversals reversals,
-      Moments moments,
+      OrderPositions moments,
       Catalog catalog,
       Function<Repair, RepairView> views) {
-    this.docket = docket;
+    this.repairStore = repairStore;
     known =
         staging.shelf(Spaces.CONTROL, 'k', key -> new Encoder().text(key).toBytes(), Codec.NUMBER);
-    courses = new CourseOrders(docket, reversals, views);
-    principals = new PrincipalOrders(docket, moments, courses, catalog, known);
-    verdicts = new VerdictOrders(staging, docket, catalog);
+    courses = new RepairOrders(repairStore, reversals, views);
+    principals = new PrincipalOrders(repairStore, moments, courses, catalog, known);
+    verdicts = new VerdictOrders(staging, repairStore, catalog);
   }
 
   /** Returns the repair that it has made or changed. */
@@ -56,11 +56,15 @@ final class Orders {
       case Control.Discard c -> once(c, c.author(), () -> courses.discard(c, now));
       case Control.Stop c -> once(c, c.author(), () -> courses.stop(c, now));
       case Control.Reopen c -> once(c, c.author(), () -> courses.reopen(c, now));
-      case Control.CloseQuestion c -> once(c, c.author(), () -> docket.questions().close(c, now));
+      case Control.CloseQuestion c ->
+          once(c, c.author(), () -> repairStore.questions().close(c, now));
       case Control.Decide c -> once(c, c.author(), () -> verdicts.decide(c, now));
       case Control.Amend c -> once(c.asGiven(), c.author(), () -> verdicts.amend(c, now));
       case Control.Patch c ->
-          once(c, c.author(), () -> docket.create(List.of(c.patch()), "patch", c.author(), now));
+          once(
+              c,
+              c.author(),
+              () -> repairStore.create(List.of(c.patch()), "patch", c.author(), now));
       case Control.Show _, Control.ListRepairs _ ->
           throw new IllegalArgumentException("It is no order: " + order);
     };
@@ -88,7 +92,7 @@ final class Orders {
     boolean asks = command instanceof Control.Decide decide && decide.verdicts().isEmpty();
     Long first = known.get(asks ? key : keyAndContent);
     if (first != null) {
-      return docket.findOrThrow(first);
+      return repairStore.findOrThrow(first);
     }
     requireUnrevoked(author);
     require(
@@ -107,7 +111,7 @@ final class Orders {
     names.addAll(Objects.requireNonNullElse(author.via(), List.of()));
     for (String name : names) {
       require(
-          !docket.stateOf(name).isBlocked(),
+          !repairStore.stateOf(name).isBlocked(),
           Problem.REVOKED,
           name + " is revoked. Another operator must give this order");
     }

@@ -7,22 +7,22 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Ends the plans and the approvals that other repairs have made untrue. */
-record OutdatedPlans(Docket docket) {
+record OutdatedPlans(RepairStore repairStore) {
   /** Call it for each open repair in each step. */
-  void review(Repair repair, @Nullable Course course, long now) {
-    if (docket.mayHaveOutgrown(repair) && course != null && course.hasCaughtUp()) {
+  void review(Repair repair, @Nullable RepairProgress course, long now) {
+    if (repairStore.mayHaveOutgrown(repair) && course != null && course.hasCaughtUp()) {
       compare(repair, course.draft(), now);
     }
     if (repair.phase() == Phase.PLAN
         && repair.kind == Repair.Kind.ORDERED
         && repair.rulings.getFirst() instanceof Ruling.Reinstate(String principal)) {
-      long revokedBy = docket.stateOf(principal).lastRevokedBy();
+      long revokedBy = repairStore.stateOf(principal).lastRevokedBy();
       if (revokedBy > repair.id) {
         String why =
             "Repair %d has revoked %s since. Reinstate again if you mean to."
                 .formatted(revokedBy, principal);
         repair.record("discard", because(why), now);
-        docket.discard(repair);
+        repairStore.discard(repair);
       }
     }
   }
@@ -34,10 +34,10 @@ record OutdatedPlans(Docket docket) {
       queued.record("lapse", because(why), now);
       queued.approvedDraft = null;
       queued.outsideLimit = null;
-      docket.move(queued, Phase.PLAN);
+      repairStore.move(queued, Phase.PLAN);
     } else {
       queued.approvedDraft = draft;
-      docket.save(queued);
+      repairStore.save(queued);
     }
   }
 

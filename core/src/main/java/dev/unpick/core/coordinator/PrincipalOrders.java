@@ -3,7 +3,7 @@ package dev.unpick.core.coordinator;
 import static dev.unpick.core.coordinator.Orders.require;
 
 import dev.unpick.core.revocation.PrincipalState;
-import dev.unpick.core.state.Shelf;
+import dev.unpick.core.state.StateTable;
 import dev.unpick.core.state.Timestamps;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Deployment;
@@ -27,20 +27,20 @@ import org.jspecify.annotations.Nullable;
 
 /** The orders that revoke, reinstate and unblock. One that would change nothing is a repeat. */
 final class PrincipalOrders {
-  private final Docket docket;
-  private final Moments moments;
-  private final CourseOrders courses;
+  private final RepairStore repairStore;
+  private final OrderPositions moments;
+  private final RepairOrders courses;
   private final Catalog catalog;
-  private final Shelf<String, Long> known;
+  private final StateTable<String, Long> known;
 
   /** The shelf has repairs by the content of the order that made them. */
   PrincipalOrders(
-      Docket docket,
-      Moments moments,
-      CourseOrders courses,
+      RepairStore repairStore,
+      OrderPositions moments,
+      RepairOrders courses,
       Catalog catalog,
-      Shelf<String, Long> known) {
-    this.docket = docket;
+      StateTable<String, Long> known) {
+    this.repairStore = repairStore;
     this.moments = moments;
     this.courses = courses;
     this.catalog = catalog;
@@ -74,13 +74,13 @@ final class PrincipalOrders {
           command.revocations().stream().map(each -> stamp(each, now, moment)).toList();
       var blockedSince = new TreeMap<String, Long>();
       stamped.stream()
-          .map(each -> docket.stateOf(each.principal()))
+          .map(each -> repairStore.stateOf(each.principal()))
           .filter(PrincipalState::isBlocked)
           .forEach(state -> blockedSince.put(state.principal(), firstBlock(state)));
-      repair = docket.create(stamped, "revoke", command.author(), now);
+      repair = repairStore.create(stamped, "revoke", command.author(), now);
       repair.moment = moment;
       repair.blockedSince = blockedSince;
-      docket.save(repair);
+      repairStore.save(repair);
       known.put(content, repair.id);
     }
     return command.apply() ? approveIfPlan(repair, command.author(), now) : repair;
@@ -88,7 +88,7 @@ final class PrincipalOrders {
 
   /** A principal that is blocked already may have slipped writes in ever since that order. */
   private Ruling.Revoke stamp(Ruling.Revoke revocation, long ordered, Ruling.Moment moment) {
-    PrincipalState state = docket.stateOf(revocation.principal());
+    PrincipalState state = repairStore.stateOf(revocation.principal());
     if (!state.isBlocked()) {
       return revocation.orderedAt(ordered, moment);
     }
@@ -97,14 +97,14 @@ final class PrincipalOrders {
 
   /** The moment of the first order since a principal was last unblocked. */
   private Ruling.Moment blockedAt(PrincipalState state) {
-    Repair first = docket.findOrThrow(firstBlock(state));
+    Repair first = repairStore.findOrThrow(firstBlock(state));
     // An earlier release, or a lost record, leaves only its time. What is near that is asked about.
     long earliest = Math.max(0, state.blockedMicros() - Timestamps.MAX_SKEW_MICROS);
     return Objects.requireNonNullElse(first.moment, new Ruling.Moment(null, null, earliest));
   }
 
   private long firstBlock(PrincipalState state) {
-    return docket
+    return repairStore
         .findOrThrow(state.blockedBy())
         .blockedSince
         .getOrDefault(state.principal(), state.blockedBy());
@@ -112,7 +112,7 @@ final class PrincipalOrders {
 
   private @Nullable Repair twin(String content) {
     Long id = known.get(content);
-    Repair repair = id == null ? null : docket.findOrThrow(id);
+    Repair repair = id == null ? null : repairStore.findOrThrow(id);
     return repair == null || repair.phase() == Phase.DISCARDED || repair.phase().isStopped()
         ? null
         : repair;
@@ -121,7 +121,7 @@ final class PrincipalOrders {
   /** Whether to give a repair's revocations again would change nothing. */
   private boolean standsWhole(Repair repair) {
     Set<String> ending =
-        docket.open().stream()
+        repairStore.open().stream()
             .filter(later -> later.id > repair.id)
             .flatMap(later -> later.rulingsOf(Ruling.OnPrincipal.class).stream())
             .filter(each -> each instanceof Ruling.Reinstate || each instanceof Ruling.Unblock)
@@ -132,9 +132,9 @@ final class PrincipalOrders {
             revocation ->
                 !ending.contains(revocation.principal())
                     && !(repair.isOfEarlierFormat()
-                        && !docket.deciders().of(revocation.principal()).isEmpty())
+                        && !repairStore.deciders().of(revocation.principal()).isEmpty())
                     && (repair.phase().isOpen()
-                        || docket.stateOf(revocation.principal()).inForce().stream()
+                        || repairStore.stateOf(revocation.principal()).inForce().stream()
                             .anyMatch(
                                 each ->
                                     each.repair() == repair.id
@@ -146,7 +146,7 @@ final class PrincipalOrders {
     if (repair.phase() != Phase.PLAN) {
       return repair;
     }
-    CourseOrders.requireNoneAdded(
+    RepairOrders.requireNoneAdded(
         repair,
         repair.orders.stream().filter(order -> !order.principal().equals(author.principal())));
     return courses.approve(repair, null, author, now);
@@ -155,7 +155,7 @@ final class PrincipalOrders {
   Repair reinstate(Control.Reinstate command, long now) {
     String principal = command.principal();
     Repair repair = twin("reinstate " + principal);
-    PrincipalState state = docket.stateOf(principal);
+    PrincipalState state = repairStore.stateOf(principal);
     // Release 0.3.0 did not note which repair made a revocation.
     if (repair == null
         || repair.id < state.lastRevokedBy()
@@ -166,7 +166,7 @@ final class PrincipalOrders {
           principal + " is not revoked");
       requireNoPlanToRevoke(principal);
       repair =
-          docket.create(
+          repairStore.create(
               List.of(new Ruling.Reinstate(principal)), "reinstate", command.author(), now);
       known.put("reinstate " + principal, repair.id);
     }
@@ -175,22 +175,22 @@ final class PrincipalOrders {
 
   Repair unblock(Control.Unblock command, long now) {
     String principal = command.principal();
-    PrincipalState state = docket.stateOf(principal);
+    PrincipalState state = repairStore.stateOf(principal);
     Repair repair = twin("unblock " + principal);
     if (repair == null || repair.id < state.blockedBy()) {
       require(state.isBlocked(), Problem.NOT_FOUND, principal + " is not blocked");
       requireNoPlanToRevoke(principal);
       repair =
-          docket.create(
+          repairStore.create(
               List.of(new Ruling.Unblock(principal, 0)), "unblock", command.author(), now);
       known.put("unblock " + principal, repair.id);
-      docket.approve(repair);
+      repairStore.approve(repair);
     }
     return repair;
   }
 
   private void requireNoPlanToRevoke(String principal) {
-    for (Repair other : docket.open()) {
+    for (Repair other : repairStore.open()) {
       boolean revokes =
           other.rulingsOf(Ruling.Revoke.class).stream()
               .anyMatch(revocation -> revocation.principal().equals(principal));

@@ -1,8 +1,8 @@
 package dev.unpick.core.coordinator;
 
 import dev.unpick.core.control.HistoryLost;
-import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
+import dev.unpick.core.state.StateTable;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Keys;
@@ -25,8 +25,8 @@ final class Redos {
   private static final Control.Author AUTHOR =
       new Control.Author("$unpick", "A resume or a restore may have lost earlier work", "");
 
-  private final Docket docket;
-  private final Shelf<Long, Long> doneByEpoch;
+  private final RepairStore repairStore;
+  private final StateTable<Long, Long> doneByEpoch;
 
   /**
    * What a repair does again, ahead of its own rulings.
@@ -49,12 +49,12 @@ final class Redos {
     }
   }
 
-  Redos(Staging staging, Docket docket) {
-    this.docket = docket;
+  Redos(Staging staging, RepairStore repairStore) {
+    this.repairStore = repairStore;
     doneByEpoch = doneByEpoch(staging);
   }
 
-  static Shelf<Long, Long> doneByEpoch(Staging staging) {
+  static StateTable<Long, Long> doneByEpoch(Staging staging) {
     return staging.shelf(Spaces.CONTROL, 'D', epoch -> Keys.of(epoch.longValue()), Codec.NUMBER);
   }
 
@@ -74,7 +74,7 @@ final class Redos {
 
   /** A partition has lost some of its history, and knows the epochs up to one to be done. */
   Repair partitionWentBack(int partition, HistoryLost lost, long lastDone, long now) {
-    docket.keepDrafts(repair -> repair.phase().mayHavePublished());
+    repairStore.keepDrafts(repair -> repair.phase().mayHavePublished());
     return begin(lastDone + 1, List.of(), false, Map.of(partition, lost), now);
   }
 
@@ -102,10 +102,10 @@ final class Redos {
         .forEach((partition, lost) -> lostAfter.merge(partition, lost, HistoryLost::plus));
     var ids = new ArrayList<Long>();
     int rulings = 0;
-    for (long epoch = docket.books().lastDone; epoch >= from; epoch--) {
+    for (long epoch = repairStore.coordinatorState().lastDone; epoch >= from; epoch--) {
       Long id = doneByEpoch.read(epoch);
       if (id != null) {
-        Repair done = Objects.requireNonNull(docket.find(id));
+        Repair done = Objects.requireNonNull(repairStore.find(id));
         ids.add(id);
         rulings += done.rulings.size();
         mayHaveLeft |= !done.isWithheld();
@@ -127,20 +127,20 @@ final class Redos {
     if (redoesWithheld(repair)) {
       repair.outsideLimit = 0L;
     }
-    docket.publishAnew(repair);
+    repairStore.publishAnew(repair);
     return repair;
   }
 
   private Repair carrier(long now) {
-    Repair next = docket.applying();
+    Repair next = repairStore.applying();
     if (next == null || !next.phase().mayHavePublished()) {
-      Repair redo = docket.create(Repair.Kind.REDO, List.of(), AUTHOR, now);
-      docket.approve(redo);
+      Repair redo = repairStore.create(Repair.Kind.REDO, List.of(), AUTHOR, now);
+      repairStore.approve(redo);
       return redo;
     }
     // The effects that it has published so far can no longer be counted, so a person must look.
     if (next.outsideLimit != null && !next.isAutomatic()) {
-      docket.hold(next, Repair.Hold.UNCOUNTED);
+      repairStore.hold(next, Repair.Hold.UNCOUNTED);
     }
     return next;
   }
@@ -148,7 +148,7 @@ final class Redos {
   /** A lost repair's record has no epoch. */
   private boolean redoesWithheld(Repair repair) {
     long from = Objects.requireNonNull(repair.redo).fromEpoch;
-    return docket.active(other -> other.isWithheld() && other.id != repair.id).stream()
+    return repairStore.active(other -> other.isWithheld() && other.id != repair.id).stream()
         .anyMatch(
             other ->
                 other.attempt == null
@@ -160,20 +160,20 @@ final class Redos {
    * An automatic one's effects wait only for as long as those of the repairs that it has redone.
    */
   void release() {
-    for (Repair repair : docket.active(each -> each.phase() == Phase.WITHHELD)) {
+    for (Repair repair : repairStore.active(each -> each.phase() == Phase.WITHHELD)) {
       if (repair.redo != null
           && repair.isAutomatic()
           && !redoesWithheld(repair)
-          && !docket.questions().hold(repair)) {
+          && !repairStore.questions().hold(repair)) {
 
-        docket.release(repair);
+        repairStore.release(repair);
       }
     }
   }
 
   /** Whether a repair that was done is being done again. */
   boolean isUnderway(Repair done) {
-    Repair next = docket.applying();
+    Repair next = repairStore.applying();
     return next != null && next.redo != null && next.redo.repairs.contains(done.id);
   }
 }

@@ -1,8 +1,8 @@
 package dev.unpick.core.coordinator;
 
 import dev.unpick.core.revocation.PrincipalState;
-import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
+import dev.unpick.core.state.StateTable;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.history.Ruling;
@@ -15,7 +15,7 @@ final class Reinstated {
   /** A revocation, which is in force again once all of these reinstatements are stopped. */
   record Ended(PrincipalState.InForce revocation, List<Long> by) {}
 
-  private final Shelf<String, Ended[]> ended;
+  private final StateTable<String, Ended[]> ended;
 
   Reinstated(Staging staging) {
     ended =

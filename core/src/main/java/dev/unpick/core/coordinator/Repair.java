@@ -143,7 +143,7 @@ final class Repair {
     return phase;
   }
 
-  /** Throws unless the move is legal. Only {@link Docket#move} also stores it. */
+  /** Throws unless the move is legal. Only {@link RepairStore#move} also stores it. */
   void moveTo(Phase next) {
     if (!phase.successors().contains(next)) {
       throw new IllegalStateException(

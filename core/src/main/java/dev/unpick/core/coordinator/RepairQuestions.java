@@ -6,8 +6,8 @@ import dev.unpick.core.question.ListEntry;
 import dev.unpick.core.question.ListSize;
 import dev.unpick.core.question.QuestionLists;
 import dev.unpick.core.state.Register;
-import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
+import dev.unpick.core.state.StateTable;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Control;
@@ -36,8 +36,8 @@ import org.jspecify.annotations.Nullable;
 final class RepairQuestions {
   private static final char TAG = 'q';
 
-  private final Docket docket;
-  private final Shelf<Long, OfRepair> stored;
+  private final RepairStore repairStore;
+  private final StateTable<Long, OfRepair> stored;
 
   /** The repairs before this have only closed questions, whose history has expired. */
   private final Register<Long> firstRetained;
@@ -54,10 +54,10 @@ final class RepairQuestions {
   /** Negative if it has to be worked out again. */
   private long pinClock = -1;
 
-  private record OfRepair(long repair, List<Asked> questions) {}
+  private record OfRepair(long repair, List<StoredQuestion> questions) {}
 
-  RepairQuestions(Staging staging, Docket docket) {
-    this.docket = docket;
+  RepairQuestions(Staging staging, RepairStore repairStore) {
+    this.repairStore = repairStore;
     stored =
         staging.shelf(
             Spaces.QUESTIONS, TAG, id -> Keys.of(id.longValue()), Codec.json(OfRepair.class));
@@ -83,7 +83,7 @@ final class RepairQuestions {
   /** Takes what a group has reported. */
   void take(int group, List<ListSize> sizes, long now) {
     for (ListSize size : sizes) {
-      Asked known = find(recordOf(size.question().repair()), size.question());
+      StoredQuestion known = find(recordOf(size.question().repair()), size.question());
       ListSize part = size.count() == 0 ? null : size;
       if (!Objects.equals(part, known == null ? null : known.parts.get(group))) {
         change(size.question(), now, asked -> asked.parts.compute(group, (_, _) -> part));
@@ -96,21 +96,21 @@ final class RepairQuestions {
     return found != null ? found : new OfRepair(repair, new ArrayList<>());
   }
 
-  private static @Nullable Asked find(OfRepair all, Question.Key question) {
+  private static @Nullable StoredQuestion find(OfRepair all, Question.Key question) {
     return all.questions.stream()
         .filter(each -> each.kind == question.kind() && each.subject.equals(question.subject()))
         .findFirst()
         .orElse(null);
   }
 
-  private void change(Question.Key question, long now, Consumer<Asked> change) {
+  private void change(Question.Key question, long now, Consumer<StoredQuestion> change) {
     if (question.repair() < firstRetained.get()) {
       retainFrom(question.repair());
     }
     OfRepair all = recordOf(question.repair());
-    Asked asked = find(all, question);
+    StoredQuestion asked = find(all, question);
     if (asked == null) {
-      asked = new Asked();
+      asked = new StoredQuestion();
       asked.kind = question.kind();
       asked.subject = question.subject();
       asked.askedMicros = now;
@@ -134,15 +134,15 @@ final class RepairQuestions {
   /** All of a repair's, open or closed. */
   List<Question> of(Repair repair) {
     return recordOf(repair.id).questions.stream()
-        .filter(Asked::stands)
-        .map(asked -> asked.view(repair, docket.revocations().current()))
+        .filter(StoredQuestion::stands)
+        .map(asked -> asked.view(repair, repairStore.revocations().current()))
         .sorted(Comparator.comparing(Question::id))
         .toList();
   }
 
   /** Call it when a repair has changed. */
   void review(long id) {
-    Repair repair = retained.containsKey(id) ? docket.find(id) : null;
+    Repair repair = retained.containsKey(id) ? repairStore.find(id) : null;
     List<Question> own =
         repair == null ? List.of() : of(repair).stream().filter(Question::open).toList();
     open.compute(id, (_, _) -> own.isEmpty() ? null : own);
@@ -151,8 +151,8 @@ final class RepairQuestions {
 
   /** By repair. */
   SortedMap<Long, List<Question>> openByRepair() {
-    if (reviewedVersion != docket.revocations().version()) {
-      reviewedVersion = docket.revocations().version();
+    if (reviewedVersion != repairStore.revocations().version()) {
+      reviewedVersion = repairStore.revocations().version();
       retained.keySet().forEach(this::review);
     }
     return open;
@@ -176,7 +176,7 @@ final class RepairQuestions {
   }
 
   Repair close(Control.CloseQuestion command, long now) {
-    Repair repair = docket.findOrThrow(command.question().repair());
+    Repair repair = repairStore.findOrThrow(command.question().repair());
     Question question = command.question().among(of(repair));
     if (!question.open()) {
       return repair;
@@ -193,17 +193,17 @@ final class RepairQuestions {
         "The list has grown since you read it. Read it again");
     Control.Author author = command.author();
     var closing =
-        new Asked.Closing(
+        new StoredQuestion.Closing(
             new RepairView.Order("close", author.principal(), author.reason(), now),
             Objects.requireNonNullElse(author.via(), List.of()),
-            docket.books().lastRepair,
+            repairStore.coordinatorState().lastRepair,
             question.count());
     change(command.question(), now, asked -> asked.closings.add(closing));
     if (question.holdsEffects()
         && repair.phase() == Phase.WITHHELD
         && !hold(repair)
         && isWithinLimit(repair)) {
-      docket.release(repair);
+      repairStore.release(repair);
     }
     return repair;
   }
@@ -211,7 +211,7 @@ final class RepairQuestions {
   /** A redo cannot count the effects that were published before it. */
   private static boolean isWithinLimit(Repair repair) {
     return (repair.outsideLimit == null || repair.redo == null)
-        && !Course.exceedsApproval(repair, repair.shares);
+        && !RepairProgress.exceedsApproval(repair, repair.shares);
   }
 
   /** History from here on is needed by an open question. */

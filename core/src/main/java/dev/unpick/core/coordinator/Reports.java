@@ -3,8 +3,8 @@ package dev.unpick.core.coordinator;
 import dev.unpick.core.control.ControlCodec;
 import dev.unpick.core.control.Report;
 import dev.unpick.core.state.Register;
-import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
+import dev.unpick.core.state.StateTable;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Keys;
@@ -26,7 +26,7 @@ final class Reports {
   private static final long SAVE_MICROS = 100_000;
 
   private final Catalog catalog;
-  private final Shelf<Integer, Report> stored;
+  private final StateTable<Integer, Report> stored;
   private final Register<Long> enlisted;
   private final Map<Integer, Report> latest = new HashMap<>();
   private final Map<Integer, Long> heardAt = new HashMap<>();

@@ -18,25 +18,25 @@ import java.util.stream.Stream;
  * whole repair leaves history consistent.
  */
 final class Reversals {
-  private final Docket docket;
+  private final RepairStore repairStore;
 
-  Reversals(Docket docket) {
-    this.docket = docket;
+  Reversals(RepairStore repairStore) {
+    this.repairStore = repairStore;
   }
 
   /** Ends a repair whose values are all published. */
   void finish(Repair repair, List<RepairView.Share> shares, long now) {
     for (long id : reversedBy(repair).distinct().toList()) {
       // A revocation of release 0.3.0 names no repair.
-      Repair earlier = docket.find(id);
+      Repair earlier = repairStore.find(id);
       if (earlier != null && id != repair.id) {
         earlier.reversedBy.add(repair.id);
-        docket.save(earlier);
+        repairStore.save(earlier);
       }
     }
-    docket.finish(repair, shares, now);
+    repairStore.finish(repair, shares, now);
     if (repair.kind == Repair.Kind.TAKE_BACK) {
-      docket.release(docket.findOrThrow(Objects.requireNonNull(repair.follows)));
+      repairStore.release(repairStore.findOrThrow(Objects.requireNonNull(repair.follows)));
     } else if (repair.phase().isStopped()) {
       takeBack(repair, now);
     }
@@ -54,10 +54,10 @@ final class Reversals {
                   case Ruling.Recall recall when recall.choice() == Ruling.Choice.RESTORE ->
                       Stream.concat(
                           Stream.of(recall.repair()),
-                          Stream.ofNullable(docket.findOrThrow(recall.repair()).reopenedBy));
+                          Stream.ofNullable(repairStore.findOrThrow(recall.repair()).reopenedBy));
                   case Ruling.Recall recall -> Stream.of(recall.repair());
                   case Ruling.Reinstate(String principal) ->
-                      docket.stateOf(principal).inForce().stream()
+                      repairStore.stateOf(principal).inForce().stream()
                           .map(PrincipalState.InForce::repair);
                   default -> Stream.empty();
                 });
@@ -68,7 +68,7 @@ final class Reversals {
     // Releases before 0.5.0 noted only a reopening.
     return Stream.concat(repair.reversedBy.stream(), Stream.ofNullable(repair.reopenedBy))
         .distinct()
-        .map(docket::findOrThrow)
+        .map(repairStore::findOrThrow)
         .filter(later -> later.phase().isPublished() && later.phase() != Phase.STOPPED)
         .map(later -> new RepairView.Reversal(later.id, describe(later), later.orders.getFirst()))
         .toList();
@@ -91,38 +91,39 @@ final class Reversals {
         case Ruling.Revoke revocation ->
             rulings.add(new Ruling.Retract(revocation.principal(), repair.id));
         case Ruling.Reinstate(String principal) -> {
-          docket.reinstated().inherit(repair, principal);
+          repairStore.reinstated().inherit(repair, principal);
           rulings.add(new Ruling.Restore(principal, repair.id));
         }
         case Ruling.Patch patch -> rulings.add(new Ruling.Unpatch(repair.id, patch));
         case Ruling.Recall(long reopened, int from, int to, Ruling.Choice choice, Boolean whole)
             when choice == Ruling.Choice.TAKE_BACK
-                && !Objects.requireNonNull(docket.find(reopened)).phase().isStopped() ->
+                && !Objects.requireNonNull(repairStore.find(reopened)).phase().isStopped() ->
             rulings.add(new Ruling.Recall(reopened, from, to, Ruling.Choice.RESTORE, whole));
         default -> {}
       }
     }
     if (rulings.size() == 1) {
-      docket.release(repair);
+      repairStore.release(repair);
       return;
     }
     RepairView.Order stop = repair.orders.getLast();
     var author = new Control.Author(stop.principal(), stop.reason(), "");
     Repair reverse =
-        docket.create(Repair.Kind.TAKE_BACK, rulings.stream().distinct().toList(), author, now);
+        repairStore.create(
+            Repair.Kind.TAKE_BACK, rulings.stream().distinct().toList(), author, now);
     reverse.follows = repair.id;
-    docket.approve(reverse);
-    docket.save(reverse);
+    repairStore.approve(reverse);
+    repairStore.save(reverse);
   }
 
   /** Queues a repair that takes back another's decisions and amendments. */
   Repair reopen(Repair repair, Control.Author author, long now) {
     long all = repair.verdicts();
-    long horizon = docket.books().horizon;
+    long horizon = repairStore.coordinatorState().horizon;
     long taken =
         repair.earliestClock >= Math.max(1, horizon)
             ? all
-            : docket.verdicts().recallable(repair, horizon);
+            : repairStore.verdicts().recallable(repair, horizon);
     if (taken == 0) {
       throw new Refusal(
           Problem.CONFLICT,
@@ -130,15 +131,16 @@ final class Reversals {
               + repair.id
               + " decided about have expired, or were ruled on again under an earlier release");
     }
-    Repair reverse = docket.create(withoutVerdicts(repair, false, taken), "decide", author, now);
+    Repair reverse =
+        repairStore.create(withoutVerdicts(repair, false, taken), "decide", author, now);
     reverse.expiredBeforeMicros = taken < all ? horizon : 0;
     reverse.earliestClock = Math.max(1, repair.earliestClock);
     reverse.latestClock = repair.latestClock;
-    docket.deciders().add(reverse);
+    repairStore.deciders().add(reverse);
     repair.reopenedBy = reverse.id;
-    docket.approve(reverse);
-    docket.save(repair);
-    docket.save(reverse);
+    repairStore.approve(reverse);
+    repairStore.save(repair);
+    repairStore.save(reverse);
     return reverse;
   }
 

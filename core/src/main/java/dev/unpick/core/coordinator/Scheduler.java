@@ -11,11 +11,11 @@ import java.util.function.Predicate;
 final class Scheduler {
   private static final int MAX_PLANS = 8;
 
-  private final Docket docket;
+  private final RepairStore repairStore;
   private final Register<PlansTurn> plansTurn;
 
-  Scheduler(Staging staging, Docket docket) {
-    this.docket = docket;
+  Scheduler(Staging staging, RepairStore repairStore) {
+    this.repairStore = repairStore;
     plansTurn = staging.register(Spaces.META, 'P', Codec.json(PlansTurn.class), new PlansTurn());
   }
 
@@ -23,16 +23,16 @@ final class Scheduler {
    * Starts the next approved repair, which outdates every other draft, or else drafts the plans.
    */
   void run() {
-    Repair next = docket.applying();
+    Repair next = repairStore.applying();
     if (next == null || isPlansTurn()) {
       List<Repair> plans = plans();
-      plans.forEach(docket::draft);
-      docket.keepDrafts(repair -> repair.equals(next) || plans.contains(repair));
-    } else if (docket.mayHaveOutgrown(next)) {
-      docket.draft(next);
+      plans.forEach(repairStore::draft);
+      repairStore.keepDrafts(repair -> repair.equals(next) || plans.contains(repair));
+    } else if (repairStore.mayHaveOutgrown(next)) {
+      repairStore.draft(next);
     } else if (next.phase() == Phase.QUEUED) {
-      docket.keepDrafts(next::equals);
-      docket.start(next);
+      repairStore.keepDrafts(next::equals);
+      repairStore.start(next);
       if (!plans().isEmpty()) {
         plansTurn.get().overtaken();
         plansTurn.set(plansTurn.get());
@@ -44,7 +44,7 @@ final class Scheduler {
   void timePlans(Predicate<Repair> isReady, long now) {
     if (isPlansTurn()) {
       List<Repair> plans = plans();
-      long lastWaiting = docket.books().lastOrder + docket.approved().size();
+      long lastWaiting = repairStore.coordinatorState().lastOrder + repairStore.approved().size();
       if (plansTurn
           .get()
           .advance(!plans.isEmpty(), plans.stream().allMatch(isReady), lastWaiting, now)) {
@@ -54,14 +54,14 @@ final class Scheduler {
   }
 
   private boolean isPlansTurn() {
-    Repair next = docket.applying();
+    Repair next = repairStore.applying();
     return (next == null || next.phase() == Phase.QUEUED)
-        && plansTurn.get().precedes(docket.books().lastOrder + 1);
+        && plansTurn.get().precedes(repairStore.coordinatorState().lastOrder + 1);
   }
 
   /** The unapproved repairs that are drafted whenever none is publishing. */
   private List<Repair> plans() {
-    return docket.open().stream()
+    return repairStore.open().stream()
         .filter(repair -> repair.phase() == Phase.PLAN)
         .limit(MAX_PLANS)
         .toList();

@@ -1,7 +1,7 @@
 package dev.unpick.core.coordinator;
 
-import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
+import dev.unpick.core.state.StateTable;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Encoder;
@@ -12,7 +12,7 @@ import dev.unpick.model.store.Spaces;
  * verdict replaced all before it. Only conversions add to this.
  */
 public final class VerdictIndex {
-  private final Shelf<ActionId, Long> repairs;
+  private final StateTable<ActionId, Long> repairs;
 
   public VerdictIndex(Staging staging) {
     repairs =

@@ -16,14 +16,14 @@ import java.util.List;
 
 /** The orders about single actions: decisions and amendments. */
 final class VerdictOrders {
-  private final Docket docket;
+  private final RepairStore repairStore;
   private final Answers answers;
   private final Catalog catalog;
 
-  VerdictOrders(Staging staging, Docket docket, Catalog catalog) {
-    this.docket = docket;
+  VerdictOrders(Staging staging, RepairStore repairStore, Catalog catalog) {
+    this.repairStore = repairStore;
     this.catalog = catalog;
-    answers = new Answers(staging, docket);
+    answers = new Answers(staging, repairStore);
   }
 
   Repair decide(Control.Decide command, long now) {
@@ -39,7 +39,7 @@ final class VerdictOrders {
       answers.requireUnanswered(command, basis);
     }
     if (repair == null) {
-      repair = docket.create(List.of(), "decide", command.author(), now);
+      repair = repairStore.create(List.of(), "decide", command.author(), now);
     } else {
       repair.record("decide", command.author(), now);
     }
@@ -53,15 +53,15 @@ final class VerdictOrders {
         repair.cascadeBounds.put(cascade, new Cascade.Bounds(basis.lastClock(), basis.spared()));
       }
     } else if (command.plan() == null) {
-      docket.approve(repair);
+      repairStore.approve(repair);
     }
-    docket.save(repair);
+    repairStore.save(repair);
     return repair;
   }
 
   /** Adds a page of decisions that one of a repair's orders has given. */
   void add(Repair repair, List<Ruling.Verdict> page, int order) {
-    docket.addDecisions(repair, page, order);
+    repairStore.addDecisions(repair, page, order);
     note(repair, page, order);
   }
 
@@ -75,8 +75,8 @@ final class VerdictOrders {
 
   /** Indexes who gave a repair's last order. */
   private void noteAuthor(Repair repair) {
-    repair.lastRepairs.put(repair.orders.size() - 1, docket.books().lastRepair);
-    docket.deciders().add(repair);
+    repair.lastRepairs.put(repair.orders.size() - 1, repairStore.coordinatorState().lastRepair);
+    repairStore.deciders().add(repair);
   }
 
   Repair amend(Control.Amend command, long now) {
@@ -90,7 +90,7 @@ final class VerdictOrders {
     Control.Author author = command.author();
     Repair plan;
     if (command.plan() == null) {
-      plan = docket.create(marker, "amend", author, now);
+      plan = repairStore.create(marker, "amend", author, now);
     } else {
       plan = planOrThrow(command.plan());
       require(
@@ -107,11 +107,11 @@ final class VerdictOrders {
       }
       plan.add(marker, plan.orders.size() - 1);
     }
-    docket.verdicts().putLast(plan, page);
+    repairStore.verdicts().putLast(plan, page);
     note(plan, page, plan.orders.size() - 1);
     noteAuthor(plan);
     plan.incomplete = command.more();
-    docket.save(plan);
+    repairStore.save(plan);
     return plan;
   }
 
@@ -131,7 +131,7 @@ final class VerdictOrders {
   }
 
   private Repair planOrThrow(long id) {
-    Repair plan = docket.findOrThrow(id);
+    Repair plan = repairStore.findOrThrow(id);
     require(
         plan.phase() == Phase.PLAN && !plan.isAutomatic(),
         Problem.CONFLICT,
@@ -156,7 +156,7 @@ final class VerdictOrders {
         Problem.NOT_FOUND,
         "There is no action " + verdict.action());
     require(
-        verdict.action().position().clock() >= docket.books().horizon,
+        verdict.action().position().clock() >= repairStore.coordinatorState().horizon,
         Problem.CONFLICT,
         "The action " + verdict.action() + " has expired");
     require(

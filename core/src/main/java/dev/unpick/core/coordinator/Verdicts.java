@@ -1,7 +1,7 @@
 package dev.unpick.core.coordinator;
 
-import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
+import dev.unpick.core.state.StateTable;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Quota;
 import dev.unpick.model.api.Problem;
@@ -44,7 +44,7 @@ final class Verdicts {
   /** By its repair, and the place of the ruling that stands for it. */
   private record PageKey(long repair, int ruling) {}
 
-  private final Shelf<PageKey, List<Ruling.Verdict>> pages;
+  private final StateTable<PageKey, List<Ruling.Verdict>> pages;
 
   private final LongFunction<Repair> repairs;
   private final VerdictIndex earlier;

@@ -15,13 +15,14 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Says what each unfinished repair waits for, and for how long it has. */
-record Waits(Catalog catalog, Docket docket, Function<Repair, @Nullable Course> courses) {
+record Waits(
+    Catalog catalog, RepairStore repairStore, Function<Repair, @Nullable RepairProgress> courses) {
   private static final int HOLDERS_NAMED = 4;
 
   Query.RepairWaits answer(Query.ShowRepairWaits query, long now) {
     var waits = new ArrayList<OfRepair>();
-    for (Repair repair : docket.open()) {
-      Course course = courses.apply(repair);
+    for (Repair repair : repairStore.open()) {
+      RepairProgress course = courses.apply(repair);
       if (course != null) {
         String holders =
             course.holders(now).entrySet().stream()
@@ -34,21 +35,25 @@ record Waits(Catalog catalog, Docket docket, Function<Repair, @Nullable Course> 
         waits.add(new OfRepair(repair.id, Wait.APPROVAL, age(repair, now), ""));
       }
     }
-    for (Repair repair : docket.active(each -> each.isWithheld() && !each.phase().isStopped())) {
+    for (Repair repair :
+        repairStore.active(each -> each.isWithheld() && !each.phase().isStopped())) {
       waits.add(
           new OfRepair(
               repair.id,
               Wait.LIMIT,
               age(repair, now),
-              docket.questions().of(repair).stream()
+              repairStore.questions().of(repair).stream()
                   .filter(Question::holdsEffects)
                   .map(Question::id)
                   .collect(joining(", "))));
     }
-    docket.questions().openByRepair().forEach((id, open) -> waits.add(forAnswers(id, open, now)));
+    repairStore
+        .questions()
+        .openByRepair()
+        .forEach((id, open) -> waits.add(forAnswers(id, open, now)));
     var ages = new TreeMap<Long, Long>();
     for (long id : query.repairs()) {
-      Repair repair = docket.find(id);
+      Repair repair = repairStore.find(id);
       ages.put(id, repair == null || repair.phase().isOpen() ? 0 : age(repair, now));
     }
     return new Query.RepairWaits(waits, ages);

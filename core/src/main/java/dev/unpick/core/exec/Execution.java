@@ -1,6 +1,6 @@
 package dev.unpick.core.exec;
 
-import dev.unpick.core.state.Growth;
+import dev.unpick.core.state.QuotaMeter;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Deployment;
 import dev.unpick.model.Limits;
@@ -144,7 +144,7 @@ final class Execution implements Context {
   }
 
   private void claimRoomIfLarge() {
-    if (readBytes + outputChars > Growth.LIMIT) {
+    if (readBytes + outputChars > QuotaMeter.LIMIT) {
       ask(
           from -> {
             from.claimRoom();

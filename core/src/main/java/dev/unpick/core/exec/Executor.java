@@ -1,6 +1,6 @@
 package dev.unpick.core.exec;
 
-import dev.unpick.core.Piece;
+import dev.unpick.core.CodeInvocation;
 import dev.unpick.core.Settings;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Deployment;
@@ -46,7 +46,7 @@ public final class Executor {
   /** Throws an {@link IllegalArgumentException} if the input does not fit. */
   public <I extends Record> Program.Handled<I> bind(
       Catalog release, Handler<I> handler, String input) {
-    begin(release, Piece.Part.DECODING, handler, input);
+    begin(release, CodeInvocation.Part.DECODING, handler, input);
     return new Program.Handled<>(release, handler, Json.read(input, handler.endpoint().input()));
   }
 
@@ -87,7 +87,7 @@ public final class Executor {
     var execution =
         new Execution(
             release, release.ofPartition(service.firstPartition()), keys, action, source, watched);
-    Bar.Charge charge = watched == null ? null : watched.bar().charge();
+    StatefulHandlerCheck.Charge charge = watched == null ? null : watched.bar().charge();
     if (charge != null && !input.equals(charge.input())) {
       return execution.finish(Run.Status.FAILED, input, Repeats.KEEPS_READS);
     }
@@ -150,7 +150,7 @@ public final class Executor {
       case Program.Handled<?> handled -> {
         Program.Handled<?> fresh =
             handled.isSpent() ? bind(handled.release(), handled.handler(), input) : handled;
-        begin(handled.release(), Piece.Part.HANDLER, handled.handler(), input);
+        begin(handled.release(), CodeInvocation.Part.HANDLER, handled.handler(), input);
         Object answer = fresh.run(execution);
         if (handled.isReadOnly()) {
           execution.requireNoChange();
@@ -167,8 +167,9 @@ public final class Executor {
     return "";
   }
 
-  private void begin(Catalog release, Piece.Part part, Handler<?> handler, String input) {
-    settings.begin(new Piece(release, part, service.name(), handler.endpoint().name(), input));
+  private void begin(Catalog release, CodeInvocation.Part part, Handler<?> handler, String input) {
+    settings.begin(
+        new CodeInvocation(release, part, service.name(), handler.endpoint().name(), input));
   }
 
   private static String brief(String reason) {

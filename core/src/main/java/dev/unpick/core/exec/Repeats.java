@@ -25,7 +25,11 @@ final class Repeats {
   private Repeats() {}
 
   /** Why the action has to fail, or null if it need not. */
-  static @Nullable String difference(Run first, Run second, Bar bar, Bar.@Nullable Charge charge) {
+  static @Nullable String difference(
+      Run first,
+      Run second,
+      StatefulHandlerCheck bar,
+      StatefulHandlerCheck.@Nullable Charge charge) {
     if (first.status() != second.status()
         || (first.isDone() && !Reproduction.haveSameResults(first, second))) {
       return VARIES;
@@ -48,7 +52,8 @@ final class Repeats {
    * set, also reads others. Only one that keeps what it has read leaves the same ones out for good.
    * A rare order looks the same, until the action runs to its end.
    */
-  static void barIfAlwaysFewer(Reads first, Supplier<Reads> again, Bar bar, String input) {
+  static void barIfAlwaysFewer(
+      Reads first, Supplier<Reads> again, StatefulHandlerCheck bar, String input) {
     Set<Object> second = cells(again.get());
     Set<Object> unmade = cells(first);
     unmade.removeAll(second);

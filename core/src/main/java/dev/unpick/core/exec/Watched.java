@@ -19,5 +19,5 @@ public interface Watched {
   }
 
   /** The same for all its runs. */
-  Bar bar();
+  StatefulHandlerCheck bar();
 }

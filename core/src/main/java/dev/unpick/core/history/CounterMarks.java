@@ -1,7 +1,7 @@
 package dev.unpick.core.history;
 
-import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
+import dev.unpick.core.state.StateTable;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.codec.Codec;
@@ -21,7 +21,7 @@ public final class CounterMarks {
   private static final Codec<Mark> CODEC =
       new Codec<>((out, mark) -> out.number(mark.clock).number(mark.swing), CounterMarks::read);
 
-  private final Shelf<RowRef, Mark> marks;
+  private final StateTable<RowRef, Mark> marks;
 
   /**
    * The notes of actions after the clock value are right.

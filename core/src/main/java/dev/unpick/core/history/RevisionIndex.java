@@ -1,7 +1,7 @@
 package dev.unpick.core.history;
 
-import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
+import dev.unpick.core.state.StateTable;
 import dev.unpick.model.Position;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.store.RevisionPage;
@@ -20,7 +20,7 @@ final class RevisionIndex {
   private static final int RANGES_PER_CACHE_ENTRY = 16;
 
   private final Staging staging;
-  private final Shelf<Position, RevisionPage> stored;
+  private final StateTable<Position, RevisionPage> stored;
   private final int keptRanges;
 
   /** By their ends. That of every page with a change that is not committed is here. */

@@ -1,7 +1,7 @@
 package dev.unpick.core.history;
 
-import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
+import dev.unpick.core.state.StateTable;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
@@ -56,9 +56,9 @@ public final class RevisionStore {
   private long recentBytes;
 
   /** By the clock when they closed, which is after all their actions. */
-  private final Shelf<Kept, Long> kept;
+  private final StateTable<Kept, Long> kept;
 
-  private final Shelf<Long, List<Long>> epochsByRepair;
+  private final StateTable<Long, List<Long>> epochsByRepair;
 
   private record BlockId(long epoch, long block) {}
 
@@ -127,14 +127,14 @@ public final class RevisionStore {
   /** The closed epochs from one on that have published something here. */
   public List<Long> keptFrom(long first) {
     return kept.all(KEPT_TAG).stream()
-        .map(Shelf.Found::value)
+        .map(StateTable.Found::value)
         .filter(epoch -> epoch >= first)
         .toList();
   }
 
   void expireBefore(long clock) {
     byte[] end = Staging.tagged(KEPT_TAG, new Kept(clock, 0).key());
-    for (Shelf.Found<Long> found : kept.scan(new byte[] {KEPT_TAG}, end, Integer.MAX_VALUE)) {
+    for (StateTable.Found<Long> found : kept.scan(new byte[] {KEPT_TAG}, end, Integer.MAX_VALUE)) {
       var key = new Decoder(Staging.untagged(found.key()));
       var expired = new Kept(key.fixed(), key.fixed());
       kept.put(expired, null);

@@ -1,7 +1,7 @@
 package dev.unpick.core.history;
 
-import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
+import dev.unpick.core.state.StateTable;
 import dev.unpick.core.state.Timelines;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Quota;
@@ -21,15 +21,15 @@ import org.jspecify.annotations.Nullable;
 /** The live value of every row: the cell-by-cell fold of published history. */
 public final class Rows {
 
-  private final Shelf<RowRef, Cells> rows;
-  private final Shelf<RowRef, Boolean> graves;
+  private final StateTable<RowRef, Cells> rows;
+  private final StateTable<RowRef, Boolean> tombstones;
   private final Schema schema;
   private final EmptyStretches empty = new EmptyStretches();
 
   public Rows(Staging staging, Schema schema) {
     this.schema = schema;
     rows = staging.shelf(Spaces.ROWS, Keys::of, Codec.CELLS);
-    graves = staging.shelf(Spaces.GRAVES, Keys::of, Timelines.NO_VALUE);
+    tombstones = staging.shelf(Spaces.TOMBSTONES, Keys::of, Timelines.NO_VALUE);
   }
 
   public Cells get(RowRef row) {
@@ -52,28 +52,30 @@ public final class Rows {
   /** Makes scans of the past consider a key, even if it is not a row now. */
   public void remember(RowRef row) {
     if (schema.isScannable(row.table())) {
-      graves.put(row, true);
+      tombstones.put(row, true);
     }
   }
 
   /** The first remembered keys after one, or the first of all. */
-  List<RowRef> graves(@Nullable RowRef after, int limit) {
+  List<RowRef> tombstones(@Nullable RowRef after, int limit) {
     byte[] from =
         after == null ? new byte[0] : Keys.of(new RowRef(after.table(), after.key() + "\0"));
-    return graves.scan(from, null, limit).stream().map(grave -> Keys.row(grave.key())).toList();
-  }
-
-  /** The first keys with {@code from <= key < to} that were rows once, and may be again. */
-  public List<RowRef> graves(int table, String from, String to, int limit) {
-    return graves
-        .scan(Keys.of(new RowRef(table, from)), Keys.of(new RowRef(table, to)), limit)
-        .stream()
-        .map(grave -> Keys.row(grave.key()))
+    return tombstones.scan(from, null, limit).stream()
+        .map(tombstone -> Keys.row(tombstone.key()))
         .toList();
   }
 
-  void forget(RowRef grave) {
-    graves.put(grave, null);
+  /** The first keys with {@code from <= key < to} that were rows once, and may be again. */
+  public List<RowRef> tombstones(int table, String from, String to, int limit) {
+    return tombstones
+        .scan(Keys.of(new RowRef(table, from)), Keys.of(new RowRef(table, to)), limit)
+        .stream()
+        .map(tombstone -> Keys.row(tombstone.key()))
+        .toList();
+  }
+
+  void forget(RowRef tombstone) {
+    tombstones.put(tombstone, null);
   }
 
   /**
@@ -107,8 +109,8 @@ public final class Rows {
   static Candidates candidates(StoreReader store, int table, String from, String to, int limit) {
     var keys = new ArrayList<String>();
     String until = to;
-    // Rows first: one that is deleted meanwhile then has its grave.
-    for (int space : new int[] {Spaces.ROWS, Spaces.GRAVES}) {
+    // Rows first: one that is deleted meanwhile then has its tombstone.
+    for (int space : new int[] {Spaces.ROWS, Spaces.TOMBSTONES}) {
       var quota = Quota.page(limit);
       byte[] end = Keys.of(new RowRef(table, until));
       for (Store.Entry entry : store.scan(space, Keys.of(new RowRef(table, from)), end, quota)) {

@@ -2,8 +2,8 @@ package dev.unpick.core.history;
 
 import dev.unpick.core.state.Clock;
 import dev.unpick.core.state.Register;
-import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
+import dev.unpick.core.state.StateTable;
 import dev.unpick.model.Deployment;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
@@ -30,8 +30,8 @@ public final class Serials {
           in -> new Granted(in.number(), in.hasMore() ? in.number() : UNDATED));
 
   private final Clock clock;
-  private final Shelf<String, Long> issued;
-  private final Shelf<Claim, Granted> replayed;
+  private final StateTable<String, Long> issued;
+  private final StateTable<Claim, Granted> replayed;
 
   /** How many numbers every sequence has left out, since lost histories may have issued them. */
   private final Register<Long> lost;
@@ -100,8 +100,8 @@ public final class Serials {
 
   /** The numbers that a plan would take. None is issued, and all go with the plan's space. */
   public final class Preview {
-    private final Shelf<String, Long> drawn;
-    private final Shelf<Claim, Long> shown;
+    private final StateTable<String, Long> drawn;
+    private final StateTable<Claim, Long> shown;
 
     public Preview(Staging staging, int space) {
       drawn = staging.shelf(space, 'X', Serials::key, Codec.NUMBER);

@@ -13,10 +13,10 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Deletes the graves, the rows' readers, and the replays' serial numbers and index entries, that
- * only expired history needed. None is keyed by time, and an index by time would cost every delete
- * and every replay another write. So a slow pass goes over them, a few times in each period of
- * retention.
+ * Deletes the tombstones, the rows' readers, and the replays' serial numbers and index entries,
+ * that only expired history needed. None is keyed by time, and an index by time would cost every
+ * delete and every replay another write. So a slow pass goes over them, a few times in each period
+ * of retention.
  */
 public final class Sweeper {
   private static final int PASSES_PER_RETENTION = 8;
@@ -41,8 +41,8 @@ public final class Sweeper {
 
   private static final class Pass {
     final Position before;
-    @Nullable RowRef lastGrave;
-    boolean gravesDone;
+    @Nullable RowRef lastTombstone;
+    boolean tombstonesDone;
     byte @Nullable [] nextClaim = {};
     byte @Nullable [] nextRead = {};
     long nextTerm;
@@ -75,8 +75,8 @@ public final class Sweeper {
     if (pass == null) {
       return;
     }
-    if (!pass.gravesDone) {
-      pass.gravesDone = sweepGraves(pass);
+    if (!pass.tombstonesDone) {
+      pass.tombstonesDone = sweepTombstones(pass);
     } else if (pass.nextClaim != null) {
       pass.nextClaim = serials.sweep(pass.nextClaim, STEPS_PER_TICK, pass.before.clock());
     } else if (pass.nextRead != null) {
@@ -88,15 +88,15 @@ public final class Sweeper {
   }
 
   /** A key that nothing has written since the expiry has been the same in all that is left. */
-  private boolean sweepGraves(Pass current) {
-    List<RowRef> graves = rows.graves(current.lastGrave, STEPS_PER_TICK);
-    for (RowRef grave : graves) {
-      if (history.ceiling(Terms.row(grave), Terms.writes(Cells.ALL), current.before) == null) {
-        rows.forget(grave);
+  private boolean sweepTombstones(Pass current) {
+    List<RowRef> tombstones = rows.tombstones(current.lastTombstone, STEPS_PER_TICK);
+    for (RowRef tombstone : tombstones) {
+      if (history.ceiling(Terms.row(tombstone), Terms.writes(Cells.ALL), current.before) == null) {
+        rows.forget(tombstone);
       }
-      current.lastGrave = grave;
+      current.lastTombstone = tombstone;
     }
-    return graves.size() < STEPS_PER_TICK;
+    return tombstones.size() < STEPS_PER_TICK;
   }
 
   private boolean sweepPostings(Pass current) {

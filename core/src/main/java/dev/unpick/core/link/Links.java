@@ -1,9 +1,9 @@
 package dev.unpick.core.link;
 
-import dev.unpick.core.state.Growth;
+import dev.unpick.core.state.QuotaMeter;
 import dev.unpick.core.state.Register;
-import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
+import dev.unpick.core.state.StateTable;
 import dev.unpick.model.Quota;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
@@ -37,12 +37,12 @@ public final class Links<M> {
 
   private final Staging staging;
   private final long epoch;
-  private final Post post;
+  private final Outputs post;
   private final ArrayDeque<Arrival> arrivals = new ArrayDeque<>();
   private long arrivedBytes;
   private final Codec<M> codec;
   private final Register<Map<Integer, Peer>> peers;
-  private final Shelf<PacketKey, byte[]> packets;
+  private final StateTable<PacketKey, byte[]> packets;
 
   /** By peer, the last packet that may leave until it is known that later numbers are unused. */
   private final Map<Integer, Long> limits = new HashMap<>();
@@ -86,7 +86,7 @@ public final class Links<M> {
   /** A packet that is next in its sender's order. */
   public record Arrival(int from, Frame.Packet packet) {}
 
-  public Links(Staging staging, int space, long epoch, Post post, Codec<M> codec) {
+  public Links(Staging staging, int space, long epoch, Outputs post, Codec<M> codec) {
     this.staging = staging;
     this.epoch = epoch;
     this.post = post;
@@ -215,7 +215,7 @@ public final class Links<M> {
 
   /** The same, with about a number of bytes on their way to all peers together. */
   public void flush(long now, long bytes) {
-    long each = Math.clamp(bytes / Math.max(1, peers.get().size()), 1, Growth.LIMIT);
+    long each = Math.clamp(bytes / Math.max(1, peers.get().size()), 1, QuotaMeter.LIMIT);
     peers.get().forEach((number, peer) -> flush(number, peer, each, now));
   }
 

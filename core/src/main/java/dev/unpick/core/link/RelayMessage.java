@@ -4,7 +4,7 @@ import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
 import java.util.Map;
 
-/** What partitions and the {@link Depot} tell each other. */
+/** What partitions and the {@link RelayStore} tell each other. */
 @SuppressWarnings("ArrayRecordComponent")
 public sealed interface RelayMessage {
   /**

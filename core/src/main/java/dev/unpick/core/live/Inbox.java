@@ -9,7 +9,7 @@ import dev.unpick.core.partition.WaitingCalls;
 import dev.unpick.core.recovery.CallRecovery;
 import dev.unpick.core.recovery.CallsInDoubt;
 import dev.unpick.core.repair.Repairs;
-import dev.unpick.core.state.Growth;
+import dev.unpick.core.state.QuotaMeter;
 import dev.unpick.model.Limits;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.history.Action;
@@ -61,7 +61,7 @@ public final class Inbox {
   /** By handler, since when its calls have found no version that takes them. */
   private final Map<String, Long> awaitedSince = new HashMap<>();
 
-  private final Growth growth = new Growth();
+  private final QuotaMeter growth = new QuotaMeter();
   private long polledAt;
 
   /** How many lanes have calls and no worker, and the last that was looked at for its turn. */

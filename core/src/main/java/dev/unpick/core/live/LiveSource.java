@@ -5,7 +5,7 @@ import dev.unpick.core.exec.Source;
 import dev.unpick.core.exec.Suspended;
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.partition.Parts;
-import dev.unpick.core.state.Growth;
+import dev.unpick.core.state.QuotaMeter;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
 import dev.unpick.model.Quota;
@@ -53,7 +53,7 @@ class LiveSource implements Source {
 
   /** The more partitions a node leads, the less each may save without waiting for the others. */
   private long largeBytes() {
-    return Math.clamp(parts.workers().memory() / 4, Quota.PAGE_BYTES, Growth.LIMIT);
+    return Math.clamp(parts.workers().memory() / 4, Quota.PAGE_BYTES, QuotaMeter.LIMIT);
   }
 
   @Override

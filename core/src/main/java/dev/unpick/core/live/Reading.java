@@ -6,7 +6,7 @@ import dev.unpick.core.link.Frame;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.repair.Repairs;
 import dev.unpick.core.state.Backlog;
-import dev.unpick.core.state.Growth;
+import dev.unpick.core.state.QuotaMeter;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Deployment;
@@ -37,8 +37,8 @@ public final class Reading {
 
   private final Backlog fetches;
   private final LongWalks walks;
-  private final Growth gets = new Growth();
-  private final Growth previews = new Growth();
+  private final QuotaMeter gets = new QuotaMeter();
+  private final QuotaMeter previews = new QuotaMeter();
   private final Parts parts;
   private final Repairs repairs;
   private long peekedUntil;

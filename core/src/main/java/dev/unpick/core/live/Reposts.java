@@ -3,7 +3,7 @@ package dev.unpick.core.live;
 import dev.unpick.core.link.Posting;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.state.Register;
-import dev.unpick.core.state.Shelf;
+import dev.unpick.core.state.StateTable;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Hashes;
 import dev.unpick.model.api.Caller;
@@ -22,7 +22,7 @@ public final class Reposts {
   private final Parts parts;
   private final Requests requests;
   private final Consumer<Ruling.Verdict> followUps;
-  private final Shelf<Long, Posting> queue;
+  private final StateTable<Long, Posting> queue;
   private final Register<Long> first;
   private final Register<Long> end;
 

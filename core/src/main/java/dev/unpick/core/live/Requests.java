@@ -2,7 +2,7 @@ package dev.unpick.core.live;
 
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.repair.Repairs;
-import dev.unpick.core.state.Growth;
+import dev.unpick.core.state.QuotaMeter;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Cells;
@@ -50,7 +50,7 @@ public final class Requests {
    * By how much what was read, written, replaced or answered since the last drain exceeds what was
    * sent in.
    */
-  private final Growth growth = new Growth();
+  private final QuotaMeter growth = new QuotaMeter();
 
   private final class Pending {
     final Consumer<Reply> client;

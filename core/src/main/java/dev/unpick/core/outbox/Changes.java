@@ -12,11 +12,11 @@ import org.jspecify.annotations.Nullable;
 /** What a repair's change to one effect does to its entry, or would do. It is given wall time. */
 record Changes(
     int partition,
-    Book book,
+    OutboxStore book,
     Listings listings,
     Kinds kinds,
     Reconciler reconciler,
-    Offshoots offshoots,
+    DerivedEntries derivedEntries,
     LostSteps lostSteps,
     SteadyClock clock) {
   void revise(
@@ -47,7 +47,7 @@ record Changes(
     if (mayChangeBack) {
       listings.dropIfChangedBack(entry);
     }
-    offshoots.reopen(entry, repair, clock.read(now));
+    derivedEntries.reopen(entry, repair, clock.read(now));
     reconciler.reconcile(entry, clock.read(now));
   }
 

@@ -5,12 +5,13 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What a correction that is confirmed means for the {@link Family} of its message. */
-record Corrections(Book book, Reconciler reconciler, Family family) {
+record Corrections(OutboxStore book, Reconciler reconciler, Family family) {
   /** Records that what an entry holds is about to be corrected. */
-  Told note(Entry entry, String key, Run.@Nullable Effect after) {
+  ConfirmedCorrection note(Entry entry, String key, Run.@Nullable Effect after) {
     Entry origin = family.originOf(entry);
     var told =
-        new Told(reconciler.heldKey(entry), key, Objects.requireNonNull(entry.held), after, false);
+        new ConfirmedCorrection(
+            reconciler.heldKey(entry), key, Objects.requireNonNull(entry.held), after, false);
     origin.told = Entry.plus(origin.told, told);
     if (entry.listings.stream().noneMatch(Entry.Listing::mayBeCompensated)) {
       entry.correctedAgain(key);
@@ -20,7 +21,7 @@ record Corrections(Book book, Reconciler reconciler, Family family) {
   }
 
   /** An entry's correction makes up for those that failed before. The caller reconciles it. */
-  void makeUp(Entry entry, Told told, long now) {
+  void makeUp(Entry entry, ConfirmedCorrection told, long now) {
     boolean isWithdrawn = told.after() == null;
     for (Entry other : family.of(entry)) {
       if (other.id.equals(entry.id)

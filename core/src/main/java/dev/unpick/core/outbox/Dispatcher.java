@@ -1,7 +1,7 @@
 package dev.unpick.core.outbox;
 
 import dev.unpick.core.Settings;
-import dev.unpick.core.state.Growth;
+import dev.unpick.core.state.QuotaMeter;
 import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.OutboxCommand;
@@ -28,19 +28,19 @@ final class Dispatcher {
   private static final long CODE_POLL_MICROS = 1_000_000;
 
   private final Settings settings;
-  private final Book book;
+  private final OutboxStore book;
   private final Lanes lanes;
   private final Kinds kinds;
   private final Reconciler reconciler;
   private final Operations operations;
   private final LostSteps lostSteps;
   private final LateNews lateNews;
-  private final Offshoots offshoots;
+  private final DerivedEntries derivedEntries;
   private final SteadyClock clock;
   private final Outbox.Host host;
 
   /** Of the step of a pump that is under way. Each starts afresh, so none starves another. */
-  private final Growth growth = new Growth();
+  private final QuotaMeter growth = new QuotaMeter();
 
   private @Nullable EffectId heldCursor;
   private long heldPausedMicros;
@@ -51,12 +51,12 @@ final class Dispatcher {
 
   Dispatcher(
       Settings settings,
-      Book book,
+      OutboxStore book,
       Lanes lanes,
       Kinds kinds,
       Reconciler reconciler,
       LateNews lateNews,
-      Offshoots offshoots,
+      DerivedEntries derivedEntries,
       Operations operations,
       LostSteps lostSteps,
       SteadyClock clock,
@@ -68,7 +68,7 @@ final class Dispatcher {
     this.kinds = kinds;
     this.reconciler = reconciler;
     this.lateNews = lateNews;
-    this.offshoots = offshoots;
+    this.derivedEntries = derivedEntries;
     this.operations = operations;
     this.lostSteps = lostSteps;
     this.host = host;
@@ -178,7 +178,7 @@ final class Dispatcher {
     Entry entry = take(id);
     if (entry.stage == Stage.BEHIND) {
       if (entry.detours.isEmpty()) {
-        offshoots.catchUp(entry, now);
+        derivedEntries.catchUp(entry, now);
       } else {
         lostSteps.goOn(entry, now);
         reconciler.reconcile(entry, now);

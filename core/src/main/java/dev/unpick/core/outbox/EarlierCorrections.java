@@ -28,11 +28,11 @@ final class EarlierCorrections {
   private static final int ENTRIES_PER_PUMP = 256;
 
   private final Staging staging;
-  private final Book book;
+  private final OutboxStore book;
   private final Kinds kinds;
   private final Register<String> nextKey;
 
-  EarlierCorrections(Staging staging, Book book, Kinds kinds) {
+  EarlierCorrections(Staging staging, OutboxStore book, Kinds kinds) {
     this.staging = staging;
     this.book = book;
     this.kinds = kinds;
@@ -40,7 +40,7 @@ final class EarlierCorrections {
   }
 
   private static Register<String> nextKey(Staging staging) {
-    return staging.register(Book.QUEUES, 'E', Codec.json(String.class), DONE);
+    return staging.register(OutboxStore.QUEUES, 'E', Codec.json(String.class), DONE);
   }
 
   static void begin(Staging staging) {
@@ -57,7 +57,7 @@ final class EarlierCorrections {
     }
     byte[] from = HexFormat.of().parseHex(nextKey.get());
     List<Store.Entry> page =
-        staging.store().scan(Book.ENTRIES, from, null, Quota.page(ENTRIES_PER_PUMP));
+        staging.store().scan(OutboxStore.ENTRIES, from, null, Quota.page(ENTRIES_PER_PUMP));
     for (Store.Entry stored : page) {
       Entry entry = EntryCodec.ENTRY.decode(stored.value());
       if (!entry.decisions.isEmpty()) {
@@ -89,7 +89,7 @@ final class EarlierCorrections {
   }
 
   /** An origin's corrections, with those that only its listings show put before the others. */
-  static List<Told> told(Entry origin, Reconciler reconciler) {
+  static List<ConfirmedCorrection> told(Entry origin, Reconciler reconciler) {
     var all = new ArrayList<>(origin.told);
     Entry.Listing later = null;
     for (Entry.Listing listing : origin.listings.reversed()) {
@@ -100,10 +100,10 @@ final class EarlierCorrections {
       boolean isShared = later != null && listing.hasSameCompensation(later);
       later = listing;
       String message = reconciler.takenBackKey(origin, listing);
-      List<Told> since = Told.about(all, message);
+      List<ConfirmedCorrection> since = ConfirmedCorrection.about(all, message);
       if (isShared
           || !reconciler.isCorrected(origin.holding(before))
-          || since.stream().anyMatch(it -> it.key().equals(Told.keyOf(listing)))) {
+          || since.stream().anyMatch(it -> it.key().equals(ConfirmedCorrection.keyOf(listing)))) {
         continue;
       }
       boolean isHeld = reconciler.family.holds(origin, message);
@@ -112,7 +112,9 @@ final class EarlierCorrections {
       // A failure that has been made up for counts no more.
       Entry failure = reconciler.family.book().find(origin.linkedId(listing.repair()));
       boolean failed = failure != null && failure.held != null && !failure.isRight();
-      all.addFirst(new Told(message, Told.keyOf(listing), before, after, failed));
+      all.addFirst(
+          new ConfirmedCorrection(
+              message, ConfirmedCorrection.keyOf(listing), before, after, failed));
     }
     return List.copyOf(all);
   }

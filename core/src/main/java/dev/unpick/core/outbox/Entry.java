@@ -175,7 +175,7 @@ final class Entry {
   List<Listing> listings = List.of();
 
   /** The corrections of its whole {@link Family}, oldest first, if it is the origin. */
-  List<Told> told = List.of();
+  List<ConfirmedCorrection> told = List.of();
 
   /** By key, what its whole {@link Family} has handed over, if it is the origin. */
   Map<String, Move> moves = Map.of();

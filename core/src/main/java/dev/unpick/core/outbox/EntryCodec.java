@@ -171,7 +171,7 @@ final class EntryCodec {
       entry.told =
           in.list(
               i ->
-                  new Told(
+                  new ConfirmedCorrection(
                       i.text(), i.text(), Objects.requireNonNull(effect(i)), effect(i), i.flag()));
       if (entry.operation != null) {
         entry.operation.keyLifetimeMicros = in.number();

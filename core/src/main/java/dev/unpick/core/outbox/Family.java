@@ -6,10 +6,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An effect and its {@link Offshoots}. Once a correction has failed, two of them stand for one
+ * An effect and its {@link DerivedEntries}. Once a correction has failed, two of them stand for one
  * message. Its recipient believes one thing, so only one may act at a time.
  */
-record Family(Book book, Reconciler reconciler) {
+record Family(OutboxStore book, Reconciler reconciler) {
   Entry originOf(Entry entry) {
     Entry parent =
         entry.linkedTo == null ? null : book.find(new EffectId(entry.id.action(), entry.linkedTo));
@@ -59,9 +59,10 @@ record Family(Book book, Reconciler reconciler) {
 
   /** Whether a listing's compensation has been said to have failed. */
   boolean hasFailed(Entry entry, Entry.Listing listing) {
-    return Told.about(originOf(entry).told, reconciler.takenBackKey(entry, listing)).stream()
+    return ConfirmedCorrection.about(originOf(entry).told, reconciler.takenBackKey(entry, listing))
+        .stream()
         .filter(it -> it.key().equals(listing.compensation()))
-        .map(Told::failed)
+        .map(ConfirmedCorrection::failed)
         .findAny()
         .orElseGet(() -> book.find(entry.linkedId(listing.repair())) != null);
   }
@@ -71,7 +72,8 @@ record Family(Book book, Reconciler reconciler) {
    */
   boolean isWithdrawn(Entry entry) {
     return entry.held != null
-        && Told.belief(originOf(entry).told, reconciler.heldKey(entry), entry.held) == null;
+        && ConfirmedCorrection.belief(originOf(entry).told, reconciler.heldKey(entry), entry.held)
+            == null;
   }
 
   private static boolean hasWork(Entry entry) {

@@ -19,21 +19,21 @@ import org.jspecify.annotations.Nullable;
 final class Handovers {
   private final String cluster;
   private final Kinds kinds;
-  private final Book book;
+  private final OutboxStore book;
   private final Listings listings;
   private final Reconciler reconciler;
-  private final Offshoots offshoots;
+  private final DerivedEntries derivedEntries;
   private final Results results;
 
   Handovers(
       String cluster,
       Kinds kinds,
-      Book book,
+      OutboxStore book,
       Listings listings,
       Reconciler reconciler,
-      Offshoots offshoots,
+      DerivedEntries derivedEntries,
       Results results) {
-    this.offshoots = offshoots;
+    this.derivedEntries = derivedEntries;
     this.cluster = cluster;
     this.kinds = kinds;
     this.book = book;
@@ -134,9 +134,11 @@ final class Handovers {
     }
     Entry taker = book.find(match.taker());
     boolean withResult = taker != null && Results.servesBoth(giver, taker);
-    List<Told> told = EarlierCorrections.told(reconciler.family.originOf(giver), reconciler);
+    List<ConfirmedCorrection> told =
+        EarlierCorrections.told(reconciler.family.originOf(giver), reconciler);
     Entry holding = strip(giver);
-    holding.told = Told.about(told, holding.held == null ? "" : reconciler.heldKey(holding));
+    holding.told =
+        ConfirmedCorrection.about(told, holding.held == null ? "" : reconciler.heldKey(holding));
     noteMove(giver, told, holding, new Entry.Move(match.taker(), round.pass(), round.repair));
     boolean isOnlyAWord = holding.held == null && holding.operation == null;
     if (isOnlyAWord) {
@@ -201,7 +203,8 @@ final class Handovers {
   }
 
   /** What is heard of a holding's keys from now on follows them. */
-  private void noteMove(Entry giver, List<Told> told, Entry holding, Entry.Move move) {
+  private void noteMove(
+      Entry giver, List<ConfirmedCorrection> told, Entry holding, Entry.Move move) {
     Entry origin = reconciler.family.originOf(giver);
     origin.told = told;
     origin.moves = new TreeMap<>(origin.moves);
@@ -236,7 +239,7 @@ final class Handovers {
       reconciler.reconcile(entry, now);
       reconciler.giveUp(actor, "What was sent has passed to " + entry.id, now);
     }
-    offshoots.unite(entry, now);
+    derivedEntries.unite(entry, now);
     return reconciler.family.rivalsOf(entry).isEmpty();
   }
 

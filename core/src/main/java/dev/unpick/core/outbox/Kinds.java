@@ -1,6 +1,6 @@
 package dev.unpick.core.outbox;
 
-import dev.unpick.core.Piece;
+import dev.unpick.core.CodeInvocation;
 import dev.unpick.core.Settings;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Json;
@@ -315,9 +315,10 @@ final class Kinds {
   }
 
   /** Call it before a kind's own code. */
-  void begin(Catalog release, Piece.Part part, EffectKind<?> kind, String payload) {
+  void begin(Catalog release, CodeInvocation.Part part, EffectKind<?> kind, String payload) {
     settings.begin(
-        new Piece(release, part, catalog.ofPartition(partition).name(), kind.name(), payload));
+        new CodeInvocation(
+            release, part, catalog.ofPartition(partition).name(), kind.name(), payload));
   }
 
   /** Decoding runs the service's constructors, which may throw or loop. */
@@ -327,7 +328,7 @@ final class Kinds {
         .filter(
             declared -> {
               try {
-                begin(declared.release, Piece.Part.DECODING, declared.kind, payload);
+                begin(declared.release, CodeInvocation.Part.DECODING, declared.kind, payload);
                 return reads.test(declared.kind.payload());
               } catch (OutOfMemoryError e) {
                 throw e;

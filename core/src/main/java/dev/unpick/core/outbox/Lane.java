@@ -1,6 +1,6 @@
 package dev.unpick.core.outbox;
 
-import dev.unpick.core.state.Growth;
+import dev.unpick.core.state.QuotaMeter;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.Outcome;
 import dev.unpick.model.history.Releases.Activation;
@@ -33,7 +33,7 @@ final class Lane {
   @Nullable Activation tunedFor;
 
   int window;
-  final Pace pace;
+  final RateLimiter pace;
   private long excessChars;
   private int retries;
   private int failuresInARow;
@@ -41,7 +41,7 @@ final class Lane {
 
   private record Flight(long giveUpMicros, long excessChars, boolean isRetry) {}
 
-  Lane(int number, Pace pace) {
+  Lane(int number, RateLimiter pace) {
     this.number = number;
     this.pace = pace;
   }
@@ -54,14 +54,14 @@ final class Lane {
             && failuresInARow >= MAX_FAILURES_IN_A_ROW
             && Math.abs(now - lastFailureMicros) < REST_MICROS;
     return flights.size() < (live ? window : window - window / 4)
-        && excessChars < (live ? Growth.LIMIT : Growth.LIMIT - Growth.LIMIT / 4)
+        && excessChars < (live ? QuotaMeter.LIMIT : QuotaMeter.LIMIT - QuotaMeter.LIMIT / 4)
         && (!stage.isRetry() || retries < window / (stage == Stage.FAILING ? 8 : 4))
         && !resting
         && pace.allows(now);
   }
 
   void started(EffectId id, Stage stage, long chars, long giveUpMicros, long now) {
-    var flight = new Flight(giveUpMicros, Growth.excess(chars), stage.isRetry());
+    var flight = new Flight(giveUpMicros, QuotaMeter.excess(chars), stage.isRetry());
     retries += flight.isRetry ? 1 : 0;
     flights.put(id, flight);
     excessChars += flight.excessChars;

@@ -31,7 +31,7 @@ final class Lanes {
   private final Register<List<Name>> names;
   private final List<Lane> byNumber = new ArrayList<>();
   private final Map<Name, Lane> byName = new HashMap<>();
-  private final Map<String, Pace> paces = new HashMap<>();
+  private final Map<String, RateLimiter> paces = new HashMap<>();
 
   Lanes(Staging staging, Catalog catalog, Deployment service, Kinds kinds) {
     this.kinds = kinds;
@@ -41,14 +41,14 @@ final class Lanes {
         new Codec<>(
             (out, all) -> out.list(all, (o, name) -> o.text(name.kind).number(name.partition)),
             in -> in.list(i -> new Name(i.text(), i.count())));
-    names = staging.register(Book.QUEUES, 'l', codec, List.of());
+    names = staging.register(OutboxStore.QUEUES, 'l', codec, List.of());
     for (Name name : names.get()) {
       add(name);
     }
   }
 
   private Lane add(Name name) {
-    var lane = new Lane(byNumber.size(), paces.computeIfAbsent(name.kind, _ -> new Pace()));
+    var lane = new Lane(byNumber.size(), paces.computeIfAbsent(name.kind, _ -> new RateLimiter()));
     byNumber.add(lane);
     byName.put(name, lane);
     return lane;

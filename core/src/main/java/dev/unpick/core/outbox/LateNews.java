@@ -13,10 +13,10 @@ import java.util.List;
  */
 record LateNews(
     String cluster,
-    Book book,
+    OutboxStore book,
     Mailboxes mailboxes,
     Reconciler reconciler,
-    Offshoots offshoots,
+    DerivedEntries derivedEntries,
     WriteOffs writeOffs) {
   private static final long NO_MOVE_YET = -1;
   private static final long RETURNED = Long.MAX_VALUE;
@@ -49,7 +49,7 @@ record LateNews(
     String key = reconciler.takenBackKey(entry, listing);
     Move move = reconciler.family.originOf(entry).moves.get(key);
     if (move != null) {
-      offshoots.passedOn(entry, listing, move.to(), now);
+      derivedEntries.passedOn(entry, listing, move.to(), now);
     }
     start(Kind.FAILED, key, about, listing.repair(), now);
   }
@@ -80,7 +80,7 @@ record LateNews(
       case FAILED -> {
         Entry.Listing listing = news.about().listings.getFirst();
         long repair = news.move().pass() == RETURNED ? listing.repair() : news.move().repair();
-        offshoots.openFailed(entry, news.key(), news.about(), repair, now);
+        derivedEntries.openFailed(entry, news.key(), news.about(), repair, now);
       }
     }
   }

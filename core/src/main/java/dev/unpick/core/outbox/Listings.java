@@ -1,7 +1,7 @@
 package dev.unpick.core.outbox;
 
-import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
+import dev.unpick.core.state.StateTable;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Encoder;
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** Each repair's effects and their statuses. Nothing else changes a status, and none ever falls. */
 final class Listings {
   private final EffectSets<Long> members;
-  private final Shelf<Long, Counts> counts;
+  private final StateTable<Long, Counts> counts;
 
   /** By kind of effect, then by status. */
   private record Counts(Map<String, Map<Status, Long>> byKind) {
@@ -52,8 +52,9 @@ final class Listings {
   }
 
   Listings(Staging staging, int partition) {
-    members = new EffectSets<>(staging, Book.LISTINGS, 'm', partition, Encoder::number);
-    counts = staging.shelf(Book.LISTINGS, 'c', (Long repair) -> Keys.of(repair), Counts.CODEC);
+    members = new EffectSets<>(staging, OutboxStore.LISTINGS, 'm', partition, Encoder::number);
+    counts =
+        staging.shelf(OutboxStore.LISTINGS, 'c', (Long repair) -> Keys.of(repair), Counts.CODEC);
   }
 
   /** Lists an entry as pending in a repair, unless that repair already lists it. */

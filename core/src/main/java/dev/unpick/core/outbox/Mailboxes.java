@@ -4,11 +4,11 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
 import dev.unpick.core.link.Links;
-import dev.unpick.core.link.Post;
-import dev.unpick.core.state.Growth;
+import dev.unpick.core.link.Outputs;
+import dev.unpick.core.state.QuotaMeter;
 import dev.unpick.core.state.Register;
-import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
+import dev.unpick.core.state.StateTable;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
@@ -41,17 +41,17 @@ final class Mailboxes {
   private final int self;
   private final Staging staging;
   private final Links<List<NettingMessage>> links;
-  private final Shelf<Slot, List<NettingMessage>> pages;
+  private final StateTable<Slot, List<NettingMessage>> pages;
   private final Register<Map<Integer, Range>> ranges;
   private final Map<Integer, List<NettingMessage>> outgoing = new TreeMap<>();
 
-  Mailboxes(Staging staging, Post post, int self) {
+  Mailboxes(Staging staging, Outputs post, int self) {
     this.self = self;
     this.staging = staging;
-    links = new Links<>(staging, Book.NETTING, Outbox.LINK, post, PAGE);
+    links = new Links<>(staging, OutboxStore.NETTING, Outbox.LINK, post, PAGE);
     pages =
         staging.shelf(
-            Book.NETTING,
+            OutboxStore.NETTING,
             'm',
             slot -> new Encoder().number(slot.peer).fixed(slot.page).toBytes(),
             PAGE);
@@ -59,7 +59,7 @@ final class Mailboxes {
         new Codec<>(
             (out, all) -> out.map(all, Encoder::count, (o, r) -> o.number(r.first).number(r.end)),
             in -> new TreeMap<>(in.map(Decoder::count, i -> new Range(i.number(), i.number()))));
-    ranges = staging.register(Book.NETTING, 'r', codec, new TreeMap<>());
+    ranges = staging.register(OutboxStore.NETTING, 'r', codec, new TreeMap<>());
   }
 
   Links<?> links() {
@@ -91,7 +91,7 @@ final class Mailboxes {
 
   /** Stores what has arrived, as far as one batch has room. */
   void collect() {
-    long limit = staging.heldBytes() + Growth.LIMIT / 4;
+    long limit = staging.heldBytes() + QuotaMeter.LIMIT / 4;
     while (links.hasArrivals() && staging.heldBytes() < limit) {
       links.take(this::store);
     }

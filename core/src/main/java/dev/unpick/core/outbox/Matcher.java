@@ -2,8 +2,8 @@ package dev.unpick.core.outbox;
 
 import dev.unpick.core.outbox.NettingMessage.Match;
 import dev.unpick.core.outbox.NettingMessage.Offer;
-import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
+import dev.unpick.core.state.StateTable;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Encoder;
@@ -24,13 +24,13 @@ final class Matcher {
   private record Waiting(boolean isSurplus, EffectId effect, long below) {}
 
   private final Staging staging;
-  private final Shelf<Place, Waiting> stacks;
+  private final StateTable<Place, Waiting> stacks;
 
   Matcher(Staging staging) {
     this.staging = staging;
     stacks =
         staging.shelf(
-            Book.OFFERS,
+            OutboxStore.OFFERS,
             at -> new Encoder(24).fixed(at.pass).fixed(at.digest).number(at.depth).toBytes(),
             new Codec<>(
                 (out, one) ->
@@ -67,6 +67,6 @@ final class Matcher {
   }
 
   void forgetBefore(long pass) {
-    staging.clearBelow(Book.OFFERS, Keys.of(pass));
+    staging.clearBelow(OutboxStore.OFFERS, Keys.of(pass));
   }
 }

@@ -9,7 +9,7 @@ import dev.unpick.core.outbox.NettingMessage.Offer;
 import dev.unpick.core.outbox.NettingMessage.Undone;
 import dev.unpick.core.outbox.Rounds.Round;
 import dev.unpick.core.outbox.Rounds.Step;
-import dev.unpick.core.state.Growth;
+import dev.unpick.core.state.QuotaMeter;
 import dev.unpick.model.Deployment;
 import dev.unpick.model.Hashes;
 import dev.unpick.model.api.EffectId;
@@ -33,20 +33,20 @@ final class Netting {
 
   private final Deployment service;
   private final Kinds kinds;
-  private final Book book;
+  private final OutboxStore book;
   private final Listings listings;
   private final Rounds rounds;
   private final Mailboxes mailboxes;
   private final Matcher matcher;
   private final Handovers handovers;
   private final LateNews lateNews;
-  private final Growth growth = new Growth();
+  private final QuotaMeter growth = new QuotaMeter();
   private int budget;
 
   Netting(
       Deployment service,
       Kinds kinds,
-      Book book,
+      OutboxStore book,
       Listings listings,
       Rounds rounds,
       Mailboxes mailboxes,

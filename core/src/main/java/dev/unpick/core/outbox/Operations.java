@@ -1,10 +1,10 @@
 package dev.unpick.core.outbox;
 
-import dev.unpick.core.Piece;
+import dev.unpick.core.CodeInvocation;
 import dev.unpick.core.Settings;
 import dev.unpick.core.exec.Inputs;
 import dev.unpick.core.outbox.Operation.Step;
-import dev.unpick.core.state.Growth;
+import dev.unpick.core.state.QuotaMeter;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Hashes;
 import dev.unpick.model.Json;
@@ -26,17 +26,18 @@ final class Operations {
   private static final int MAX_MERGED = 1000;
 
   /** They all change in one batch. */
-  private static final long MAX_MERGED_CHARS = 4 * Growth.LIMIT;
+  private static final long MAX_MERGED_CHARS = 4 * QuotaMeter.LIMIT;
 
   private static final int MAX_NOTE_CHARS = 300;
 
   private final Settings settings;
-  private final Book book;
+  private final OutboxStore book;
   private final Kinds kinds;
   private final Reconciler reconciler;
   private final Outbox.Host host;
 
-  Operations(Settings settings, Book book, Kinds kinds, Reconciler reconciler, Outbox.Host host) {
+  Operations(
+      Settings settings, OutboxStore book, Kinds kinds, Reconciler reconciler, Outbox.Host host) {
     this.kinds = kinds;
     this.settings = settings;
     this.book = book;
@@ -159,7 +160,7 @@ final class Operations {
   private <P extends Record> Operation compose(
       Catalog release, EffectKind<P> kind, Operation operation, Supplier<P> code) {
     try {
-      kinds.begin(release, Piece.Part.COMPENSATION, kind, operation.subject.payload());
+      kinds.begin(release, CodeInvocation.Part.COMPENSATION, kind, operation.subject.payload());
       String payload =
           Inputs.payload(release, kind, Objects.requireNonNull(code.get(), "It returned null"));
       if (payload.length() > Limits.OUTPUT_CHARS) {

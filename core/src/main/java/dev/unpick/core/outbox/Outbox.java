@@ -2,7 +2,7 @@ package dev.unpick.core.outbox;
 
 import dev.unpick.core.Settings;
 import dev.unpick.core.link.Links;
-import dev.unpick.core.link.Post;
+import dev.unpick.core.link.Outputs;
 import dev.unpick.core.state.QueueSample;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
@@ -78,7 +78,7 @@ public final class Outbox {
   private final Deployment service;
   private final int partition;
   private final Kinds kinds;
-  private final Book book;
+  private final OutboxStore book;
   private final Listings listings;
   private final Lanes lanes;
   private final Register<Long> releasedEpoch;
@@ -97,16 +97,16 @@ public final class Outbox {
   private final Netting netting;
 
   public Outbox(
-      Staging staging, Post post, Catalog catalog, int partition, Settings settings, Host host) {
+      Staging staging, Outputs post, Catalog catalog, int partition, Settings settings, Host host) {
     this.service = catalog.ofPartition(partition);
     this.partition = partition;
-    book = new Book(staging, partition);
+    book = new OutboxStore(staging, partition);
     listings = new Listings(staging, partition);
     int unrecorded = Math.toIntExact(unrecordedReleases(staging).get());
     kinds = new Kinds(catalog, partition, settings, host::releases, unrecorded);
     lanes = new Lanes(staging, catalog, service, kinds);
-    releasedEpoch = staging.register(Book.QUEUES, 'e', Codec.NUMBER, 0L);
-    awaitingResults = staging.register(Book.QUEUES, 'W', Codec.NUMBERS, List.of());
+    releasedEpoch = staging.register(OutboxStore.QUEUES, 'e', Codec.NUMBER, 0L);
+    awaitingResults = staging.register(OutboxStore.QUEUES, 'W', Codec.NUMBERS, List.of());
     rounds = new Rounds(staging, partition);
     results = new Results(kinds, host);
     var writeOffs = new WriteOffs(settings.cluster(), book, listings);
@@ -123,10 +123,12 @@ public final class Outbox {
             releasedEpoch,
             awaitingResults);
     mailboxes = new Mailboxes(staging, post, partition);
-    var offshoots = new Offshoots(book, listings, reconciler);
-    var news = new LateNews(settings.cluster(), book, mailboxes, reconciler, offshoots, writeOffs);
+    var derivedEntries = new DerivedEntries(book, listings, reconciler);
+    var news =
+        new LateNews(settings.cluster(), book, mailboxes, reconciler, derivedEntries, writeOffs);
     var handovers =
-        new Handovers(settings.cluster(), kinds, book, listings, reconciler, offshoots, results);
+        new Handovers(
+            settings.cluster(), kinds, book, listings, reconciler, derivedEntries, results);
     netting =
         new Netting(
             service,
@@ -142,7 +144,7 @@ public final class Outbox {
     var operations = new Operations(settings, book, kinds, reconciler, host);
     lostSteps = new LostSteps(kinds, reconciler, operations);
     changes =
-        new Changes(partition, book, listings, kinds, reconciler, offshoots, lostSteps, clock);
+        new Changes(partition, book, listings, kinds, reconciler, derivedEntries, lostSteps, clock);
     dispatcher =
         new Dispatcher(
             settings,
@@ -151,7 +153,7 @@ public final class Outbox {
             kinds,
             reconciler,
             news,
-            offshoots,
+            derivedEntries,
             operations,
             lostSteps,
             clock,
@@ -181,7 +183,7 @@ public final class Outbox {
   }
 
   private static Register<Long> unrecordedReleases(Staging staging) {
-    return staging.register(Book.QUEUES, 'U', Codec.NUMBER, 0L);
+    return staging.register(OutboxStore.QUEUES, 'U', Codec.NUMBER, 0L);
   }
 
   private static Releases releasesIn(Staging staging) {
@@ -194,7 +196,7 @@ public final class Outbox {
     var settings = Settings.defaults("");
     var staging = new Staging(store, 0, settings.cacheEntries());
     var host = new NoHost(releasesIn(staging));
-    return new Outbox(staging, new Post(partition), catalog, partition, settings, host);
+    return new Outbox(staging, new Outputs(partition), catalog, partition, settings, host);
   }
 
   /** A live action has requested effects. */

@@ -25,7 +25,7 @@ final class Reconciler {
 
   private final String cluster;
   private final Kinds kinds;
-  private final Book book;
+  private final OutboxStore book;
   private final Listings listings;
   private final Lanes lanes;
   private final Results results;
@@ -43,7 +43,7 @@ final class Reconciler {
   Reconciler(
       String cluster,
       Kinds kinds,
-      Book book,
+      OutboxStore book,
       Listings listings,
       Lanes lanes,
       Results results,
@@ -166,7 +166,7 @@ final class Reconciler {
     if (group.size() > 1) {
       book.corrected(group, key);
     }
-    var told = new HashMap<EffectId, Told>();
+    var told = new HashMap<EffectId, ConfirmedCorrection>();
     for (Entry member : group) {
       Operation operation = Objects.requireNonNull(member.operation);
       if (operation.step == Operation.Step.CORRECT) {
@@ -186,7 +186,7 @@ final class Reconciler {
     }
     // Only now, since what follows for one member's family may reach another member.
     for (Entry member : group) {
-      Told correction = told.get(member.id);
+      ConfirmedCorrection correction = told.get(member.id);
       if (correction != null) {
         corrections.makeUp(member, correction, now);
       }

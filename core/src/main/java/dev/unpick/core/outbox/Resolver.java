@@ -6,8 +6,8 @@ import static dev.unpick.model.api.OutboxCommand.Resolution.LEAVE;
 import static dev.unpick.model.api.OutboxCommand.Resolution.LOST;
 import static dev.unpick.model.api.OutboxCommand.Resolution.SEND;
 
-import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
+import dev.unpick.core.state.StateTable;
 import dev.unpick.core.state.Timelines;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.EffectId;
@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks a person's word about effects, and carries it out. */
 final class Resolver {
-  private final Book book;
+  private final OutboxStore book;
   private final LateNews lateNews;
   private final Reconciler reconciler;
   private final Questions questions;
@@ -38,11 +38,11 @@ final class Resolver {
   private final EarlierCorrections earlierCorrections;
 
   /** The authors and keys of the orders that have been carried out here. */
-  private final Shelf<String, Boolean> orders;
+  private final StateTable<String, Boolean> orders;
 
   Resolver(
       Staging staging,
-      Book book,
+      OutboxStore book,
       LateNews lateNews,
       Reconciler reconciler,
       Questions questions,
@@ -56,7 +56,7 @@ final class Resolver {
     this.kinds = kinds;
     orders =
         staging.shelf(
-            Book.QUEUES, 'k', key -> new Encoder().text(key).toBytes(), Timelines.NO_VALUE);
+            OutboxStore.QUEUES, 'k', key -> new Encoder().text(key).toBytes(), Timelines.NO_VALUE);
     this.book = book;
     this.lateNews = lateNews;
     this.reconciler = reconciler;
@@ -361,7 +361,7 @@ final class Resolver {
       entry.received(entry.subject(), entry.operations++, answer);
     } else {
       String key = entry.id.name() + " by hand " + entry.decisions.size();
-      Told told =
+      ConfirmedCorrection told =
           reconciler.isCorrected(entry)
               ? reconciler.corrections.note(entry, key, entry.corrected())
               : null;

@@ -80,7 +80,7 @@ final class Rounds {
 
   Rounds(Staging staging, int self) {
     this.self = self;
-    state = staging.register(Book.NETTING, 's', Codec.json(State.class), new State());
+    state = staging.register(OutboxStore.NETTING, 's', Codec.json(State.class), new State());
   }
 
   /** Notes that a repair has changed an effect here. */

@@ -7,7 +7,7 @@ import dev.unpick.model.view.Backlogs;
 import java.util.List;
 
 /** Counts the outbox's queues, and looks at the first entries of each. */
-record Sampler(Book book, Lanes lanes, SteadyClock clock) {
+record Sampler(OutboxStore book, Lanes lanes, SteadyClock clock) {
   private static final int EXAMINED = 64;
 
   /** Returns the kind and the last error of what has been failing for longest, or empty. */

@@ -22,9 +22,9 @@ final class SteadyClock {
   private final Register<Long> lostTrackAt;
 
   SteadyClock(Staging staging) {
-    last = staging.register(Book.QUEUES, 'n', Codec.NUMBER, 0L);
-    ahead = staging.register(Book.QUEUES, 'o', Codec.NUMBER, 0L);
-    lostTrackAt = staging.register(Book.QUEUES, 'T', Codec.NUMBER, 0L);
+    last = staging.register(OutboxStore.QUEUES, 'n', Codec.NUMBER, 0L);
+    ahead = staging.register(OutboxStore.QUEUES, 'o', Codec.NUMBER, 0L);
+    lostTrackAt = staging.register(OutboxStore.QUEUES, 'T', Codec.NUMBER, 0L);
   }
 
   /** Whatever is stored with a reading commits with it, so no stored time is in the future. */

@@ -7,14 +7,14 @@ import org.jspecify.annotations.Nullable;
 
 /** One pass over a queue, a page at a time, after what its effects wait for may have come. */
 final class Sweep {
-  private final Book book;
+  private final OutboxStore book;
   private final Stage stage;
   private @Nullable EffectId cursor;
 
   /** A new leader cannot know whether the last one got to the end. */
   private boolean isDue = true;
 
-  Sweep(Book book, Stage stage) {
+  Sweep(OutboxStore book, Stage stage) {
     this.book = book;
     this.stage = stage;
   }

@@ -12,7 +12,7 @@ import java.util.Objects;
  * Operations that were dropped after a person had called them lost. A sender that was only paused
  * may yet carry one out, and say so. Until then each waits in an entry that no queue has.
  */
-record WriteOffs(String cluster, Book book, Listings listings) {
+record WriteOffs(String cluster, OutboxStore book, Listings listings) {
   private static final String KEPT = "#written-off-";
   private static final String ASKED = "#not-lost-";
 
@@ -71,7 +71,9 @@ record WriteOffs(String cluster, Book book, Listings listings) {
     Entry holder =
         done.step == Operation.Step.SEND ? null : reconciler.family.holderOf(origin, key);
     if (done.step == Operation.Step.CORRECT) {
-      origin.told = Entry.plus(origin.told, new Told(key, own, done.subject, done.target, false));
+      origin.told =
+          Entry.plus(
+              origin.told, new ConfirmedCorrection(key, own, done.subject, done.target, false));
       book.save(origin);
     }
     if (holder != null && !reconciler.family.isUnderWay(reconciler.family.actorFor(holder))) {

@@ -1,8 +1,8 @@
 package dev.unpick.core.partition;
 
 import dev.unpick.core.state.Clock;
-import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
+import dev.unpick.core.state.StateTable;
 import dev.unpick.model.Limits;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
@@ -36,7 +36,7 @@ public final class Coverage {
   private final Map<Long, Long> floors = new HashMap<>();
 
   /** By source and table, the cells that look-ups here have ever read. */
-  private final Shelf<Long, Long> watched;
+  private final StateTable<Long, Long> watched;
 
   /** Not stored: a new leader's actions check their receipts again. */
   private final Map<RemoteRow, Integer> checks = new HashMap<>();

@@ -11,7 +11,7 @@ import dev.unpick.core.history.Schema;
 import dev.unpick.core.history.Serials;
 import dev.unpick.core.link.Delivery;
 import dev.unpick.core.link.Links;
-import dev.unpick.core.link.Post;
+import dev.unpick.core.link.Outputs;
 import dev.unpick.core.question.QuestionLists;
 import dev.unpick.core.recovery.LastLoss;
 import dev.unpick.core.revocation.RevocationLog;
@@ -41,7 +41,7 @@ public record Parts(
     Listings listings,
     Executor executor,
     Deployments deployments,
-    Post post,
+    Outputs post,
     Links<Delivery> calls,
     WaitingCalls waiting,
     Readers readers,
@@ -60,7 +60,7 @@ public record Parts(
     var rows = new Rows(staging, schema);
     var counters = new CounterMarks(staging);
     var history = new History(id, staging, rows, counters);
-    var post = new Post(id);
+    var post = new Outputs(id);
     var executor = new Executor(catalog, service, settings);
     return new Parts(
         id,

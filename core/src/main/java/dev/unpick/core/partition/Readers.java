@@ -1,8 +1,8 @@
 package dev.unpick.core.partition;
 
 import dev.unpick.core.state.Clock;
-import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
+import dev.unpick.core.state.StateTable;
 import dev.unpick.model.Cells;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.codec.Codec;
@@ -26,11 +26,11 @@ public final class Readers {
   private static final int PERIOD_SHIFT = 39;
 
   private final Clock clock;
-  private final Shelf<Integer, List<Integer>> byTable;
-  private final Shelf<RowRef, OfRow> byRow;
+  private final StateTable<Integer, List<Integer>> byTable;
+  private final StateTable<RowRef, OfRow> byRow;
 
   /** By table, the cells that are watched in any row. */
-  private final Shelf<Integer, Long> watched;
+  private final StateTable<Integer, Long> watched;
 
   private record Reader(int partition, long cells) {}
 

@@ -2,8 +2,8 @@ package dev.unpick.core.partition;
 
 import dev.unpick.core.link.Delivery;
 import dev.unpick.core.state.Register;
-import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
+import dev.unpick.core.state.StateTable;
 import dev.unpick.model.Quota;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
@@ -37,9 +37,9 @@ public final class WaitingCalls {
           (out, it) -> out.number(it.lastNumber).number(it.calls).number(it.lanes),
           in -> new Counts(in.number(), in.number(), in.number()));
 
-  private final Shelf<Long, Delivery> calls;
-  private final Shelf<Long, Long> following;
-  private final Shelf<Delivery.Lane, Ends> lanes;
+  private final StateTable<Long, Delivery> calls;
+  private final StateTable<Long, Long> following;
+  private final StateTable<Delivery.Lane, Ends> lanes;
   private final Register<Counts> counts;
 
   /** Numbers rise in the order of arrival. */

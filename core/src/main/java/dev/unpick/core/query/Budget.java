@@ -1,6 +1,6 @@
 package dev.unpick.core.query;
 
-import dev.unpick.core.state.Growth;
+import dev.unpick.core.state.QuotaMeter;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.Position;
 import dev.unpick.model.Quota;
@@ -44,7 +44,7 @@ final class Budget {
 
   /** What a query loads counts too, whether or not it shows any of it. */
   boolean isSpent() {
-    return quota.isSpent() || staging.heldBytes() - heldAtStart >= Growth.LIMIT;
+    return quota.isSpent() || staging.heldBytes() - heldAtStart >= QuotaMeter.LIMIT;
   }
 
   /**

@@ -8,7 +8,7 @@ import dev.unpick.core.outbox.EffectView;
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.repair.Drafts;
-import dev.unpick.core.repair.Epoch;
+import dev.unpick.core.repair.RepairAttempt;
 import dev.unpick.core.repair.Repairs;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
@@ -43,7 +43,7 @@ final class Evidence {
   }
 
   private @Nullable Drafts drafts(Query.Repair repair) {
-    Epoch epoch = repair.drafts() ? repairs.of(repair.id()) : null;
+    RepairAttempt epoch = repair.drafts() ? repairs.of(repair.id()) : null;
     return epoch == null ? null : epoch.drafts();
   }
 
@@ -67,7 +67,7 @@ final class Evidence {
 
   /** A repair's next action with any bit of a {@link Listings} mask. */
   @Nullable Position next(Query.Repair repair, Position after, long mask) {
-    Epoch epoch = repairs.of(repair.id());
+    RepairAttempt epoch = repairs.of(repair.id());
     boolean listed = epoch != null && (repair.drafts() || epoch.isApplying());
     return Position.earlier(
         parts.listings().next(repair.id(), after, mask),

@@ -2,7 +2,7 @@ package dev.unpick.core.query;
 
 import dev.unpick.core.history.Terms;
 import dev.unpick.core.partition.Parts;
-import dev.unpick.core.state.Growth;
+import dev.unpick.core.state.QuotaMeter;
 import dev.unpick.model.Hashes;
 import dev.unpick.model.Position;
 import dev.unpick.model.Quota;
@@ -136,7 +136,7 @@ final class Senders {
     var actions = new ArrayList<Action>();
     long start = first.getFirst().position().clock();
     long step = Math.max(1, (Math.min(range.untilMicros(), now) - start) / SAMPLE_POINTS);
-    quota = Quota.ofBytes(Growth.LIMIT);
+    quota = Quota.ofBytes(QuotaMeter.LIMIT);
     for (int point = 0; point < SAMPLE_POINTS && !quota.isSpent(); point++) {
       long random = Hashes.of(round, point) >>> 1;
       for (Action found : archive.actions(start + point * step + random % step, 1)) {

@@ -115,10 +115,10 @@ final class Writers {
     for (Reads.Scan scan : reads.scans()) {
       scan.keys().forEach(key -> own.merge(new RowRef(scan.table(), key), Cells.EXISTENCE, union));
       // It rests on the rows that it missed too, since somebody had deleted them.
-      List<RowRef> graves =
-          evidence.parts.rows().graves(scan.table(), scan.from(), scan.to(), MOST_LEADS + 1);
-      evidence.budget.spend(1 + graves.size() / 8);
-      graves.forEach(row -> own.merge(row, Cells.EXISTENCE, union));
+      List<RowRef> tombstones =
+          evidence.parts.rows().tombstones(scan.table(), scan.from(), scan.to(), MOST_LEADS + 1);
+      evidence.budget.spend(1 + tombstones.size() / 8);
+      tombstones.forEach(row -> own.merge(row, Cells.EXISTENCE, union));
     }
     own.forEach(
         (row, cells) ->

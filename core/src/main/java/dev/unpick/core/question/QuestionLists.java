@@ -1,8 +1,8 @@
 package dev.unpick.core.question;
 
 import dev.unpick.core.state.Register;
-import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
+import dev.unpick.core.state.StateTable;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.api.Question;
 import dev.unpick.model.codec.Codec;
@@ -29,8 +29,8 @@ public final class QuestionLists {
 
   private final Staging staging;
   private final LongSupplier clock;
-  private final Shelf<Place, ListEntry> entries;
-  private final Shelf<Long, Head> stored;
+  private final StateTable<Place, ListEntry> entries;
+  private final StateTable<Long, Head> stored;
   private final Register<Long> lastNumber;
 
   private final Map<Question.Key, Head> heads =

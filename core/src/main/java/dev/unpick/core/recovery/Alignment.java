@@ -3,7 +3,7 @@ package dev.unpick.core.recovery;
 import dev.unpick.core.control.HistoryLost;
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.link.Links;
-import dev.unpick.core.link.Post;
+import dev.unpick.core.link.Outputs;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.codec.Codec;
@@ -53,7 +53,7 @@ final class Alignment {
   }
 
   private final Links<?> links;
-  private final Post post;
+  private final Outputs post;
   private final IntFunction<@Nullable HistoryLost> lossSeenBy;
   private final Losses losses;
   private final Register<Map<Integer, Unconfirmed>> unconfirmed;
@@ -70,7 +70,7 @@ final class Alignment {
       Staging staging,
       char tag,
       Links<?> links,
-      Post post,
+      Outputs post,
       IntFunction<@Nullable HistoryLost> lossSeenBy,
       Losses losses) {
     this.lossSeenBy = lossSeenBy;

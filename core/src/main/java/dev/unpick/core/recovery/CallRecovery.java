@@ -5,7 +5,7 @@ import dev.unpick.core.link.Delivery;
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.state.Register;
-import dev.unpick.core.state.Shelf;
+import dev.unpick.core.state.StateTable;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Quota;
 import dev.unpick.model.codec.Codec;
@@ -75,7 +75,7 @@ public final class CallRecovery {
   private final Register<Map<Integer, Search>> searches;
 
   /** By source, a clock value up to which all of its actions' calls have arrived. */
-  private final Shelf<Integer, Long> marks;
+  private final StateTable<Integer, Long> marks;
 
   private final Map<Integer, Long> askedAt = new HashMap<>();
 

@@ -4,7 +4,7 @@ import dev.unpick.core.link.Delivery;
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.state.Register;
-import dev.unpick.core.state.Shelf;
+import dev.unpick.core.state.StateTable;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Keys;
@@ -34,7 +34,7 @@ public final class CallsInDoubt {
   /**
    * By source, the clock value of the first caller whose packet has come since, and that resume.
    */
-  private final Shelf<Integer, First> firsts;
+  private final StateTable<Integer, First> firsts;
 
   /** By source, its clock at its own last resume. Each of its packets says so again. */
   private final Map<Integer, Long> callersResumedAt = new HashMap<>();

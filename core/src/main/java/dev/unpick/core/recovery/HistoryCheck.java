@@ -4,9 +4,9 @@ import dev.unpick.core.control.HistoryLost;
 import dev.unpick.core.control.Lineage.Stamp;
 import dev.unpick.core.link.Envelope;
 import dev.unpick.core.link.Frame;
-import dev.unpick.core.link.Post;
-import dev.unpick.core.state.Shelf;
+import dev.unpick.core.link.Outputs;
 import dev.unpick.core.state.Staging;
+import dev.unpick.core.state.StateTable;
 import dev.unpick.model.Hashes;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.store.Spaces;
@@ -42,17 +42,17 @@ public final class HistoryCheck {
     default void leaderChanged(int peer) {}
   }
 
-  private final Post post;
-  private final Tenures tenures;
+  private final Outputs post;
+  private final LeaderTerms tenures;
   private final LongSupplier mark;
   private final Listener listener;
   private final List<Stamp> latestLeaders;
 
   /** By peer, the latest stamp that was taken. Each includes those before, or disowns them. */
-  private final Shelf<Integer, Stamp> heard;
+  private final StateTable<Integer, Stamp> heard;
 
   /** By peer, the lost stamp of this group that the listener was last told of. */
-  private final Shelf<Integer, Stamp> disowned;
+  private final StateTable<Integer, Stamp> disowned;
 
   /** By peer, what it last said that it has heard of this group. */
   private final Map<Integer, Stamp> echoes = new HashMap<>();
@@ -64,7 +64,7 @@ public final class HistoryCheck {
    * @param mark see {@link Stamp#mark}
    */
   public HistoryCheck(
-      Staging staging, Post post, Tenures tenures, LongSupplier mark, Listener listener) {
+      Staging staging, Outputs post, LeaderTerms tenures, LongSupplier mark, Listener listener) {
     this.post = post;
     this.tenures = tenures;
     this.mark = mark;

@@ -5,7 +5,7 @@ import dev.unpick.core.control.Lineage.Stamp;
 import dev.unpick.core.link.Envelope;
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.link.Links;
-import dev.unpick.core.link.Post;
+import dev.unpick.core.link.Outputs;
 import dev.unpick.core.link.RelayMessage;
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.core.partition.Parts;
@@ -33,9 +33,9 @@ public final class Recovery implements HistoryCheck.Listener {
 
   private final Parts parts;
   private final Repairs repairs;
-  private final Tenures tenures;
+  private final LeaderTerms tenures;
   private final HistoryCheck check;
-  private final Patrol patrol;
+  private final IdleLinkProbe idleLinkProbe;
   private final Alignment calls;
   private final Alignment outbox;
   private final Relay relay;
@@ -46,11 +46,12 @@ public final class Recovery implements HistoryCheck.Listener {
     this.parts = parts;
     this.repairs = repairs;
     Staging staging = parts.staging();
-    Post post = parts.post();
-    var issued = new Tenures.Issued(0, 0, parts.clock().beforeLease());
-    tenures = new Tenures(staging, Spaces.PACKETS, parts.term(), issued, now);
+    Outputs post = parts.post();
+    var issued = new LeaderTerms.Issued(0, 0, parts.clock().beforeLease());
+    tenures = new LeaderTerms(staging, Spaces.PACKETS, parts.term(), issued, now);
     check = new HistoryCheck(staging, post, tenures, parts.clock()::read, this);
-    patrol = new Patrol(post, check, parts.id(), parts.catalog().partitionCount(), now);
+    idleLinkProbe =
+        new IdleLinkProbe(post, check, parts.id(), parts.catalog().partitionCount(), now);
     calls = new Alignment(staging, 'A', parts.calls(), post, check::lossSeenBy, recovery::begin);
     // The outbox's messages are about a repair's changes, and were lost together with those.
     Alignment.Losses passOver = (peer, theirs) -> outboxLinks.passOver(peer, theirs.acknowledged());
@@ -106,7 +107,7 @@ public final class Recovery implements HistoryCheck.Listener {
     long batch = parts.staging().openBatch();
     parts.post().dropHintsWhile(() -> parts.staging().committedBatch() < batch);
     repairs.wentBack();
-    patrol.pingEverybody();
+    idleLinkProbe.pingEverybody();
   }
 
   private void realign(int peer, HistoryLost loss) {
@@ -147,14 +148,16 @@ public final class Recovery implements HistoryCheck.Listener {
 
   /** Those of some peers that may yet say that this partition has lost repair messages. */
   public Set<Integer> unconfirmed(Collection<Integer> peers, long now) {
-    return peers.stream().filter(peer -> patrol.awaits(peer, now)).collect(Collectors.toSet());
+    return peers.stream()
+        .filter(peer -> idleLinkProbe.awaits(peer, now))
+        .collect(Collectors.toSet());
   }
 
   /** Call it before the links are flushed. */
   public void flush(long now) {
     calls.flush(now);
     outbox.flush(now);
-    patrol.flush(now);
+    idleLinkProbe.flush(now);
   }
 
   /** Call it last before a seal. */

@@ -3,11 +3,11 @@ package dev.unpick.core.recovery;
 import dev.unpick.core.link.Envelope;
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.link.Links;
-import dev.unpick.core.link.Post;
+import dev.unpick.core.link.Outputs;
 import dev.unpick.core.link.RelayMessage;
 import dev.unpick.core.link.RelayMessage.Carried;
 import dev.unpick.core.link.RelayMessage.Wanted;
-import dev.unpick.core.state.Growth;
+import dev.unpick.core.state.QuotaMeter;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Hashes;
 import dev.unpick.model.Quota;
@@ -34,7 +34,7 @@ final class Relay {
   private static final int LEADERS = 256;
 
   private final int self;
-  private final Post post;
+  private final Outputs post;
   private final HistoryCheck check;
   private final long tenure;
   private final Links<?> calls;
@@ -46,7 +46,7 @@ final class Relay {
    */
   Relay(
       int self,
-      Post post,
+      Outputs post,
       HistoryCheck check,
       long tenure,
       Links<?> calls,
@@ -123,7 +123,7 @@ final class Relay {
     var frames = new ArrayList<Frame>();
     for (Links<?> links : all) {
       frames.add(new Frame.Ack(links.epoch(), links.receivedFrom(peer)));
-      frames.addAll(links.unacknowledged(peer, new Quota(most, Growth.LIMIT / shares + 1)));
+      frames.addAll(links.unacknowledged(peer, new Quota(most, QuotaMeter.LIMIT / shares + 1)));
     }
     var parcel = new Envelope(self, check.stampsFor(peer, LEADERS), frames);
     var carried = new Carried(peer, edition, Envelope.CODEC.encode(parcel));

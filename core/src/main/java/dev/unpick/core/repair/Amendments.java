@@ -8,7 +8,7 @@ import dev.unpick.core.partition.WaitingCalls;
 import dev.unpick.core.replay.Message;
 import dev.unpick.core.replay.Visit;
 import dev.unpick.core.state.Register;
-import dev.unpick.core.state.Shelf;
+import dev.unpick.core.state.StateTable;
 import dev.unpick.model.Position;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Keys;
@@ -44,12 +44,12 @@ final class Amendments {
                   .accept(out.number(kept.number).number(kept.source), kept.amendment),
           in ->
               new Kept(
-                  in.number(), in.count(), (Message.Amendment) Message.CODEC.reader().apply(in)));
+                  in.number(), in.count(), (Message.CallChange) Message.CODEC.reader().apply(in)));
 
   private final Parts parts;
   private final ChainSigns signs;
   private final Guesses guesses;
-  private final Shelf<Long, Kept> stored;
+  private final StateTable<Long, Kept> stored;
   private final Register<Long> lastNumber;
 
   /** New calls whose possible predecessors have not all arrived, in the order of arrival. */
@@ -57,7 +57,7 @@ final class Amendments {
 
   private final Map<Delivery.Lane, TreeSet<Kept>> lanes = new LinkedHashMap<>();
 
-  private record Kept(long number, int source, Message.Amendment amendment) {
+  private record Kept(long number, int source, Message.CallChange amendment) {
     Delivery.Lane lane() {
       return new Delivery.Lane(source, amendment.call().key());
     }
@@ -85,7 +85,7 @@ final class Amendments {
   }
 
   /** A job has searched the actions up to a clock value for its call, and may have found it. */
-  void receive(int source, Message.Amendment amendment, @Nullable Action ran, long searched) {
+  void receive(int source, Message.CallChange amendment, @Nullable Action ran, long searched) {
     var kept = new Kept(lastNumber.get() + 1, source, amendment);
     if (ran != null) {
       offer(amendment, ran, false);
@@ -132,7 +132,7 @@ final class Amendments {
   }
 
   /** The latest amendment to a call that is about to run. */
-  Message.@Nullable Amendment latestFor(Delivery delivery) {
+  Message.@Nullable CallChange latestFor(Delivery delivery) {
     List<Kept> kept = keptFor(delivery);
     return kept.isEmpty() ? null : kept.getLast().amendment;
   }
@@ -174,7 +174,7 @@ final class Amendments {
   }
 
   private boolean apply(Kept kept, long searched) {
-    Message.Amendment amendment = kept.amendment;
+    Message.CallChange amendment = kept.amendment;
     Call call = amendment.call();
     Position parent = amendment.position();
 
@@ -232,7 +232,7 @@ final class Amendments {
     return former == null ? null : former.action();
   }
 
-  private void offer(Message.Amendment amendment, Action action, boolean created) {
+  private void offer(Message.CallChange amendment, Action action, boolean created) {
     signs.amended(action.position(), amendment.depth());
     guesses.amend(action, new Visit.Offer(amendment.input(), created ? action : null));
   }

@@ -134,7 +134,7 @@ final class Arrivals {
 
     private Read search(int from, Message message, HistoryView history) {
       return switch (message) {
-        case Message.Amendment amendment when amendment.call().wasSentLive() ->
+        case Message.CallChange amendment when amendment.call().wasSentLive() ->
             new Read(
                 message,
                 history.call(amendment.position(), amendment.call().index(), 0),
@@ -163,7 +163,7 @@ final class Arrivals {
     private void take(int from, Read read) {
       parts.clock().advance(read.message.position().clock());
       switch (read.message) {
-        case Message.Amendment amendment -> amendments.receive(from, amendment, read.ran, through);
+        case Message.CallChange amendment -> amendments.receive(from, amendment, read.ran, through);
         case Message.Notice notice -> {
           parts.coverage().noticed(from, notice.row(), epoch);
           notices.receive(from, notice, read.lookedUp, read.cited, through);

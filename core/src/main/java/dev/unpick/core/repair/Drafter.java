@@ -2,6 +2,7 @@ package dev.unpick.core.repair;
 
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.replay.Finding;
+import dev.unpick.core.replay.JobResources;
 import dev.unpick.core.replay.JobStore;
 import dev.unpick.core.replay.KeyDraft;
 import dev.unpick.core.replay.KeyReplay;
@@ -9,7 +10,6 @@ import dev.unpick.core.replay.Segment;
 import dev.unpick.core.replay.Setting;
 import dev.unpick.core.replay.Spill;
 import dev.unpick.core.replay.Visit;
-import dev.unpick.core.replay.Workbench;
 import dev.unpick.model.Position;
 import dev.unpick.model.Quota;
 import java.util.ArrayList;
@@ -76,7 +76,7 @@ final class Drafter {
     private final List<RepairQueue.Taken> taken;
     private final int visits;
     private final List<Outcome> outcomes = new ArrayList<>();
-    private @Nullable Workbench bench;
+    private @Nullable JobResources bench;
 
     /** A key's findings are those of the job up to an index. Its visits are those that are left. */
     private record Outcome(
@@ -93,7 +93,7 @@ final class Drafter {
 
     @Override
     public void run(JobStore store) {
-      bench = new Workbench(setting, store);
+      bench = new JobResources(setting, store);
       int spare = visits - taken.stream().mapToInt(each -> each.entries().size()).sum();
       for (RepairQueue.Taken each : taken) {
         TreeMap<Position, Visit> left = each.visits();
@@ -117,7 +117,7 @@ final class Drafter {
 
     @Override
     public void merge(long now) {
-      Workbench done = Objects.requireNonNull(bench);
+      JobResources done = Objects.requireNonNull(bench);
       done.writer().finish((bytes, block) -> parts.history().revisions().put(epoch, block, bytes));
       findings.take(done.visits(), done.executions());
       for (int index = 0, from = 0; index < taken.size(); index++) {

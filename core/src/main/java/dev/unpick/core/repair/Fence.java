@@ -42,7 +42,7 @@ final class Fence {
   private final History history;
   private final Clock clock;
   private final OpenKeys keys;
-  private final Trickle trickle;
+  private final FenceAdmission fenceAdmission;
   private final Register<Position> frontier;
 
   /** The clock when it was widened. It is stored, or each new leader would let the waiting in. */
@@ -61,8 +61,13 @@ final class Fence {
 
   private record Switched(long cells, Position last) {}
 
-  Fence(Parts parts, int space, OpenKeys keys, Register<Position> frontier, Trickle trickle) {
-    this.trickle = trickle;
+  Fence(
+      Parts parts,
+      int space,
+      OpenKeys keys,
+      Register<Position> frontier,
+      FenceAdmission fenceAdmission) {
+    this.fenceAdmission = fenceAdmission;
     history = parts.history();
     clock = parts.clock();
     this.keys = keys;
@@ -99,7 +104,9 @@ final class Fence {
     boolean wide =
         (taint.isWrong() || amended || (request && taint.isCirculating())) && isWide(now);
     boolean stops =
-        taint.meetsSwitch() || narrow || (wide && !(request && run.isDone() && trickle.pass(now)));
+        taint.meetsSwitch()
+            || narrow
+            || (wide && !(request && run.isDone() && fenceAdmission.pass(now)));
     if (stops && fenced.add(action.key())) {
       count.setLazily(count.get() + 1);
       if (fenced.size() > MAX_FENCED_KEYS) {

@@ -27,7 +27,7 @@ final class Findings {
   private final Messenger messenger;
   private final Scouting scouting;
   private final ReplaySerials serials;
-  private final Trickle trickle;
+  private final FenceAdmission fenceAdmission;
   private final MissedOrders missed;
 
   Findings(
@@ -41,10 +41,10 @@ final class Findings {
       Messenger messenger,
       Scouting scouting,
       ReplaySerials serials,
-      Trickle trickle,
+      FenceAdmission fenceAdmission,
       MissedOrders missed) {
     this.missed = missed;
-    this.trickle = trickle;
+    this.fenceAdmission = fenceAdmission;
     this.serials = serials;
     this.parts = parts;
     this.queue = queue;
@@ -61,7 +61,7 @@ final class Findings {
   void take(Visits visits, long executions) {
     tallies.countExecutions(executions);
     visits.counts().forEach(tallies::count);
-    trickle.earn(visits.requests());
+    fenceAdmission.earn(visits.requests());
     visits.forEachRedrafted(drafts::put);
     visits.forEachRedrafted((position, _, _) -> missed.redrafted(position));
     visits.forEachJudged(scouting::visited);
@@ -126,7 +126,7 @@ final class Findings {
     int target = parts.catalog().targetOf(call);
     messenger.send(
         target,
-        new Message.Amendment(
+        new Message.CallChange(
             parent.position(),
             parent.wallMicros(),
             amended.withdrawn() ? call.withInput("") : call,

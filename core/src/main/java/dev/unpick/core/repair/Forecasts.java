@@ -5,8 +5,8 @@ import dev.unpick.core.outbox.Outbox;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.replay.Differences;
 import dev.unpick.core.replay.Finding;
-import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
+import dev.unpick.core.state.StateTable;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.Tally;
 import dev.unpick.model.codec.Codec;
@@ -24,7 +24,7 @@ final class Forecasts {
               out.list(all, (o, each) -> ControlCodec.writeOutside(o.text(each.kind), each.fate)),
           in -> in.list(i -> new Forecast(i.text(), ControlCodec.readOutside(i))));
 
-  private final Shelf<Position, List<Forecast>> stored;
+  private final StateTable<Position, List<Forecast>> stored;
   private final Outbox outbox;
   private final Tallies tallies;
   private final TwinForecasts twins;
@@ -40,7 +40,7 @@ final class Forecasts {
     twins = new TwinForecasts(staging, space, tallies);
   }
 
-  static Shelf<Position, List<Forecast>> shelf(Staging staging, int space) {
+  static StateTable<Position, List<Forecast>> shelf(Staging staging, int space) {
     return staging.shelf(space, 'e', Keys::of, CODEC);
   }
 

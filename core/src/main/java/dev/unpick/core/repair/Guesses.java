@@ -4,8 +4,8 @@ import dev.unpick.core.partition.Parts;
 import dev.unpick.core.replay.Visit;
 import dev.unpick.core.scout.Signal;
 import dev.unpick.core.state.Register;
-import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
+import dev.unpick.core.state.StateTable;
 import dev.unpick.model.Position;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
@@ -45,7 +45,7 @@ final class Guesses {
   private final RepairQueue queue;
   private final Drafts drafts;
   private final ChainSigns signs;
-  private final Shelf<Position, Visit.Offer> stored;
+  private final StateTable<Position, Visit.Offer> stored;
   private final Register<Long> count;
 
   /** What the parents really offer, where that is not yet what was predicted. */

@@ -4,8 +4,8 @@ import dev.unpick.core.replay.RemoteValues;
 import dev.unpick.core.replay.Visit;
 import dev.unpick.core.state.PendingLog;
 import dev.unpick.core.state.Register;
-import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
+import dev.unpick.core.state.StateTable;
 import dev.unpick.model.Position;
 import dev.unpick.model.codec.Decoder;
 import java.util.List;
@@ -20,7 +20,7 @@ public final class InheritedWork {
   private final PendingLog<RepairQueue.Queued> visits;
   private final PendingLog<Sweep> sweeps;
   private final PendingLog<RemoteValues.Assignment> remote;
-  private final Shelf<Position, List<Forecasts.Forecast>> forecasts;
+  private final StateTable<Position, List<Forecasts.Forecast>> forecasts;
 
   /** Each batch of a conversion makes its own. */
   public InheritedWork(Staging staging, int space) {
@@ -29,7 +29,7 @@ public final class InheritedWork {
     long after = batches.get() << CHUNKS_PER_BATCH_BITS;
     visits = RepairQueue.log(staging, space).after(after);
     sweeps = Sweeps.log(staging, space).after(after);
-    remote = Hearsay.log(staging, space).after(after);
+    remote = RemoteCellCache.log(staging, space).after(after);
     forecasts = Forecasts.shelf(staging, space);
   }
 

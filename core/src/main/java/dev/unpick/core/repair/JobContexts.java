@@ -13,7 +13,7 @@ final class JobContexts {
   private final long epoch;
   private final Rulings rulings;
   private final RemoteValues remote;
-  private final Register<EpochPhase> phase;
+  private final Register<AttemptPhase> phase;
   private final Register<Long> lastJob;
   private final boolean inherited;
 
@@ -23,7 +23,7 @@ final class JobContexts {
       long epoch,
       Rulings rulings,
       RemoteValues remote,
-      Register<EpochPhase> phase) {
+      Register<AttemptPhase> phase) {
     this.phase = phase;
     this.parts = parts;
     this.epoch = epoch;
@@ -60,7 +60,7 @@ final class JobContexts {
         parts.readers().tables(parts.schema().tableCount()),
         parts.settings().sliceSteps(),
         phase.get().publishes(),
-        phase.get() == EpochPhase.ENDING_ALONE,
+        phase.get() == AttemptPhase.ENDING_ALONE,
         inherited,
         !inherited && !rulings.redoes());
   }

@@ -2,7 +2,7 @@ package dev.unpick.core.repair;
 
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.state.Register;
-import dev.unpick.core.state.Shelf;
+import dev.unpick.core.state.StateTable;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.Question;
@@ -26,7 +26,7 @@ final class MissedOrders {
   private final Drafts drafts;
 
   /** By the name of their position, the orders whose actions history lacks. */
-  private final Shelf<Position, VerdictLog> watched;
+  private final StateTable<Position, VerdictLog> watched;
 
   private final Register<Boolean> watching;
 
@@ -35,7 +35,7 @@ final class MissedOrders {
     this.rulings = rulings;
     this.drafts = drafts;
     watched = parts.staging().shelf(space, '$', Keys::of, HistoryCodec.VERDICTS);
-    watching = parts.staging().register(space, '%', Epoch.FLAG, false);
+    watching = parts.staging().register(space, '%', RepairAttempt.FLAG, false);
   }
 
   /** Takes the verdicts of a brief, which may be a repeated one. */

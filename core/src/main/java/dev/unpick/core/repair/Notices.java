@@ -30,7 +30,7 @@ final class Notices {
   private final RepairQueue queue;
   private final Sweeps sweeps;
   private final RemoteValues remote;
-  private final Hearsay hearsay;
+  private final RemoteCellCache remoteCellCache;
 
   /** Those that are kept only because a read may still be on its way, oldest first. */
   private final ArrayDeque<PendingLog.Entry<RemoteValues.Assignment>> unread = new ArrayDeque<>();
@@ -42,15 +42,15 @@ final class Notices {
       Drafts drafts,
       RepairQueue queue,
       Sweeps sweeps,
-      Hearsay hearsay) {
+      RemoteCellCache remoteCellCache) {
     this.parts = parts;
     this.messenger = messenger;
     this.tallies = tallies;
     this.drafts = drafts;
     this.queue = queue;
     this.sweeps = sweeps;
-    this.hearsay = hearsay;
-    remote = hearsay.remote();
+    this.remoteCellCache = remoteCellCache;
+    remote = remoteCellCache.remote();
   }
 
   RemoteValues remote() {
@@ -134,9 +134,9 @@ final class Notices {
     boolean read = sweep(from, notice, false, lookedUp || mentioned, through);
     read |= sweep(from, notice, true, cited, through);
     if (read) {
-      hearsay.assign(said);
+      remoteCellCache.assign(said);
     } else if (!giveUp(said) && !said.last().isBefore(said.first())) {
-      unread.add(hearsay.assign(said));
+      unread.add(remoteCellCache.assign(said));
     }
   }
 
@@ -173,7 +173,7 @@ final class Notices {
   void receive(int from, Message.Answer answer) {
     for (long rest = answer.cells(); rest != 0; rest &= rest - 1) {
       int cell = Cells.first(rest);
-      hearsay.assign(
+      remoteCellCache.assign(
           new RemoteValues.Assignment(
               from, answer.row(), cell, answer.point(), answer.until(), answer.values().get(cell)));
     }
@@ -184,7 +184,7 @@ final class Notices {
   void doubt(Reads.Remote read) {
     for (long rest = read.mask(); rest != 0; rest &= rest - 1) {
       Position point = read.point();
-      hearsay.assign(
+      remoteCellCache.assign(
           new RemoteValues.Assignment(
               read.partition(), read.row(), Cells.first(rest), point, point, null));
     }
@@ -195,7 +195,7 @@ final class Notices {
     long cells = 0;
     for (long rest = read.mask(); rest != 0; rest &= rest - 1) {
       int cell = Cells.first(rest);
-      if (!read.values().get(cell).equals(hearsay.of(read, cell))) {
+      if (!read.values().get(cell).equals(remoteCellCache.of(read, cell))) {
         cells |= Cells.bit(cell);
       }
     }
@@ -204,7 +204,7 @@ final class Notices {
 
   /** A counter's notice says only that it may differ. */
   boolean isKnown(Reads.Remote read, int cell) {
-    return hearsay.of(read, cell) != null;
+    return remoteCellCache.of(read, cell) != null;
   }
 
   boolean contradict(Reads.Remote read) {
@@ -220,9 +220,9 @@ final class Notices {
         left--) {
       var old = unread.removeFirst();
       if (remote.forgetIfUnread(old.item(), () -> giveUp(old.item()))) {
-        hearsay.release(old);
+        remoteCellCache.release(old);
       }
     }
-    hearsay.flush();
+    remoteCellCache.flush();
   }
 }

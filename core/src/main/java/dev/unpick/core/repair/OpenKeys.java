@@ -9,8 +9,8 @@ import dev.unpick.core.replay.Segment;
 import dev.unpick.core.replay.Spill;
 import dev.unpick.core.state.Clock;
 import dev.unpick.core.state.PendingLog;
-import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
+import dev.unpick.core.state.StateTable;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.codec.Codec;
@@ -33,8 +33,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The keys that an epoch has queued or drafted, and which of their cells differ from history. The
  * segments of their drafts are logged, so a new leader finds all of it again. A heavy draft is
- * spilled to the store. Past the epoch's {@link Allotment} light ones are too, and keys that only
- * wait for the frontier leave for {@link StoredDrafts}.
+ * spilled to the store. Past the epoch's {@link MemoryBudget} light ones are too, and keys that
+ * only wait for the frontier leave for {@link StoredDrafts}.
  */
 final class OpenKeys {
   /** What a draft may weigh before it is spilled, if memory is ample and if it is short. */
@@ -62,7 +62,7 @@ final class OpenKeys {
   private final Staging staging;
   private final Clock clock;
   private final PendingLog<byte[]> log;
-  private final Shelf<String, Publication.Progress> progress;
+  private final StateTable<String, Publication.Progress> progress;
   private final Map<String, OpenKey> keys = new HashMap<>();
 
   private final ArrayDeque<OpenKey> switched = new ArrayDeque<>();
@@ -71,7 +71,7 @@ final class OpenKeys {
   /** Those whose drafts may be dropped, least recently used first. */
   private final SequencedSet<OpenKey> cached = new LinkedHashSet<>();
 
-  private final Allotment allotment;
+  private final MemoryBudget memoryBudget;
   private final Settings settings;
   private final StoredDrafts stored;
 
@@ -93,11 +93,11 @@ final class OpenKeys {
   /** How a row differs from history, and whose it is. Nothing does if it has switched early. */
   record Marked(OpenKey key, long wrong, long changed) {}
 
-  OpenKeys(Staging staging, int space, Clock clock, Settings settings, Allotment allotment) {
+  OpenKeys(Staging staging, int space, Clock clock, Settings settings, MemoryBudget memoryBudget) {
     this.staging = staging;
     this.clock = clock;
     this.settings = settings;
-    this.allotment = allotment;
+    this.memoryBudget = memoryBudget;
     stored = new StoredDrafts(staging, space);
     progress =
         staging.shelf(
@@ -175,7 +175,7 @@ final class OpenKeys {
   }
 
   private boolean isShort() {
-    return weight + keptBytes > allotment.openKeys();
+    return weight + keptBytes > memoryBudget.openKeys();
   }
 
   /** Whether a key's segments weigh more than a job of this leader would have left. */
@@ -278,7 +278,8 @@ final class OpenKeys {
         replaced.add(key.replaced.removeFirst());
       }
     }
-    long mostBytes = isShort() ? Math.min(HEAVY_BYTES_IF_SHORT, allotment.openKeys()) : HEAVY_BYTES;
+    long mostBytes =
+        isShort() ? Math.min(HEAVY_BYTES_IF_SHORT, memoryBudget.openKeys()) : HEAVY_BYTES;
     var lease = new Lease(key, key.scansAreStale ? null : replaced, pageSteps(settings), mostBytes);
     key.scansAreStale = through < key.replacedAfter;
     return lease;
@@ -298,7 +299,7 @@ final class OpenKeys {
     } else {
       keptBytes += key.draftBytes;
     }
-    while (cachedBytes > allotment.cachedDrafts()) {
+    while (cachedBytes > memoryBudget.cachedDrafts()) {
       OpenKey coldest = cached.getFirst();
       uncache(coldest);
       coldest.draft = null;

@@ -4,8 +4,8 @@ import dev.unpick.core.partition.Parts;
 import dev.unpick.core.replay.Message;
 import dev.unpick.core.replay.OrderedCall;
 import dev.unpick.core.state.Register;
-import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
+import dev.unpick.core.state.StateTable;
 import dev.unpick.model.Quota;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.history.Action;
@@ -26,7 +26,7 @@ final class OrderTrail {
   private final Parts parts;
   private final Drafts drafts;
   private final Messenger messenger;
-  private final Shelf<CallKey, OrderedCall> notes;
+  private final StateTable<CallKey, OrderedCall> notes;
   private final Register<Boolean> hasNotes;
 
   /** The last note of a closed epoch that has been told again, or empty. */
@@ -38,7 +38,7 @@ final class OrderTrail {
     this.messenger = messenger;
     Staging staging = parts.staging();
     notes = staging.shelf(Spaces.ofRevisions(epoch), TAG, CallKey::bytes, OrderedCall.CODEC);
-    hasNotes = staging.register(Spaces.ofEpoch(epoch), '|', Epoch.FLAG, false);
+    hasNotes = staging.register(Spaces.ofEpoch(epoch), '|', RepairAttempt.FLAG, false);
     reminded = staging.register(Spaces.ofEpoch(epoch), '/', Codec.BYTES, new byte[0]);
   }
 

@@ -3,7 +3,7 @@ package dev.unpick.core.repair;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.replay.OrderedCall;
 import dev.unpick.core.state.Register;
-import dev.unpick.core.state.Shelf;
+import dev.unpick.core.state.StateTable;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.history.Action;
@@ -21,7 +21,7 @@ final class OrphanedOrders {
   private final Consumer<Ruling.Verdict> followUps;
 
   /** Those whose calls have yet to run again. */
-  private final Shelf<CallKey, OrderedCall> awaited;
+  private final StateTable<CallKey, OrderedCall> awaited;
 
   private final Register<Long> count;
 

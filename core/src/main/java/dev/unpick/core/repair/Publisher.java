@@ -4,12 +4,12 @@ import dev.unpick.core.outbox.Outbox;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.recovery.Reruns;
 import dev.unpick.core.replay.FinalRows;
+import dev.unpick.core.replay.JobResources;
 import dev.unpick.core.replay.JobStore;
 import dev.unpick.core.replay.KeyView;
 import dev.unpick.core.replay.Publication;
 import dev.unpick.core.replay.Segment;
 import dev.unpick.core.replay.Setting;
-import dev.unpick.core.replay.Workbench;
 import dev.unpick.core.state.Register;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
@@ -92,7 +92,7 @@ final class Publisher {
       opened.setLazily(Math.max(1, parts.clock().read()));
     }
     began = Position.before(opened.get());
-    published = parts.staging().register(Spaces.ofEpoch(epoch), 'H', Epoch.FLAG, false);
+    published = parts.staging().register(Spaces.ofEpoch(epoch), 'H', RepairAttempt.FLAG, false);
     keys.all().forEach(this::place);
     inherited = new ArrayDeque<>(keys.all());
   }
@@ -279,7 +279,7 @@ final class Publisher {
 
     @Override
     public void run(JobStore store) {
-      var bench = new Workbench(setting, store);
+      var bench = new JobResources(setting, store);
       // It is a little more than was expected, so that few keys need a second step.
       var quota = Quota.page(items + items / 4);
       for (int index = 0; index < leases.size(); index++) {

@@ -26,7 +26,7 @@ final class RepairQueue {
 
   private final Staging staging;
   private final OpenKeys keys;
-  private final Allotment allotment;
+  private final MemoryBudget memoryBudget;
   private final PendingLog<Queued> log;
   private final int ample;
 
@@ -74,8 +74,9 @@ final class RepairQueue {
     }
   }
 
-  RepairQueue(Staging staging, int space, OpenKeys keys, Settings settings, Allotment allotment) {
-    this.allotment = allotment;
+  RepairQueue(
+      Staging staging, int space, OpenKeys keys, Settings settings, MemoryBudget memoryBudget) {
+    this.memoryBudget = memoryBudget;
     this.staging = staging;
     this.keys = keys;
     ample = AMPLE_PER_SLICE_STEP * settings.sliceSteps();
@@ -252,7 +253,8 @@ final class RepairQueue {
    */
   boolean isFull(boolean paced) {
     long least = (long) ample * ORDINARY_VISIT_BYTES;
-    return weight >= (paced ? MOST_BYTES : Math.clamp(allotment.queuedVisits(), least, MOST_BYTES));
+    return weight
+        >= (paced ? MOST_BYTES : Math.clamp(memoryBudget.queuedVisits(), least, MOST_BYTES));
   }
 
   static PendingLog<Queued> log(Staging staging, int space) {

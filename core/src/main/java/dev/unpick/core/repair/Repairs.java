@@ -46,12 +46,12 @@ public final class Repairs {
   private final Host host;
   private final Parts parts;
   private final Outbox outbox;
-  private final Allotment allotment;
+  private final MemoryBudget memoryBudget;
   private final OrphanedOrders orphans;
   private final Register<Directive.Standing> standing;
   private final Register<List<Long>> epochs;
   private final Register<Long> lostThrough;
-  private final Map<Long, Epoch> open = new TreeMap<>();
+  private final Map<Long, RepairAttempt> open = new TreeMap<>();
 
   /** Whether the coordinator has checked this leader's history. */
   private boolean directed;
@@ -61,7 +61,7 @@ public final class Repairs {
     orphans = new OrphanedOrders(parts, host::requestVerdict);
     this.parts = parts;
     this.outbox = outbox;
-    allotment = new Allotment(parts, open::size);
+    memoryBudget = new MemoryBudget(parts, open::size);
     standing =
         parts.staging().register(Spaces.META, 'S', ControlCodec.STANDING, Directive.Standing.NONE);
     epochs = parts.staging().register(Spaces.META, 'E', Codec.NUMBERS, List.of());
@@ -69,7 +69,9 @@ public final class Repairs {
     epochs
         .get()
         .forEach(
-            epoch -> open.put(epoch, new Epoch(epoch, parts, outbox, allotment, orphans, host)));
+            epoch ->
+                open.put(
+                    epoch, new RepairAttempt(epoch, parts, outbox, memoryBudget, orphans, host)));
   }
 
   public Directive.Standing standing() {
@@ -77,16 +79,16 @@ public final class Repairs {
   }
 
   /** The epoch that drafts a repair here, if there is one. */
-  public @Nullable Epoch of(long repair) {
+  public @Nullable RepairAttempt of(long repair) {
     return open.values().stream().filter(each -> each.repair() == repair).findFirst().orElse(null);
   }
 
   /** Null if the epoch is closed. Peers may speak of an epoch before the coordinator does. */
-  private @Nullable Epoch epoch(long epoch) {
+  private @Nullable RepairAttempt epoch(long epoch) {
     if (epoch > standing.get().lastEpoch() && !open.containsKey(epoch)) {
       parts.staging().begin(Spaces.ofEpoch(epoch));
       parts.staging().begin(Spaces.ofRevisions(epoch));
-      open.put(epoch, new Epoch(epoch, parts, outbox, allotment, orphans, host));
+      open.put(epoch, new RepairAttempt(epoch, parts, outbox, memoryBudget, orphans, host));
       epochs.set(List.copyOf(open.keySet()));
     }
     return open.get(epoch);
@@ -119,7 +121,7 @@ public final class Repairs {
    */
   public void follow(Directive directive, boolean mayBegin, Set<Integer> silent, long now) {
     directed = true;
-    Epoch done = open.get(directive.standing().lastDone());
+    RepairAttempt done = open.get(directive.standing().lastDone());
     if (done != null && !done.isAlone() && !done.isActive()) {
       parts.deployments().keep(done.patches());
     }
@@ -130,7 +132,7 @@ public final class Repairs {
       }
     }
     for (Directive.Drive drive : directive.drafts()) {
-      Epoch driven = Objects.requireNonNull(epoch(drive.epoch()));
+      RepairAttempt driven = Objects.requireNonNull(epoch(drive.epoch()));
       if (mayBegin || driven.repair() != 0) {
         driven.drive(drive, silent, directive.standing().horizon(), now);
       }
@@ -141,21 +143,21 @@ public final class Repairs {
   }
 
   public void receive(int from, Frame.Packet packet) {
-    Epoch each = epoch(packet.epoch());
+    RepairAttempt each = epoch(packet.epoch());
     if (each != null) {
       each.receive(from, packet);
     }
   }
 
   public void receive(int from, Frame.Ack ack, long now) {
-    Epoch each = open.get(ack.epoch());
+    RepairAttempt each = open.get(ack.epoch());
     if (each != null) {
       each.acknowledged(from, ack.number(), now);
     }
   }
 
   public void receive(int from, Frame.Hint hint, long now) {
-    Epoch each = open.get(hint.epoch());
+    RepairAttempt each = open.get(hint.epoch());
     if (each != null) {
       each.receive(from, hint, now);
     }
@@ -169,12 +171,12 @@ public final class Repairs {
   }
 
   public boolean awaitsHint() {
-    return !open.isEmpty() && open.values().stream().anyMatch(Epoch::awaitsHint);
+    return !open.isEmpty() && open.values().stream().anyMatch(RepairAttempt::awaitsHint);
   }
 
   public boolean work(long now) {
     boolean more = false;
-    for (Epoch each : open.values()) {
+    for (RepairAttempt each : open.values()) {
       more |= each.work(now);
     }
     return more;
@@ -219,7 +221,7 @@ public final class Repairs {
 
   /** See {@link Outbox.Host#holder}. */
   public long holder(Position action, long earlier) {
-    for (Epoch each : open.values()) {
+    for (RepairAttempt each : open.values()) {
       if (each.holds(action)) {
         // An epoch that has no brief yet is known only by its messages.
         return each.repair() == 0 ? Long.MAX_VALUE : each.repair();
@@ -228,7 +230,7 @@ public final class Repairs {
     if (earlier == 0 || !standing.get().openRepairs().contains(earlier)) {
       return 0;
     }
-    Epoch redrafting = of(earlier);
+    RepairAttempt redrafting = of(earlier);
     return redrafting == null || redrafting.isBehind(action) || !redrafting.isApplying()
         ? earlier
         : 0;
@@ -245,7 +247,7 @@ public final class Repairs {
 
   /** The history that goes with a row's live values. */
   public PastValues.Basis pastOf(RowRef row) {
-    for (Epoch each : open.values()) {
+    for (RepairAttempt each : open.values()) {
       Unswitched past = each.unswitched(row);
       if (past != null) {
         return past;
@@ -276,8 +278,8 @@ public final class Repairs {
     if (open.isEmpty()) {
       return Admission.CLEAN;
     }
-    var taints = new LinkedHashMap<Epoch, @Nullable Taint>(4);
-    for (Epoch each : open.values()) {
+    var taints = new LinkedHashMap<RepairAttempt, @Nullable Taint>(4);
+    for (RepairAttempt each : open.values()) {
       Taint taint = each.inspect(run, told);
       if (each.switchRows(taint)) {
         return Admission.OVERTAKEN;
@@ -293,7 +295,7 @@ public final class Repairs {
   }
 
   private @Nullable Problem refusal(
-      Epoch epoch,
+      RepairAttempt epoch,
       Taint taint,
       Action action,
       Run run,
@@ -320,9 +322,9 @@ public final class Repairs {
     public static final Admission OVERTAKEN = new Admission(Problem.UNDER_REPAIR, Map.of());
 
     private final @Nullable Problem refusal;
-    private final Map<Epoch, @Nullable Taint> taints;
+    private final Map<RepairAttempt, @Nullable Taint> taints;
 
-    private Admission(@Nullable Problem refusal, Map<Epoch, @Nullable Taint> taints) {
+    private Admission(@Nullable Problem refusal, Map<RepairAttempt, @Nullable Taint> taints) {
       this.refusal = refusal;
       this.taints = taints;
     }
@@ -347,8 +349,8 @@ public final class Repairs {
   public record Correction(boolean isFinal, @Nullable String input) {}
 
   public @Nullable Correction correction(Delivery delivery) {
-    for (Epoch each : open.values()) {
-      Message.Amendment amendment =
+    for (RepairAttempt each : open.values()) {
+      Message.CallChange amendment =
           each.correctsCalls() ? each.amendments().latestFor(delivery) : null;
       if (amendment != null) {
         boolean isFinal = each.isFinal(amendment.position());
@@ -371,7 +373,7 @@ public final class Repairs {
   /** A call has run and left its lane. */
   public void callRan(Delivery delivery, Action action, boolean corrected) {
     orphans.ran(action);
-    for (Epoch each : open.values()) {
+    for (RepairAttempt each : open.values()) {
       if (corrected && each.correctsCalls()) {
         each.amendments().settled(delivery);
       }
@@ -380,6 +382,6 @@ public final class Repairs {
   }
 
   public void callsArrived() {
-    open.values().forEach(Epoch::callsArrived);
+    open.values().forEach(RepairAttempt::callsArrived);
   }
 }

@@ -18,9 +18,9 @@ import java.util.Objects;
 final class ReplaySerials {
   private final Serials serials;
   private final Serials.Preview preview;
-  private final Register<EpochPhase> phase;
+  private final Register<AttemptPhase> phase;
 
-  ReplaySerials(Parts parts, int space, Register<EpochPhase> phase) {
+  ReplaySerials(Parts parts, int space, Register<AttemptPhase> phase) {
     this.phase = phase;
     serials = parts.serials();
     preview = serials.new Preview(parts.staging(), space);

@@ -12,8 +12,8 @@ import dev.unpick.core.revocation.PrincipalState;
 import dev.unpick.core.revocation.RevocationLog;
 import dev.unpick.core.revocation.Revocations;
 import dev.unpick.core.state.Register;
-import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
+import dev.unpick.core.state.StateTable;
 import dev.unpick.model.Position;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.HistoryCodec;
@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 /** The rulings under which one epoch replays, and the queueing of the actions that they name. */
 final class Rulings {
   private final Register<Directive.Brief> brief;
-  private final Shelf<Position, VerdictLog> verdicts;
+  private final StateTable<Position, VerdictLog> verdicts;
 
   private final Register<Long> verdictCount;
   private final RevocationLog log;

@@ -26,7 +26,7 @@ final class Scouting {
   private final Guesses guesses;
   private final Surveys surveys;
   private final ChainSigns signs;
-  private final Pace pace;
+  private final RunAheadWindow pace;
   private final Tallies tallies;
   private final Supplier<Position> queuedFrom;
   private @Nullable Scout own;
@@ -46,7 +46,7 @@ final class Scouting {
       Guesses guesses,
       Surveys surveys,
       ChainSigns signs,
-      Pace pace,
+      RunAheadWindow pace,
       Tallies tallies,
       Supplier<Position> queuedFrom) {
     this.parts = parts;
@@ -87,7 +87,7 @@ final class Scouting {
   /** The most visits that one job should make. What a scout has predicted is seldom wasted. */
   int width() {
     return followed != null || !predictedThrough.isBefore(queuedFrom.get())
-        ? Pace.FREE
+        ? RunAheadWindow.FREE
         : pace.width();
   }
 

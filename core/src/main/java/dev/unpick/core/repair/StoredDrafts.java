@@ -1,8 +1,8 @@
 package dev.unpick.core.repair;
 
 import dev.unpick.core.state.Register;
-import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
+import dev.unpick.core.state.StateTable;
 import dev.unpick.model.Quota;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
@@ -22,8 +22,8 @@ final class StoredDrafts {
   private static final Codec<List<byte[]>> SEGMENTS =
       new Codec<>((out, all) -> out.list(all, Encoder::bytes), in -> in.list(Decoder::bytes));
 
-  private final Shelf<Place, List<byte[]>> byPlace;
-  private final Shelf<String, Long> dueByKey;
+  private final StateTable<Place, List<byte[]>> byPlace;
+  private final StateTable<String, Long> dueByKey;
   private final Register<Long> count;
 
   /** Those before this have been handed out by {@link #takeDue}. A new leader starts again. */

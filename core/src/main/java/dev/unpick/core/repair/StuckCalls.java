@@ -53,7 +53,7 @@ final class StuckCalls {
         continue;
       }
       passed.put(lane, next.number());
-      Message.Amendment amendment = amendments.latestFor(next.delivery());
+      Message.CallChange amendment = amendments.latestFor(next.delivery());
       if (amendment != null && isSurelyNoFact(next.delivery())) {
         parts.waiting().correct(next, amendment.input());
         amendments.settled(next.delivery());

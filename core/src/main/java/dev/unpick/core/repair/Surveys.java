@@ -1,12 +1,12 @@
 package dev.unpick.core.repair;
 
 import dev.unpick.core.partition.Parts;
+import dev.unpick.core.replay.JobResources;
 import dev.unpick.core.replay.JobStore;
 import dev.unpick.core.replay.KeyView;
 import dev.unpick.core.replay.Setting;
 import dev.unpick.core.replay.Surveyor;
 import dev.unpick.core.replay.Visit;
-import dev.unpick.core.replay.Workbench;
 import dev.unpick.core.scout.Signal;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
@@ -116,7 +116,7 @@ final class Surveys {
 
     @Override
     public void run(JobStore store) {
-      var view = new KeyView(new Workbench(setting, store), lease.open(store));
+      var view = new KeyView(new JobResources(setting, store), lease.open(store));
       survey.search.accept(new Surveyor(view, survey.found));
     }
 

@@ -1,8 +1,8 @@
 package dev.unpick.core.repair;
 
 import dev.unpick.core.repair.Forecasts.Forecast;
-import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
+import dev.unpick.core.state.StateTable;
 import dev.unpick.model.Hashes;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.Tally;
@@ -47,8 +47,8 @@ final class TwinForecasts {
     }
   }
 
-  private final Shelf<Position, List<Candidate>> candidates;
-  private final Shelf<Long, Pool> pools;
+  private final StateTable<Position, List<Candidate>> candidates;
+  private final StateTable<Long, Pool> pools;
   private final Tallies tallies;
 
   TwinForecasts(Staging staging, int space, Tallies tallies) {

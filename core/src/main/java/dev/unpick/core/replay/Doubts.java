@@ -13,16 +13,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes the revision that puts an action to a person, with the results of its {@link KeptRun}. */
 final class Doubts {
-  private final Hearing hearing;
+  private final ReplayContext replayContext;
   private final KeptRun keptRun;
   private final String input;
   private final DraftSource source;
 
-  Doubts(Hearing hearing, KeptRun keptRun, String input) {
-    this.hearing = hearing;
+  Doubts(ReplayContext replayContext, KeptRun keptRun, String input) {
+    this.replayContext = replayContext;
     this.keptRun = keptRun;
     this.input = input;
-    source = hearing.source;
+    source = replayContext.source;
   }
 
   Revision ask(Doubt.Cause cause, String detail) {
@@ -50,11 +50,11 @@ final class Doubts {
 
   /** The write may have been sound, and may even be back, at a later position. */
   Revision askAboutLostWrite() {
-    Doubt earlier = hearing.published.doubt();
+    Doubt earlier = replayContext.published.doubt();
     String subject =
-        hearing.trigger instanceof Trigger.Ruled && earlier != null
+        replayContext.trigger instanceof Trigger.Ruled && earlier != null
             ? earlier.subject()
-            : nameOf(hearing.trigger);
+            : nameOf(replayContext.trigger);
     return revision(
         Doubt.Cause.READ_LOST,
         subject,
@@ -65,7 +65,7 @@ final class Doubts {
 
   private String nameOf(@Nullable Trigger trigger) {
     return trigger instanceof Trigger.Read read
-        ? hearing
+        ? replayContext
             .setting
             .catalog()
             .ofPartition(read.partition())
@@ -78,16 +78,16 @@ final class Doubts {
     Run results = results(kept, attempted);
     long seen = Doubt.seenOf(results);
     Reads answered =
-        hearing.ruled.keeps(seen)
+        replayContext.ruled.keeps(seen)
             ? Reads.NONE
-            : new EarlierAnswers(hearing.stored, hearing.ruled, source)
-                .find(cause, results, hearing.citations().size());
+            : new EarlierAnswers(replayContext.stored, replayContext.ruled, source)
+                .find(cause, results, replayContext.citations().size());
     Reads reads = answered == null ? results.reads() : results.reads().plus(answered);
     Run run =
         results.isCancelled()
             ? Run.refused(Run.Status.FAILED, input, detail, reads)
             : results.withReads(input, reads);
-    return hearing.revision(
+    return replayContext.revision(
         answered == null ? run : KeptWrites.kept(run),
         new Doubt(
             cause, subject, detail, seen, answered != null, answered == null && relapses(results)),
@@ -96,10 +96,10 @@ final class Doubts {
 
   /** It is no relapse if an order about this very action brings a wrong value back. */
   private boolean relapses(Run results) {
-    return !hearing.stored.revisions().isEmpty()
+    return !replayContext.stored.revisions().isEmpty()
         && results.isDone()
-        && hearing.orders.changesOnlyKeeps()
-        && !Outcomes.results(results).equals(Outcomes.results(hearing.published.run()))
+        && replayContext.orders.changesOnlyKeeps()
+        && !Outcomes.results(results).equals(Outcomes.results(replayContext.published.run()))
         && keptRun.bringsBackAWrongValue();
   }
 
@@ -111,7 +111,7 @@ final class Doubts {
     var writes = new ArrayList<Write>();
     var existence = new ArrayList<Reads.Local>();
     var ranges = new ArrayList<Reads.Guard>();
-    for (Write write : KeptWrites.of(kept, hearing)) {
+    for (Write write : KeptWrites.of(kept, replayContext)) {
       Cells cells = Cells.EMPTY;
       if (KeptWrites.dependsOnExistence(write)) {
         cells = Cells.of(source.cell(write.row(), 0));
@@ -125,7 +125,7 @@ final class Doubts {
     }
     Reads reads =
         source
-            .refresh(hearing.withCitations(hearing.action.run().reads()))
+            .refresh(replayContext.withCitations(replayContext.action.run().reads()))
             .plus(attempted)
             .plus(new Reads(existence, ranges, List.of(), List.of()))
             .plus(keptRun.dependencies());

@@ -15,16 +15,16 @@ import org.jspecify.annotations.Nullable;
  * again.
  */
 final class Judge {
-  private final Hearing hearing;
+  private final ReplayContext replayContext;
   private final Revision published;
   private final LogChange orders;
   private final DraftSource source;
 
-  Judge(Hearing hearing) {
-    this.hearing = hearing;
-    published = hearing.published;
-    orders = hearing.orders;
-    source = hearing.source;
+  Judge(ReplayContext replayContext) {
+    this.replayContext = replayContext;
+    published = replayContext.published;
+    orders = replayContext.orders;
+    source = replayContext.source;
   }
 
   /** Null if the action stands as published. The earlier draft is returned if it still holds. */
@@ -34,27 +34,29 @@ final class Judge {
     Doubt doubt =
         standing.doubt() != null
             ? standing.doubt()
-            : SideQuestions.question(hearing, standing.run());
+            : SideQuestions.question(replayContext, standing.run());
     if (outcome != null) {
       return outcome.withDoubt(doubt);
     }
-    return standing.doubt() != null || Objects.equals(doubt, hearing.stored.standing().doubt())
+    return standing.doubt() != null
+            || Objects.equals(doubt, replayContext.stored.standing().doubt())
         ? null
-        : hearing.revision(published.run(), doubt, published.wouldSucceed());
+        : replayContext.revision(published.run(), doubt, published.wouldSucceed());
   }
 
   private @Nullable Revision weigh(@Nullable Revision drafted) {
     if (!isOfferedAs(published)) {
-      hearing.trigger = new Trigger.Amended();
+      replayContext.trigger = new Trigger.Amended();
     }
-    Revision judged = hearing.isCancelled() ? cancel() : reconsider(RestoredRows.plain(drafted));
+    Revision judged =
+        replayContext.isCancelled() ? cancel() : reconsider(RestoredRows.plain(drafted));
     if (judged == null) {
       return null;
     }
     Revision outcome =
         RestoredRows.questioned(
-            judged, hearing.stored, orders.doesMoreThanKeep(), hearing.setting, source);
-    return hearing.isRecoded() && orders.isNone() && Outcomes.areSame(outcome, published)
+            judged, replayContext.stored, orders.doesMoreThanKeep(), replayContext.setting, source);
+    return replayContext.isRecoded() && orders.isNone() && Outcomes.areSame(outcome, published)
         ? null
         : outcome;
   }
@@ -62,7 +64,7 @@ final class Judge {
   private @Nullable Revision cancel() {
     return published.run().isCancelled() && isOfferedAs(published) && orders.isNone()
         ? null
-        : hearing.revision(Run.CANCELLED, null, false);
+        : replayContext.revision(Run.CANCELLED, null, false);
   }
 
   private @Nullable Revision reconsider(@Nullable Revision drafted) {
@@ -72,16 +74,17 @@ final class Judge {
         return null;
       }
       // A keep is for the results that were shown, also if an earlier release worked them out.
-      if (shown != null && hearing.ruled.keeps(shown.seen())) {
-        return hearing.revision(KeptWrites.kept(published.run()), shown.onceKept(), false);
+      if (shown != null && replayContext.ruled.keeps(shown.seen())) {
+        return replayContext.revision(KeptWrites.kept(published.run()), shown.onceKept(), false);
       }
     }
     if (drafted == null || !holds(drafted)) {
-      return new Rerun(hearing).outcome();
+      return new Rerun(replayContext).outcome();
     }
     // The difference that first brought it in may since have been drafted away.
-    return hearing.trigger instanceof Trigger.Read && !hearing.trigger.equals(drafted.trigger())
-        ? hearing.revision(drafted.run(), drafted.doubt(), drafted.wouldSucceed())
+    return replayContext.trigger instanceof Trigger.Read
+            && !replayContext.trigger.equals(drafted.trigger())
+        ? replayContext.revision(drafted.run(), drafted.doubt(), drafted.wouldSucceed())
         : drafted;
   }
 
@@ -92,9 +95,9 @@ final class Judge {
     }
     Trigger change = source.firstChange(published.run().reads());
     if (change != null && orders.isNone()) {
-      hearing.trigger = change;
+      replayContext.trigger = change;
     }
-    return change == null && !hearing.isRecoded() && !hasItsCodeBack() && !isDeepNoMore();
+    return change == null && !replayContext.isRecoded() && !hasItsCodeBack() && !isDeepNoMore();
   }
 
   private boolean holds(Revision drafted) {
@@ -105,13 +108,13 @@ final class Judge {
   }
 
   private boolean isOfferedAs(Revision revision) {
-    return Objects.equals(revision.offered(), hearing.offered);
+    return Objects.equals(revision.offered(), replayContext.offered);
   }
 
   private boolean hasItsCodeBack() {
     return published.awaitsCode()
         && orders.retries()
-        && !(hearing.load(published.run().input()) instanceof Program.Missing);
+        && !(replayContext.load(published.run().input()) instanceof Program.Missing);
   }
 
   /** A call that moves may come to have fewer replay-only calls above it. */
@@ -120,6 +123,6 @@ final class Judge {
     return doubt != null
         && !doubt.kept()
         && doubt.cause() == Doubt.Cause.TOO_DEEP
-        && !hearing.isTooDeep();
+        && !replayContext.isTooDeep();
   }
 }

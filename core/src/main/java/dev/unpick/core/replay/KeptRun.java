@@ -54,7 +54,7 @@ final class KeptRun {
     }
   }
 
-  private final Hearing hearing;
+  private final ReplayContext replayContext;
   private final UnaryOperator<Source> present;
   private final Run recorded;
   private final Trial asRecorded;
@@ -67,14 +67,14 @@ final class KeptRun {
   /** The replay that did not succeed. A trial that would see the same is not run. */
   private @Nullable Run refused;
 
-  KeptRun(Hearing hearing) {
-    this(hearing, UnaryOperator.identity());
+  KeptRun(ReplayContext replayContext) {
+    this(replayContext, UnaryOperator.identity());
   }
 
-  private KeptRun(Hearing hearing, UnaryOperator<Source> present) {
-    this.hearing = hearing;
+  private KeptRun(ReplayContext replayContext, UnaryOperator<Source> present) {
+    this.replayContext = replayContext;
     this.present = present;
-    recorded = hearing.action.run();
+    recorded = replayContext.action.run();
     asRecorded = new Trial(false, 0, recorded.input(), Reads.NONE, Set.of());
   }
 
@@ -92,8 +92,8 @@ final class KeptRun {
   /** Step 1. It ends at the recorded run, whether or not that succeeded. */
   private Trial underOwnOrders() {
     for (boolean recoded : mayBeRecoded() ? List.of(true, false) : List.of(false)) {
-      for (int inputs = hearing.ruled.inputs(); inputs >= 0; inputs--) {
-        Trial trial = trial(recoded, inputs, Snapshots.last(hearing, recoded, inputs));
+      for (int inputs = replayContext.ruled.inputs(); inputs >= 0; inputs--) {
+        Trial trial = trial(recoded, inputs, Snapshots.last(replayContext, recoded, inputs));
         if (trial != null && run(trial).isDone()) {
           return trial;
         }
@@ -103,7 +103,7 @@ final class KeptRun {
   }
 
   private boolean mayBeRecoded() {
-    return hearing.hasOtherCode() || hearing.ruled.run() != null;
+    return replayContext.hasOtherCode() || replayContext.ruled.run() != null;
   }
 
   /** Null if neither a snapshot nor the record has anything to run on. */
@@ -126,10 +126,10 @@ final class KeptRun {
     if (!exists() || program(best()).isFact()) {
       return;
     }
-    var changes = valuesOf(best()).changes(present.apply(hearing.source));
+    var changes = valuesOf(best()).changes(present.apply(replayContext.source));
     for (int pass = 0; pass < 2; pass++) {
       take(best().withOffered(offered));
-      for (int inputs = best().inputs + 1; inputs <= hearing.ruled.inputs(); inputs++) {
+      for (int inputs = best().inputs + 1; inputs <= replayContext.ruled.inputs(); inputs++) {
         take(best().withInputs(inputs));
       }
       changes.forEach(
@@ -149,14 +149,14 @@ final class KeptRun {
 
   /** Whether a fact would get just what it has on its record, or on what its last order saw. */
   boolean isAsSeen(String input) {
-    int inputs = hearing.ruled.inputs();
-    return Stream.of(Snapshots.last(hearing, true, inputs), null)
+    int inputs = replayContext.ruled.inputs();
+    return Stream.of(Snapshots.last(replayContext, true, inputs), null)
         .map(saw -> trial(mayBeRecoded(), inputs, saw))
         .filter(Objects::nonNull)
         .anyMatch(
             trial ->
                 input(trial).equals(input)
-                    && hearing.source.firstChange(run(trial).reads().uncited()) == null);
+                    && replayContext.source.firstChange(run(trial).reads().uncited()) == null);
   }
 
   /** The kept run. If there is none, it is the recorded one, which then has no results. */
@@ -165,20 +165,20 @@ final class KeptRun {
     if (trial.equals(asRecorded)) {
       return recorded;
     }
-    Run run = run(trial).serials().isEmpty() ? run(trial) : execute(trial, hearing.source);
-    return hearing.source.place(withKnownRows(run));
+    Run run = run(trial).serials().isEmpty() ? run(trial) : execute(trial, replayContext.source);
+    return replayContext.source.place(withKnownRows(run));
   }
 
   /** Whether it has a wrong input or value on which the published results do not rest. */
   boolean bringsBackAWrongValue() {
-    Revision published = hearing.published;
+    Revision published = replayContext.published;
     KeptRun earlier = behind(published);
     String offeredBefore = earlier == null ? published.offered() : earlier.best().offered;
     SeenValues before = valuesOf(earlier == null ? published.run() : earlier.run(earlier.best()));
     String offered = best().offered;
-    return !(offered.equals(hearing.offered) || offered.equals(offeredBefore))
+    return !(offered.equals(replayContext.offered) || offered.equals(offeredBefore))
         || valuesOf(run(best()))
-            .differsFromBoth(before.over(hearing.source, Set.of()), hearing.source);
+            .differsFromBoth(before.over(replayContext.source, Set.of()), replayContext.source);
   }
 
   /**
@@ -191,11 +191,11 @@ final class KeptRun {
       return null;
     }
     SeenValues rightThen = valuesOf(published.run());
-    var earlier = new KeptRun(hearing, now -> rightThen.over(now, Set.of()));
+    var earlier = new KeptRun(replayContext, now -> rightThen.over(now, Set.of()));
     if (doubt.cause() == Doubt.Cause.NOW_REJECTED || doubt.cause() == Doubt.Cause.NOW_THROWS) {
       earlier.approach(Objects.requireNonNull(published.offered()));
     }
-    return hearing.stored.revisions().stream().noneMatch(Revision::isExecuted)
+    return replayContext.stored.revisions().stream().noneMatch(Revision::isExecuted)
             || Outcomes.results(earlier.run(earlier.best()))
                 .equals(Outcomes.results(published.run()))
         ? earlier
@@ -206,7 +206,7 @@ final class KeptRun {
   Reads dependencies() {
     Reads all = Reads.NONE;
     for (Run run : tried.values()) {
-      all = all.plus(hearing.source.refresh(run.reads()));
+      all = all.plus(replayContext.source.refresh(run.reads()));
     }
     return all;
   }
@@ -232,7 +232,7 @@ final class KeptRun {
   private Run run(Trial trial) {
     return trial.equals(asRecorded)
         ? recorded
-        : tried.computeIfAbsent(trial, _ -> execute(trial, hearing.source.forThrowaway()));
+        : tried.computeIfAbsent(trial, _ -> execute(trial, replayContext.source.forThrowaway()));
   }
 
   private Run execute(Trial trial, DraftSource now) {
@@ -247,11 +247,11 @@ final class KeptRun {
     Program program = program(trial);
     return program instanceof Program.Missing
         ? Run.CANCELLED
-        : hearing.execute(program, input, data, now);
+        : replayContext.execute(program, input, data, now);
   }
 
   private SeenValues valuesOf(Run run) {
-    return new SeenValues(hearing.setting, run.reads().uncited());
+    return new SeenValues(replayContext.setting, run.reads().uncited());
   }
 
   private SeenValues valuesOf(Trial trial) {
@@ -259,15 +259,15 @@ final class KeptRun {
         trial.seen,
         seen ->
             new SeenValues(
-                hearing.setting,
+                replayContext.setting,
                 new Snapshot(trial.offered, seen).over(recorded.reads().uncited())));
   }
 
   private String input(Trial trial) {
-    return hearing.ruled.input(trial.offered, trial.inputs);
+    return replayContext.ruled.input(trial.offered, trial.inputs);
   }
 
   private Program program(Trial trial) {
-    return trial.recoded ? hearing.load(input(trial)) : hearing.loadOwn(input(trial));
+    return trial.recoded ? replayContext.load(input(trial)) : replayContext.loadOwn(input(trial));
   }
 }

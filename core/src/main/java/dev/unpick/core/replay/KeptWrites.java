@@ -17,18 +17,18 @@ public final class KeptWrites {
   private KeptWrites() {}
 
   /** The writes of a run. An insert that may lack its notes gets them if its row has come back. */
-  static List<Write> of(Run run, Hearing hearing) {
+  static List<Write> of(Run run, ReplayContext replayContext) {
     for (Write write : run.writes()) {
       if (write.isWholeRow()
           && write.addMask() == 0
           && dependsOnExistence(write)
-          && hearing.source.cell(write.row(), 0).equals(Value.Flag.TRUE)) {
+          && replayContext.source.cell(write.row(), 0).equals(Value.Flag.TRUE)) {
         return Reproduction.annotated(
-            hearing.setting.executor(),
-            hearing.action,
-            hearing.loadOwn(run.input()),
+            replayContext.setting.executor(),
+            replayContext.action,
+            replayContext.loadOwn(run.input()),
             run,
-            hearing.source);
+            replayContext.source);
       }
     }
     return run.writes();

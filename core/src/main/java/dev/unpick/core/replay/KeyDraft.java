@@ -381,7 +381,7 @@ public final class KeyDraft {
    * Writes out what has changed, and lets go of it. It must not be used again until that is
    * committed.
    */
-  public Spill.Written spill(Workbench bench, Position stagedThrough) {
+  public Spill.Written spill(JobResources bench, Position stagedThrough) {
     Segment.Status status = status(stagedThrough, bench.setting.stageEntries());
     Spill old = spill != null ? spill : bench.newSpill();
     var puts = new ArrayList<Batch.Put>();

@@ -36,22 +36,22 @@ public final class KeyReplay {
   private static final int UNASKED_CHARS = 256;
 
   private final KeyView view;
-  private final Workbench bench;
+  private final JobResources bench;
   private final Setting setting;
   private final KeyDraft draft;
   private final NavigableMap<Position, Visit> queue;
-  private final Spread spread;
+  private final ChangePropagation spread;
   private final Encoder changes;
 
   /** Afterwards the queue holds what is left, and the later stops that it has found. */
-  public KeyReplay(Workbench bench, KeyDraft draft, NavigableMap<Position, Visit> queue) {
+  public KeyReplay(JobResources bench, KeyDraft draft, NavigableMap<Position, Visit> queue) {
     this.bench = bench;
     this.draft = draft;
     this.queue = queue;
     setting = bench.setting;
     changes = bench.changes.clear();
     view = new KeyView(bench, draft);
-    spread = new Spread(view, queue);
+    spread = new ChangePropagation(view, queue);
   }
 
   /** Makes up to a number of visits before a position, and returns how many. */
@@ -156,7 +156,8 @@ public final class KeyReplay {
     Revision revision;
     RevisionEntry.Waiting waiting = null;
     try {
-      revision = new Judge(new Hearing(view, lineage.past(), offered, source)).judge(reusable);
+      revision =
+          new Judge(new ReplayContext(view, lineage.past(), offered, source)).judge(reusable);
       if (lineage.comesFromElsewhere()) {
         revision =
             Objects.requireNonNullElse(revision, lineage.past().standing())
@@ -183,7 +184,7 @@ public final class KeyReplay {
     if (old == null && was != null) {
       told = Footprint.unknown(setting.schema(), published, before);
     }
-    Map<RowRef, Long> moved = Spread.moved(told, footprint.steps);
+    Map<RowRef, Long> moved = ChangePropagation.moved(told, footprint.steps);
     List<Finding> notices = spread.notices(position, moved, footprint.steps, source);
 
     // Nothing below can be paused.

@@ -26,7 +26,7 @@ public final class KeyView implements PastValues.Basis {
   private static final int WIDE_BYTES = 8 << 10;
   private static final int MOST_WIDE_BYTES = 16 << 20;
 
-  final Workbench bench;
+  final JobResources bench;
   final Setting setting;
   final KeyDraft draft;
   private boolean paused;
@@ -36,7 +36,7 @@ public final class KeyView implements PastValues.Basis {
 
   private long wideBytes;
 
-  public KeyView(Workbench bench, KeyDraft draft) {
+  public KeyView(JobResources bench, KeyDraft draft) {
     this.bench = bench;
     this.draft = draft;
     setting = bench.setting;

@@ -30,7 +30,7 @@ public sealed interface Message {
    * @param callPackets once the receiver has this many packets of calls, it has all earlier calls
    * @param posted see {@link Origin.Called#posted}
    */
-  record Amendment(
+  record CallChange(
       Position position,
       long wallMicros,
       Call call,
@@ -111,7 +111,7 @@ public sealed interface Message {
   private static void write(Encoder out, Message message) {
     out.position(message.position());
     switch (message) {
-      case Amendment m -> {
+      case CallChange m -> {
         RunCodec.writeCall(out.number(m.posted ? 10 : 0).number(m.wallMicros), m.call);
         out.flag(m.withdrawn).number(m.depth).number(m.callPackets);
       }
@@ -142,7 +142,7 @@ public sealed interface Message {
     int tag = in.count();
     return switch (tag) {
       case 0, 10 ->
-          new Amendment(
+          new CallChange(
               position,
               in.number(),
               RunCodec.readCall(in),

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * each action" in docs/repair.md, in that order.
  */
 final class Rerun {
-  private final Hearing hearing;
+  private final ReplayContext replayContext;
   private final Setting setting;
   private final Action action;
   private final Run recorded;
@@ -43,17 +43,17 @@ final class Rerun {
   private final KeptRun kept;
   private final Doubts doubts;
 
-  Rerun(Hearing hearing) {
-    this.hearing = hearing;
-    setting = hearing.setting;
-    action = hearing.action;
+  Rerun(ReplayContext replayContext) {
+    this.replayContext = replayContext;
+    setting = replayContext.setting;
+    action = replayContext.action;
     recorded = action.run();
-    ruled = hearing.ruled;
-    source = hearing.source;
-    offered = Objects.requireNonNull(hearing.offered);
+    ruled = replayContext.ruled;
+    source = replayContext.source;
+    offered = Objects.requireNonNull(replayContext.offered);
     input = ruled.input(offered);
-    kept = new KeptRun(hearing);
-    doubts = new Doubts(hearing, kept, input);
+    kept = new KeptRun(replayContext);
+    doubts = new Doubts(replayContext, kept, input);
   }
 
   Revision outcome() {
@@ -64,23 +64,24 @@ final class Rerun {
       return bundle();
     }
     if (isAsRecorded()) {
-      return executed(recorded.withReads(input, hearing.withCitations(recorded.reads())));
+      return executed(recorded.withReads(input, replayContext.withCitations(recorded.reads())));
     }
-    if (hearing.isTooDeep()) {
+    if (replayContext.isTooDeep()) {
       int above = ((Origin.Called) action.origin()).depth() - 1;
       return doubts.ask(TOO_DEEP, "Over " + above + " calls in a row exist only in the replay");
     }
-    Trigger.Read cited = source.firstChange(hearing.citations());
+    Trigger.Read cited = source.firstChange(replayContext.citations());
     if (cited != null) {
       // After an earlier repair, the citation may have been wrong long before this one.
-      hearing.trigger = hearing.stored.revisions().isEmpty() ? cited : hearing.trigger;
+      replayContext.trigger =
+          replayContext.stored.revisions().isEmpty() ? cited : replayContext.trigger;
       return doubts.askAboutCitation(
           cited, "Its author had read %s, which has changed", Reads.NONE);
     }
     if (wasGivenUp()) {
       return doubts.ask(CALL_FAILED, recorded.answer());
     }
-    Program program = hearing.load(input);
+    Program program = replayContext.load(input);
     if (program instanceof Program.Missing(String reason)) {
       return doubts.ask(HANDLER_MISSING, reason);
     }
@@ -104,14 +105,14 @@ final class Rerun {
 
   private boolean isAsRecorded() {
     boolean knownChanged =
-        hearing.trigger instanceof Trigger.Read && hearing.stored.revisions().isEmpty();
+        replayContext.trigger instanceof Trigger.Read && replayContext.stored.revisions().isEmpty();
     return !knownChanged
         && mayBeAsRecorded()
-        && source.firstChange(hearing.withCitations(recorded.reads())) == null;
+        && source.firstChange(replayContext.withCitations(recorded.reads())) == null;
   }
 
   private boolean mayBeAsRecorded() {
-    return !hearing.isPatched()
+    return !replayContext.isPatched()
         && !action.failsUnseen(recorded)
         && (ruled.isReplaced() ? recorded.isDone() : !recorded.isCancelled())
         && recorded.input().equals(input);
@@ -173,7 +174,7 @@ final class Rerun {
 
   /** The reads of a replay, and any others that could make an earlier case fit. */
   private Reads dependencies(Program program, Run run) {
-    Reads reads = run.reads().citing(hearing.citations());
+    Reads reads = run.reads().citing(replayContext.citations());
     if (ruled.codeClock() != 0 && mayBeAsRecorded()) {
       reads = reads.plus(source.refresh(recorded.reads().uncited()));
     }
@@ -182,7 +183,7 @@ final class Rerun {
   }
 
   private Revision executed(Run run) {
-    return hearing.revision(run, null, false);
+    return replayContext.revision(run, null, false);
   }
 
   private Revision askAboutRefusal(Doubt.Cause cause, Program program, Run refused) {
@@ -193,15 +194,15 @@ final class Rerun {
   }
 
   private boolean strays(Program program) {
-    return !hearing.hasOtherCode()
-        && Reproduction.strays(setting.executor(), program, hearing.stored, source);
+    return !replayContext.hasOtherCode()
+        && Reproduction.strays(setting.executor(), program, replayContext.stored, source);
   }
 
   /** A cell that was left out of a citation as independent of less than the run does. */
   private Trigger.@Nullable Read uncheckedCitation(Program program, Run run) {
     if (program instanceof Program.Handled<?> handled) {
       var independence = new Independence(handled.release(), setting.partition());
-      for (Reads.Remote citation : hearing.citations()) {
+      for (Reads.Remote citation : replayContext.citations()) {
         long cells = independence.unchecked(citation, recorded, run);
         if (cells != 0) {
           return new Trigger.Read(
@@ -269,19 +270,20 @@ final class Rerun {
 
   /** Its client was told no, and has acted on that. */
   private Revision stayRefused() {
-    Program program = hearing.load(input);
+    Program program = replayContext.load(input);
     Run run = program instanceof Program.Missing ? null : execute(program, source.forThrowaway());
     Reads reads = run == null ? source.refresh(recorded.reads()) : run.reads();
-    return hearing.revision(recorded.withReads(input, reads), null, run != null && run.isDone());
+    return replayContext.revision(
+        recorded.withReads(input, reads), null, run != null && run.isDone());
   }
 
   private Run execute(Program program, DraftSource from) {
-    return hearing.execute(program, input, from, from);
+    return replayContext.execute(program, input, from, from);
   }
 
   /** Once that is found, only a person's new input, or their word to run it, replays the action. */
   private boolean restsOnALostWrite() {
-    for (Revision revision : hearing.stored.revisions().reversed()) {
+    for (Revision revision : replayContext.stored.revisions().reversed()) {
       if (revision.doubt() != null && revision.doubt().cause() == Doubt.Cause.READ_LOST) {
         Ruled then = revision.verdicts().sum();
         return hasLostARead()
@@ -292,7 +294,7 @@ final class Rerun {
   }
 
   private boolean hasLostARead() {
-    List<Reads.Remote> lookUps = hearing.stored.current().reads().remotes();
+    List<Reads.Remote> lookUps = replayContext.stored.current().reads().remotes();
     return !setting.rulings().losses().isEmpty()
         && source.firstChange(lookUps.stream().filter(setting.rulings()::isLost).toList()) != null;
   }

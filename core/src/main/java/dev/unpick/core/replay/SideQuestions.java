@@ -24,17 +24,17 @@ final class SideQuestions {
   }
 
   /** The question about an action with a run, if one is due. */
-  static @Nullable Doubt question(Hearing hearing, Run run) {
+  static @Nullable Doubt question(ReplayContext replayContext, Run run) {
 
-    Doubt slip = slip(hearing.action, run, hearing.ruled, hearing.setting);
+    Doubt slip = slip(replayContext.action, run, replayContext.ruled, replayContext.setting);
     if (slip != null || run.isCancelled()) {
       return slip;
     }
-    if (hearing.action.isReported()) {
-      return Objection.doubt(hearing.action, run, hearing.ruled::keeps);
+    if (replayContext.action.isReported()) {
+      return Objection.doubt(replayContext.action, run, replayContext.ruled::keeps);
     }
-    Doubt lost = lostRun(hearing.orders.after(), hearing.ruled);
-    return lost != null ? lost : fixByHand(hearing.stored, hearing.ruled);
+    Doubt lost = lostRun(replayContext.orders.after(), replayContext.ruled);
+    return lost != null ? lost : fixByHand(replayContext.stored, replayContext.ruled);
   }
 
   /** Only release 0.4.0 began such a question. It outlasts replays, and so does a keep of it. */

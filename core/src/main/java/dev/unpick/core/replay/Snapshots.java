@@ -16,34 +16,37 @@ final class Snapshots {
    *
    * @param withRuns whether the decisions to run it are among them
    */
-  static @Nullable Snapshot last(Hearing hearing, boolean withRuns, int inputs) {
-    int leftOut = hearing.ruled.inputs() - inputs;
-    int edits = hearing.ruled.edits().size();
+  static @Nullable Snapshot last(ReplayContext replayContext, boolean withRuns, int inputs) {
+    int leftOut = replayContext.ruled.inputs() - inputs;
+    int edits = replayContext.ruled.edits().size();
     int passed = 0;
-    for (VerdictLog.Entry order : hearing.orders.after().inForce().reversed()) {
+    for (VerdictLog.Entry order : replayContext.orders.after().inForce().reversed()) {
       Verdict verdict = order.verdict();
       passed += verdict.edits() ? 1 : 0;
       if (verdict.edits() ? passed > leftOut && passed <= edits : withRuns && verdict.runs()) {
-        return verdict.saw() != null ? verdict.saw() : whenPublished(hearing, order);
+        return verdict.saw() != null ? verdict.saw() : whenPublished(replayContext, order);
       }
     }
     return null;
   }
 
   /** An order from before release 0.5.0 was for the values in the repair that published it. */
-  private static @Nullable Snapshot whenPublished(Hearing hearing, VerdictLog.Entry order) {
-    String offered = Objects.requireNonNull(hearing.offered);
-    if (!hearing.loadOwn(offered).isFact()) {
+  private static @Nullable Snapshot whenPublished(
+      ReplayContext replayContext, VerdictLog.Entry order) {
+    String offered = Objects.requireNonNull(replayContext.offered);
+    if (!replayContext.loadOwn(offered).isFact()) {
       return null;
     }
-    for (Revision revision : hearing.stored.revisions()) {
+    for (Revision revision : replayContext.stored.revisions()) {
       boolean hasIt =
           revision.repair() == order.repair() || revision.verdicts().entries().contains(order);
       if (hasIt && !revision.run().isCancelled()) {
-        return Snapshot.of(hearing.action, revision);
+        return Snapshot.of(replayContext.action, revision);
       }
     }
     return Snapshot.of(
-        hearing.action, offered, hearing.source.refresh(hearing.action.run().reads().uncited()));
+        replayContext.action,
+        offered,
+        replayContext.source.refresh(replayContext.action.run().reads().uncited()));
   }
 }

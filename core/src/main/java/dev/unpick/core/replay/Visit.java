@@ -1,6 +1,6 @@
 package dev.unpick.core.replay;
 
-import dev.unpick.core.state.Growth;
+import dev.unpick.core.state.QuotaMeter;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
@@ -80,7 +80,7 @@ public record Visit(
   public static Visit of(@Nullable Offer offer, @Nullable Action recorded) {
     boolean small =
         recorded != null
-            && recorded.run().loadedChars() + recorded.run().outputChars() <= Growth.ORDINARY;
+            && recorded.run().loadedChars() + recorded.run().outputChars() <= QuotaMeter.ORDINARY;
     return new Visit(true, List.of(), offer, List.of(), null, small ? recorded : null, List.of());
   }
 
@@ -150,7 +150,7 @@ public record Visit(
   /** About how much memory it takes. */
   public int weight() {
     return 256
-        + (recorded == null ? 0 : Growth.ORDINARY)
+        + (recorded == null ? 0 : QuotaMeter.ORDINARY)
         + (offer == null || offer.input == null ? 0 : offer.input.length());
   }
 

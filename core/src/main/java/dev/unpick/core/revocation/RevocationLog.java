@@ -1,7 +1,7 @@
 package dev.unpick.core.revocation;
 
-import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
+import dev.unpick.core.state.StateTable;
 import dev.unpick.model.Hashes;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Keys;
@@ -51,7 +51,7 @@ public final class RevocationLog {
     }
   }
 
-  private final Shelf<Long, Change> changes;
+  private final StateTable<Long, Change> changes;
   private Revocations current = Revocations.NONE;
   private long version;
   private long firstVersion = 1;

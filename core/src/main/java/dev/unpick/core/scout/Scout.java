@@ -55,7 +55,7 @@ public final class Scout {
   private final Catalog catalog;
   private final Settings settings;
   private final Radio radio;
-  private final Terrain terrain = new Terrain();
+  private final ScoutState scoutState = new ScoutState();
   private final Dispatches dispatches;
   private final Map<String, Executor> executors = new HashMap<>();
   private final LinkedHashMap<Position, Made> madeCalls = new LinkedHashMap<>();
@@ -95,7 +95,7 @@ public final class Scout {
     this.radio = radio;
     dispatches = new Dispatches(start, radio, now);
     dispatches.involve(partition);
-    terrain.take(partition, first, Position.START);
+    scoutState.take(partition, first, Position.START);
   }
 
   public Position start() {
@@ -113,7 +113,7 @@ public final class Scout {
   public void receive(int from, Signal.Found found) {
     if (found.scout().equals(start)) {
       awaited = found.request() == awaited ? 0 : awaited;
-      terrain.take(from, found, dispatches.through());
+      scoutState.take(from, found, dispatches.through());
     }
   }
 
@@ -132,7 +132,7 @@ public final class Scout {
       end();
     }
     if (!ended) {
-      terrain.runningShort().forEach(this::askForMore);
+      scoutState.runningShort().forEach(this::askForMore);
       dispatches.sendIfDue(now);
     }
     return executions;
@@ -141,9 +141,9 @@ public final class Scout {
   /** Asks for what the next step needs, or takes it. Returns whether it ran a handler. */
   private boolean advance(long now) {
     Sought call = sought.poll();
-    Terrain.Row row = terrain.shortRow();
-    Signal.Step step = terrain.first();
-    if (terrain.isFull() || shallowSteps > MAX_SHALLOW_STEPS) {
+    ScoutState.Row row = scoutState.shortRow();
+    Signal.Step step = scoutState.first();
+    if (scoutState.isFull() || shallowSteps > MAX_SHALLOW_STEPS) {
       end();
     } else if (call != null) {
       await(
@@ -162,7 +162,7 @@ public final class Scout {
   private boolean take(Signal.Step step, long now) {
     Action action = step.action();
     String input = inputOf(step);
-    var source = new StepSource(terrain, step);
+    var source = new StepSource(scoutState, step);
     RowRef missing;
     try {
       Run run = input == null ? Run.CANCELLED : replay(step, input, source);
@@ -232,7 +232,7 @@ public final class Scout {
     for (Run either : List.of(run, published)) {
       for (Write write : either.writes()) {
         RowRef row = write.row();
-        if (terrain.row(step.partition(), row, step.action().position()) == null
+        if (scoutState.row(step.partition(), row, step.action().position()) == null
             && Write.differences(published.write(row), run.write(row)) != 0) {
           return row;
         }
@@ -245,7 +245,7 @@ public final class Scout {
     int hops = hopsToReads;
     Action action = step.action();
     Position position = action.position();
-    terrain.removeFirst();
+    scoutState.removeFirst();
     dispatches.passed(position);
     Made parent = parentOf(action);
     if (parent != null) {
@@ -262,14 +262,14 @@ public final class Scout {
       dispatches.deepened();
     }
     for (Write write : run.writes()) {
-      Terrain.Row row = terrain.row(step.partition(), write.row(), position);
+      ScoutState.Row row = scoutState.row(step.partition(), write.row(), position);
       if (row != null && !write.dormant()) {
         row.values = write.applyTo(row.values);
       }
     }
     for (Run either : List.of(run, action.run())) {
       for (Write write : either.writes()) {
-        Terrain.Row row = terrain.row(step.partition(), write.row(), position);
+        ScoutState.Row row = scoutState.row(step.partition(), write.row(), position);
         if (row != null) {
           row.hops = Math.max(row.hops, hops);
         }
@@ -287,7 +287,7 @@ public final class Scout {
     int chars = 0;
     for (Call call : action.run().calls()) {
       if (call.wasSentLive()
-          && !terrain.hasCall(action.position(), call.index())
+          && !scoutState.hasCall(action.position(), call.index())
           && !run.calls().contains(call)) {
         sought.add(new Sought(catalog.targetOf(call), action.position(), call.index()));
       }
@@ -304,8 +304,8 @@ public final class Scout {
                 action.wallMicros(),
                 action.depthOfCalls(),
                 action.isPosted(),
-                terrain.predecessor(step.partition(), action.position(), target, call));
-        terrain.add(
+                scoutState.predecessor(step.partition(), action.position(), target, call));
+        scoutState.add(
             new Signal.Step(
                 target, created.at(executorOf(target).latestVersion(call.handler())), null));
       }
@@ -316,7 +316,7 @@ public final class Scout {
     }
   }
 
-  private int askForMore(Terrain.Row row) {
+  private int askForMore(ScoutState.Row row) {
     int steps = (int) Math.min(MAX_PAGE_STEPS, (long) FIRST_PAGE_STEPS * row.pages * row.pages);
     row.request =
         ask(

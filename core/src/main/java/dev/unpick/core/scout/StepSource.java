@@ -11,15 +11,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The data as a scout sees it: the rows that it follows, and otherwise what the step's run saw. */
 final class StepSource implements Source {
-  private final Terrain terrain;
+  private final ScoutState scoutState;
   private final int partition;
   private final Position position;
   private final Run published;
   private @Nullable RowRef missing;
   private int hops;
 
-  StepSource(Terrain terrain, Signal.Step step) {
-    this.terrain = terrain;
+  StepSource(ScoutState scoutState, Signal.Step step) {
+    this.scoutState = scoutState;
     partition = step.partition();
     position = step.action().position();
     published = step.action().run();
@@ -30,14 +30,14 @@ final class StepSource implements Source {
     return missing;
   }
 
-  /** The most {@link Terrain.Row#hops} of the rows that have been read. */
+  /** The most {@link ScoutState.Row#hops} of the rows that have been read. */
   int hops() {
     return hops;
   }
 
   @Override
   public Value cell(RowRef row, int cell) {
-    Terrain.Row followed = terrain.row(partition, row, position);
+    ScoutState.Row followed = scoutState.row(partition, row, position);
     if (followed != null) {
       hops = Math.max(hops, followed.hops);
       return followed.values.get(cell);

@@ -5,7 +5,7 @@ import java.util.SequencedMap;
 
 /**
  * Reads whose answers wait in memory for a drain. A short question can load megabytes, so once they
- * have filled a drain's {@link Growth} the rest wait for later ones, in order.
+ * have filled a drain's {@link QuotaMeter} the rest wait for later ones, in order.
  */
 public final class Backlog {
   private static final int MAX_WAITING = 65_536;
@@ -17,7 +17,7 @@ public final class Backlog {
   }
 
   private final Staging staging;
-  private final Growth growth = new Growth();
+  private final QuotaMeter growth = new QuotaMeter();
   private final SequencedMap<Object, Read> waiting = new LinkedHashMap<>();
 
   public Backlog(Staging staging) {

@@ -28,7 +28,7 @@ public final class Presence {
 
   private final int space;
   private final char tag;
-  private final Shelf<Long, long[]> pages;
+  private final StateTable<Long, long[]> pages;
 
   /**
    * Every search of history asks here, so pages are held where finding one takes no hashing. Only

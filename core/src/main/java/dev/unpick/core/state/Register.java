@@ -4,10 +4,10 @@ import java.util.Objects;
 
 /** One stored value that is always in memory. */
 public final class Register<V> {
-  private final Shelf<Boolean, V> shelf;
+  private final StateTable<Boolean, V> shelf;
   private V value;
 
-  Register(Shelf<Boolean, V> shelf, V initial) {
+  Register(StateTable<Boolean, V> shelf, V initial) {
     this.shelf = shelf;
     value = Objects.requireNonNullElse(shelf.get(true), initial);
   }
@@ -21,7 +21,7 @@ public final class Register<V> {
     shelf.put(true, next);
   }
 
-  /** See {@link Shelf#putLazily}. */
+  /** See {@link StateTable#putLazily}. */
   public void setLazily(V next) {
     value = next;
     shelf.putLazily(true, next);

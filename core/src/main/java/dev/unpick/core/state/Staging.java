@@ -31,7 +31,7 @@ public final class Staging {
   private final Store store;
   private final int cacheEntries;
   private final LongSupplier memory;
-  private final List<Shelf<?, ?>> shelves = new ArrayList<>();
+  private final List<StateTable<?, ?>> shelves = new ArrayList<>();
   private final Set<Integer> begunEmpty = new HashSet<>();
   private final Set<Tag> tags = new HashSet<>();
   private List<Batch.Put> puts = new ArrayList<>();
@@ -81,13 +81,13 @@ public final class Staging {
   }
 
   /** A table in a space of its own. */
-  public <K, V> Shelf<K, V> shelf(int space, Function<K, byte[]> key, Codec<V> codec) {
+  public <K, V> StateTable<K, V> shelf(int space, Function<K, byte[]> key, Codec<V> codec) {
     return add(
-        new Shelf<K, V>(
+        new StateTable<K, V>(
             this, space, key, value -> codec.encode(value, scratch), codec::decode, cacheEntries));
   }
 
-  private <K, V> Shelf<K, V> add(Shelf<K, V> shelf) {
+  private <K, V> StateTable<K, V> add(StateTable<K, V> shelf) {
     shelves.add(shelf);
     return shelf;
   }
@@ -105,7 +105,8 @@ public final class Staging {
   }
 
   /** One of several tables in a space, told apart by a tag before each key. */
-  public <K, V> Shelf<K, V> shelf(int space, char tag, Function<K, byte[]> key, Codec<V> codec) {
+  public <K, V> StateTable<K, V> shelf(
+      int space, char tag, Function<K, byte[]> key, Codec<V> codec) {
     claim(space, tag);
     return shelf(space, k -> tagged(tag, key.apply(k)), codec);
   }
@@ -178,7 +179,9 @@ public final class Staging {
     heldBytes += bytes;
   }
 
-  /** A total that only rises. What a step adds to it is that step's size, for a {@link Growth}. */
+  /**
+   * A total that only rises. What a step adds to it is that step's size, for a {@link QuotaMeter}.
+   */
   public long heldBytes() {
     return heldBytes;
   }
@@ -259,12 +262,12 @@ public final class Staging {
   /** Each shelf has a capacity, and so have all of them together. They have two generations. */
   private void trim() {
     long young = 0;
-    for (Shelf<?, ?> shelf : shelves) {
+    for (StateTable<?, ?> shelf : shelves) {
       young += shelf.youngBytes();
     }
     boolean crowded = young > memory.getAsLong() / CACHES_PART / 2;
     mayBeFull = false;
-    for (Shelf<?, ?> shelf : shelves) {
+    for (StateTable<?, ?> shelf : shelves) {
       mayBeFull |= shelf.trim(crowded);
     }
     heldAtTrim = heldBytes;

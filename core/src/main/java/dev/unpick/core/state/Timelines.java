@@ -22,8 +22,8 @@ public final class Timelines<K, V> extends TimelineSearch<K, V> {
   private final char tag;
   private final Codec<V> values;
   private final BiConsumer<Encoder, K> key;
-  private final Shelf<K, TimelinePage<V>> roots;
-  private final Shelf<PageKey<K>, TimelinePage<V>> pages;
+  private final StateTable<K, TimelinePage<V>> roots;
+  private final StateTable<PageKey<K>, TimelinePage<V>> pages;
 
   public record Item<V>(Position position, long mask, V value) {}
 

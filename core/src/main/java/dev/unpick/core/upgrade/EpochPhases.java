@@ -1,6 +1,6 @@
 package dev.unpick.core.upgrade;
 
-import dev.unpick.core.repair.EpochPhase;
+import dev.unpick.core.repair.AttemptPhase;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.codec.Codec;
@@ -21,7 +21,7 @@ final class EpochPhases implements Conversion {
     }
     for (long epoch : Codec.NUMBERS.decode(open)) {
       if (staging.store().get(Spaces.ofEpoch(epoch), ENDS_ALONE) != null) {
-        EpochPhase.stored(staging, epoch).set(EpochPhase.ENDING_ALONE);
+        AttemptPhase.stored(staging, epoch).set(AttemptPhase.ENDING_ALONE);
       }
     }
   }

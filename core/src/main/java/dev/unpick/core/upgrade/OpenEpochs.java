@@ -6,7 +6,7 @@ import dev.unpick.core.replay.Cursor;
 import dev.unpick.core.replay.RemoteValues;
 import dev.unpick.core.replay.Visit;
 import dev.unpick.core.state.CommittedTimelines;
-import dev.unpick.core.state.Growth;
+import dev.unpick.core.state.QuotaMeter;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Cells;
@@ -91,7 +91,9 @@ final class OpenEpochs {
       for (char tag : new char[] {DRAFTS, QUEUE, REMOTE, PUBLISHED_UP_TO, FRONTIER}) {
         byte[] end = tag == REMOTE ? new byte[] {REMOTE, 1} : new byte[] {(byte) (tag + 1)};
         var page =
-            staging.store().scan(space, new byte[] {(byte) tag}, end, Quota.ofBytes(Growth.LIMIT));
+            staging
+                .store()
+                .scan(space, new byte[] {(byte) tag}, end, Quota.ofBytes(QuotaMeter.LIMIT));
         if (!page.isEmpty()) {
           new OpenEpochs(group, staging, space).convert(tag, page);
           return true;
@@ -106,7 +108,7 @@ final class OpenEpochs {
     var page =
         staging
             .store()
-            .scan(Spaces.CONTROL, new byte[] {REPORTS}, end, Quota.ofBytes(Growth.LIMIT));
+            .scan(Spaces.CONTROL, new byte[] {REPORTS}, end, Quota.ofBytes(QuotaMeter.LIMIT));
     page.forEach(report -> staging.put(Spaces.CONTROL, report.key(), null));
     return !page.isEmpty();
   }

@@ -38,11 +38,11 @@ final class PublishedVerdicts {
     if (group != Catalog.COORDINATOR || stored == null) {
       return false;
     }
-    JsonNode books = JSON.decode(stored);
-    var verdicts = new PublishedVerdicts(staging, books.path("horizon").asLong());
+    JsonNode coordinatorState = JSON.decode(stored);
+    var verdicts = new PublishedVerdicts(staging, coordinatorState.path("horizon").asLong());
     Register<Long> converted = staging.register(Spaces.META, '%', Codec.NUMBER, 0L);
     long id = converted.get();
-    for (int items = 0; id < books.path("lastRepair").asLong(); ) {
+    for (int items = 0; id < coordinatorState.path("lastRepair").asLong(); ) {
       if (items >= BATCH_ITEMS) {
         converted.set(id);
         return true;

@@ -2,7 +2,7 @@ package dev.unpick.core.upgrade;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.unpick.core.state.Growth;
+import dev.unpick.core.state.QuotaMeter;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.Catalog;
@@ -32,28 +32,31 @@ final class RepairPhases {
     if (group != Catalog.COORDINATOR || stored == null) {
       return false;
     }
-    ObjectNode books = JSON.decode(stored);
+    ObjectNode coordinatorState = JSON.decode(stored);
     Register<Long> converted = staging.register(Spaces.META, '&', Codec.NUMBER, 0L);
-    for (long id = converted.get() + 1; id <= books.path("lastRepair").asLong(); id++) {
+    for (long id = converted.get() + 1; id <= coordinatorState.path("lastRepair").asLong(); id++) {
       byte[] old = Objects.requireNonNull(staging.store().get(Spaces.REPAIRS, Keys.of(id)));
-      staging.put(Spaces.REPAIRS, Keys.of(id), JSON.encode(convert(JSON.decode(old), books)));
-      if (staging.heldBytes() >= Growth.LIMIT) {
+      staging.put(
+          Spaces.REPAIRS, Keys.of(id), JSON.encode(convert(JSON.decode(old), coordinatorState)));
+      if (staging.heldBytes() >= QuotaMeter.LIMIT) {
         converted.set(id);
         return true;
       }
     }
-    List<Long> active = LISTS.stream().flatMap(list -> ids(books, list).stream()).toList();
-    staging.put(Spaces.META, BOOKS, JSON.encode(books.remove(LISTS).putPOJO("active", active)));
+    List<Long> active =
+        LISTS.stream().flatMap(list -> ids(coordinatorState, list).stream()).toList();
+    staging.put(
+        Spaces.META, BOOKS, JSON.encode(coordinatorState.remove(LISTS).putPOJO("active", active)));
     return false;
   }
 
-  private static ObjectNode convert(ObjectNode repair, JsonNode books) {
+  private static ObjectNode convert(ObjectNode repair, JsonNode coordinatorState) {
     long id = repair.path("id").asLong();
-    dropDates(repair, phase(repair, id, books));
-    repair.put("phase", phase(repair, id, books)).put("kind", kind(repair));
-    repair.put("hold", hold(repair, id, books));
+    dropDates(repair, phase(repair, id, coordinatorState));
+    repair.put("phase", phase(repair, id, coordinatorState)).put("kind", kind(repair));
+    repair.put("hold", hold(repair, id, coordinatorState));
     // Those that are approved from now on count from 1.
-    List<Long> approved = ids(books, "approved");
+    List<Long> approved = ids(coordinatorState, "approved");
     repair.put("approval", approved.indexOf(id) - approved.size());
     long epoch = repair.path("epoch").asLong();
     if (epoch != 0) {
@@ -82,9 +85,9 @@ final class RepairPhases {
     }
   }
 
-  private static String phase(JsonNode repair, long id, JsonNode books) {
-    boolean open = ids(books, "open").contains(id);
-    boolean withheld = ids(books, "withheld").contains(id);
+  private static String phase(JsonNode repair, long id, JsonNode coordinatorState) {
+    boolean open = ids(coordinatorState, "open").contains(id);
+    boolean withheld = ids(coordinatorState, "withheld").contains(id);
     if (repair.path("discarded").asBoolean()) {
       return "DISCARDED";
     }
@@ -95,7 +98,7 @@ final class RepairPhases {
       return withheld ? "WITHHELD" : "DONE";
     }
     if (repair.path("order").asLong() == 0) {
-      return ids(books, "approved").contains(id) ? "QUEUED" : "PLAN";
+      return ids(coordinatorState, "approved").contains(id) ? "QUEUED" : "PLAN";
     }
     return repair.path("unpublished").asBoolean() && !repair.has("redo")
         ? "STARTING"
@@ -112,17 +115,17 @@ final class RepairPhases {
     };
   }
 
-  private static String hold(JsonNode repair, long id, JsonNode books) {
-    if (!ids(books, "open").contains(id)) {
-      return ids(books, "resumed").contains(id) ? "LIFTED" : "NONE";
+  private static String hold(JsonNode repair, long id, JsonNode coordinatorState) {
+    if (!ids(coordinatorState, "open").contains(id)) {
+      return ids(coordinatorState, "resumed").contains(id) ? "LIFTED" : "NONE";
     }
     if (repair.path("overLimit").asBoolean()) {
       return "UNCOUNTED";
     }
-    return ids(books, "withheld").contains(id) ? "OVER_LIMIT" : "NONE";
+    return ids(coordinatorState, "withheld").contains(id) ? "OVER_LIMIT" : "NONE";
   }
 
-  private static List<Long> ids(JsonNode books, String list) {
-    return books.path(list).valueStream().map(JsonNode::asLong).toList();
+  private static List<Long> ids(JsonNode coordinatorState, String list) {
+    return coordinatorState.path(list).valueStream().map(JsonNode::asLong).toList();
   }
 }

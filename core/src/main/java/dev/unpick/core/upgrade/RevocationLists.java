@@ -5,8 +5,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.core.revocation.PrincipalState;
 import dev.unpick.core.revocation.RevocationLog;
 import dev.unpick.core.state.Register;
-import dev.unpick.core.state.Shelf;
 import dev.unpick.core.state.Staging;
+import dev.unpick.core.state.StateTable;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Json;
 import dev.unpick.model.codec.Codec;
@@ -36,9 +36,9 @@ final class RevocationLists implements Conversion {
     Register<ObjectNode> stored =
         staging.register(
             Spaces.META, 'B', Codec.json(ObjectNode.class), Json.MAPPER.createObjectNode());
-    ObjectNode books = stored.get();
+    ObjectNode coordinatorState = stored.get();
     var inForce = new HashMap<String, List<PrincipalState.InForce>>();
-    for (JsonNode node : books.path("inForce")) {
+    for (JsonNode node : coordinatorState.path("inForce")) {
       var revocation = Json.MAPPER.convertValue(node, Ruling.Revoke.class);
       inForce
           .computeIfAbsent(revocation.principal(), _ -> new ArrayList<>())
@@ -46,23 +46,23 @@ final class RevocationLists implements Conversion {
     }
     var states = new TreeMap<String, PrincipalState>();
     inForce.forEach((name, all) -> states.put(name, new PrincipalState(name, 0, 0, all)));
-    Shelf<Long, JsonNode> repairs =
+    StateTable<Long, JsonNode> repairs =
         staging.shelf(Spaces.REPAIRS, id -> Keys.of(id.longValue()), Codec.json(JsonNode.class));
-    for (var blocked : books.path("blocked").properties()) {
+    for (var blocked : coordinatorState.path("blocked").properties()) {
       String name = blocked.getKey();
       long repair = blocked.getValue().asLong();
       long ordered = Objects.requireNonNull(repairs.get(repair)).path("createdMicros").asLong();
       states.put(
           name, new PrincipalState(name, repair, ordered, inForce.getOrDefault(name, List.of())));
     }
-    long version = books.path("blockVersion").asLong();
-    stored.set(books.remove(List.of("blocked", "inForce", "blockVersion")));
+    long version = coordinatorState.path("blockVersion").asLong();
+    stored.set(coordinatorState.remove(List.of("blocked", "inForce", "blockVersion")));
     return new RevocationLog.Change(
         version == 0 ? 0 : version + 1, true, List.copyOf(states.values()));
   }
 
   private static RevocationLog.Change fromNames(Staging staging) {
-    Shelf<Boolean, List<String>> blocked =
+    StateTable<Boolean, List<String>> blocked =
         staging.shelf(
             Spaces.META,
             'b',

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 final class LinksTest {
   private final Links<Long> links =
       new Links<>(
-          new Staging(new MemoryStore(), 1, 4), Spaces.PACKETS, 0, new Post(1), Codec.NUMBER);
+          new Staging(new MemoryStore(), 1, 4), Spaces.PACKETS, 0, new Outputs(1), Codec.NUMBER);
 
   private List<Long> arrive(long... numbers) {
     for (long number : numbers) {

@@ -41,7 +41,7 @@ class DeliveryTest {
   void anEffectThatGoesOutAtOnceLeavesNothingStored() {
     rig.delivered(effect(MAIL, "ann", "hello"));
 
-    assertThat(rig.store.scan(Book.ENTRIES, new byte[0], null, 9)).isEmpty();
+    assertThat(rig.store.scan(OutboxStore.ENTRIES, new byte[0], null, 9)).isEmpty();
     assertThat(rig.outbox.pin()).isEqualTo(Position.END);
     assertThat(rig.soon()).isEmpty();
   }
@@ -396,7 +396,7 @@ class DeliveryTest {
     rig.restart();
 
     assertThat(rig.outbox.pin()).isEqualTo(open.action().position());
-    assertThat(rig.store.scan(Book.ENTRIES, new byte[0], null, 9)).hasSize(1);
+    assertThat(rig.store.scan(OutboxStore.ENTRIES, new byte[0], null, 9)).hasSize(1);
     assertThat(rig.parked()).extracting(EffectView::id).containsExactly(open);
   }
 

@@ -152,6 +152,7 @@ class EarlierEffectsTest {
         .flatMap(EffectView::decisions)
         .map(EffectView.Decision::principal)
         .containsExactly("olga");
-    assertThat(rig.store.scan(Book.ENTRIES, new byte[0], Keys.of(later), Quota.page(9))).isEmpty();
+    assertThat(rig.store.scan(OutboxStore.ENTRIES, new byte[0], Keys.of(later), Quota.page(9)))
+        .isEmpty();
   }
 }

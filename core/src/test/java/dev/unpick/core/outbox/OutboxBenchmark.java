@@ -1,7 +1,7 @@
 package dev.unpick.core.outbox;
 
 import dev.unpick.core.Settings;
-import dev.unpick.core.link.Post;
+import dev.unpick.core.link.Outputs;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.Attempt;
@@ -45,7 +45,7 @@ final class OutboxBenchmark implements Outbox.Host {
 
   private OutboxBenchmark(EffectKind<Rig.Note> kind) {
     this.kind = kind;
-    outbox = new Outbox(staging, new Post(1), Rig.catalog(kind), 1, settings, this);
+    outbox = new Outbox(staging, new Outputs(1), Rig.catalog(kind), 1, settings, this);
   }
 
   public static void main(String[] arguments) {

@@ -226,7 +226,7 @@ class RandomBouncesTest {
     }
 
     private void reportBounces() {
-      var book = new Book(new Staging(rig.store, 0, 4), 1);
+      var book = new OutboxStore(new Staging(rig.store, 0, 4), 1);
       for (long repair = 1; repair <= rig.repair; repair++) {
         for (EffectView view : rig.outbox.listed(repair, null, 99)) {
           String key = Objects.requireNonNull(book.get(view.id()).listing(repair)).compensation();

@@ -3,7 +3,7 @@ package dev.unpick.core.outbox;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.core.Settings;
-import dev.unpick.core.link.Post;
+import dev.unpick.core.link.Outputs;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
@@ -134,7 +134,7 @@ final class Rig implements Outbox.Host {
   void restart() {
     dispatched.clear();
     staging = new Staging(store, ++term, 4);
-    outbox = new Outbox(staging, new Post(1), catalog, 1, Settings.defaults("rig"), this);
+    outbox = new Outbox(staging, new Outputs(1), catalog, 1, Settings.defaults("rig"), this);
   }
 
   void commit() {
@@ -261,7 +261,7 @@ final class Rig implements Outbox.Host {
 
   /** The key of the request that an effect is asked about. */
   String keyInDoubt(EffectId id) {
-    var book = new Book(new Staging(store, 0, 4), 1);
+    var book = new OutboxStore(new Staging(store, 0, 4), 1);
     Operation operation = Objects.requireNonNull(book.get(id).operation);
     return book.get(Objects.requireNonNullElse(operation.carrier, id)).key("rig", operation.number);
   }
@@ -294,7 +294,7 @@ final class Rig implements Outbox.Host {
   /** Leaves entries as those of format 2 are read, in a store that has just been converted. */
   void upgrade(EffectId... ids) {
     staging = new Staging(store, ++term, 4);
-    var book = new Book(staging, 1);
+    var book = new OutboxStore(staging, 1);
     for (EffectId id : ids) {
       Entry entry = book.findOrDelivered(id);
       entry.release = null;
@@ -320,10 +320,10 @@ final class Rig implements Outbox.Host {
     commit();
     // Nor did it keep copies of the entries that people had answered.
     store.forEach(
-        Book.LISTINGS,
+        OutboxStore.LISTINGS,
         stored -> {
           if (stored.key()[0] == 'a' || stored.key()[0] == 'A') {
-            staging.put(Book.LISTINGS, stored.key(), null);
+            staging.put(OutboxStore.LISTINGS, stored.key(), null);
           }
         });
     Outbox.upgraded(staging);

@@ -114,7 +114,7 @@ final class DraftSourceTest {
             false,
             true);
     return new KeyView(
-        new Workbench(setting, new JobStore(store, Workers.INLINE)),
+        new JobResources(setting, new JobStore(store, Workers.INLINE)),
         new KeyDraft("line", List.of(), store, 4));
   }
 }

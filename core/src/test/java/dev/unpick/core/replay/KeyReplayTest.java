@@ -61,7 +61,7 @@ final class KeyReplayTest {
     var answers = new ArrayList<Long>();
 
     for (int job = 1; job <= 100 && !queue.isEmpty(); job++) {
-      var bench = new Workbench(setting(job), new JobStore(store, Workers.INLINE));
+      var bench = new JobResources(setting(job), new JobStore(store, Workers.INLINE));
       new KeyReplay(bench, draft, queue).run(Position.END, 1);
       for (Finding finding : bench.findings()) {
         answers.add(((Message.Answer) ((Finding.Send) finding).message()).values().get(1).count());

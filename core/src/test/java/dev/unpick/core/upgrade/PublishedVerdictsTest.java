@@ -38,8 +38,9 @@ final class PublishedVerdictsTest {
 
   @Test
   void theOrderOfPublishingCounts_andNotThatOfNumbers() {
-    var books = put(Spaces.META, new byte[] {'B'}, "{\"lastRepair\":2,\"lastOrder\":2}");
-    List<Batch.Put> puts = List.of(books, repair(1, 2, first), repair(2, 1, first, second));
+    var coordinatorState = put(Spaces.META, new byte[] {'B'}, "{\"lastRepair\":2,\"lastOrder\":2}");
+    List<Batch.Put> puts =
+        List.of(coordinatorState, repair(1, 2, first), repair(2, 1, first, second));
     store.apply(new Batch(1, store.lastBatch(), puts, List.of(), List.of(), 0));
     while (ValueFormat.isOutdated(store)) {
       var staging = new Staging(store, 1, 16);

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.unpick.core.Settings;
-import dev.unpick.core.state.Growth;
+import dev.unpick.core.state.QuotaMeter;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Limits;
@@ -325,7 +325,7 @@ final class ReplacedValuesTest {
     assertThatThrownBy(() -> ann.call(purge, new Purge(BOOK, Way.REPRINT)))
         .hasMessageContaining("OVERLOADED");
 
-    assertThat(lastPage * 3L * Limits.VALUE_CHARS).isLessThan(Growth.LIMIT);
+    assertThat(lastPage * 3L * Limits.VALUE_CHARS).isLessThan(QuotaMeter.LIMIT);
   }
 
   private void assertAskedWith(String detail) {

@@ -34,7 +34,7 @@ final class SweepTest {
   }
 
   @Test
-  void aGraveLastsAsLongAsARepairCanReachItsRow() {
+  void aTombstoneLastsAsLongAsARepairCanReachItsRow() {
     ann.insert(depot.bin, "a", Map.of("value", 1));
     for (int i = 0; i < 40; i++) {
       ann.insert(depot.parcel, "a/" + i, Map.of());
@@ -45,11 +45,11 @@ final class SweepTest {
     unpick.as("bot").insert(depot.parcel, "a/stray", Map.of());
     ann.call(depot.countParcels, new At("a"));
     ann.delete(depot.parcel, "a/late");
-    assertThat(stored(Spaces.GRAVES, '\0', 'z')).hasSize(41);
+    assertThat(stored(Spaces.TOMBSTONES, '\0', 'z')).hasSize(41);
 
     passDays(20);
 
-    assertThat(stored(Spaces.GRAVES, '\0', 'z')).hasSize(1);
+    assertThat(stored(Spaces.TOMBSTONES, '\0', 'z')).hasSize(1);
     unpick.revoke("bot");
     assertThat(unpick.get(depot.copy, "a")).isEqualTo(1);
   }

@@ -9,7 +9,7 @@ public final class Spaces {
   public static final int ROWS = 1;
 
   /** Ordered. For scannable tables, the keys that are or may be rows at some other position. */
-  public static final int GRAVES = 2;
+  public static final int TOMBSTONES = 2;
 
   /** Ordered. Actions that repairs of 0.3.0 touched, by position: see {@link WholeRevisions}. */
   public static final int REVISED = 3;

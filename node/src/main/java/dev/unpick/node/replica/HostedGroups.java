@@ -70,7 +70,7 @@ final class HostedGroups implements Groups {
 
   private final Dispatcher dispatcher;
   private final Admin admin;
-  private final Hearsay hearsay;
+  private final RevocationPoll revocationPoll;
   private final CodeExchange codeExchange;
   private final Services services;
   private volatile Locator locator;
@@ -118,7 +118,7 @@ final class HostedGroups implements Groups {
             new RepairWorkers(
                 Runtime.getRuntime().availableProcessors(),
                 new HeapRoom(config.settings().actionBytes(), HeapRoom.USUAL_PATIENCE)),
-            new Culprits(config.data()),
+            new Quarantine(config.data()),
             Inbox.Rooms.ofHeap(Runtime.getRuntime().maxMemory()),
             FileThreads.pool(),
             NodeMemory.of(config),
@@ -127,9 +127,9 @@ final class HostedGroups implements Groups {
     links.serve(Lane.COMMANDS, router);
     links.serve(Lane.MESSAGES, courier);
     links.serve(Lane.ADMIN, admin);
-    hearsay = new Hearsay(links, replicas.values(), WORKERS);
-    links.serve(Lane.HEARSAY, hearsay);
-    links.serve(Lane.CULPRITS, services.culprits());
+    revocationPoll = new RevocationPoll(links, replicas.values(), WORKERS);
+    links.serve(Lane.HEARSAY, revocationPoll);
+    links.serve(Lane.CULPRITS, services.quarantine());
     links.serve(Lane.REACH, services.reach());
 
     codeExchange =
@@ -138,8 +138,8 @@ final class HostedGroups implements Groups {
     startReplicas();
     started = true;
     Thread.ofPlatform().daemon().name("warm-up").start(this::warmUp);
-    Chores.repeat(upkeep, Duration.ZERO, Duration.ofSeconds(1), this::keepUp);
-    Chores.repeat(upkeep, NodeMemory.ROUND, NodeMemory.ROUND, services.memory()::rebalance);
+    PeriodicTasks.repeat(upkeep, Duration.ZERO, Duration.ofSeconds(1), this::keepUp);
+    PeriodicTasks.repeat(upkeep, NodeMemory.ROUND, NodeMemory.ROUND, services.memory()::rebalance);
     scheduleScrub(config.scrubPeriod());
   }
 
@@ -221,7 +221,8 @@ final class HostedGroups implements Groups {
 
   @Override
   public CompletableFuture<Boolean> isKnownAsRevoked(Caller caller) {
-    return CompletableFuture.supplyAsync(() -> hearsay.isRevoked(caller, locator.nodes()), WORKERS);
+    return CompletableFuture.supplyAsync(
+        () -> revocationPoll.isRevoked(caller, locator.nodes()), WORKERS);
   }
 
   @Override
@@ -353,15 +354,15 @@ final class HostedGroups implements Groups {
     long step = Math.min(SCRUB_STEP.toMillis(), period.toMillis());
     double share = (double) step / period.toMillis();
     Duration pause = Duration.ofMillis(step);
-    Chores.repeat(
+    PeriodicTasks.repeat(
         upkeep, pause, pause, () -> replicas.values().forEach(replica -> replica.scrub(share)));
   }
 
   /** A stuck leader hands over a round later at the earliest. */
   private void tellCulprits() {
-    var stuck = new ArrayList<Stall.Culprit>();
+    var stuck = new ArrayList<StallDetector.Culprit>();
     replicas.values().stream().map(Replica::culprit).filter(Objects::nonNull).forEach(stuck::add);
-    byte[] news = services.culprits().keepUp(stuck, services.workers().look());
+    byte[] news = services.quarantine().keepUp(stuck, services.workers().look());
     if (news != null) {
       locator.nodes().stream()
           .filter(node -> !node.equals(links.self()))

@@ -1,6 +1,6 @@
 package dev.unpick.node.replica;
 
-import dev.unpick.core.state.Growth;
+import dev.unpick.core.state.QuotaMeter;
 import dev.unpick.model.store.Batch;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
@@ -15,7 +15,7 @@ final class LargeEntries {
   static final Duration USUAL_PATIENCE = Duration.ofSeconds(2);
 
   /** Full batches of small actions stay below it, and never wait. */
-  private static final long LARGE_BYTES = 3 * Growth.LIMIT;
+  private static final long LARGE_BYTES = 3 * QuotaMeter.LIMIT;
 
   private final Semaphore free = new Semaphore(1, true);
   private final Duration patience;

@@ -152,10 +152,10 @@ final class Leadership {
               () -> driver != null && driver.isOvertime());
       machine.resumed(resumedAtMillis(), services.clock().micros());
       machine.gossipWith(services.courier().roster().join(replica.group()));
-      var pacer = Pacer.forMachine(System.nanoTime(), services.replicasPerCore());
+      var batchTimer = BatchTimer.forMachine(System.nanoTime(), services.replicasPerCore());
       driver =
           new MachineDriver(
-              machine, this, inbox, services.clock(), services.workers().budget(), pacer);
+              machine, this, inbox, services.clock(), services.workers().budget(), batchTimer);
       inbox.open();
       awaitsActivation = machine.awaitsActivation();
       if (awaitsActivation) {

@@ -85,8 +85,8 @@ final class MachineDriver {
   private final Host host;
   private final Inbox inbox;
   private final SteadyClock clock;
-  private final Tickets tickets;
-  private final Pacer pacer;
+  private final PendingRequests tickets;
+  private final BatchTimer batchTimer;
   private final Deque<Drain> unsettled = new ArrayDeque<>();
   private long unsettledBytes;
   private int messageTurns;
@@ -109,9 +109,9 @@ final class MachineDriver {
       Inbox inbox,
       SteadyClock clock,
       RepairBudget budget,
-      Pacer pacer) {
-    this.pacer = pacer;
-    tickets = new Tickets(budget::served);
+      BatchTimer batchTimer) {
+    this.batchTimer = batchTimer;
+    tickets = new PendingRequests(budget::served);
     this.machine = machine;
     this.host = host;
     this.inbox = inbox;
@@ -124,7 +124,7 @@ final class MachineDriver {
     tickets.expire(nowNanos);
     if (unsettled.size() >= MAX_UNSETTLED_DRAINS
         || unsettledBytes >= Math.min(MAX_UNSETTLED_BYTES, host.memory() / UNSETTLED_PART)) {
-      return Pacer.LEAST_TICK_NANOS;
+      return BatchTimer.LEAST_TICK_NANOS;
     }
     long gathering = gatheringNanos(nowNanos);
     if (gathering > 0) {
@@ -187,7 +187,7 @@ final class MachineDriver {
   boolean isPressed() {
     long nowNanos = System.nanoTime();
     return isRepairing(nowNanos)
-        || (pacer.isStrained() && nowNanos - lastBusyNanos < IDLE_AFTER_NANOS);
+        || (batchTimer.isStrained() && nowNanos - lastBusyNanos < IDLE_AFTER_NANOS);
   }
 
   boolean isAtRest() {
@@ -207,7 +207,9 @@ final class MachineDriver {
   }
 
   private long busyTickNanos(long nowNanos) {
-    return nowNanos - lastSliceNanos < IDLE_TICK_NANOS ? Pacer.LEAST_TICK_NANOS : pacer.tickNanos();
+    return nowNanos - lastSliceNanos < IDLE_TICK_NANOS
+        ? BatchTimer.LEAST_TICK_NANOS
+        : batchTimer.tickNanos();
   }
 
   private void noteSlice() {
@@ -224,14 +226,14 @@ final class MachineDriver {
     boolean eager =
         retiring
             || isRepairing(nowNanos)
-            || !pacer.hasLightEntries()
+            || !batchTimer.hasLightEntries()
             || machine.followsChain()
-            || (machine.awaitsHint() && !pacer.isCrowded());
+            || (machine.awaitsHint() && !batchTimer.isCrowded());
     return eager ? 0 : nanosUntilDrain(nowNanos);
   }
 
   private long nanosUntilDrain(long nowNanos) {
-    return pacer.nanosUntilDue(nowNanos, slices > 0);
+    return batchTimer.nanosUntilDue(nowNanos, slices > 0);
   }
 
   private boolean isFull() {
@@ -306,11 +308,11 @@ final class MachineDriver {
     var drain = new Drain(ready.outputs());
     unsettled.add(drain);
     if (batch != null) {
-      pacer.sent(startNanos, drained, repairing);
+      batchTimer.sent(startNanos, drained, repairing);
       drain.bytes = host.propose(batch, () -> applied(drain, batch.id(), startNanos));
       unsettledBytes += drain.bytes;
     } else if (ready.needsBarrier()) {
-      pacer.sent(startNanos, drained, repairing);
+      batchTimer.sent(startNanos, drained, repairing);
       host.confirmLeadership(() -> release(drain));
     } else {
       release(drain);
@@ -318,7 +320,7 @@ final class MachineDriver {
   }
 
   private void applied(Drain drain, long batch, long proposedNanos) {
-    pacer.committed(System.nanoTime() - proposedNanos);
+    batchTimer.committed(System.nanoTime() - proposedNanos);
     release(drain);
     machine.committed(batch);
     mayHaveWork = true;

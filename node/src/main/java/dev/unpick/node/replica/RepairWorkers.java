@@ -43,7 +43,7 @@ final class RepairWorkers implements AutoCloseable {
   /** One thread. Another takes its place while it is stuck. */
   private final class Worker {
     final Thread thread = Fuel.thread("repair-" + workers.size(), this::run);
-    final Stall stall = new Stall(thread, PATIENCE_LOOKS);
+    final StallDetector stall = new StallDetector(thread, PATIENCE_LOOKS);
     volatile int group;
     volatile HeapRoom.@Nullable Share owner;
     volatile boolean replaced;
@@ -139,11 +139,11 @@ final class RepairWorkers implements AutoCloseable {
   }
 
   /** Once a second, from one thread. Returns what the jobs are stuck in. */
-  List<Stall.Culprit> look() {
-    var stuck = new ArrayList<Stall.Culprit>();
+  List<StallDetector.Culprit> look() {
+    var stuck = new ArrayList<StallDetector.Culprit>();
     for (Worker worker : workers) {
       worker.stall.look(0);
-      Stall.Culprit culprit = worker.stall.culprit();
+      StallDetector.Culprit culprit = worker.stall.culprit();
       if (culprit != null) {
         stuck.add(culprit);
         if (!worker.replaced) {

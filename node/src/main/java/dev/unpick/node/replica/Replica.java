@@ -53,7 +53,7 @@ final class Replica implements LocalReplica, Whereabouts {
   private final CountDownLatch ended = new CountDownLatch(1);
   private final ReplicaThreads.Slot slot;
   private final Inbox inbox;
-  private final Stall stall;
+  private final StallDetector stall;
 
   private volatile @Nullable RunningReplica running;
   private volatile @Nullable String failure;
@@ -78,7 +78,7 @@ final class Replica implements LocalReplica, Whereabouts {
     folder = new ReplicaFolder(GroupsConfig.replicaFolder(services.config().data(), group));
 
     inbox = new Inbox(services.inboxRooms(), slot::wake);
-    stall = new Stall(slot.thread());
+    stall = new StallDetector(slot.thread());
   }
 
   void start() {
@@ -128,7 +128,7 @@ final class Replica implements LocalReplica, Whereabouts {
         : own;
   }
 
-  Stall.@Nullable Culprit culprit() {
+  StallDetector.@Nullable Culprit culprit() {
     return stall.culprit();
   }
 
@@ -187,7 +187,7 @@ final class Replica implements LocalReplica, Whereabouts {
   void scrub(double share) {
     RunningReplica current = running;
     if (current != null) {
-      current.rot().look(share, current.log());
+      current.scrubber().look(share, current.log());
     }
   }
 
@@ -279,7 +279,7 @@ final class Replica implements LocalReplica, Whereabouts {
   }
 
   private static boolean hasRotted(@Nullable RunningReplica current) {
-    return current != null && current.rot().found() != null;
+    return current != null && current.scrubber().found() != null;
   }
 
   private static boolean isSuperseded(@Nullable RunningReplica current) {
@@ -369,7 +369,7 @@ final class Replica implements LocalReplica, Whereabouts {
   }
 
   private void recover(Throwable error) {
-    boolean damaged = Harm.isDamage(error);
+    boolean damaged = StorageFault.isDamage(error);
     String description = (damaged ? "Its files are damaged: " : "It failed: ") + error.getMessage();
     if (!description.equals(lastLogged)) {
       lastLogged = description;
@@ -380,7 +380,7 @@ final class Replica implements LocalReplica, Whereabouts {
       while (!stopped && !rebuildIfSpare()) {
         pause();
       }
-    } else if (!(Harm.isDeviceError(error) && getsPastBadSector())) {
+    } else if (!(StorageFault.isDeviceError(error) && getsPastBadSector())) {
       pause();
     }
   }

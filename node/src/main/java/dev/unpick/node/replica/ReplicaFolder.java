@@ -50,7 +50,7 @@ record ReplicaFolder(Path path) {
       in.transferTo(OutputStream.nullOutputStream());
       return false;
     } catch (IOException e) {
-      return Harm.isDeviceError(e);
+      return StorageFault.isDeviceError(e);
     }
   }
 

@@ -61,8 +61,8 @@ final class RunningReplica implements AutoCloseable {
   private final long leastEntryBytes;
 
   private final MemoryPool.Loan loan;
-  private final Rot rot;
-  private final Understudy understudy;
+  private final Scrubber scrubber;
+  private final LeaderWarmUp leaderWarmUp;
   private volatile @Nullable ReplicatedLog log;
 
   private volatile boolean fetching;
@@ -80,9 +80,10 @@ final class RunningReplica implements AutoCloseable {
     GroupsConfig config = services.config();
     store = new ReplicaStore(GroupsConfig.storeFolder(config.data(), group), services.memory());
     loan = services.memory().stores().open(() -> post(this::resize));
-    rot = new Rot(name(), store);
-    understudy =
-        new Understudy(name(), now -> services.openMachine(group, store(), 1, now, Workers.INLINE));
+    scrubber = new Scrubber(name(), store);
+    leaderWarmUp =
+        new LeaderWarmUp(
+            name(), now -> services.openMachine(group, store(), 1, now, Workers.INLINE));
     // Replicas apply the same bytes, and should not all stop to take a snapshot at the same moment.
     snapshotBytes =
         (long) (config.snapshotBytes() * ThreadLocalRandom.current().nextDouble(0.75, 1));
@@ -92,7 +93,7 @@ final class RunningReplica implements AutoCloseable {
   void open(Whereabouts where) throws IOException {
     // Leadership returns only to a group's first node.
     if (!where.placed().getFirst().equals(services.self())) {
-      understudy.stop();
+      leaderWarmUp.stop();
     }
     Path data = services.config().data();
     closeToOthers(GroupsConfig.replicaFolder(data, group));
@@ -166,15 +167,15 @@ final class RunningReplica implements AutoCloseable {
     return leadership.isPressed();
   }
 
-  Rot rot() {
-    return rot;
+  Scrubber scrubber() {
+    return scrubber;
   }
 
   /** Any thread may have a replica that has rotted stop as damaged, and so be rebuilt. */
   void giveUp() {
     post(
         () -> {
-          Exception damage = Objects.requireNonNull(rot.found());
+          Exception damage = Objects.requireNonNull(scrubber.found());
           throw new IllegalStateException(damage.getMessage(), damage);
         });
   }
@@ -212,7 +213,7 @@ final class RunningReplica implements AutoCloseable {
   ReplicaStatus status() {
     LogStatus raft = log().status();
     String problem = leadership.problem();
-    Exception damage = rot.found();
+    Exception damage = scrubber.found();
     State state =
         switch (raft.disk()) {
           case HUNG, SUPERSEDED -> State.FAILED;
@@ -315,8 +316,8 @@ final class RunningReplica implements AutoCloseable {
 
   /** Only once it has caught up, which matters more. */
   private void practise(Batch next) {
-    if (understudy.isKeen() && !events.isBacklogged()) {
-      understudy.practise(next, services.clock().micros());
+    if (leaderWarmUp.isKeen() && !events.isBacklogged()) {
+      leaderWarmUp.practise(next, services.clock().micros());
     }
   }
 
@@ -335,7 +336,7 @@ final class RunningReplica implements AutoCloseable {
 
   /** The last snapshot and the log have all that a working file had, so this is not damage. */
   private void reopenIfRotten(@Nullable Throwable error) {
-    if (error != null && Harm.isRot(error)) {
+    if (error != null && StorageFault.isRot(error)) {
       post(
           () -> {
             throw new IllegalStateException("A working file has rotted: " + error.getMessage());
@@ -383,7 +384,7 @@ final class RunningReplica implements AutoCloseable {
     public void leadershipStarted(long term) {
       post(
           () -> {
-            understudy.stop();
+            leaderWarmUp.stop();
             leadership.start(term);
           });
     }

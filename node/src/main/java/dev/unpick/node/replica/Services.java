@@ -32,7 +32,7 @@ record Services(
     LargeEntries largeEntries,
     HeapRoom followersRoom,
     RepairWorkers workers,
-    Culprits culprits,
+    Quarantine quarantine,
     Inbox.Rooms inboxRooms,
     Executor fileThreads,
     NodeMemory memory,
@@ -70,7 +70,7 @@ record Services(
             .settings()
             .withLargeTurn(largeTurn)
             .withOvertime(overtime)
-            .withWatch(culprits::admit),
+            .withWatch(quarantine::admit),
         store,
         term,
         now,

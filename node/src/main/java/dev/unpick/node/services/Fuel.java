@@ -1,7 +1,7 @@
 package dev.unpick.node.services;
 
 import com.sun.management.ThreadMXBean;
-import dev.unpick.core.Piece;
+import dev.unpick.core.CodeInvocation;
 import dev.unpick.sdk.Context;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -74,7 +74,7 @@ public final class Fuel {
   private static final class MeteredThread extends Thread {
     Fuel fuel = endless();
     final AtomicLong refills = new AtomicLong();
-    final AtomicReference<@Nullable Piece> piece = new AtomicReference<>();
+    final AtomicReference<@Nullable CodeInvocation> piece = new AtomicReference<>();
 
     MeteredThread(String name, Runnable task) {
       super(null, task, name, STACK_BYTES);
@@ -124,14 +124,14 @@ public final class Fuel {
   }
 
   /** Notes what this thread is about to run. */
-  public static void note(Piece piece) {
+  public static void note(CodeInvocation piece) {
     if (Thread.currentThread() instanceof MeteredThread thread) {
       thread.piece.lazySet(piece);
     }
   }
 
   /** What a thread began last. Any thread may ask. */
-  public static @Nullable Piece pieceOf(Thread thread) {
+  public static @Nullable CodeInvocation pieceOf(Thread thread) {
     return thread instanceof MeteredThread metered ? metered.piece.get() : null;
   }
 

@@ -1,6 +1,6 @@
 package dev.unpick.node.services;
 
-import dev.unpick.core.exec.Bar;
+import dev.unpick.core.exec.StatefulHandlerCheck;
 import dev.unpick.core.exec.Watched;
 import dev.unpick.sdk.Context;
 import dev.unpick.sdk.Handler;
@@ -13,7 +13,7 @@ final class Watch<I> implements Handler.Body<I>, Watched {
   private final Handler.Body<I> body;
   private final OutsideState jar;
   private final boolean capturesState;
-  private final Bar bar = new Bar();
+  private final StatefulHandlerCheck bar = new StatefulHandlerCheck();
 
   private Watch(Handler.Body<I> body, OutsideState jar) {
     this.body = body;
@@ -71,7 +71,7 @@ final class Watch<I> implements Handler.Body<I>, Watched {
   }
 
   @Override
-  public Bar bar() {
+  public StatefulHandlerCheck bar() {
     return bar;
   }
 }

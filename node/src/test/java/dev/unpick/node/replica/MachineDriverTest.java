@@ -41,11 +41,11 @@ final class MachineDriverTest {
   void aGroupThatHasUsedUpItsEntriesRunsNothingUntilTheNextIsDue() {
     inbox.open();
     long later = System.nanoTime() + TimeUnit.HOURS.toNanos(1);
-    var pacer = new Pacer(later, Pacer.CROWDED_GAP_NANOS);
+    var batchTimer = new BatchTimer(later, BatchTimer.CROWDED_GAP_NANOS);
     var clock = new SteadyClock(InstantSource.system(), System::nanoTime);
     var driver =
         new MachineDriver(
-            machine, new IdleHost(), inbox, clock, new RepairBudget(1, 1, later), pacer);
+            machine, new IdleHost(), inbox, clock, new RepairBudget(1, 1, later), batchTimer);
     inbox.offer(new byte[1]);
 
     assertThat(driver.step()).isPositive();
@@ -70,7 +70,12 @@ final class MachineDriverTest {
     var clock = new SteadyClock(InstantSource.system(), System::nanoTime);
     var driver =
         new MachineDriver(
-            machine, new IdleHost(), inbox, clock, new RepairBudget(1, 1, now), new Pacer(now, 1));
+            machine,
+            new IdleHost(),
+            inbox,
+            clock,
+            new RepairBudget(1, 1, now),
+            new BatchTimer(now, 1));
     while (!inbox.isEmpty()) {
       driver.step();
     }

@@ -6,7 +6,7 @@ import dev.unpick.core.Output;
 import dev.unpick.core.control.Lineage.Stamp;
 import dev.unpick.core.link.Envelope;
 import dev.unpick.core.link.Frame;
-import dev.unpick.core.link.Post;
+import dev.unpick.core.link.Outputs;
 import dev.unpick.core.revocation.Gossip;
 import dev.unpick.core.revocation.PrincipalState;
 import dev.unpick.core.revocation.RevocationLog;
@@ -121,13 +121,13 @@ class RosterTest {
 
   private final class Leader implements LocalReplica {
     final RevocationLog log = new RevocationLog(new Staging(new MemoryStore(), 1, 16));
-    final Post post;
+    final Outputs post;
     final Gossip gossip;
     final String node;
 
     Leader(int group) {
       node = nodeOf(group);
-      post = new Post(group);
+      post = new Outputs(group);
       gossip = new Gossip(log, post, group, PARTITIONS);
       gossip.use(rosters.get(node).join(group));
     }

@@ -1,9 +1,9 @@
 package dev.unpick.replication.disk;
 
+import dev.unpick.replication.CommittedTerm;
 import dev.unpick.replication.CorruptionException;
 import dev.unpick.replication.LogRecord;
 import dev.unpick.replication.Position;
-import dev.unpick.replication.Reign;
 import dev.unpick.replication.upgrade.JraftFormats;
 import java.io.Closeable;
 import java.io.IOException;
@@ -31,7 +31,7 @@ public final class ReplicaDisk implements Closeable {
   private final Mark mark;
   private final VoteFile votes;
   private final SerialsFile serials;
-  private final ReignsFile reigns;
+  private final CommittedTermsFile reigns;
   private final WrittenFile written;
   private final OriginalFile original;
   private final SegmentLog log;
@@ -59,7 +59,7 @@ public final class ReplicaDisk implements Closeable {
     votes = new VoteFile(directory);
     serials = new SerialsFile(directory);
     storedSerials = serials.read();
-    reigns = new ReignsFile(directory);
+    reigns = new CommittedTermsFile(directory);
     original = new OriginalFile(directory);
     // Replicas append the same bytes, and should not all start a new file for the same entry.
     long segmentBytes = ThreadLocalRandom.current().nextLong(SEGMENT_BYTES * 7 / 8, SEGMENT_BYTES);
@@ -119,11 +119,11 @@ public final class ReplicaDisk implements Closeable {
     serials.save(latest);
   }
 
-  public List<Reign> storedReigns() throws IOException {
+  public List<CommittedTerm> storedReigns() throws IOException {
     return reigns.read();
   }
 
-  public void saveReigns(List<Reign> latest) {
+  public void saveReigns(List<CommittedTerm> latest) {
     reigns.save(latest);
   }
 

@@ -41,7 +41,7 @@ final class DiskGate {
   /** Nodes that have spoken as members of the group, whatever this replica knows of them. */
   private final Set<String> callers = new HashSet<>();
 
-  /** Nodes whose last answer contradicted this replica's {@link Pedigree}. */
+  /** Nodes whose last answer contradicted this replica's {@link GroupIdentity}. */
   private final Set<String> strangers = new HashSet<>();
 
   private Census heard = new Census();

@@ -1,8 +1,8 @@
 package dev.unpick.replication.raft;
 
+import dev.unpick.replication.CommittedTerm;
 import dev.unpick.replication.LogStatus;
 import dev.unpick.replication.LogStatus.Disk;
-import dev.unpick.replication.Reign;
 import dev.unpick.replication.Resumption;
 import dev.unpick.replication.disk.ReplicaDisk;
 import io.microraft.impl.state.RaftState;
@@ -33,7 +33,7 @@ final class DiskProver {
   private final WriteQueue writes;
   private final ReplicaDisk disk;
   private final MarkSerials serials;
-  private final Pedigree pedigree;
+  private final GroupIdentity pedigree;
   private final Applier applier;
   private final Supplier<LogStatus> own;
   private final Set<String> asking = new HashSet<>();
@@ -54,7 +54,7 @@ final class DiskProver {
       WriteQueue writes,
       ReplicaDisk disk,
       MarkSerials serials,
-      Pedigree pedigree,
+      GroupIdentity pedigree,
       Applier applier,
       Supplier<LogStatus> own) {
     this.group = group;
@@ -235,7 +235,7 @@ final class DiskProver {
             LogStatus theirs,
             boolean confirmed,
             Map<String, Long> known,
-            List<Reign> reigns)) {
+            List<CommittedTerm> reigns)) {
       compared.add(node);
       noteLineage(theirs.lineage());
       if (theirs.lineage() == gate.lineage() && pedigree.contradicts(reigns)) {

@@ -1,8 +1,8 @@
 package dev.unpick.replication.raft;
 
+import dev.unpick.replication.CommittedTerm;
 import dev.unpick.replication.LogStatus;
 import dev.unpick.replication.Position;
-import dev.unpick.replication.Reign;
 import java.util.List;
 import java.util.Map;
 
@@ -70,7 +70,10 @@ sealed interface Message {
   record AskStatus(boolean confirm, long serial) implements Message {}
 
   record Status(
-      LogStatus status, boolean confirmedLeader, Map<String, Long> serials, List<Reign> reigns)
+      LogStatus status,
+      boolean confirmedLeader,
+      Map<String, Long> serials,
+      List<CommittedTerm> reigns)
       implements Message {}
 
   record ReadFile(long snapshot, String name, long offset) implements Message {}

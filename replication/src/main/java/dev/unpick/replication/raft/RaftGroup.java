@@ -1,12 +1,12 @@
 package dev.unpick.replication.raft;
 
+import dev.unpick.replication.CommittedTerm;
 import dev.unpick.replication.LogHistory;
 import dev.unpick.replication.LogListener;
 import dev.unpick.replication.LogRecord;
 import dev.unpick.replication.LogStatus;
 import dev.unpick.replication.Members;
 import dev.unpick.replication.Position;
-import dev.unpick.replication.Reign;
 import dev.unpick.replication.ReplicatedLog;
 import dev.unpick.replication.Resumption;
 import dev.unpick.replication.Whereabouts;
@@ -61,7 +61,7 @@ final class RaftGroup implements ReplicatedLog {
   private final Membership membership;
   private final Snapshotter snapshotter;
   private final MarkSerials serials;
-  private final Pedigree pedigree;
+  private final GroupIdentity pedigree;
   private final DiskProver prover;
   private final Leading leading;
   private final Sleep sleep;
@@ -92,7 +92,7 @@ final class RaftGroup implements ReplicatedLog {
             seal == null ? first : seal.members());
     consensus = new Consensus(name, host.self(), first, host.logWindow(), writes, this::committed);
     serials = new MarkSerials(host, disk, writes);
-    pedigree = new Pedigree(host, disk, writes, found.last());
+    pedigree = new GroupIdentity(host, disk, writes, found.last());
     elections = new Elections(host, lock, consensus, writes, gate, serials, applier);
     handover = new Handover(host.self(), lock, consensus, elections);
     membership = new Membership(host.self(), lock, consensus, handover);
@@ -443,7 +443,7 @@ final class RaftGroup implements ReplicatedLog {
   private void answerStatus(String peer, Message.AskStatus ask, Promises.Owed<Message> response) {
     prover.askedBy(peer, ask.serial());
     Map<String, Long> known = serials.all();
-    List<Reign> reigns = pedigree.all();
+    List<CommittedTerm> reigns = pedigree.all();
     LogStatus now = describe();
     var confirmed = new CompletableFuture<Boolean>();
     var _ =

@@ -2,9 +2,9 @@ package dev.unpick.replication.raft;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.unpick.replication.CommittedTerm;
 import dev.unpick.replication.LogStatus;
 import dev.unpick.replication.Position;
-import dev.unpick.replication.Reign;
 import dev.unpick.replication.raft.Message.Absent;
 import dev.unpick.replication.raft.Message.Append;
 import dev.unpick.replication.raft.Message.Appended;
@@ -87,9 +87,9 @@ final class Wire {
               LogStatus status,
               boolean confirmed,
               Map<String, Long> serials,
-              List<Reign> reigns) -> {
+              List<CommittedTerm> reigns) -> {
         serials(flag(status(out.put((byte) 6), status), confirmed), serials);
-        Reign.write(out, reigns);
+        CommittedTerm.write(out, reigns);
       }
       case ReadFile(long snapshot, String name, long offset) ->
           text(out.put((byte) 7).putLong(snapshot), name).putLong(offset);
@@ -118,7 +118,7 @@ final class Wire {
       case 3 -> new Vote(in.getLong(), flag(in), in.getLong());
       case 4 -> new TakeOver(in.getLong(), position(in));
       case 5 -> new AskStatus(flag(in), in.getLong());
-      case 6 -> new Status(status(in), flag(in), serials(in), Reign.read(in));
+      case 6 -> new Status(status(in), flag(in), serials(in), CommittedTerm.read(in));
       case 7 -> new ReadFile(in.getLong(), text(in), in.getLong());
       case 8 -> new Chunk(bytes(in, in.getInt()));
       case 9 -> new CheckSnapshot();
@@ -152,10 +152,10 @@ final class Wire {
           bundle.messages().stream().mapToInt(each -> mostBytes(each.group, each.message)).sum();
       case Chunk chunk -> chunk.bytes().length;
 
-      case Status(LogStatus status, _, Map<String, Long> serials, List<Reign> reigns) ->
+      case Status(LogStatus status, _, Map<String, Long> serials, List<CommittedTerm> reigns) ->
           TEXT_BYTES * (3 + status.members().size() + status.waitingFor().size())
               + SERIAL_BYTES * serials.size()
-              + Reign.encodedBytes(reigns);
+              + CommittedTerm.encodedBytes(reigns);
       case ChangeMembers change -> TEXT_BYTES * change.wanted().size();
       case ReadFile _, Refusal _ -> TEXT_BYTES;
       default -> 0;

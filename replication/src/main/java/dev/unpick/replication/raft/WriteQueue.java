@@ -2,8 +2,8 @@ package dev.unpick.replication.raft;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.unpick.replication.CommittedTerm;
 import dev.unpick.replication.Position;
-import dev.unpick.replication.Reign;
 import dev.unpick.replication.disk.ReplicaDisk;
 import dev.unpick.replication.disk.SharedLog;
 import dev.unpick.replication.disk.VoteFile;
@@ -133,7 +133,7 @@ final class WriteQueue {
     add(() -> disk.saveSerials(serials));
   }
 
-  void saveReigns(List<Reign> reigns) {
+  void saveReigns(List<CommittedTerm> reigns) {
     add(() -> disk.saveReigns(reigns));
   }
 

@@ -13,8 +13,8 @@ import java.util.concurrent.CompletableFuture;
 final class Archive {
   private static final int WARMING_THREADS = 2;
 
-  final Shelf<Segment> segments;
-  final Shelf<IndexRun> runs;
+  final FileSet<Segment> segments;
+  final FileSet<IndexRun> runs;
 
   /** The owning thread's. */
   Lookups lookups;
@@ -48,14 +48,14 @@ final class Archive {
             budget.cacheBytes(), warming, file -> upkeep.run(() -> Folders.delete(file.path)));
     expireBefore = state.expireBefore();
     segments =
-        new Shelf<>(
+        new FileSet<>(
             state.segments().stream().map(part -> new Segment(folder, part)).toList(),
             MergePolicy.SEGMENTS,
             background.lane("join", MergePolicy.SEGMENTS.threads()),
             inputs -> new Segment(folder, Segment.merge(folder, inputs)),
             () -> {});
     runs =
-        new Shelf<>(
+        new FileSet<>(
             state.runs().stream().map(part -> new IndexRun(folder, part)).toList(),
             MergePolicy.RUNS,
             background.lane("merge", MergePolicy.RUNS.threads()),

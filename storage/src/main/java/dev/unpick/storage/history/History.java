@@ -149,7 +149,7 @@ public final class History implements AutoCloseable {
 
   private byte @Nullable [] filedRecord(long clock, Lookups lookups) {
     List<Segment> segments = archive.segments.files();
-    int index = Shelf.firstReaching(segments, clock);
+    int index = FileSet.firstReaching(segments, clock);
     return clock >= expireBefore
             && index < segments.size()
             && segments.get(index).part.firstClock() <= clock
@@ -161,7 +161,7 @@ public final class History implements AutoCloseable {
     var found = new ArrayList<byte[]>();
     long after = Math.max(afterClock, expireBefore - 1);
     List<Segment> segments = archive.segments.files();
-    int index = Shelf.firstReaching(segments, after);
+    int index = FileSet.firstReaching(segments, after);
     for (; index < segments.size() && !quota.isSpent(); index++) {
       archive.lookups.records.collect(segments.get(index), after, quota, found);
       after = Math.max(after, segments.get(index).part.lastClock());
@@ -182,7 +182,7 @@ public final class History implements AutoCloseable {
   private static long nextFiled(
       List<IndexRun> runs, long key, long mask, long after, Lookups lookups) {
     long found = Store.NONE;
-    for (int index = Shelf.firstReaching(runs, after);
+    for (int index = FileSet.firstReaching(runs, after);
         index < runs.size() && found == Store.NONE;
         index++) {
       if (runs.get(index).part.lastClock() > after) {

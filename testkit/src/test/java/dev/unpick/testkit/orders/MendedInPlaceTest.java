@@ -2,7 +2,7 @@ package dev.unpick.testkit.orders;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.unpick.core.exec.Bar;
+import dev.unpick.core.exec.StatefulHandlerCheck;
 import dev.unpick.core.exec.Watched;
 import dev.unpick.sdk.Context;
 import dev.unpick.sdk.Handler;
@@ -31,8 +31,8 @@ final class MendedInPlaceTest {
     }
 
     @Override
-    public Bar bar() {
-      return new Bar();
+    public StatefulHandlerCheck bar() {
+      return new StatefulHandlerCheck();
     }
   }
 

@@ -1,0 +1,38 @@
+package dev.unpick.core.coordinator;
+
+import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import dev.unpick.core.control.Directive;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** The coordinator's stored state, apart from the repairs themselves. */
+@JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
+final class CoordinatorState {
+  long lastRepair;
+  long lastApproval;
+  long lastOrder;
+  long lastEpoch;
+  long lastDone;
+  long released;
+  long settled;
+  long horizon;
+
+  /** An index of the {@linkplain Repair#isActive active} repairs, which a new leader loads. */
+  TreeSet<Long> active = new TreeSet<>();
+
+  /** The repairs whose corrections wait for results that are slow to come. */
+  List<Long> awaitingResults = new ArrayList<>();
+
+  /** The follow-ups that were made meanwhile. Those results may change their effects too. */
+  List<Long> followUpsMeanwhile = new ArrayList<>();
+
+  TreeMap<Integer, Long> followUpsTaken = new TreeMap<>();
+
+  /** See {@link Directive#changedEffects}. An epoch is kept until every partition knows it done. */
+  TreeMap<Long, List<Integer>> changedEffects = new TreeMap<>();
+
+  /** By partition, see {@link Directive#nettingLostThrough}. */
+  TreeMap<Integer, Long> nettingLostThrough = new TreeMap<>();
+}

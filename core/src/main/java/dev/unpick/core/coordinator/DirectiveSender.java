@@ -1,0 +1,125 @@
+package dev.unpick.core.coordinator;
+
+import dev.unpick.core.control.ControlCodec;
+import dev.unpick.core.control.Directive;
+import dev.unpick.core.control.Lineage;
+import dev.unpick.core.control.Report;
+import dev.unpick.core.control.Version;
+import dev.unpick.core.link.Frame;
+import dev.unpick.core.link.Outputs;
+import dev.unpick.core.revocation.RevocationLog;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends each partition its directive when it changes, and again now and then in case it was lost.
+ */
+final class DirectiveSender {
+  private static final long BUSY_MICROS = 100_000;
+  private static final long QUIET_MICROS = 1_000_000;
+
+  private final Outputs post;
+  private final Reports reports;
+  private final ReportValidator reportValidator;
+  private final Map<Integer, Last> sent = new HashMap<>();
+  private long count;
+
+  private record Last(Directive directive, Lineage.Mandate mandate, long at) {}
+
+  DirectiveSender(Outputs post, Reports reports, ReportValidator reportValidator) {
+    this.reportValidator = reportValidator;
+    this.post = post;
+    this.reports = reports;
+  }
+
+  void direct(RepairStore repairStore, Collection<RepairProgress> courses, long now) {
+    CoordinatorState coordinatorState = repairStore.coordinatorState();
+    RevocationLog revocations = repairStore.revocations();
+    List<Long> withheld = repairStore.withheld();
+    Directive.Standing standing = repairStore.summary();
+    boolean redoing = courses.stream().anyMatch(RepairProgress::redoes);
+    long furthestClock = reports.furthestClock();
+    for (int partition : reports.partitions()) {
+      Report report = reports.of(partition);
+      boolean blocks = report != null && report.blockVersion() == revocations.version();
+      boolean current =
+          report != null
+              && blocks
+              && report.lastDone() == coordinatorState.lastDone
+              && report.released() == coordinatorState.released
+              && report.withheld().equals(withheld)
+              && report.drafts().isEmpty();
+      Lineage.Mandate mandate = reportValidator.mandateFor(partition);
+      var directive =
+          new Directive(
+              new Version(mandate.stamp().tenure(), count + 1),
+              report == null ? 0 : report.version().tenure(),
+              standing,
+              furthestClock,
+              report == null ? List.of() : revocations.after(report.blockVersion()),
+              coordinatorState.followUpsTaken.getOrDefault(partition, 0L),
+              coordinatorState.changedEffects,
+              coordinatorState.nettingLostThrough.getOrDefault(partition, 0L),
+              withheld(withheld, report, redoing),
+              List.copyOf(coordinatorState.awaitingResults),
+              courses.stream().map(course -> course.drive(partition)).toList(),
+              report == null ? List.of() : report.questions());
+      Last last = sent.get(partition);
+      if (last == null
+          || mandate.isNewsAfter(last.mandate)
+          || Math.abs(now - last.at) >= (current && courses.isEmpty() ? QUIET_MICROS : BUSY_MICROS)
+          || isNews(directive, last.directive, report)) {
+        count++;
+        sent.put(partition, new Last(directive, mandate, now));
+        post.send(
+            partition,
+            new Frame.Control(
+                ControlCodec.DIRECTIVE.encode(directive), Lineage.Mandate.CODEC.encode(mandate)));
+      }
+    }
+  }
+
+  /** A partition that went back may lack the take-back of a repair that has been released since. */
+  private static List<Long> withheld(List<Long> own, @Nullable Report report, boolean redoing) {
+    return redoing && report != null
+        ? Stream.concat(own.stream(), report.withheld().stream()).distinct().toList()
+        : own;
+  }
+
+  private static long lastChange(Directive directive) {
+    return directive.revocations().isEmpty() ? 0 : directive.revocations().getLast().version();
+  }
+
+  private static boolean isNews(Directive directive, Directive last, @Nullable Report report) {
+    if (!directive.standing().equals(last.standing())
+        || !directive.withheld().equals(last.withheld())
+        || !directive.awaitingResults().equals(last.awaitingResults())
+        || directive.leader() != last.leader()
+        || lastChange(directive) > lastChange(last)
+        || directive.drafts().size() != last.drafts().size()) {
+      return true;
+    }
+    for (int i = 0; i < last.drafts().size(); i++) {
+      Directive.Drive drive = directive.drafts().get(i);
+      Directive.Drive before = last.drafts().get(i);
+      Report.Progress progress = report == null ? null : report.progress(drive.epoch());
+      boolean idle = progress != null && progress.isIdle();
+      if (drive.applying() != before.applying()
+          || drive.wideFence() != before.wideFence()
+          || (drive.brief() != null
+              && (before.brief() == null
+                  || before.brief().first() != drive.brief().first()
+                  || before.brief().rulings() != drive.brief().rulings()))
+          || (!idle
+              && !(drive.frontier().equals(before.frontier())
+                  && drive.drafted().equals(before.drafted())))) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

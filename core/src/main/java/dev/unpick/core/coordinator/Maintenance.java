@@ -1,0 +1,187 @@
+package dev.unpick.core.coordinator;
+
+import dev.unpick.core.control.Report;
+import dev.unpick.core.outbox.Outbox;
+import dev.unpick.core.state.Staging;
+import dev.unpick.model.api.Control;
+import dev.unpick.model.history.Ruling;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeSet;
+
+/** What the coordinator does between repairs: follow-ups, releasing corrections, and retention. */
+final class Maintenance {
+  private static final Control.Author AUTOMATIC =
+      new Control.Author(
+          "$unpick",
+          "Results of compensations, code that was missing, or calls whose caller was lost",
+          "");
+  private static final long FOLLOW_UP_MICROS = 250_000;
+
+  /** A follow-up outdates every plan, so they are rarer while somebody may be reading one. */
+  private static final long FOLLOW_UP_BESIDE_PLANS_MICROS = 60_000_000;
+
+  /** Corrections wait this long for a silent partition, which is far longer than an election. */
+  private static final long OUTAGE_MICROS = 30_000_000;
+
+  /** The horizon moves in this many steps over one period of retention. */
+  private static final int RETENTION_STEPS = 720;
+
+  private final RepairStore repairStore;
+  private final Reports reports;
+  private final long retentionMicros;
+  private final Uptime uptime;
+  private final Map<Integer, Long> silentSince = new HashMap<>();
+  private long lastApplied;
+  private long lastFollowUp;
+
+  Maintenance(
+      Staging staging, RepairStore repairStore, Reports reports, Duration retention, long now) {
+    this.repairStore = repairStore;
+    this.reports = reports;
+    retentionMicros = retention.toNanos() / 1000;
+    uptime = new Uptime(staging, retentionMicros, now);
+  }
+
+  void run(long now) {
+    CoordinatorState coordinatorState = repairStore.coordinatorState();
+    releaseInOutage(now);
+    Repair applying = repairStore.applying();
+    if (applying != null) {
+      lastApplied = now;
+      lastFollowUp =
+          applying.kind == Repair.Kind.FOLLOW_UP && applying.redo == null ? now : lastFollowUp;
+      return;
+    }
+    if (Math.abs(now - lastApplied) >= FOLLOW_UP_MICROS
+        && (repairStore.open().isEmpty()
+            || Math.abs(now - lastFollowUp) >= FOLLOW_UP_BESIDE_PLANS_MICROS)
+        && followUp(now)) {
+      return;
+    }
+    if (!reports.all(report -> report.lastDone() == coordinatorState.lastDone)) {
+      return;
+    }
+    if (!coordinatorState.changedEffects.isEmpty()) {
+      repairStore.amend().changedEffects.clear();
+    }
+    boolean resultsAreIn = reports.all(this::hasItsResults);
+    if (resultsAreIn) {
+      release(reports.partitions().stream().map(reports::of).filter(Objects::nonNull).toList());
+    }
+    if (resultsAreIn
+        && coordinatorState.settled != coordinatorState.lastDone
+        && reports.all(
+            report -> report.released() == coordinatorState.lastDone && report.unanswered() == 0)) {
+      repairStore.amend().settled = coordinatorState.lastDone;
+    }
+    long firstClock = reports.least(Report::firstClock);
+    long due = uptime.dueBefore(now, coordinatorState.horizon, firstClock);
+    // The partitions' clocks have a say, so that this node's alone cannot expire everything.
+    long horizon =
+        Math.min(
+            Math.min(due, reports.furthestClock() - retentionMicros),
+            Math.min(reports.least(Report::pinClock), repairStore.questions().pinClock()));
+    // A verdict that is still to be taken would fall below the horizon, and be dropped. So would
+    // what the stop of a withheld repair has to bring back.
+    if (repairStore.open().isEmpty()
+        && repairStore.withheld().isEmpty()
+        && reports.all(report -> report.followUps().isEmpty())
+        && horizon > firstClock
+        && horizon - coordinatorState.horizon > retentionMicros / RETENTION_STEPS) {
+      repairStore.amend().horizon = horizon;
+      repairStore.questions().expireBefore(horizon);
+    }
+  }
+
+  /**
+   * No follow-up can end during an outage. If one is due, corrections wait for it as they would for
+   * a slow receiver. After that a second correction is better than none at all.
+   */
+  private void releaseInOutage(long now) {
+    var heard = new ArrayList<Report>();
+    for (int partition : reports.partitions()) {
+      Report report = reports.of(partition);
+      if (report == null || reports.isSilent(partition, now)) {
+        silentSince.putIfAbsent(partition, now);
+      } else {
+        silentSince.remove(partition);
+        heard.add(report);
+      }
+    }
+    long outage =
+        silentSince.values().stream().mapToLong(since -> Math.abs(now - since)).max().orElse(0);
+    if (outage >= Outbox.RESULT_PATIENCE_MICROS) {
+      release(List.of());
+    } else if (outage >= OUTAGE_MICROS
+        && heard.stream().allMatch(this::hasItsResults)
+        && repairStore.approved().stream().noneMatch(Repair::isAutomatic)) {
+      release(heard);
+    }
+  }
+
+  private boolean hasItsResults(Report report) {
+    return report.lastDone() == repairStore.coordinatorState().lastDone
+        && report.awaitedResults() == 0
+        && report.followUps().isEmpty();
+  }
+
+  /** Lets all corrections leave, but for those of repairs whose results these still await. */
+  private void release(List<Report> heard) {
+    CoordinatorState coordinatorState = repairStore.coordinatorState();
+    var awaiting = new TreeSet<Long>();
+    heard.forEach(report -> awaiting.addAll(report.awaitingResults()));
+    List<Long> meanwhile =
+        coordinatorState.followUpsMeanwhile.stream()
+            .filter(id -> awaiting.lower(id) != null)
+            .toList();
+    awaiting.addAll(meanwhile);
+    if (coordinatorState.released != coordinatorState.lastDone
+        || !meanwhile.equals(coordinatorState.followUpsMeanwhile)
+        || !List.copyOf(awaiting).equals(coordinatorState.awaitingResults)) {
+      CoordinatorState amended = repairStore.amend();
+      amended.released = coordinatorState.lastDone;
+      amended.awaitingResults = new ArrayList<>(awaiting);
+      amended.followUpsMeanwhile = new ArrayList<>(meanwhile);
+    }
+  }
+
+  private boolean followUp(long now) {
+    var verdicts = new ArrayList<Ruling.Verdict>();
+    for (int partition : reports.partitions()) {
+      Report report = reports.of(partition);
+      long taken = repairStore.coordinatorState().followUpsTaken.getOrDefault(partition, 0L);
+      // A report that starts past what was taken answers a later coordinator than this one.
+      if (report != null
+          && report.firstFollowUp() <= taken
+          && report.firstFollowUp() + report.followUps().size() > taken) {
+        verdicts.addAll(
+            report
+                .followUps()
+                .subList((int) (taken - report.firstFollowUp()), report.followUps().size()));
+        repairStore
+            .amend()
+            .followUpsTaken
+            .put(partition, report.firstFollowUp() + report.followUps().size());
+      }
+    }
+    if (!verdicts.isEmpty()) {
+      Repair repair = repairStore.create(Repair.Kind.FOLLOW_UP, List.of(), AUTOMATIC, now);
+      repairStore.addDecisions(repair, verdicts.stream().map(Maintenance::automatic).toList(), 0);
+      repairStore.approve(repair);
+      repairStore.amend().followUpsMeanwhile.add(repair.id);
+    }
+    return !verdicts.isEmpty();
+  }
+
+  /** What a receiver answers is offered to the result's action, and overrules nobody. */
+  private static Ruling.Verdict automatic(Ruling.Verdict asked) {
+    return asked.isRetry() || asked.choice() == Ruling.Choice.ASK
+        ? asked
+        : new Ruling.Verdict(asked.action(), Ruling.Choice.ANSWERED, asked.input(), 0);
+  }
+}

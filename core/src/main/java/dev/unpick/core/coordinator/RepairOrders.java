@@ -1,0 +1,173 @@
+package dev.unpick.core.coordinator;
+
+import static dev.unpick.core.coordinator.Orders.require;
+
+import dev.unpick.model.api.Control;
+import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.api.Tally;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The orders that say what becomes of a repair: apply, discard, stop and reopen. */
+final class RepairOrders {
+  private final RepairStore repairStore;
+  private final Reversals reversals;
+  private final Function<Repair, RepairView> views;
+
+  RepairOrders(RepairStore repairStore, Reversals reversals, Function<Repair, RepairView> views) {
+    this.repairStore = repairStore;
+    this.reversals = reversals;
+    this.views = views;
+  }
+
+  Repair apply(Control.Apply command, long now) {
+    Repair repair = repairStore.findOrThrow(command.repair());
+    require(
+        repair.phase() != Phase.DISCARDED,
+        Problem.CONFLICT,
+        "Repair " + repair.id + " was discarded");
+    require(!repair.phase().isStopped(), Problem.CONFLICT, "Repair " + repair.id + " was stopped");
+    requireSeen(repair, command.ordersSeen());
+    RepairView view = views.apply(repair);
+    RepairView.Draft seen = command.draftSeen();
+    require(
+        seen == null || view.draft() == null || !view.draft().hasOutgrown(seen),
+        Problem.CONFLICT,
+        "Another repair has made plan " + repair.id + " grow since you read it. Read it again");
+    Long limit = command.outsideLimit();
+    require(
+        limit == null || repair.kind == Repair.Kind.ORDERED || repair.isWithheld(),
+        Problem.CONFLICT,
+        "Repair " + repair.id + " completes another, and takes no limit");
+    if (limit != null && (repair.phase().isOpen() || repair.isWithheld())) {
+      long count = RepairProgress.sum(view.partitions(), Tally::outsideCount);
+      require(
+          count <= limit,
+          Problem.CONFLICT,
+          "The plan has " + count + " outside effects, past the limit of " + limit);
+    }
+    boolean wasPlan = repair.phase() == Phase.PLAN;
+    approve(repair, limit, command.author(), now);
+    if (wasPlan) {
+      repair.approvedDraft = seen;
+      repairStore.save(repair);
+    }
+    return repair;
+  }
+
+  private static void requireSeen(Repair plan, @Nullable Integer ordersSeen) {
+    if (ordersSeen != null) {
+      requireNoneAdded(plan, plan.orders.stream().skip(Math.max(ordersSeen, 0)));
+    }
+  }
+
+  /** Refuses an order about a whole plan if some that its author has not seen add to it. */
+  static void requireNoneAdded(Repair plan, Stream<RepairView.Order> unseen) {
+    require(
+        unseen.noneMatch(
+            order -> order.command().equals("amend") || order.command().equals("decide")),
+        Problem.CONFLICT,
+        "Plan " + plan.id + " has been added to since you read it. Read it again");
+  }
+
+  Repair approve(Repair repair, @Nullable Long limit, Control.Author author, long now) {
+    require(
+        repair.cascades.isEmpty(),
+        Problem.CONFLICT,
+        "Plan " + repair.id + " is still following a cascade. Apply it once it is planned");
+    require(
+        !repair.incomplete,
+        Problem.CONFLICT,
+        "Plan " + repair.id + " has only a part of its amendments. Send the rest, or discard it");
+
+    require(
+        repair.phase() != Phase.WITHHELD || !repairStore.questions().hold(repair),
+        Problem.CONFLICT,
+        "A question holds the outside effects of repair " + repair.id + ". Close that first");
+    // Only an approval of effects that wait covers relapses, so none is let go unseen.
+    long relapses =
+        repair.isWithheld()
+            ? RepairProgress.sum(views.apply(repair).partitions(), Tally::relapses)
+            : repair.approvedRelapses;
+    if (repair.phase() == Phase.PLAN
+        || repair.phase() == Phase.WITHHELD
+        || (repair.phase().isApproved()
+            && !(Objects.equals(limit, repair.outsideLimit)
+                && relapses == repair.approvedRelapses))) {
+      repair.approvedRelapses = relapses;
+      repair.outsideLimit = limit;
+      repair.record("apply", author, now);
+      switch (repair.phase()) {
+        case PLAN -> repairStore.approve(repair);
+        case WITHHELD -> repairStore.release(repair);
+        default -> {
+          repair.hold = repair.isWithheld() ? Repair.Hold.OVER_LIMIT : Repair.Hold.NONE;
+          repairStore.save(repair);
+        }
+      }
+    }
+    return repair;
+  }
+
+  Repair discard(Control.Discard command, long now) {
+    Repair repair = repairStore.findOrThrow(command.repair());
+    if (repair.phase() != Phase.DISCARDED) {
+      require(
+          repair.phase() == Phase.PLAN,
+          Problem.CONFLICT,
+          "Repair " + repair.id + " has been approved, and cannot be discarded. Stop it instead");
+      requireSeen(repair, command.ordersSeen());
+      repair.record("discard", command.author(), now);
+      repairStore.discard(repair);
+    }
+    return repair;
+  }
+
+  Repair stop(Control.Stop command, long now) {
+    Repair repair = repairStore.findOrThrow(command.repair());
+    if (repair.phase() == Phase.DISCARDED || repair.phase().isStopped()) {
+      return repair;
+    }
+    require(
+        repair.phase().isOpen() || repair.isWithheld(),
+        Problem.CONFLICT,
+        "Repair " + repair.id + " is done. Reinstate its agents, or reopen its decisions");
+    require(
+        repair.kind == Repair.Kind.ORDERED,
+        Problem.CONFLICT,
+        "Repair " + repair.id + " only completes another, and ends by itself");
+
+    repair.record("stop", command.author(), now);
+    switch (repair.phase()) {
+      case PUBLISHING -> repairStore.move(repair, Phase.STOPPING);
+      case WITHHELD -> {
+        repairStore.move(repair, Phase.TAKING_BACK);
+        reversals.takeBack(repair, now);
+      }
+      default -> repairStore.discard(repair);
+    }
+    return repair;
+  }
+
+  Repair reopen(Control.Reopen command, long now) {
+    Repair repair = repairStore.findOrThrow(command.repair());
+
+    require(
+        repair.phase().isPublished() && !repair.isAutomatic() && repair.verdicts() > 0,
+        Problem.CONFLICT,
+        "Repair " + repair.id + " has applied nobody's decision or amendment");
+    Repair earlier = repair.reopenedBy == null ? null : repairStore.findOrThrow(repair.reopenedBy);
+    require(
+        !repair.phase().isStopped()
+            && (earlier == null
+                || earlier.phase() == Phase.DISCARDED
+                || earlier.phase() == Phase.STOPPED
+                || !reversals.of(earlier).isEmpty()),
+        Problem.CONFLICT,
+        "The decisions of repair " + repair.id + " have been taken back already");
+    return reversals.reopen(repair, command.author(), now);
+  }
+}

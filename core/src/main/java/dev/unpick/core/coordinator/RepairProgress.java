@@ -1,0 +1,203 @@
+package dev.unpick.core.coordinator;
+
+import dev.unpick.core.control.Directive;
+import dev.unpick.core.control.Report;
+import dev.unpick.core.state.Register;
+import dev.unpick.model.Position;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.api.Tally;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+
+/**
+ * What this leader knows of one open epoch. Only whether it loses to live traffic is stored:
+ * reports bring the rest back.
+ */
+final class RepairProgress {
+  private final Repair repair;
+
+  private final CoordinatorState coordinatorState;
+  private final Reports reports;
+  private final Register<Long> losingEpoch;
+  private final FenceWidth fenceWidth;
+  private final RulingSender briefs;
+  private Frontier computed = new Frontier(Position.START, Map.of());
+  private Position issued = Position.START;
+  private boolean needsApproval;
+  private long movedAt;
+
+  /**
+   * A plan has caught up once it is drafted past the moment when every partition had its rulings.
+   */
+  private long catchUpClock;
+
+  private int plannedRulings;
+  private int caughtUpRulings;
+
+  RepairProgress(
+      Repair repair, RepairStore repairStore, Reports reports, Register<Long> losingEpoch) {
+    this.losingEpoch = losingEpoch;
+    fenceWidth = new FenceWidth(losingEpoch.get() == repair.epoch());
+    this.repair = repair;
+    coordinatorState = repairStore.coordinatorState();
+    briefs = new RulingSender(repair, repairStore);
+    this.reports = reports;
+  }
+
+  private boolean isApplying() {
+    return repair.phase().isApplying();
+  }
+
+  /** Returns whether the repair is done. */
+  boolean advance(long now) {
+    Position before = computed.position();
+    computed = Frontier.of(reports, repair, isApplying());
+    Position position = computed.position();
+    if (movedAt == 0 || !position.equals(before) || state() == RepairView.State.PLANNED) {
+      movedAt = now;
+    }
+    if (!isApplying()) {
+      if (!position.equals(Position.START) && plannedRulings != repair.rulings.size()) {
+        plannedRulings = repair.rulings.size();
+        catchUpClock = reports.furthestClock();
+      }
+      caughtUpRulings = position.clock() > catchUpClock ? plannedRulings : caughtUpRulings;
+      return false;
+    }
+    // Every draft below the frontier is in these same reports, so the directive that lets an effect
+    // past the limit be published also withholds it.
+    needsApproval = repair.hold == Repair.Hold.UNCOUNTED || exceedsApproval(repair, shares());
+    repair.fences = Math.max(repair.fences, Math.clamp(fences(), 0, Integer.MAX_VALUE));
+    if (position.equals(Position.END)) {
+      return true;
+    }
+    issued = Position.max(issued, position);
+
+    boolean futile =
+        computed.holders().keySet().stream()
+            .anyMatch(partition -> reports.isSilent(partition, now));
+    boolean old = position.clock() < repair.createdMicros;
+    fenceWidth.observe(issued.clock(), futile, old, now);
+    if (fenceWidth.isLosing() != (losingEpoch.get() == repair.epoch())) {
+      losingEpoch.set(fenceWidth.isLosing() ? repair.epoch() : 0);
+    }
+    return false;
+  }
+
+  private long fences() {
+    long sum = 0;
+    for (int partition : reports.partitions()) {
+      Report report = reports.of(partition);
+      Report.Progress progress = reports.of(partition, repair.epoch());
+      sum += report != null && progress != null && progress.applying() ? report.fences() : 0;
+    }
+    return sum;
+  }
+
+  /** When the frontier last moved, or had no need to. It is 0 before the first step. */
+  long movedAt() {
+    return movedAt;
+  }
+
+  boolean hasCaughtUp() {
+    return caughtUpRulings == repair.rulings.size();
+  }
+
+  boolean redoes() {
+    return repair.redo != null;
+  }
+
+  /** The one test of whether an open repair's outside effects must wait for a person. */
+  boolean needsApproval() {
+    return needsApproval;
+  }
+
+  boolean hasIssuedFrontier() {
+    return !issued.equals(Position.START);
+  }
+
+  /**
+   * Whether it has more outside effects than were approved, or any that a new relapse may cause.
+   */
+  static boolean exceedsApproval(Repair repair, List<RepairView.Share> shares) {
+    long outside = sum(shares, Tally::outsideCount);
+    return (repair.outsideLimit != null && outside > repair.outsideLimit)
+        || (outside > 0 && sum(shares, Tally::relapses) > repair.approvedRelapses);
+  }
+
+  static long sum(List<RepairView.Share> shares, ToLongFunction<Tally> count) {
+    return shares.stream().map(RepairView.Share::tally).mapToLong(count).sum();
+  }
+
+  List<RepairView.Share> shares() {
+    var shares = new ArrayList<RepairView.Share>();
+    for (int partition : reports.partitions()) {
+      Report.Progress progress = reports.of(partition, repair.epoch());
+      if (progress != null) {
+        shares.add(new RepairView.Share(partition, repair.epoch(), progress.tally()));
+      }
+    }
+    return shares;
+  }
+
+  RepairView.Draft draft() {
+    List<Tally> tallies = shares().stream().map(RepairView.Share::tally).toList();
+    List<Tally.Actions> actions =
+        tallies.stream().flatMap(tally -> tally.actions().values().stream()).toList();
+    return new RepairView.Draft(
+        coordinatorState.lastDone,
+        actions.stream().mapToLong(Tally.Actions::undone).sum(),
+        actions.stream().mapToLong(Tally.Actions::reExecuted).sum(),
+        actions.stream().mapToLong(Tally.Actions::awaitingDecision).sum(),
+        tallies.stream().mapToLong(Tally::outsideCount).sum());
+  }
+
+  RepairView.State state() {
+    if (isApplying()) {
+      return needsApproval ? RepairView.State.NEEDS_APPROVAL : RepairView.State.APPLYING;
+    }
+    return hasCaughtUp() && repair.cascades.isEmpty() && !repair.incomplete
+        ? RepairView.State.PLANNED
+        : RepairView.State.DRAFTING;
+  }
+
+  long frontierMicros(long now) {
+    return Math.min(now, (isApplying() ? issued : computed.position()).clock());
+  }
+
+  Map<Integer, String> holders(long now) {
+    var holders = new TreeMap<Integer, String>();
+    if (state() != RepairView.State.PLANNED) {
+      computed
+          .holders()
+          .forEach(
+              (partition, why) ->
+                  holders.put(
+                      partition, reports.isSilent(partition, now) ? "is silent, and " + why : why));
+    }
+    return holders;
+  }
+
+  Directive.Drive drive(int partition) {
+    Report.Progress progress = reports.of(partition, repair.epoch());
+    var reported = new TreeMap<Integer, Long>();
+    for (int peer : progress == null ? Set.<Integer>of() : progress.sent().keySet()) {
+      Report.Progress receiver = reports.of(peer, repair.epoch());
+      reported.put(peer, receiver == null ? 0 : receiver.received().getOrDefault(partition, 0L));
+    }
+    boolean briefed = progress != null && progress.rulings() == repair.briefed();
+    return new Directive.Drive(
+        repair.epoch(),
+        briefed ? null : briefs.after(partition, progress == null ? 0 : progress.rulings()),
+        isApplying(),
+        issued,
+        computed.position(),
+        isApplying() ? reports.furthestClock() : 0,
+        fenceWidth.isWide(),
+        reported);
+  }
+}

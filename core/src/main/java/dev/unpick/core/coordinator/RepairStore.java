@@ -1,0 +1,417 @@
+package dev.unpick.core.coordinator;
+
+import dev.unpick.core.control.Directive;
+import dev.unpick.core.revocation.PrincipalState;
+import dev.unpick.core.revocation.RevocationLog;
+import dev.unpick.core.state.Register;
+import dev.unpick.core.state.Staging;
+import dev.unpick.core.state.StateTable;
+import dev.unpick.core.state.Timestamps;
+import dev.unpick.model.api.Control;
+import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.Refusal;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Keys;
+import dev.unpick.model.history.Ruling;
+import dev.unpick.model.store.Spaces;
+import dev.unpick.model.view.Standing;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The stored repairs. Every change of phase goes through it. */
+final class RepairStore {
+
+  private final Register<CoordinatorState> coordinatorState;
+
+  private final StateTable<Long, Repair> stored;
+  private final RevocationLog revocations;
+  private final Verdicts verdicts;
+  private final Reinstated reinstated;
+  private final Deciders deciders;
+  private final RepairQuestions questions;
+  private final Map<Long, Repair> active = new TreeMap<>();
+
+  RepairStore(Staging staging) {
+    coordinatorState =
+        staging.register(
+            Spaces.META, 'B', Codec.json(CoordinatorState.class), new CoordinatorState());
+
+    stored = staging.shelf(Spaces.REPAIRS, id -> Keys.of(id.longValue()), Repair.CODEC);
+    revocations = new RevocationLog(staging);
+    verdicts = new Verdicts(staging, id -> Objects.requireNonNull(find(id)));
+    reinstated = new Reinstated(staging);
+    deciders = new Deciders(staging);
+    questions = new RepairQuestions(staging, this);
+    coordinatorState
+        .get()
+        .active
+        .forEach(id -> active.put(id, Objects.requireNonNull(stored.get(id))));
+  }
+
+  /** To read. */
+  CoordinatorState coordinatorState() {
+    return coordinatorState.get();
+  }
+
+  /** To change. */
+  CoordinatorState amend() {
+    coordinatorState.set(coordinatorState.get());
+    return coordinatorState.get();
+  }
+
+  RevocationLog revocations() {
+    return revocations;
+  }
+
+  Verdicts verdicts() {
+    return verdicts;
+  }
+
+  Reinstated reinstated() {
+    return reinstated;
+  }
+
+  RepairQuestions questions() {
+    return questions;
+  }
+
+  Deciders deciders() {
+    return deciders;
+  }
+
+  /** What a repair would do to the revocations, if it were done now. */
+  RevocationDelta deltaOf(Repair repair) {
+    return new RevocationDelta(repair, repair.isWithheld(), revocations.current(), reinstated);
+  }
+
+  PrincipalState stateOf(String principal) {
+    return revocations.current().of(principal);
+  }
+
+  Standing standing(String principal) {
+    for (String name : Authority.withDelegators(principal)) {
+      PrincipalState state = stateOf(name);
+      if (state.isBlocked()) {
+        return new Standing(state.principal(), state.blockedBy(), state.blockedMicros());
+      }
+    }
+    return new Standing(null, 0, 0);
+  }
+
+  @Nullable Repair find(long id) {
+    Repair repair = active.get(id);
+    return repair != null ? repair : stored.get(id);
+  }
+
+  Repair findOrThrow(long id) {
+    Repair repair = find(id);
+    if (repair == null) {
+      throw new Refusal(Problem.NOT_FOUND, "There is no repair " + id);
+    }
+    return repair;
+  }
+
+  /** Oldest first, as are the other lists unless they say otherwise. */
+  List<Repair> active(Predicate<Repair> wanted) {
+    return active.values().stream().filter(wanted).toList();
+  }
+
+  List<Repair> open() {
+    return active(repair -> repair.phase().isOpen());
+  }
+
+  /** Whether a repair is active, and in such a phase. It reads nothing from the store. */
+  boolean is(long id, Predicate<Phase> wanted) {
+    Repair repair = active.get(id);
+    return repair != null && wanted.test(repair.phase());
+  }
+
+  /** Those that have their turn, and then those that wait for it, in the order of approval. */
+  List<Repair> approved() {
+    return active(repair -> repair.phase().isApproved()).stream()
+        .sorted(
+            Comparator.comparing((Repair repair) -> repair.phase() == Phase.QUEUED)
+                .thenComparingLong(repair -> repair.approval))
+        .toList();
+  }
+
+  /** The repair that is being applied, or is next. */
+  @Nullable Repair applying() {
+    List<Repair> approved = approved();
+    return approved.isEmpty() ? null : approved.getFirst();
+  }
+
+  List<Long> withheld() {
+    return active(Repair::isWithheld).stream().map(repair -> repair.id).toList();
+  }
+
+  /** What every partition is told. */
+  Directive.Standing summary() {
+    CoordinatorState coordinatorState = coordinatorState();
+    return new Directive.Standing(
+        revocations.version(),
+        coordinatorState.lastEpoch,
+        coordinatorState.lastDone,
+        coordinatorState.released,
+        coordinatorState.horizon,
+        open().stream().map(repair -> repair.id).toList());
+  }
+
+  void save(Repair repair) {
+    stored.put(repair.id, repair);
+    if (repair.isActive()
+        ? active.put(repair.id, repair) == null
+        : active.remove(repair.id) != null) {
+      amend().active = new TreeSet<>(active.keySet());
+    }
+    questions.review(repair.id);
+  }
+
+  void move(Repair repair, Phase next) {
+    repair.moveTo(next);
+    save(repair);
+  }
+
+  Repair create(List<? extends Ruling> rulings, String command, Control.Author author, long now) {
+
+    var repair = new Repair();
+    CoordinatorState coordinatorState = amend();
+    repair.id = ++coordinatorState.lastRepair;
+    repair.add(rulings, 0);
+    repair.createdMicros = now;
+    repair.earliestClock = Long.MAX_VALUE;
+    repair.record(command, author, now);
+    reviewDecisions(repair);
+    List<PrincipalState> blocked =
+        repair.rulingsOf(Ruling.Revoke.class).stream()
+            .map(Ruling.Revoke::principal)
+            .distinct()
+            .map(principal -> stateOf(principal).block(repair.id, now))
+            .toList();
+    revocations.append(blocked);
+    repair.blockVersion = blocked.isEmpty() ? 0 : revocations.version();
+    noteExpiry(repair, deltaOf(repair));
+
+    save(repair);
+    EarlierGrants.ask(this, repair, now);
+    return repair;
+  }
+
+  /** One that nobody ordered as such. Its kind names its first order. */
+  Repair create(Repair.Kind kind, List<? extends Ruling> rulings, Control.Author author, long now) {
+    Repair repair =
+        create(rulings, kind.name().toLowerCase(Locale.ROOT).replace('_', '-'), author, now);
+    repair.kind = kind;
+    save(repair);
+    return repair;
+  }
+
+  /** What it ends or brings back can change while it waits, so this is asked again at its end. */
+  private void noteExpiry(Repair repair, RevocationDelta delta) {
+    long horizon = coordinatorState().horizon;
+    if (delta.changed().stream().anyMatch(revocation -> reachOf(revocation) < horizon)
+        || repair.rulingsOf(Ruling.OnHandler.class).stream()
+            .anyMatch(each -> each.patch().sinceMicros() < horizon)) {
+      repair.expiredBeforeMicros = horizon;
+    }
+  }
+
+  /** Requests may have slipped in from a little before its principal was first blocked. */
+  private long reachOf(Ruling.Revoke revocation) {
+    PrincipalState state = stateOf(revocation.principal());
+    return Math.min(
+        revocation.earliestMicros(),
+        state.isBlocked() ? state.blockedMicros() - Timestamps.MAX_SKEW_MICROS : Long.MAX_VALUE);
+  }
+
+  /** A principal's decisions and amendments come and go with its requests. */
+  private void reviewDecisions(Repair repair) {
+    var reviews = new LinkedHashSet<Ruling.Recall>();
+    for (Ruling.OnPrincipal ruling : repair.rulingsOf(Ruling.OnPrincipal.class)) {
+      String name = ruling.principal();
+      for (long id : ruling instanceof Ruling.Unblock ? List.<Long>of() : deciders.of(name)) {
+        Repair other = Objects.requireNonNull(find(id));
+        if (other.phase() == Phase.DISCARDED
+            || (other.phase().isPublished()
+                && Math.max(other.doneMicros, other.latestClock) < coordinatorState().horizon)) {
+          continue;
+        }
+        Predicate<@Nullable Authority> isCovered =
+            order ->
+                order != null
+                    && order.names().contains(name)
+                    && (!(ruling instanceof Ruling.Revoke range) || range.spans(order.atMicros()));
+        var recalls = new ArrayList<>(Verdicts.recalls(other, Ruling.Choice.REVIEW, isCovered));
+        for (Ruling.Recall each : other.reopenings()) {
+          if (isCovered.test(other.authorityOf(0))) {
+            recalls.add(
+                new Ruling.Recall(
+                    each.repair(), each.from(), each.to(), Ruling.Choice.RESTORE, true));
+          }
+        }
+        reviews.addAll(recalls);
+        if (!recalls.isEmpty() && other.earliestClock < coordinatorState().horizon) {
+          repair.expiredBeforeMicros = coordinatorState().horizon;
+        }
+      }
+    }
+    repair.rulings.addAll(reviews);
+  }
+
+  /** Adds a page of decisions that one of a repair's orders has given. */
+  void addDecisions(Repair repair, List<Ruling.Verdict> page, int order) {
+    repair.add(List.of(new Ruling.Decide(page.size())), order);
+    verdicts.putLast(repair, page);
+    save(repair);
+  }
+
+  void approve(Repair plan) {
+    plan.approval = ++amend().lastApproval;
+    move(plan, Phase.QUEUED);
+  }
+
+  /** Whether others have published since a queued repair was shown, so that it may have grown. */
+  boolean mayHaveOutgrown(Repair repair) {
+    return repair.phase() == Phase.QUEUED
+        && repair.approvedDraft != null
+        && repair.approvedDraft.after() != coordinatorState().lastDone
+        // Either of these means that it has already published, in a lost history.
+        && !repair.isWithheld()
+        && !repair.endedBefore;
+  }
+
+  /** Has an open repair's outside effects wait, or not. */
+  void hold(Repair repair, Repair.Hold hold) {
+    if (repair.hold != hold) {
+      repair.hold = hold;
+      save(repair);
+    }
+  }
+
+  /** Lets go the outside effects of a repair that was withheld when it ended. */
+  void release(Repair repair) {
+    repair.hold = Repair.Hold.LIFTED;
+    move(repair, repair.phase().isStopped() ? Phase.STOPPED : Phase.DONE);
+    confirmReinstatements(repair);
+  }
+
+  /** A reinstatement that was withheld unblocks only once it can no longer be stopped. */
+  private void confirmReinstatements(Repair repair) {
+    for (Ruling.Reinstate ruling : repair.rulingsOf(Ruling.Reinstate.class)) {
+      PrincipalState state = stateOf(ruling.principal());
+      reinstated.confirm(repair.id, ruling.principal());
+      if (state.isBlocked() && repair.mayUnblock(state)) {
+        revocations.append(List.of(state.unblock()));
+      }
+    }
+  }
+
+  void discard(Repair repair) {
+    move(repair, Phase.DISCARDED);
+    verdicts.dropPages(repair);
+  }
+
+  /** Every partition has reported its clock since it blocked the principals that this unblocks. */
+  void endRevocations(Repair repair, long furthestClock) {
+    repair.rulings.replaceAll(
+        ruling ->
+            ruling instanceof Ruling.Unblock(String principal, _)
+                    && stateOf(principal).isBlocked()
+                    && repair.mayUnblock(stateOf(principal))
+                ? new Ruling.Unblock(principal, furthestClock)
+                : ruling);
+  }
+
+  void finish(Repair repair, List<RepairView.Share> shares, long now) {
+    CoordinatorState coordinatorState = amend();
+    RevocationDelta delta = deltaOf(repair);
+    noteExpiry(repair, delta);
+    revocations.append(delta.after());
+    delta.keepEndedIn(reinstated);
+    coordinatorState.lastDone = repair.epoch();
+    List<Integer> changed =
+        shares.stream()
+            .filter(share -> !share.tally().outside().isEmpty())
+            .map(RepairView.Share::partition)
+            .toList();
+    if (changed.size() > 1) {
+      coordinatorState.changedEffects.put(repair.epoch(), changed);
+    }
+    for (long id : repair.redo == null ? List.<Long>of() : repair.redo.repairs()) {
+      Repair redone = findOrThrow(id);
+      redone.redoneBy.add(repair.id);
+      save(redone);
+    }
+    repair.shares = shares;
+    repair.doneMicros = now;
+    Phase ended = repair.isWithheld() ? Phase.WITHHELD : Phase.DONE;
+    repair.hold = Repair.Hold.NONE;
+    move(repair, repair.phase().isStopped() ? Phase.TAKING_BACK : ended);
+  }
+
+  /** Begins an attempt, unless it has one. */
+  void draft(Repair repair) {
+    if (repair.attempt == null) {
+      repair.attempt = new Repair.Attempt(++amend().lastEpoch, false);
+      save(repair);
+    }
+  }
+
+  /** Drops the attempt of one that has published nothing, and its turn with it. */
+  void redraft(Repair repair) {
+    if (repair.phase().isApplying()) {
+      repair.moveTo(Phase.QUEUED);
+    }
+    repair.attempt = null;
+    repair.order = 0;
+    save(repair);
+  }
+
+  void keepDrafts(Predicate<Repair> kept) {
+    open().stream().filter(each -> each.attempt != null && !kept.test(each)).forEach(this::redraft);
+  }
+
+  /** Gives a queued repair its turn. */
+  void start(Repair repair) {
+    draft(repair);
+    repair.order = ++amend().lastOrder;
+    move(repair, Phase.STARTING);
+  }
+
+  /** Call it in the step that issues a frontier for a repair's attempt. */
+  void frontierIssued(Repair repair) {
+    if (!Objects.requireNonNull(repair.attempt).hasFrontier()) {
+      publishIn(repair, new Repair.Attempt(repair.epoch(), true));
+    }
+  }
+
+  /**
+   * Has an approved one published in a new epoch, before all others, which have published nothing.
+   */
+  void publishAnew(Repair repair) {
+    keepDrafts(repair::equals);
+    repair.attempt = new Repair.Attempt(++amend().lastEpoch, false);
+    if (repair.phase() == Phase.QUEUED) {
+      start(repair);
+    }
+    publishIn(repair, repair.attempt);
+  }
+
+  private void publishIn(Repair repair, Repair.Attempt attempt) {
+    if (repair.phase() == Phase.STARTING) {
+      repair.moveTo(Phase.PUBLISHING);
+    }
+    repair.attempt = attempt;
+    save(repair);
+  }
+}

@@ -1,0 +1,193 @@
+package dev.unpick.core.coordinator;
+
+import dev.unpick.core.control.HistoryLost;
+import dev.unpick.core.control.Lineage;
+import dev.unpick.core.control.Report;
+import dev.unpick.core.link.Frame;
+import dev.unpick.core.link.Outputs;
+import dev.unpick.core.live.Reading;
+import dev.unpick.core.recovery.HistoryCheck;
+import dev.unpick.core.recovery.LeaderTerms;
+import dev.unpick.core.revocation.PrincipalState;
+import dev.unpick.core.revocation.Revocations;
+import dev.unpick.core.state.Staging;
+import dev.unpick.core.state.StateTable;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Keys;
+import dev.unpick.model.store.Spaces;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * Lets a partition's reports in, and lets it obey this leader, only if all that it has from the
+ * coordinator is in this history. Otherwise a resume or a restore has lost some, and what the
+ * partition has is taken over first. It also finds out if the partition has lost something.
+ *
+ * <p>A leader that has been replaced finds partitions ahead too. It commits nothing.
+ */
+final class ReportValidator {
+  private final RepairStore repairStore;
+  private final Redos redos;
+  private final Reports reports;
+  private final Catalog catalog;
+  private final Outputs post;
+  private final HistoryCheck check;
+  private final LeaderTerms tenures;
+  private final LostRevocations lostRevocations;
+  private final StateTable<Integer, Heeded> heeded;
+  private final Map<Integer, Lineage.Stamp> vetted = new HashMap<>();
+  private final Map<Integer, Survey> surveys = new HashMap<>();
+
+  /** A partition's last loss, and the repair that asks about it. Format 3 has none. */
+  private record Heeded(long foundAt, long redo) {
+    static final Heeded NONE = new Heeded(0, 0);
+
+    static final Codec<Heeded> CODEC =
+        new Codec<>(
+            (out, it) -> out.number(it.foundAt).number(it.redo),
+            in -> new Heeded(in.number(), in.hasMore() ? in.number() : 0));
+  }
+
+  /** A partition's latest word, and its revocation log as far as that has been read. */
+  private record Survey(Report report, Lineage.Footing footing, LostRevocations.Reading log) {}
+
+  ReportValidator(
+      Staging staging,
+      RepairStore repairStore,
+      Redos redos,
+      Reports reports,
+      Catalog catalog,
+      Outputs post,
+      long term,
+      long now) {
+    this.redos = redos;
+    this.reports = reports;
+    this.catalog = catalog;
+    this.repairStore = repairStore;
+    this.post = post;
+    var issued =
+        new LeaderTerms.Issued(
+            repairStore.coordinatorState().lastEpoch, repairStore.coordinatorState().lastRepair, 0);
+    tenures = new LeaderTerms(staging, Spaces.CONTROL, term, issued, now);
+    // Only a report says enough about what the coordinator has lost, so the listener is deaf.
+    check =
+        new HistoryCheck(
+            staging,
+            post,
+            tenures,
+            () -> repairStore.coordinatorState().lastRepair,
+            new HistoryCheck.Listener() {});
+    heeded = staging.shelf(Spaces.CONTROL, '^', id -> Keys.of(id.longValue()), Heeded.CODEC);
+    lostRevocations = new LostRevocations(staging, repairStore.revocations());
+  }
+
+  Lineage.Mandate mandateFor(int partition) {
+    Heeded loss = heededOf(partition);
+    return new Lineage.Mandate(
+        tenures.stamp(repairStore.coordinatorState().lastRepair),
+        vetted.get(partition),
+        loss.foundAt,
+        repairStore.questions().isOpen(LossQuestions.of(loss.redo)));
+  }
+
+  private Heeded heededOf(int partition) {
+    return Objects.requireNonNullElse(heeded.get(partition), Heeded.NONE);
+  }
+
+  HistoryCheck check() {
+    return check;
+  }
+
+  boolean admit(int partition, Report report, Lineage.Footing footing, long now) {
+    if (!isAhead(footing) && lostRevocations.knows(footing.digest())) {
+      vetted.put(partition, footing.obeyed());
+      if (footing.lossFoundAt() > heededOf(partition).foundAt) {
+        long redo = heedLoss(partition, report, footing.lost(), now);
+        heeded.put(partition, new Heeded(footing.lossFoundAt(), redo));
+      }
+      return true;
+    }
+    Survey last = surveys.get(partition);
+    LostRevocations.Reading log =
+        last != null && last.footing.digest() == footing.digest()
+            ? last.log
+            : lostRevocations.new Reading();
+    surveys.put(partition, new Survey(report, footing, log));
+    ask(partition, footing, log);
+    return false;
+  }
+
+  /** No leader of the partition has obeyed a directive since it went back. Returns the redo. */
+  private long heedLoss(int partition, Report report, HistoryLost lost, long now) {
+    CoordinatorState coordinatorState = repairStore.amend();
+    Report last = reports.of(partition);
+    if (last == null || last.version().tenure() != report.version().tenure()) {
+      coordinatorState.followUpsTaken.put(
+          partition, report.firstFollowUp()); // Later numbers are used again.
+    }
+    if (partition <= catalog.partitionCount()
+        && (report.lastDone() < coordinatorState.lastDone || report.unanswered() > 0)) {
+      var service = catalog.ofPartition(partition);
+      for (int index = 0; index < service.partitions() && service.partitions() > 1; index++) {
+        coordinatorState.nettingLostThrough.put(
+            service.firstPartition() + index, coordinatorState.lastDone);
+      }
+    }
+    Repair redo = redos.partitionWentBack(partition, lost, report.lastDone(), now);
+    new LossQuestions(repairStore, catalog).ask(redo, partition, lost, report.lastDone(), now);
+    return redo.id;
+  }
+
+  /** The numbers count too, since a store of value format 2 has no stamp. */
+  private boolean isAhead(Lineage.Footing footing) {
+    return !tenures.includes(footing.obeyed())
+        || footing.standing().lastEpoch() > repairStore.coordinatorState().lastEpoch
+        || footing.standing().lastDone() > repairStore.coordinatorState().lastDone;
+  }
+
+  private void ask(int partition, Lineage.Footing footing, LostRevocations.Reading log) {
+    var question = new Lineage.Recall(footing.digest(), log.version(), List.of());
+    post.send(partition, new Frame.Recall(Lineage.Recall.CODEC.encode(question)));
+  }
+
+  void take(int partition, Lineage.Recall page, long now) {
+    Survey survey = surveys.get(partition);
+    if (survey == null
+        || survey.footing.digest() != page.digest()
+        || survey.log.version() != page.after()) {
+      return;
+    }
+    page.changes().forEach(survey.log::take);
+    if (survey.log.version() < survey.report.blockVersion()) {
+      ask(partition, survey.footing, survey.log);
+      return;
+    }
+    surveys.remove(partition);
+    var lost = new LostOrders(repairStore, survey.report, survey.footing, now);
+    long lastDone = repairStore.coordinatorState().lastDone;
+    boolean published = false;
+    if (isAhead(survey.footing)) {
+      published = lost.takeOverNumbers(partition, tenures.shared(survey.footing.obeyed()));
+      tenures.adopt(survey.footing.obeyed());
+    }
+    Revocations before = repairStore.revocations().current();
+    List<PrincipalState> changed = survey.log.merge(survey.footing.digest());
+    lost.takeOverRevocations(changed);
+    lost.ask();
+    // Gossip may have brought this partition the revocations of repairs that it has not seen.
+    boolean revoked =
+        changed.stream()
+            .anyMatch(state -> !state.inForce().equals(before.of(state.principal()).inForce()));
+    if (published || revoked) {
+      redos.begin(
+          lastDone + 1,
+          changed.stream().map(PrincipalState::principal).toList(),
+          revoked || lastDone < repairStore.coordinatorState().lastDone,
+          Map.of(),
+          now);
+    }
+  }
+}

@@ -1,0 +1,39 @@
+package dev.unpick.core.repair;
+
+import dev.unpick.core.partition.Parts;
+import java.util.function.IntSupplier;
+
+/**
+ * The bytes that one epoch may hold in memory, for each of its uses. The host divides one budget
+ * among its leaders, and a partition divides its share among its epochs, so it can change at any
+ * time.
+ */
+record MemoryBudget(Parts parts, IntSupplier epochs) {
+  private long share() {
+    return parts.workers().memory() / Math.max(1, epochs.getAsInt());
+  }
+
+  /** For keys and their segments. The square makes the tiny caches of tests store nearly all. */
+  long openKeys() {
+    long entries = parts.settings().cacheEntries();
+    return Math.min(share() / 4, 8 * entries * entries);
+  }
+
+  long cachedDrafts() {
+    return Math.min(share() / 8, 10_000L * parts.settings().cacheEntries());
+  }
+
+  long queuedVisits() {
+    return share() / 8;
+  }
+
+  /** For packets that have arrived and wait for the queue, and again for those on their way out. */
+  long packets() {
+    return Math.max(share() / 8, 64 << 10);
+  }
+
+  /** For the texts among what other partitions have said of their cells. */
+  long remoteValues() {
+    return share() / 16;
+  }
+}

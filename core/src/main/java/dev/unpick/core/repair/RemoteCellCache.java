@@ -1,0 +1,96 @@
+package dev.unpick.core.repair;
+
+import dev.unpick.core.partition.Parts;
+import dev.unpick.core.replay.BlockWriter;
+import dev.unpick.core.replay.RemoteValues;
+import dev.unpick.core.state.PendingLog;
+import dev.unpick.core.state.Staging;
+import dev.unpick.model.Value;
+import dev.unpick.model.history.Reads;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps what notices and answers have said about other partitions' cells, for workers and for the
+ * next leader. A long value goes to the epoch's blocks, and only its address stays in memory.
+ */
+final class RemoteCellCache {
+  /** A value up to this long always stays in memory, and a longer one while there is room. */
+  private static final int SHORT_CHARS = 64;
+
+  private final Parts parts;
+  private final long epoch;
+  private final RemoteValues remote;
+  private final JobContexts contexts;
+  private final MemoryBudget memoryBudget;
+  private final PendingLog<RemoteValues.Assignment> log;
+  private long heldChars;
+
+  RemoteCellCache(
+      Parts parts,
+      int space,
+      long epoch,
+      RemoteValues remote,
+      JobContexts contexts,
+      MemoryBudget memoryBudget) {
+    this.parts = parts;
+    this.epoch = epoch;
+    this.remote = remote;
+    this.contexts = contexts;
+    this.memoryBudget = memoryBudget;
+    log = log(parts.staging(), space);
+    // Whoever needs a value for which this leader has no room asks for it again.
+    log.recover(
+        entry ->
+            remote.assign(admit(entry.item().value()) ? entry.item() : entry.item().unknown()));
+  }
+
+  static PendingLog<RemoteValues.Assignment> log(Staging staging, int space) {
+    return new PendingLog<>(staging, space, 'R', RemoteValues.Assignment.CODEC);
+  }
+
+  RemoteValues remote() {
+    return remote;
+  }
+
+  PendingLog.Entry<RemoteValues.Assignment> assign(RemoteValues.Assignment said) {
+    Value value = said.value();
+    RemoteValues.Assignment kept =
+        value == null || admit(value) ? said : said.storedAt(store(value));
+    remote.assign(kept);
+    return log.add(kept);
+  }
+
+  private boolean admit(@Nullable Value value) {
+    int chars = value == null || value.chars() <= SHORT_CHARS ? 0 : value.chars();
+    boolean fits = chars == 0 || heldChars + chars <= memoryBudget.remoteValues();
+    heldChars += fits ? chars : 0;
+    return fits;
+  }
+
+  private long store(Value value) {
+    var writer = new BlockWriter(contexts.newNumber());
+    long address = writer.add(out -> out.value(value));
+    writer.finish((bytes, block) -> parts.history().revisions().put(epoch, block, bytes));
+    return address;
+  }
+
+  /** What a cell of a read is now said to have held, or null if its source must be asked. */
+  @Nullable Value of(Reads.Remote read, int cell) {
+    return remote.at(
+        read.partition(),
+        read.row(),
+        cell,
+        read.point(),
+        read.values().get(cell),
+        address -> parts.history().blocks().value(epoch, address));
+  }
+
+  void release(PendingLog.Entry<RemoteValues.Assignment> entry) {
+    log.release(entry);
+  }
+
+  /** Call it before each seal. */
+  void flush() {
+    log.flush();
+  }
+}

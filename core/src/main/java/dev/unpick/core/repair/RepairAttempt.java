@@ -1,0 +1,491 @@
+package dev.unpick.core.repair;
+
+import dev.unpick.core.control.Directive;
+import dev.unpick.core.control.Report;
+import dev.unpick.core.exec.Patches;
+import dev.unpick.core.history.Listings;
+import dev.unpick.core.link.Delivery;
+import dev.unpick.core.link.Frame;
+import dev.unpick.core.link.Links;
+import dev.unpick.core.outbox.Outbox;
+import dev.unpick.core.partition.Parts;
+import dev.unpick.core.replay.RemoteValues;
+import dev.unpick.core.scout.Signal;
+import dev.unpick.core.state.QuotaMeter;
+import dev.unpick.core.state.Register;
+import dev.unpick.core.state.Staging;
+import dev.unpick.model.Cells;
+import dev.unpick.model.Position;
+import dev.unpick.model.RowRef;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Decoder;
+import dev.unpick.model.codec.Encoder;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Reads;
+import dev.unpick.model.history.Run;
+import dev.unpick.model.store.Spaces;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt at one repair in one partition. Until it is applied, it is a plan. It starts jobs and
+ * merges them, and the heavy work is all in those.
+ */
+public final class RepairAttempt {
+  static final Codec<Boolean> FLAG = new Codec<>(Encoder::flag, Decoder::flag);
+
+  private final long number;
+  private final Parts parts;
+  private final MemoryBudget memoryBudget;
+  private final Register<AttemptPhase> phase;
+
+  private final Register<Position> frontier;
+  private final Register<Long> horizon;
+  private final QuotaMeter growth = new QuotaMeter();
+  private final FenceAdmission fenceAdmission = new FenceAdmission();
+  private final Jobs jobs;
+  private final Rulings rulings;
+  private final Tallies tallies;
+  private final Messenger messenger;
+  private final Drafts drafts;
+  private final MissedOrders missed;
+  private final Forecasts forecasts;
+  private final OpenKeys keys;
+  private final RepairQueue queue;
+  private final Sweeps sweeps;
+
+  private final Requeue previews;
+
+  private final PatchScan patchScan;
+  private final Notices notices;
+  private final Fence fence;
+  private final Amendments amendments;
+  private final StuckCalls stuckCalls;
+  private final Redoing redoing;
+  private final Arrivals arrivals;
+  private final Scouting scouting;
+  private final Surveys surveys;
+  private final Drafter drafter;
+  private final Publisher publisher;
+  private final HandFixes handFixes;
+  private final DraftSpiller draftSpiller;
+
+  /** In the order in which they get their turn. Sweeps are not among them, since jobs do those. */
+  private final List<WorkSource> sources;
+
+  private boolean news = true;
+
+  RepairAttempt(
+      long number,
+      Parts parts,
+      Outbox outbox,
+      MemoryBudget memoryBudget,
+      OrphanedOrders orphans,
+      Repairs.Host host) {
+    this.memoryBudget = memoryBudget;
+    int space = Spaces.ofEpoch(number);
+    Staging staging = parts.staging();
+    this.number = number;
+    this.parts = parts;
+    phase = AttemptPhase.stored(staging, number);
+    frontier = staging.register(space, 'F', Codec.POSITION, Position.START);
+    horizon = staging.register(space, '}', Codec.NUMBER, 0L);
+    jobs = new Jobs(staging, parts.workers());
+    rulings = new Rulings(parts, space);
+    tallies = new Tallies(staging, space);
+    messenger = new Messenger(parts, space, number);
+    drafts = new Drafts(parts, number);
+    missed = new MissedOrders(parts, space, rulings, drafts);
+    forecasts = new Forecasts(parts, space, outbox, tallies);
+    keys = new OpenKeys(staging, space, parts.clock(), parts.settings(), memoryBudget);
+    queue = new RepairQueue(staging, space, keys, parts.settings(), memoryBudget);
+    sweeps = new Sweeps(parts, space, queue, drafts, jobs);
+    var serials = new ReplaySerials(parts, space, phase);
+    previews =
+        new Requeue(
+            drafts,
+            queue,
+            Listings.PREVIEWS,
+            parts.settings().sliceSteps(),
+            staging.register(space, 'Z', Codec.POSITION, Position.END));
+    var beforeNewFields =
+        new Requeue(
+            drafts,
+            queue,
+            Cells.ALL,
+            parts.settings().sliceSteps(),
+            staging.register(space, '5', Codec.POSITION, Position.END));
+    heedNewFields(staging.register(space, '6', Codec.NUMBER, 0L), beforeNewFields);
+    patchScan = new PatchScan(parts, space, rulings, queue);
+    var remote = new RemoteValues();
+    var contexts = new JobContexts(parts, space, number, rulings, remote, phase);
+    var said = new RemoteCellCache(parts, space, number, remote, contexts, memoryBudget);
+    notices = new Notices(parts, messenger, tallies, drafts, queue, sweeps, said);
+    fence = new Fence(parts, space, keys, frontier, fenceAdmission);
+    var signs = new ChainSigns();
+    var pace = new RunAheadWindow(parts.settings().sliceSteps());
+    var guesses = new Guesses(parts, space, queue, drafts, signs);
+    amendments = new Amendments(parts, space, signs, guesses);
+    stuckCalls = new StuckCalls(parts, amendments);
+    handFixes = new HandFixes(parts, rulings);
+    publisher =
+        new Publisher(
+            parts, number, keys, queue, contexts, outbox, tallies, forecasts, fence, handFixes,
+            frontier);
+    surveys = new Surveys(parts, keys, queue, drafts, contexts, publisher);
+    scouting =
+        new Scouting(parts, number, guesses, surveys, signs, pace, tallies, this::queuedFrom);
+    var findings =
+        new Findings(
+            parts,
+            queue,
+            sweeps,
+            drafts,
+            tallies,
+            forecasts,
+            notices,
+            messenger,
+            scouting,
+            serials,
+            fenceAdmission,
+            missed);
+    var losses = new LossScan(parts, space, rulings, queue, messenger, notices, host);
+    var trail = new OrderTrail(parts, number, drafts, messenger);
+    var recheck =
+        new Recheck(
+            parts, space, drafts, queue, messenger, notices, findings, guesses, trail, horizon);
+    redoing = new Redoing(recheck, losses, trail, orphans);
+    arrivals = new Arrivals(parts, space, number, messenger.links(), amendments, notices, redoing);
+    drafter = new Drafter(parts, number, keys, queue, contexts, findings, publisher);
+    draftSpiller =
+        new DraftSpiller(keys, contexts, OpenKeys.pageSteps(parts.settings()), this::review);
+    sources = List.of(previews, beforeNewFields, patchScan, redoing);
+    List.copyOf(keys.all()).forEach(queue::review);
+  }
+
+  private void review(OpenKey key) {
+    queue.review(key);
+    publisher.review(key);
+  }
+
+  /** A plan may bring back rows that lack a field which came after it was drafted. */
+  private void heedNewFields(Register<Long> known, Requeue beforeNewFields) {
+    long count = parts.schema().addedFields().additions().size();
+    if (count > known.get() && !isApplying()) {
+      known.set(count);
+      beforeNewFields.begin();
+    }
+  }
+
+  /** 0 until the coordinator's brief arrives. */
+  public long repair() {
+    return rulings.repair();
+  }
+
+  Patches patches() {
+    return rulings.patches();
+  }
+
+  public Drafts drafts() {
+    return drafts;
+  }
+
+  Links<?> links() {
+    return messenger.links();
+  }
+
+  /** Whether waiting calls are to run as it has amended them. */
+  boolean correctsCalls() {
+    return phase.get() == AttemptPhase.APPLYING;
+  }
+
+  Amendments amendments() {
+    return amendments;
+  }
+
+  public boolean isApplying() {
+    return phase.get().publishes();
+  }
+
+  boolean isFinal(Position position) {
+    return position.isBefore(frontier.get());
+  }
+
+  Fence fence() {
+    return fence;
+  }
+
+  /** Once a partition has been seen idle, only a repair message may make it active again. */
+  boolean isActive() {
+    return rulings.count() == 0
+        || !queuedFrom().equals(Position.END)
+        || !scouting.lowMark().equals(Position.END)
+        || (isAlone() ? arrivals.isBusy() : !amendments.isEmpty() || arrivals.hasFreshNotice())
+        || keys.hasDrafts();
+  }
+
+  private Position queuedFrom() {
+    Position least = Position.min(queue.lowMark(), sweeps.lowMark());
+    for (WorkSource source : sources) {
+      least = Position.min(least, source.lowMark());
+    }
+    return least;
+  }
+
+  void drive(Directive.Drive drive, Set<Integer> silent, long horizon, long now) {
+    if (drive.brief() != null) {
+      boolean first = rulings.count() == 0;
+      rulings.take(drive.brief(), horizon, sweeps);
+      if (rulings.count() > 0) {
+        missed.take(drive.brief().verdicts(), horizon);
+      }
+      if (first) {
+        patchScan.begin(horizon);
+        this.horizon.set(horizon);
+        Directive.Redo redo = drive.brief().redo();
+        if (redo != null) {
+          redoing.begin(redo, horizon);
+        }
+      }
+      news = true;
+    }
+    messenger.forget(drive.reported(), silent);
+    scouting.safeUpTo(drive.drafted());
+    if (drive.applying() && !isApplying()) {
+      phase.set(phase.get().to(AttemptPhase.APPLYING));
+      previews.begin();
+      news = true;
+    }
+    if (frontier.get().isBefore(drive.frontier())) {
+      frontier.setLazily(drive.frontier());
+      fenceAdmission.frontierMoved(now);
+      news |= arrivals.frontierAt(drive.frontier());
+    }
+    if (drive.applying() && isActive()) {
+      parts.clock().advance(drive.clock());
+    }
+    fence.drive(drive, now);
+  }
+
+  /**
+   * The coordinator has given it up, or thinks it done. If it has published only a part of its
+   * drafts, history is ahead of the rows. So it publishes all that it can work out alone, and a
+   * {@linkplain Directive.Redo redo} sees to the rest. Returns whether it is still at that.
+   */
+  boolean endAlone() {
+    if (!isAlone() && publisher.hasPublished() && isActive()) {
+      phase.set(phase.get().to(AttemptPhase.ENDING_ALONE));
+    }
+    return (isAlone() && isActive()) || !publisher.isCommitted();
+  }
+
+  boolean isAlone() {
+    return phase.get() == AttemptPhase.ENDING_ALONE;
+  }
+
+  void receive(int from, Frame.Packet packet) {
+    // Its sender keeps it, and tries again.
+    if (messenger.links().arrivedBytes() <= memoryBudget.packets()) {
+      messenger.links().receive(from, packet);
+    }
+  }
+
+  void receive(int from, Frame.Hint hint, long now) {
+    scouting.receive(from, Signal.CODEC.decode(hint.signal()), now);
+    news = true;
+  }
+
+  boolean awaitsHint() {
+    return scouting.isUnderway();
+  }
+
+  void callRan(Delivery.Lane lane) {
+    if (!amendments.isEmpty() && !isAlone()) {
+      amendments.callRan(lane);
+    }
+  }
+
+  void callsArrived() {
+    if (!isAlone()) {
+      amendments.callsArrived();
+    }
+  }
+
+  void acknowledged(int by, long packet, long now) {
+    messenger.links().acknowledged(by, packet, now);
+  }
+
+  /** One slice. Returns whether there is more to do before the next drain. */
+  boolean work(long now) {
+    jobs.releaseCommitted();
+    if (rulings.count() == 0 || growth.isFull()) {
+      return false;
+    }
+    if (jobs.hasFinished()) {
+      // A quiet partition's clock lags, and would make old notices look recent.
+      parts.clock().advance(now);
+      long before = parts.staging().heldBytes();
+      jobs.mergeOne(now);
+      growth.add(parts.staging().heldBytes() - before);
+      news = true;
+    }
+    if (scouting.hasWork()) {
+      scouting.work(parts.settings().sliceSteps(), now);
+      news = true;
+    }
+    boolean scanned = sources.stream().anyMatch(source -> source.work(isFull()));
+    long held = parts.staging().heldBytes();
+    scanned |= correctsCalls() && stuckCalls.work(frontier.get(), now);
+    growth.add(parts.staging().heldBytes() - held);
+    news |= scanned;
+    for (Jobs.Job job; jobs.hasRoom() && (job = nextJob(now)) != null; ) {
+      jobs.start(job);
+    }
+    return (scanned || jobs.hasFinished() || scouting.hasWork()) && !growth.isFull();
+  }
+
+  private boolean isFull() {
+    return queue.isFull(scouting.width() != RunAheadWindow.FREE || scouting.isUnderway());
+  }
+
+  /** Messages go first: drafting without them would only have to be done again. */
+  private Jobs.@Nullable Job nextJob(long now) {
+    long through = parts.history().committedThrough(parts.clock().read());
+    boolean full = isFull();
+    Jobs.Job job = draftSpiller.next(through);
+    job = job != null || full || isAlone() ? job : arrivals.next(through, now);
+    job = job != null ? job : surveys.next(through);
+    job = job != null ? job : publisher.next(through);
+    if (job != null) {
+      return job;
+    }
+    Position end = full ? Position.END : scouting.end(queue);
+    int width = full ? RunAheadWindow.FREE : scouting.width();
+    if (!full) {
+      // A sweep can wait unless it may find work before what is drafted next, or little is queued.
+      job =
+          sweeps.next(
+              width == RunAheadWindow.FREE && !queue.isAmple(1) ? Position.END : end,
+              width,
+              through);
+      if (job != null || arrivals.isBehind()) {
+        return job;
+      }
+    }
+    job = drafter.next(end, width, through, frontier.get());
+    // However much is queued, it may all be waiting for a sweep.
+    return job != null ? job : sweeps.next(queue.lowMark(), width, through);
+  }
+
+  /** Whether an action's outside effects must wait. */
+  boolean holds(Position position) {
+    return queue.holds(position) || forecasts.has(position);
+  }
+
+  /** Whether drafting has yet to get as far as a position. */
+  boolean isBehind(Position position) {
+    return !position.isBefore(queuedFrom());
+  }
+
+  /** What a reader elsewhere must be told about some cells at a read point, if anything. */
+  Frame.@Nullable Suspicion suspicion(RowRef row, long cells, Position point) {
+    long wrong;
+    if (row.table() == RowRef.ANSWERS) {
+      wrong = drafts.isUnpublished(Position.parse(row.key())) ? cells : 0;
+    } else {
+      wrong = cells & keys.suspectCells(row, point);
+    }
+    long circulating = fence.circulating(row, cells);
+    return (wrong | circulating) == 0 ? null : new Frame.Suspicion(number, wrong, circulating);
+  }
+
+  /** Null unless history may be ahead of the row. */
+  @Nullable Unswitched unswitched(RowRef row) {
+    var ahead = keys.unswitched(row);
+    return ahead == null ? null : new Unswitched(parts.history(), number, ahead.leastAddress());
+  }
+
+  Taint inspect(Run run, Function<Reads.Remote, List<Frame.Suspicion>> told) {
+    return new Taint(keys, fence, notices, number, frontier.get(), run, told);
+  }
+
+  /** Returns whether the wrong rows that a run met have switched, so that it can run again. */
+  boolean switchRows(Taint taint) {
+    return taint.switchRows(publisher);
+  }
+
+  /** A live action has been committed. It has a taint if it has to be drafted. */
+  void ran(Action action, @Nullable Taint taint) {
+    if (taint != null) {
+      taint.join(action, queue);
+    }
+    if (publisher.hasPublished()) {
+      handFixes.ran(action);
+    }
+    keys.ran(action, parts.schema());
+  }
+
+  /** Returns whether the coordinator should hear of this epoch soon. */
+  boolean flush(long now, boolean sends) {
+    growth.drained();
+    if (isAlone()) {
+      scouting.giveUp();
+      Position mark = Position.min(lowMark(now), Position.before(parts.clock().read() + 1));
+      drive(
+          new Directive.Drive(number, null, true, mark, mark, 0, true, Map.of()), Set.of(), 0, now);
+    } else {
+      scouting.tick(now);
+    }
+    if (sends && !isAlone()) {
+      messenger.links().flush(now, memoryBudget.packets());
+    } else {
+      messenger.links().store();
+    }
+    keys.flush();
+    queue.flush();
+    sweeps.flush();
+    notices.flush();
+    if (news) {
+      tallies.flush();
+    }
+    return news;
+  }
+
+  /** Drops all of it but what history points into. */
+  void close() {
+    jobs.close();
+    parts.questions().epochClosed(repair(), isApplying());
+    parts.staging().drop(Spaces.ofEpoch(number));
+    // The listing of a kept epoch counts as published, so one with only drafts must go.
+    boolean onlyNotes = isApplying() && !keys.hasDrafts() && redoing.trail().hasNotes();
+    if (publisher.hasPublished() || onlyNotes) {
+      parts.history().revisions().keep(number, repair(), parts.clock().read());
+    } else {
+      parts.history().revisions().drop(number);
+    }
+  }
+
+  private Position lowMark(long now) {
+    Position kept =
+        !isAlone() ? amendments.lowMark() : arrivals.isBusy() ? Position.START : Position.END;
+    Position lowMark = Position.min(queuedFrom(), Position.min(kept, scouting.lowMark()));
+    return isApplying() && isActive()
+        ? Position.min(lowMark, Position.before(parts.clock().advance(now) + 1))
+        : lowMark;
+  }
+
+  Report.Progress progress(long now) {
+    news = false;
+    return new Report.Progress(
+        number,
+        rulings.count(),
+        isApplying(),
+        lowMark(now),
+        messenger.sent(),
+        messenger.links().received(),
+        tallies.get());
+  }
+}

@@ -1,0 +1,102 @@
+package dev.unpick.node.replica;
+
+import dev.unpick.core.Machine;
+import dev.unpick.core.revocation.Gossip;
+import dev.unpick.model.Json;
+import dev.unpick.model.api.Caller;
+import dev.unpick.model.api.Command;
+import dev.unpick.model.codec.HistoryCodec;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.EditInput;
+import dev.unpick.model.history.Origin;
+import dev.unpick.model.history.Run;
+import dev.unpick.model.store.Batch;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.LongFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Compiles a leader's code in a new process that is about to be handed the leadership. Before it
+ * applies a batch, it runs some of that batch's requests on a machine that it then throws away. A
+ * machine only reads its store, so nothing comes of them.
+ */
+final class LeaderWarmUp {
+  private static final Logger LOG = LoggerFactory.getLogger(LeaderWarmUp.class);
+
+  private static final long TOTAL_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long SLICE_NANOS = Duration.ofMillis(10).toNanos();
+  private static final int REQUESTS = 15_000;
+
+  private final String replica;
+  private final LongFunction<Machine> throwaway;
+  private long nanosLeft = TOTAL_NANOS;
+  private int requestsLeft = REQUESTS;
+  private long restUntilNanos = System.nanoTime();
+
+  /** The function opens a machine on the replica's store, at a time. */
+  LeaderWarmUp(String replica, LongFunction<Machine> throwaway) {
+    this.replica = replica;
+    this.throwaway = throwaway;
+  }
+
+  /** It works at most half of the time, so that the replica keeps up with its log. */
+  boolean isKeen() {
+    return nanosLeft > 0 && requestsLeft > 0 && System.nanoTime() - restUntilNanos >= 0;
+  }
+
+  void stop() {
+    requestsLeft = 0;
+  }
+
+  void practise(Batch next, long now) {
+    try {
+      runRequests(next, now);
+    } catch (RuntimeException | AssertionError | LinkageError e) {
+      LOG.info("{}: it stops practising to lead: {}", replica, e.toString());
+      stop();
+    }
+  }
+
+  private void runRequests(Batch next, long now) {
+    long start = System.nanoTime();
+    Machine machine = null;
+    for (Batch.Append record : next.records()) {
+      Action action = HistoryCodec.ACTION.decode(record.bytes());
+      // One that failed may have done so because it sticks a thread.
+      if (action.origin() instanceof Origin.Request request
+          && action.run().status() != Run.Status.FAILED) {
+        machine = machine == null ? open(now) : machine;
+        machine.submit(requestsLeft--, commandOf(action, request), now);
+      }
+      if (System.nanoTime() - start > SLICE_NANOS) {
+        break;
+      }
+    }
+    if (machine != null) {
+      machine.drain(now);
+    }
+    long spent = System.nanoTime() - start;
+    nanosLeft -= spent;
+    restUntilNanos = start + 2 * spent;
+  }
+
+  /**
+   * Nobody will answer its questions about who is revoked, so it starts with that wait behind it.
+   */
+  private Machine open(long now) {
+    Machine machine = throwaway.apply(now);
+    machine.tick(now - Gossip.PATIENCE_MICROS);
+    return machine;
+  }
+
+  private static Command commandOf(Action action, Origin.Request request) {
+    var caller = new Caller(request.principal(), request.via());
+    String key = request.idempotencyKey();
+    String input = action.run().input();
+    return action.handler().equals(Action.EDIT)
+        ? new Command.Edit(caller, key, Json.read(input, EditInput.class), List.of())
+        : new Command.Invoke(caller, key, action.handler(), input, List.of());
+  }
+}

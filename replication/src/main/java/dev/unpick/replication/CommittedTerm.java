@@ -1,0 +1,52 @@
+package dev.unpick.replication;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A term whose first entry has committed, with a number that its leader then drew at random. The
+ * first one of a group is its founding.
+ *
+ * @param priorTerm that of the entry before the start. Zero if there is none, or if release 0.4.0
+ *     noted the reign.
+ */
+public record CommittedTerm(Position start, long token, long priorTerm) {
+  private static final int BYTES = 4 * Long.BYTES;
+
+  /** In one history each term starts once, and terms never fall along the log. */
+  public boolean contradicts(CommittedTerm other) {
+    if (start.index() == other.start.index()) {
+      return !equals(other);
+    }
+    return start.index() < other.start.index() ? !other.mayFollow(this) : !mayFollow(other);
+  }
+
+  private boolean mayFollow(CommittedTerm earlier) {
+    long term = earlier.start.term();
+    return start.term() > term && (priorTerm == 0 || priorTerm >= term);
+  }
+
+  public static int encodedBytes(List<CommittedTerm> reigns) {
+    return Integer.BYTES + reigns.size() * BYTES;
+  }
+
+  /** The prior terms come last, since release 0.4.0 stored none. */
+  public static ByteBuffer write(ByteBuffer out, List<CommittedTerm> reigns) {
+    out.putInt(reigns.size());
+    reigns.forEach(it -> out.putLong(it.start.term()).putLong(it.start.index()).putLong(it.token));
+    reigns.forEach(it -> out.putLong(it.priorTerm));
+    return out;
+  }
+
+  public static List<CommittedTerm> read(ByteBuffer in) {
+    var reigns = new ArrayList<CommittedTerm>();
+    for (int left = in.getInt(); left > 0; left--) {
+      reigns.add(new CommittedTerm(new Position(in.getLong(), in.getLong()), in.getLong(), 0));
+    }
+    if (in.hasRemaining()) {
+      reigns.replaceAll(it -> new CommittedTerm(it.start, it.token, in.getLong()));
+    }
+    return reigns;
+  }
+}

@@ -1,0 +1,169 @@
+package dev.unpick.storage.history;
+
+import dev.unpick.storage.error.DiskFullException;
+import dev.unpick.storage.file.Background;
+import dev.unpick.storage.file.Folders;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The files of one kind, oldest first, and their merging. Background threads change the list under
+ * this object's lock. The owning thread reads it without one, so a file that leaves the list is
+ * only retired, and is deleted once that thread has taken it.
+ */
+final class FileSet<F extends HistoryFile> {
+  /** Sealing waits while this many files are queued behind running merges. */
+  private static final int MAX_BACKLOG = MergePolicy.MAX_INPUTS;
+
+  private final MergePolicy policy;
+  private final Background.Lane lane;
+  private final Function<List<F>, F> merger;
+  private final Runnable afterMerge;
+  private final Set<F> busy = new HashSet<>();
+  private final Queue<F> retired = new ConcurrentLinkedQueue<>();
+
+  /** The input bytes of each running merge. */
+  private final List<Long> merges = new ArrayList<>();
+
+  private volatile List<F> files;
+
+  FileSet(
+      List<F> files,
+      MergePolicy policy,
+      Background.Lane lane,
+      Function<List<F>, F> merger,
+      Runnable afterMerge) {
+    this.files = new ArrayList<>(files);
+    this.policy = policy;
+    this.lane = lane;
+    this.merger = merger;
+    this.afterMerge = afterMerge;
+  }
+
+  /** The current files. The list is never modified. */
+  List<F> files() {
+    return files;
+  }
+
+  /** The index of the first file that reaches this clock value, or the number of files. */
+  static int firstReaching(List<? extends HistoryFile> files, long clock) {
+    int low = 0;
+    int high = files.size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (files.get(middle).part.lastClock() < clock) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  synchronized void add(F file) {
+    replace(files.size(), 0, List.of(file));
+    startMerges();
+    while (!merges.isEmpty()
+        && policy.choose(files, busy::contains, Long.MAX_VALUE).size() >= MAX_BACKLOG) {
+      awaitChange();
+    }
+  }
+
+  synchronized void expire(long beforeClock) {
+    int count = 0;
+    while (count < firstReaching(files, beforeClock) && !busy.contains(files.get(count))) {
+      count++;
+    }
+    replace(0, count, List.of());
+  }
+
+  /** Hard-links the current files into a folder, and describes them. */
+  synchronized List<Part> linkInto(Path folder) {
+    files.forEach(file -> Folders.link(file.path, folder.resolve(file.part.name())));
+    return files.stream().map(file -> file.part).toList();
+  }
+
+  /** Waits until the policy finds nothing to merge. */
+  synchronized void settle() {
+    startMerges();
+    while (!merges.isEmpty()) {
+      awaitChange();
+    }
+  }
+
+  @Nullable F takeRetired() {
+    return retired.poll();
+  }
+
+  /** Each must be much smaller than those that run, so long merges never take every thread. */
+  private void startMerges() {
+    while (merges.size() < policy.threads()) {
+      long limit = merges.stream().min(Long::compare).orElse(Long.MAX_VALUE) / 2;
+      List<F> inputs = policy.choose(files, busy::contains, limit);
+      if (inputs.isEmpty()) {
+        return;
+      }
+      busy.addAll(inputs);
+      merges.add(bytesOf(inputs));
+      CompletableFuture<Boolean> merge = lane.supply(() -> merge(inputs));
+      var _ = merge.whenComplete((done, _) -> endMerge(inputs, Boolean.TRUE.equals(done)));
+    }
+  }
+
+  private boolean merge(List<F> inputs) {
+    F merged;
+    try {
+      merged = merger.apply(inputs);
+    } catch (DiskFullException _) {
+      // The inputs are intact and the partial output is gone. The next seal tries again.
+      return false;
+    }
+    synchronized (this) {
+      replace(files.indexOf(inputs.getFirst()), inputs.size(), List.of(merged));
+    }
+    afterMerge.run();
+    return true;
+  }
+
+  private synchronized void endMerge(List<F> inputs, boolean succeeded) {
+    inputs.forEach(busy::remove);
+    merges.remove(Long.valueOf(bytesOf(inputs)));
+    if (succeeded) {
+      startMerges();
+    }
+    notifyAll();
+  }
+
+  private long bytesOf(List<F> inputs) {
+    return inputs.stream().mapToLong(file -> file.part.bytes()).sum();
+  }
+
+  private void replace(int from, int count, List<F> replacement) {
+    var changed = new ArrayList<>(files);
+    List<F> window = changed.subList(from, from + count);
+    var removed = List.copyOf(window);
+    window.clear();
+    window.addAll(replacement);
+    files = changed;
+    retired.addAll(removed);
+  }
+
+  @SuppressWarnings("WaitNotInLoop") // The callers loop.
+  private void awaitChange() {
+    try {
+      wait();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new CancellationException("Interrupted while waiting for a merge");
+    }
+  }
+}
