@@ -169,7 +169,7 @@ final class Partition implements Machine, Outbox.Host, Repairs.Host {
       }
       case OutboxCommand effect -> parts.post().respond(ticket, outbox.submit(effect, now));
       case Command.Vouch vouch -> respond(ticket, () -> vouch.answer(coordinatorClient::isBlocked));
-      case Control _, Command.ListVerdicts _, AuditCommand _ ->
+      case Control _, Command.ListVerdicts _, Command.SaveTopology _, AuditCommand _ ->
           parts
               .post()
               .respond(

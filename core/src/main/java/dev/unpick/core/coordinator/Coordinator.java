@@ -14,6 +14,7 @@ import dev.unpick.core.link.RelayMessage;
 import dev.unpick.core.link.RelayStore;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
+import dev.unpick.core.topology.TopologyStore;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.AuditCommand;
 import dev.unpick.model.api.Command;
@@ -65,6 +66,7 @@ public final class Coordinator implements Machine {
   private final ReportValidator reportValidator;
   private final DirectiveSender directiveSender;
   private final AuditTrail trail;
+  private final TopologyStore topology;
 
   /** By epoch. */
   private final Map<Long, RepairProgress> courses = new TreeMap<>();
@@ -83,6 +85,7 @@ public final class Coordinator implements Machine {
     outdated = new OutdatedPlans(repairStore);
     losingEpoch = staging.register(Spaces.CONTROL, 'S', Codec.NUMBER, 0L);
     trail = new AuditTrail(staging);
+    topology = new TopologyStore(staging);
     reports = new Reports(staging, catalog);
     moments = new OrderPositions(staging, reports, now);
 
@@ -118,6 +121,7 @@ public final class Coordinator implements Machine {
                     .list(repairStore.findOrThrow(list.repair()), list.action(), list.paging());
             case Control control -> execute(control, now);
             case AuditCommand audit -> trail.submit(audit, now);
+            case Command.SaveTopology save -> topology.save(save.topology());
             case Query.ShowRepairWaits query ->
                 new Waits(catalog, repairStore, this::courseOf).answer(query, now);
             case Query.ShowStanding query ->

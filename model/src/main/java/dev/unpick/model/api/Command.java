@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.attach.Sync;
 import dev.unpick.model.history.EditInput;
+import dev.unpick.model.topology.ClusterTopology;
 import dev.unpick.model.view.Paging;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,7 @@ public sealed interface Command
         Command.Vouch,
         Command.Report,
         Command.ListVerdicts,
+        Command.SaveTopology,
         Control,
         AuditCommand,
         Query,
@@ -132,4 +134,10 @@ public sealed interface Command
    * Asks the coordinator for {@link Reply.Verdicts}, in the order given. A null action matches all.
    */
   record ListVerdicts(long repair, @Nullable ActionId action, Paging paging) implements Command {}
+
+  /**
+   * Has the coordinator keep this, if its version is higher than the stored one's. Answered with
+   * {@link Reply.StoredTopology}.
+   */
+  record SaveTopology(ClusterTopology topology) implements Command {}
 }

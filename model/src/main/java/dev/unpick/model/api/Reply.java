@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.attach.Synced;
 import dev.unpick.model.history.Ruling;
+import dev.unpick.model.topology.ClusterTopology;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,7 @@ public sealed interface Reply
         Reply.Verdicts,
         Reply.Audit,
         Reply.Reported,
+        Reply.StoredTopology,
         Reply.Accepted,
         Query.Answer {
   /**
@@ -48,6 +50,8 @@ public sealed interface Reply
   record Audit(List<AuditEntry> entries) implements Reply {}
 
   record Reported(Synced state) implements Reply {}
+
+  record StoredTopology(ClusterTopology topology) implements Reply {}
 
   /** A command with nothing to tell has been saved. */
   record Accepted() implements Reply {}

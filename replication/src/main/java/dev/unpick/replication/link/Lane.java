@@ -15,5 +15,6 @@ public enum Lane {
   REACH,
   HEARSAY,
   DETOURS,
-  CULPRITS
+  CULPRITS,
+  TOPOLOGY
 }

@@ -1,0 +1,26 @@
+package dev.unpick.core.topology;
+
+import dev.unpick.core.state.Register;
+import dev.unpick.core.state.Staging;
+import dev.unpick.model.api.Reply;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.store.Spaces;
+import dev.unpick.model.topology.ClusterTopology;
+
+/** The coordinator's copy of the topology. Of two changes to one version, the first holds. */
+public final class TopologyStore {
+  private final Register<ClusterTopology> stored;
+
+  public TopologyStore(Staging staging) {
+    stored =
+        staging.register(
+            Spaces.CONTROL, 'Y', Codec.json(ClusterTopology.class), ClusterTopology.NONE);
+  }
+
+  public Reply save(ClusterTopology offered) {
+    if (offered.version() > stored.get().version()) {
+      stored.set(offered);
+    }
+    return new Reply.StoredTopology(stored.get());
+  }
+}

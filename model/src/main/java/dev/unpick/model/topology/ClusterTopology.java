@@ -1,0 +1,70 @@
+package dev.unpick.model.topology;
+
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * One version of a cluster's nodes and placements. The coordinator's group stores the latest, and
+ * every node keeps a copy.
+ *
+ * @param changedMillis orders two of one version, which exist only after the coordinator has lost
+ *     history
+ * @param fileHash of the {@link Declaration} that it last took up
+ * @param groups by number, those that have been seen with a leader
+ */
+public record ClusterTopology(
+    long version,
+    long changedMillis,
+    long fileHash,
+    List<Member> nodes,
+    Map<Integer, Assignment> groups) {
+
+  public static final ClusterTopology NONE = new ClusterTopology(0, 0, 0, List.of(), Map.of());
+
+  /** Tells versions apart without their contents. */
+  public record Stamp(long version, long changedMillis) {
+    public boolean isAfter(Stamp other) {
+      return version != other.version
+          ? version > other.version
+          : changedMillis > other.changedMillis;
+    }
+  }
+
+  public ClusterTopology {
+    nodes = List.copyOf(nodes);
+    groups = Collections.unmodifiableMap(new TreeMap<>(groups));
+  }
+
+  public Stamp stamp() {
+    return new Stamp(version, changedMillis);
+  }
+
+  public Optional<Member> node(String name) {
+    return nodes.stream().filter(node -> node.name().equals(name)).findFirst();
+  }
+
+  /** The same contents as the next version. */
+  public ClusterTopology next(long nowMillis) {
+    return new ClusterTopology(version + 1, nowMillis, fileHash, nodes, groups);
+  }
+
+  public ClusterTopology withNodes(List<Member> others) {
+    return new ClusterTopology(version, changedMillis, fileHash, others, groups);
+  }
+
+  public ClusterTopology withGroups(Map<Integer, Assignment> others) {
+    return new ClusterTopology(version, changedMillis, fileHash, nodes, others);
+  }
+
+  /** In place of its namesake, or else at the end. */
+  public ClusterTopology withNode(Member member) {
+    var all = new LinkedHashMap<String, Member>();
+    nodes.forEach(node -> all.put(node.name(), node));
+    all.put(member.name(), member);
+    return withNodes(List.copyOf(all.values()));
+  }
+}
