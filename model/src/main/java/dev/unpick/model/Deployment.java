@@ -1,5 +1,6 @@
 package dev.unpick.model;
 
+import dev.unpick.sdk.Declaration;
 import dev.unpick.sdk.EffectKind;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Field;
@@ -10,8 +11,10 @@ import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -25,6 +28,7 @@ public final class Deployment {
   private final Map<String, Integer> tables = new HashMap<>();
   private final Map<String, TreeMap<Integer, Handler<?>>> handlers = new HashMap<>();
   private final Map<String, EffectKind<?>> effects = new HashMap<>();
+  private final IdentityHashMap<Handler<?>, DeclaredOutputs> outputs = new IdentityHashMap<>();
 
   /**
    * Each table's fields as they were when it was loaded, and as the partitions have stored them.
@@ -46,7 +50,34 @@ public final class Deployment {
       handlers
           .computeIfAbsent(handler.endpoint().name(), _ -> new TreeMap<>())
           .put(handler.version(), handler);
+      outputs.put(handler, resolve(handler));
     }
+  }
+
+  private DeclaredOutputs resolve(Handler<?> handler) {
+    Declaration declaration = handler.declaration();
+    try {
+      return declaration == null ? DeclaredOutputs.ANYTHING : DeclaredOutputs.of(declaration, this);
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(
+          "The declaration of %s is wrong: %s".formatted(handler.endpoint(), e.getMessage()), e);
+    }
+  }
+
+  /** What one of this service's own handlers may do. */
+  public DeclaredOutputs outputsOf(Handler<?> handler) {
+    return Objects.requireNonNull(outputs.get(handler));
+  }
+
+  /** What any version of a handler may do. That is nothing if this release has none. */
+  public DeclaredOutputs outputsOf(String handler) {
+    var versions = handlers.get(handler);
+    return versions == null
+        ? DeclaredOutputs.NOTHING
+        : versions.values().stream()
+            .map(this::outputsOf)
+            .reduce(DeclaredOutputs::plus)
+            .orElseThrow();
   }
 
   public Service service() {
@@ -84,14 +115,19 @@ public final class Deployment {
     return number;
   }
 
-  /** The cell that a field's name has here. Its user may have declared the table for itself. */
-  public int cellOrThrow(int table, Field<?> declared) {
-    Field<?> own = fields.get(table).get(declared.name());
+  Field<?> fieldOrThrow(int table, String field) {
+    Field<?> own = fields.get(table).get(field);
     if (own == null) {
       throw new IllegalArgumentException(
           "%s has no field %s. It has: %s"
-              .formatted(table(table), declared.name(), new TreeSet<>(fields.get(table).keySet())));
+              .formatted(table(table), field, new TreeSet<>(fields.get(table).keySet())));
     }
+    return own;
+  }
+
+  /** The cell that a field's name has here. Its user may have declared the table for itself. */
+  public int cellOrThrow(int table, Field<?> declared) {
+    Field<?> own = fieldOrThrow(table, declared.name());
     if (own.type() != declared.type()) {
       throw new IllegalArgumentException(
           "%s has the type %s, but the handler declares it as %s"

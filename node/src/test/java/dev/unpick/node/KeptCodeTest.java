@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.unpick.model.Catalog;
 import dev.unpick.model.Json;
 import dev.unpick.node.auth.Role;
 import dev.unpick.node.config.Cluster;
@@ -11,6 +12,7 @@ import dev.unpick.node.config.ClusterFile;
 import dev.unpick.node.config.Fingerprint;
 import dev.unpick.node.services.KeptCode;
 import dev.unpick.node.services.ServiceJar;
+import dev.unpick.sdk.Declaration;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Handler;
@@ -28,6 +30,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Real nodes keep each release, and pass it to a node that has lost its disk. */
 @Timeout(180)
@@ -238,6 +242,48 @@ class KeptCodeTest {
                   "{'service':'shop','handler':'pay','input':{'payer':'a','payee':'b'}}"))
           .contains("\"payer\":\"a\"");
     }
+  }
+
+  private List<Cluster.Jar> declaring(String forSales) throws IOException {
+    String jars = "jars: [{path: classes, settings: {fee: '0'}}]";
+    String layout = "replicas: 1\nservices: [{name: shop}, {name: sales, " + forSales + "}]";
+    return new ShopCluster(folder, 1, jars, layout).cluster.jars();
+  }
+
+  @Test
+  void whatTheClusterFileDeclaresIsPartOfTheReleaseAndOfItsCopy() throws Exception {
+    var kept = new KeptCode(folder.resolve("data"));
+    String wide = "writes: [quotes], calls: [shop]";
+    var declared = new ArrayList<Declaration>();
+    for (String entry :
+        List.of("", wide, wide + ", handlers: {quote: {writes: [quotes.amount], calls: []}}")) {
+      List<Cluster.Jar> jars = declaring(entry);
+      kept.keep(Fingerprint.of(jars), jars);
+      declared.add(kept.load(Fingerprint.of(jars)).getLast().handlers().getFirst().declaration());
+    }
+
+    assertThat(declared)
+        .containsExactly(
+            null,
+            new Declaration(List.of("quotes"), List.of("shop")),
+            new Declaration(List.of("quotes.amount"), List.of()));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          calls: []                                  | must declare both writes and calls
+          handlers: {quote: {calls: []}}             | writes
+          handlers: {quite: {writes: [], calls: []}} | name sales.quite, which no jar provides
+          writes: [], calls: [shop.buy]              | name shop.buy, which no jar provides
+          writes: [quotes.sum], calls: []            | sales.quotes has no field sum
+          """)
+  void aMistakenDeclarationIsRefused(String entry, String mistake) {
+    assertThatThrownBy(() -> new Catalog().add(ServiceJar.loadAll(declaring(entry)).getLast(), 1))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining(mistake);
   }
 
   @Test

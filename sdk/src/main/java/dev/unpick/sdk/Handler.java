@@ -1,11 +1,15 @@
 package dev.unpick.sdk;
 
+import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One version of the code behind an endpoint. A request runs the highest version, and a call the
  * highest that takes its input. A repair runs the code that first ran the action.
+ *
+ * @param declaration null if it may write and call anything
  */
 public record Handler<I extends Record>(
     Endpoint<I> endpoint,
@@ -14,7 +18,8 @@ public record Handler<I extends Record>(
     boolean isFact,
     boolean isInternal,
     boolean isReadOnly,
-    String description) {
+    String description,
+    @Nullable Declaration declaration) {
 
   /** A handler's code. What it returns goes to the client as JSON. */
   @FunctionalInterface
@@ -28,6 +33,9 @@ public record Handler<I extends Record>(
     }
     if (isReadOnly && isFact) {
       throw new IllegalArgumentException(endpoint + " is read-only, so it cannot record a fact");
+    }
+    if (isReadOnly && declaration != null && !declaration.equals(Declaration.NOTHING)) {
+      throw new IllegalArgumentException(endpoint + " is read-only, so it cannot write or call");
     }
   }
 
@@ -45,22 +53,25 @@ public record Handler<I extends Record>(
 
   public static <I extends Record> Handler<I> answering(
       Endpoint<I> endpoint, int version, Body<I> body) {
-    return new Handler<>(endpoint, version, body, false, false, false, "");
+    return new Handler<>(endpoint, version, body, false, false, false, "", null);
   }
 
   /** It records something that happened in the world. If its reads change, a person decides. */
   public Handler<I> fact() {
-    return new Handler<>(endpoint, version, body, true, isInternal, isReadOnly, description);
+    return new Handler<>(
+        endpoint, version, body, true, isInternal, isReadOnly, description, declaration);
   }
 
   /** Only calls and outside effects reach it, never clients. */
   public Handler<I> internal() {
-    return new Handler<>(endpoint, version, body, isFact, true, isReadOnly, description);
+    return new Handler<>(
+        endpoint, version, body, isFact, true, isReadOnly, description, declaration);
   }
 
   /** Says what it does, for people and for agents that get it as a tool. */
   public Handler<I> described(String text) {
-    return new Handler<>(endpoint, version, body, isFact, isInternal, isReadOnly, text);
+    return new Handler<>(
+        endpoint, version, body, isFact, isInternal, isReadOnly, text, declaration);
   }
 
   /**
@@ -68,11 +79,45 @@ public record Handler<I extends Record>(
    * or takes a serial number. A repair corrects its answer without asking anybody.
    */
   public Handler<I> readOnly() {
-    return new Handler<>(endpoint, version, body, isFact, isInternal, true, description);
+    return new Handler<>(
+            endpoint, version, body, isFact, isInternal, true, description, declaration)
+        .declaring(Declaration.NOTHING);
   }
 
-  /** The same declaration around other code. */
+  /**
+   * Declares what it may write: a field, or a table for inserts, deletes and all its fields. Once a
+   * handler has declared writes or {@link #calls calls}, it fails if it makes any other write or
+   * call. In return, repairs need not wait for a service that is down to publish what its handlers
+   * cannot reach.
+   */
+  public Handler<I> writes(Writable... written) {
+    return declaring(new Declaration(Stream.of(written).map(this::ownName).toList(), List.of()));
+  }
+
+  private String ownName(Writable written) {
+    String prefix = endpoint.service() + ".";
+    if (!written.toString().startsWith(prefix)) {
+      throw new IllegalArgumentException(
+          "%s cannot write %s, which belongs to another service".formatted(endpoint, written));
+    }
+    return written.toString().substring(prefix.length());
+  }
+
+  /** Declares the handlers that it may call. See {@link #writes}. */
+  public Handler<I> calls(Endpoint<?>... called) {
+    return declaring(
+        new Declaration(List.of(), Stream.of(called).map(Endpoint::toString).toList()));
+  }
+
+  /** Adds to its {@link #writes writes} and {@link #calls calls} by name. */
+  public Handler<I> declaring(Declaration more) {
+    Declaration all = declaration == null ? more : declaration.plus(more);
+    return new Handler<>(endpoint, version, body, isFact, isInternal, isReadOnly, description, all);
+  }
+
+  /** The same handler around other code. */
   public Handler<I> withBody(Body<I> other) {
-    return new Handler<>(endpoint, version, other, isFact, isInternal, isReadOnly, description);
+    return new Handler<>(
+        endpoint, version, other, isFact, isInternal, isReadOnly, description, declaration);
   }
 }

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /**
  * Tables, handlers and kinds of outside effect under one name. Tables are stored by their order
@@ -24,6 +25,11 @@ public record Service(
   /** Whether a write to one field stands even if the other, which its author had read, changes. */
   public boolean areIndependent(Field<?> one, Field<?> other) {
     return !one.equals(other) && independent.contains(Set.of(one, other));
+  }
+
+  /** The same service, with each handler replaced. */
+  public Service withHandlers(UnaryOperator<Handler<?>> change) {
+    return new Service(name, tables, handlers.stream().map(change).toList(), effects, independent);
   }
 
   /** Collects a service's parts and checks that they fit. */

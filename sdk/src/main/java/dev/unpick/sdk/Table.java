@@ -14,7 +14,7 @@ import java.util.Optional;
  * the end. Code that looks up another service's table may declare it for itself, with only the
  * fields that it reads. They are matched to the owner's by name, and must have the same types.
  */
-public final class Table {
+public final class Table implements Writable {
   public static final int MAX_FIELDS = 63;
 
   private final String service;

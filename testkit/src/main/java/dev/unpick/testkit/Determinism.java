@@ -10,7 +10,6 @@ import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Row;
 import dev.unpick.sdk.RowView;
-import dev.unpick.sdk.Service;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
@@ -34,11 +33,7 @@ final class Determinism {
   Catalog watch(Catalog catalog) {
     var watched = new Catalog().withFingerprint(catalog.fingerprint());
     for (Deployment deployment : catalog.services()) {
-      Service plain = deployment.service();
-      List<Handler<?>> handlers = plain.handlers().stream().<Handler<?>>map(this::watch).toList();
-      watched.add(
-          new Service(plain.name(), plain.tables(), handlers, plain.effects(), plain.independent()),
-          deployment.partitions());
+      watched.add(deployment.service().withHandlers(this::watch), deployment.partitions());
     }
     return watched;
   }

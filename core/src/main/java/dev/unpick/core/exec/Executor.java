@@ -142,7 +142,13 @@ public final class Executor {
       answer = brief(e.toString());
       status = Run.Status.FAILED;
     }
-    return execution.finish(status, input, answer);
+    Run run = execution.finish(status, input, answer);
+    String violation =
+        program instanceof Program.Handled<?> it
+            ? DeclarationCheck.violation(
+                it.release().ofPartition(service.firstPartition()), it.handler(), run)
+            : null;
+    return violation == null ? run : execution.finish(Run.Status.FAILED, input, brief(violation));
   }
 
   private String answer(Program program, String input, Execution execution) {

@@ -68,6 +68,7 @@ public final class Attached {
                     new Endpoint<>(name, TRANSACTION, Transaction.class, "db"),
                     1,
                     (context, input) -> new Replay(cells, context, input).run(stands))
+                .writes(cells.table)
                 .internal())
         .handler(
             Handler.of(
@@ -81,6 +82,7 @@ public final class Attached {
                       }
                       input.rows().forEach(row -> cells.learn(context, row));
                     })
+                .writes(cells.table, shapes)
                 .internal())
         .build();
   }

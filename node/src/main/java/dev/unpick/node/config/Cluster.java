@@ -32,7 +32,12 @@ public record Cluster(
     Duration retention,
     int requestsPerSecond) {
 
-  public record Jar(Path path, Map<String, String> settings) {}
+  /** Every jar of a file has all its declarations, since only loading tells whose they are. */
+  public record Jar(Path path, Map<String, String> settings, Declarations declarations) {
+    public Jar(Path path, Map<String, String> settings) {
+      this(path, settings, Declarations.NONE);
+    }
+  }
 
   /** Nodes store it, and earlier releases stored no {@code attached}. So false is null. */
   public record ServiceSpec(String name, int partitions, @Nullable Boolean attached) {

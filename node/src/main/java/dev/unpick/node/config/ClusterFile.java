@@ -62,6 +62,7 @@ public final class ClusterFile {
     Document.Limits limits = requireNonNullElse(document.limits(), new Document.Limits(null));
     int rate = requireNonNullElse(limits.requestsPerSecond(), DEFAULT_REQUESTS_PER_SECOND);
     check(rate >= 0, "limits.requestsPerSecond must be 0, for no limit, or more");
+    var declarations = Declarations.of(document.services());
     var cluster =
         new Cluster(
             file,
@@ -71,7 +72,8 @@ public final class ClusterFile {
                     jar ->
                         new Cluster.Jar(
                             folder.resolve(jar.path()).normalize(),
-                            requireNonNullElse(jar.settings(), Map.of())))
+                            requireNonNullElse(jar.settings(), Map.of()),
+                            declarations))
                 .toList(),
             document.services().stream()
                 .map(

@@ -2,6 +2,7 @@ package dev.unpick.node.config;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import dev.unpick.connectors.ConnectorConfig;
+import dev.unpick.sdk.Declaration;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +29,10 @@ record Document(
       @Nullable Integer partitions,
       @Nullable Boolean attached,
       @Nullable List<String> nodes,
-      @Nullable List<List<String>> placement) {}
+      @Nullable List<List<String>> placement,
+      @Nullable List<String> writes,
+      @Nullable List<String> calls,
+      @Nullable Map<String, Declaration> handlers) {}
 
   /** Its one list of nodes may also stand by itself, and then is read as one list for each node. */
   record Coordinator(

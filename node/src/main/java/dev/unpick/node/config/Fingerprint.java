@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
-/** A number that changes with the bytes or the settings of any jar, and not with its place. */
+/** A number that changes with any jar's bytes, settings or declarations, and not with its place. */
 public final class Fingerprint {
   private Fingerprint() {}
 
@@ -19,6 +19,9 @@ public final class Fingerprint {
     long hash = 0;
     for (Cluster.Jar jar : jars) {
       hash = Hashes.of(hash, Json.write(jar.settings()));
+      if (!jar.declarations().equals(Declarations.NONE)) {
+        hash = Hashes.of(hash, Json.write(jar.declarations()));
+      }
       try {
         for (Path file : filesOf(jar.path())) {
           var crc = new CRC32C();

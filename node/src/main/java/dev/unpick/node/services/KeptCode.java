@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Json;
 import dev.unpick.node.config.Cluster;
+import dev.unpick.node.config.Declarations;
 import dev.unpick.node.config.Fingerprint;
 import dev.unpick.replication.disk.Durable;
 import dev.unpick.sdk.Service;
@@ -37,8 +38,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A node's copies of every release: one zip each, of its jars and their settings. Repairs replay an
- * action with the very code that ran it, so no later edit can change what it does.
+ * A node's copies of every release: one zip each, of its jars, their settings and the declarations.
+ * Repairs replay an action with the very code that ran it, so no later edit can change what it
+ * does.
  */
 public final class KeptCode {
   private static final Logger LOG = LoggerFactory.getLogger(KeptCode.class);
@@ -48,7 +50,8 @@ public final class KeptCode {
 
   private static final Duration RETRY = Duration.ofSeconds(1);
 
-  private record Contents(List<LinkedHashMap<String, String>> settings) {}
+  private record Contents(
+      List<LinkedHashMap<String, String>> settings, @Nullable Declarations declarations) {}
 
   private final Path folder;
 
@@ -102,7 +105,9 @@ public final class KeptCode {
     try (var zip = new ZipOutputStream(bytes)) {
       zip.setLevel(0);
       var contents =
-          new Contents(jars.stream().map(jar -> new LinkedHashMap<>(jar.settings())).toList());
+          new Contents(
+              jars.stream().map(jar -> new LinkedHashMap<>(jar.settings())).toList(),
+              Declarations.ofRelease(jars));
       zip.putNextEntry(new ZipEntry(CONTENTS));
       zip.write(Json.write(contents).getBytes(UTF_8));
       for (int index = 0; index < jars.size(); index++) {
@@ -203,8 +208,9 @@ public final class KeptCode {
     var jars = new ArrayList<Cluster.Jar>();
     if (Files.exists(target.resolve(CONTENTS))) {
       Contents contents = Json.read(Files.readString(target.resolve(CONTENTS)), Contents.class);
+      var declarations = Objects.requireNonNullElse(contents.declarations, Declarations.NONE);
       for (Map<String, String> settings : contents.settings) {
-        jars.add(new Cluster.Jar(target.resolve("jar-" + jars.size()), settings));
+        jars.add(new Cluster.Jar(target.resolve("jar-" + jars.size()), settings, declarations));
       }
     }
     if (!jars.stream().map(Cluster.Jar::path).allMatch(Files::exists)

@@ -1,6 +1,7 @@
 package dev.unpick.node.services;
 
 import dev.unpick.node.config.Cluster;
+import dev.unpick.node.config.Declarations;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.ServiceProvider;
 import java.io.IOException;
@@ -56,8 +57,11 @@ public final class ServiceJar {
     return List.copyOf(services);
   }
 
+  /** The services of a release, with what the cluster file declares for them. */
   public static List<Service> loadAll(List<Cluster.Jar> jars) {
-    return jars.stream().flatMap(jar -> load(jar.path(), jar.settings()).stream()).toList();
+    List<Service> services =
+        jars.stream().flatMap(jar -> load(jar.path(), jar.settings()).stream()).toList();
+    return Declarations.ofRelease(jars).applyTo(services);
   }
 
   private static String describe(Throwable failure) {

@@ -5,7 +5,6 @@ import dev.unpick.core.exec.Watched;
 import dev.unpick.sdk.Context;
 import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Service;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Stands between the engine and the body of a jar's handler. */
@@ -22,10 +21,7 @@ final class Watch<I> implements Handler.Body<I>, Watched {
   }
 
   static Service over(Service service, OutsideState jar) {
-    List<Handler<?>> handlers =
-        service.handlers().stream().<Handler<?>>map(handler -> over(handler, jar)).toList();
-    return new Service(
-        service.name(), service.tables(), handlers, service.effects(), service.independent());
+    return service.withHandlers(handler -> over(handler, jar));
   }
 
   private static <I extends Record> Handler<I> over(Handler<I> handler, OutsideState jar) {

@@ -26,20 +26,38 @@ final class BillingHandlers {
     return Service.named(own.service)
         .tables(own.accounts, own.invoices, own.ledger)
         .effect(posting)
-        .handler(Handler.of(own.open, 1, this::open).described("Opens a customer's account."))
         .handler(
-            Handler.of(own.pay, 1, this::pay).fact().described("Records a payment that arrived."))
+            Handler.of(own.open, 1, this::open)
+                .writes(own.accounts)
+                .calls(region.notifications().register)
+                .described("Opens a customer's account."))
         .handler(
-            Handler.of(own.refund, 1, this::refund).described("Gives back part of an invoice."))
+            Handler.of(own.pay, 1, this::pay)
+                .writes(own.balance)
+                .fact()
+                .described("Records a payment that arrived."))
+        .handler(
+            Handler.of(own.refund, 1, this::refund)
+                .writes(own.refunded, own.balance)
+                .described("Gives back part of an invoice."))
         .handler(
             Handler.of(own.credit, 1, this::credit)
+                .writes(own.balance)
                 .described("Credits an account for returned goods."))
-        .handler(Handler.of(own.meter, 1, this::meter).described("Charges a storage fee."))
+        .handler(
+            Handler.of(own.meter, 1, this::meter)
+                .writes(own.unbilled)
+                .described("Charges a storage fee."))
         .handler(
             Handler.of(own.collect, 1, this::collect)
+                .writes(own.unbilled)
                 .described("Charges for collecting a parcel from the customer."))
-        .handler(Handler.of(own.invoice, 1, this::invoice).internal())
-        .handler(Handler.of(own.post, 1, this::post).internal())
+        .handler(
+            Handler.of(own.invoice, 1, this::invoice)
+                .writes(own.invoices, own.balance)
+                .calls(region.orders().creditChecked, region.notifications().invoiced)
+                .internal())
+        .handler(Handler.of(own.post, 1, this::post).writes(own.ledger, own.posted).internal())
         .build();
   }
 

@@ -34,17 +34,24 @@ final class CarrierHandlers {
         .effect(booking)
         .handler(
             Handler.of(own.dropOff, 1, this::dropOff)
+                .writes(own.parcels)
                 .fact()
                 .described("Records a labelled parcel handed in at a depot."))
         .handler(
             Handler.of(own.scan, 1, this::scan)
+                .writes(own.depot, own.scans)
                 .fact()
                 .described("Records that a depot scanned a parcel's label."))
         .handler(
             Handler.of(own.weigh, 1, this::weigh)
+                .writes(own.postage)
                 .described("Prices a parcel by its measured weight."))
-        .handler(Handler.of(own.book, 1, this::book).internal())
-        .handler(Handler.of(own.booked, 1, this::booked).internal())
+        .handler(Handler.of(own.book, 1, this::book).writes(own.parcels).internal())
+        .handler(
+            Handler.of(own.booked, 1, this::booked)
+                .writes(own.tracking)
+                .calls(region.orders().tracked, region.notifications().dispatched)
+                .internal())
         .independent(own.instructions, own.postage, own.tracking)
         .build();
   }

@@ -18,19 +18,28 @@ final class InventoryHandlers {
   Service service() {
     return Service.named(own.service)
         .tables(own.products)
-        .handler(Handler.of(own.stock, 1, this::stock).described("Starts selling a product."))
+        .handler(
+            Handler.of(own.stock, 1, this::stock)
+                .writes(own.products)
+                .described("Starts selling a product."))
         .handler(
             Handler.of(own.receive, 1, this::receive)
+                .writes(own.available)
                 .fact()
                 .described("Records goods that arrived at the warehouse."))
         .handler(
             Handler.of(own.writeOff, 1, this::writeOff)
+                .writes(own.available)
                 .fact()
                 .described("Records goods that were lost or damaged."))
         .handler(
             Handler.of(own.transfer, 1, this::transfer)
+                .writes(own.freight)
                 .described("Charges a product for a pallet sent to another depot."))
-        .handler(Handler.of(own.reserve, 1, this::reserve).internal())
+        .handler(
+            Handler.of(own.reserve, 1, this::reserve)
+                .writes(own.available, own.reserved, own.backordered)
+                .internal())
         .build();
   }
 

@@ -27,11 +27,12 @@ final class NotificationsHandlers {
         .effect(mail)
         .handler(
             Handler.of(own.viewed, 1, this::viewed)
+                .writes(own.views)
                 .fact()
                 .described("Records that a customer opened a tracking page."))
-        .handler(Handler.of(own.register, 1, this::register).internal())
-        .handler(Handler.of(own.invoiced, 1, this::invoiced).internal())
-        .handler(Handler.of(own.dispatched, 1, this::dispatched).internal())
+        .handler(Handler.of(own.register, 1, this::register).writes(own.contacts).internal())
+        .handler(Handler.of(own.invoiced, 1, this::invoiced).writes(own.mailed).internal())
+        .handler(Handler.of(own.dispatched, 1, this::dispatched).writes(own.mailed).internal())
         .build();
   }
 

@@ -26,22 +26,38 @@ final class OrdersHandlers {
   Service service() {
     return Service.named(own.service)
         .tables(own.orders, own.lines, own.quotes)
-        .handler(Handler.of(own.place, 1, this::place).described("Opens an order with its lines."))
-        .handler(Handler.of(own.addLine, 1, this::addLine).described("Adds to an open order."))
+        .handler(
+            Handler.of(own.place, 1, this::place)
+                .writes(own.orders, own.lines)
+                .described("Opens an order with its lines."))
+        .handler(
+            Handler.of(own.addLine, 1, this::addLine)
+                .writes(own.lines)
+                .described("Adds to an open order."))
         .handler(
             Handler.of(own.changeQuantity, 1, this::changeQuantity)
+                .writes(own.quantity)
                 .described("Changes how many of a line an open order has."))
         .handler(
             Handler.answering(own.checkout, 1, this::checkout)
+                .writes(own.total, own.status)
+                .calls(region.billing().invoice)
                 .described("Closes an order and bills it. Answers its total in pence."))
         .handler(
             Handler.of(own.release, 1, this::release)
+                .writes(own.status)
+                .calls(region.inventory().reserve, region.carrier().book)
                 .described("Ships an order that is on credit hold."))
         .handler(
             Handler.answering(own.quote, 1, this::quote)
+                .writes(own.quotes)
                 .described("Answers the postage, in pence, for a basket."))
-        .handler(Handler.of(own.creditChecked, 1, this::creditChecked).internal())
-        .handler(Handler.of(own.tracked, 1, this::tracked).internal())
+        .handler(
+            Handler.of(own.creditChecked, 1, this::creditChecked)
+                .writes(own.status)
+                .calls(region.inventory().reserve, region.carrier().book)
+                .internal())
+        .handler(Handler.of(own.tracked, 1, this::tracked).writes(own.tracking).internal())
         // Staff see a whole order while they fix its address or leave a note. Those edits stand
         // whatever a repair does to the figures beside them. A discount or an approval does not.
         .independent(own.address, own.total, own.status, own.tracking)
