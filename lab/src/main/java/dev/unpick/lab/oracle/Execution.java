@@ -15,7 +15,9 @@ import dev.unpick.model.history.EditInput;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Run;
+import dev.unpick.model.history.Write;
 import dev.unpick.sdk.Context;
+import dev.unpick.sdk.Declaration;
 import dev.unpick.sdk.EffectKind;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Field;
@@ -106,11 +108,35 @@ final class Execution implements Context {
               List.copyOf(effects.values()),
               List.copyOf(serials));
       require(handler == null || !handler.isReadOnly() || run.changesNothing(), "It is read-only");
+      if (handler != null && handler.declaration() != null) {
+        requireWithin(handler.declaration(), run);
+      }
       return run;
     } catch (Rejection e) {
       return refused(Run.Status.REJECTED, input, e);
     } catch (RuntimeException | StackOverflowError | AssertionError e) {
       return refused(Run.Status.FAILED, input, e);
+    }
+  }
+
+  private void requireWithin(Declaration declared, Run run) {
+    for (Write write : run.writes()) {
+      Table table = service.table(write.row().table());
+      if (!declared.writes().contains(table.name())) {
+        require(!write.isWholeRow(), "an undeclared insert or delete");
+        for (Field<?> field : table.fields()) {
+          require(
+              !write.touches(field.number())
+                  || declared.writes().contains(table.name() + "." + field.name()),
+              "an undeclared write");
+        }
+      }
+    }
+    for (Call call : run.calls()) {
+      require(
+          declared.calls().contains(call.service())
+              || declared.calls().contains(call.service() + "." + call.handler()),
+          "an undeclared call");
     }
   }
 

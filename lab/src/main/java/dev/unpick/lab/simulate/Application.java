@@ -25,21 +25,30 @@ final class Application {
   private final List<Catalog> releases =
       Stream.of(0, 1, 2).map(fingerprint -> new Catalog().withFingerprint(fingerprint)).toList();
   private final Catalog everything;
+  private final ObservedReads reads = new ObservedReads();
+  private final Set<Feature> features;
   private final int keys;
   private final boolean changesKinds;
 
   Application(Dice dice, Set<Feature> features) {
+    this.features = features;
     changesKinds = features.contains(Feature.CHANGING_KINDS);
-    keys = dice.oneOf(1, 2, 3, 3, 5, 8);
-    for (int i = dice.between(1, 4); i > 0; i--) {
+    boolean sparse = features.contains(Feature.LONG_OUTAGES);
+    keys = sparse ? dice.oneOf(2, 3, 8, 20) : dice.oneOf(1, 2, 3, 3, 5, 8);
+    for (int i = dice.between(sparse ? 2 : 1, 4); i > 0; i--) {
       blueprints.add(new Blueprint("s" + blueprints.size(), dice.between(2, 4), dice));
     }
+    record Generated(List<Service> versions, int partitions) {}
+    var generated = new ArrayList<Generated>();
     for (Blueprint blueprint : blueprints) {
       var scripts = new Scripts(dice, features, blueprints, blueprint, keys);
-      List<Service> versions = generate(blueprint, scripts, dice, features);
-      int partitions = dice.oneOf(1, 1, 2, 3);
+      generated.add(new Generated(generate(blueprint, scripts, dice), dice.oneOf(1, 1, 2, 3)));
+    }
+    for (Generated service : generated) {
+      List<Service> versions = new DeclarationMix(dice, features).applyTo(service.versions);
       for (int release = 0; release < releases.size(); release++) {
-        releases.get(release).add(versions.get(release), partitions);
+        Service version = versions.get(release);
+        releases.get(release).add(sparse ? reads.watch(version) : version, service.partitions);
       }
     }
     everything = withCopies(1);
@@ -54,16 +63,16 @@ final class Application {
                 releases.get((int) release).services().stream().map(Deployment::service).toList());
   }
 
-  private List<Service> generate(Blueprint own, Scripts scripts, Dice dice, Set<Feature> features) {
+  private List<Service> generate(Blueprint own, Scripts scripts, Dice dice) {
     List<List<Function<Dialect, Handler<?>>>> jobs =
         List.of(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     for (Endpoint<Job> job : own.jobs) {
       IntFunction<Function<Dialect, Handler<?>>> write =
           version -> {
-            Function<Dialect, Handler.Body<Job>> body = scripts.next();
+            Function<Dialect, Handler<Job>> script = scripts.next(job, version);
             boolean isFact = features.contains(Feature.FACTS) && dice.percent(25);
             return dialect -> {
-              Handler<Job> handler = Handler.answering(job, version, body.apply(dialect));
+              Handler<Job> handler = script.apply(dialect);
               return isFact ? handler.fact() : handler;
             };
           };
@@ -102,13 +111,25 @@ final class Application {
       service.independent(own.item.plain().getFirst(), own.item.plain().getLast());
     }
     Blueprint next = blueprints.get((blueprints.indexOf(own) + 1) % blueprints.size());
-    service
-        .handler(Handler.of(own.seed, 1, (context, job) -> seed(own, context, job)))
-        .handler(Handler.of(own.retry, 1, (context, job) -> retry(own, next.retry, context, job)))
-        .handler(Handler.of(own.churn, 1, (context, job) -> churn(own, next.churn, context, job)))
-        .handler(
-            Handler.answering(own.query, 1, (context, job) -> query(own, next, context, job))
-                .readOnly());
+    service.handler(
+        Handler.of(own.seed, 1, (context, job) -> seed(own, context, job))
+            .writes(own.item.table(), own.line.table()));
+    // These two form rings through all services, along which an absent one reaches the others.
+    boolean sparse = features.contains(Feature.LONG_OUTAGES);
+    if (!sparse || features.contains(Feature.RETRY_LOOPS)) {
+      service.handler(
+          Handler.of(own.retry, 1, (context, job) -> retry(own, next.retry, context, job))
+              .calls(next.retry));
+    }
+    if (!sparse) {
+      service.handler(
+          Handler.of(own.churn, 1, (context, job) -> churn(own, next.churn, context, job))
+              .writes(own.item.table())
+              .calls(next.churn));
+    }
+    service.handler(
+        Handler.answering(own.query, 1, (context, job) -> query(own, next, context, job))
+            .readOnly());
     dialect.declareIn(service);
     return service.build();
   }
@@ -151,6 +172,11 @@ final class Application {
 
   List<Blueprint> blueprints() {
     return blueprints;
+  }
+
+  /** Empty unless there are long outages. */
+  ObservedReads reads() {
+    return reads;
   }
 
   int keys() {

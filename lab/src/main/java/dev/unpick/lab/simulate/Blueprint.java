@@ -4,6 +4,7 @@ import dev.unpick.sdk.Context;
 import dev.unpick.sdk.EffectKind;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Field;
+import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Row;
 import dev.unpick.sdk.Table;
 import java.time.Duration;
@@ -88,6 +89,16 @@ final class Blueprint {
 
   static String lineKey(String key, int number) {
     return key + "/" + number;
+  }
+
+  /** Declares a handler that runs {@link #book}. */
+  Handler<?> result(Handler<?> handler) {
+    return handler.writes(item.plain().getLast()).internal();
+  }
+
+  /** Declares a handler that runs {@link #enter}. */
+  Handler<?> ledger(Handler<?> handler) {
+    return handler.writes(item.table()).internal();
   }
 
   void book(Context context, String key, int tracking) {

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 final class Campaign {
   private static final int FAILURES_KEPT = 100;
   private static final int PERCENT_WITH_LOSSES = 25;
+  private static final int PERCENT_WITH_OUTAGES = 25;
 
   /**
    * A seed that failed.
@@ -46,6 +47,7 @@ final class Campaign {
   private final AtomicLong taken = new AtomicLong();
   private final Map<Long, Failure> failed = new TreeMap<>();
   private Coverage covered = Coverage.NONE;
+  private boolean onlyOutages;
   private long finished;
   private long failures;
 
@@ -73,9 +75,20 @@ final class Campaign {
     }
   }
 
-  private void play(long seed) {
-    Coverage coverage = Coverage.NONE;
+  /** Gives every seed its run with long outages, and no other. */
+  Campaign onlyOutages() {
+    onlyOutages = true;
+    return this;
+  }
+
+  private List<Set<Feature>> runsOf(long seed) {
     var runs = new ArrayList<>(Simulation.runsOf(seed));
+    var outages = new Dice(seed, "long outages");
+    Set<Feature> withOutages = Feature.withLongOutages(runs.getFirst(), outages);
+    if (onlyOutages) {
+      withOutages.add(Feature.EARLY_PUBLISHING);
+      return List.of(withOutages);
+    }
     if (runs.size() == 1 && new Dice(seed, "kinds").percent(30)) {
       runs.add(Feature.withChangingKinds(runs.getFirst()));
     }
@@ -83,13 +96,21 @@ final class Campaign {
     if (losses.percent(PERCENT_WITH_LOSSES)) {
       runs.add(Feature.withLosses(runs.getFirst(), losses));
     }
-    for (Set<Feature> features : runs) {
+    if (outages.percent(PERCENT_WITH_OUTAGES)) {
+      runs.add(withOutages);
+    }
+    return runs;
+  }
+
+  private void play(long seed) {
+    Coverage coverage = Coverage.NONE;
+    for (Set<Feature> features : runsOf(seed)) {
       try {
         coverage = coverage.plus(new Simulation(seed, features).run());
         if (Simulation.runsOf(seed).contains(features)) {
           WorkIsLinear.checkSome(seed, features);
         }
-        if (features.equals(runs.getFirst())) {
+        if (features.equals(Simulation.runsOf(seed).getFirst())) {
           StateFollowsOrders.checkSome(seed, features);
         }
       } catch (Violation e) {

@@ -44,6 +44,7 @@ final class Clients {
   private final int agentPercent;
   private final long gapMicros;
   private boolean stopped;
+  private int slowdown = 1;
   private int requests;
   private int waiting;
 
@@ -76,7 +77,13 @@ final class Clients {
 
   void start() {
     stopped = false;
+    slowdown = 1;
     actLater();
+  }
+
+  /** Until the next start, there is only a trickle. */
+  void slowDown() {
+    slowdown = 12;
   }
 
   void stop() {
@@ -99,7 +106,7 @@ final class Clients {
 
   private void actLater() {
     later(
-        gapMicros,
+        gapMicros * slowdown,
         () -> {
           if (!stopped) {
             gather(

@@ -194,6 +194,9 @@ final class Desk {
   @Nullable RepairView amend(@Nullable Long plan, boolean more) {
     var page = new ArrayList<Amendment>();
     for (Group partition : cluster.partitions()) {
+      if (features.contains(Feature.LONG_OUTAGES) && !partition.isUp()) {
+        continue;
+      }
       var archive = new Archive(partition.store());
       for (Action action : archive.actions(0, Integer.MAX_VALUE)) {
         var id = new ActionId(partition.number(), action.position());

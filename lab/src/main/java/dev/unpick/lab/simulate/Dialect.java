@@ -81,8 +81,8 @@ final class Dialect {
     var dialect = new Dialect();
     own.kinds.forEach(kind -> dialect.senders.add(new Sender<>(kind, PLAIN)));
     dialect.handlers.add(
-        Handler.of(own.booked, 1, (on, in) -> own.book(on, in.key(), in.tracking())).internal());
-    dialect.handlers.add(Handler.of(own.post, 1, own::enter).internal());
+        own.result(Handler.of(own.booked, 1, (on, in) -> own.book(on, in.key(), in.tracking()))));
+    dialect.handlers.add(own.ledger(Handler.of(own.post, 1, own::enter)));
     return dialect;
   }
 
@@ -99,11 +99,12 @@ final class Dialect {
     // The second release's ledger takes both inputs, and the third's only the newer.
     var priced = new Endpoint<>(own.name, own.post.name(), Priced.class, "key");
     if (release < 2) {
-      dialect.handlers.add(Handler.of(own.post, 1, own::enter).internal());
+      dialect.handlers.add(own.ledger(Handler.of(own.post, 1, own::enter)));
     }
     if (release > 0) {
       dialect.handlers.add(
-          Handler.of(priced, 2, (on, in) -> own.enter(on, new Note(in.key, in.amount))).internal());
+          own.ledger(
+              Handler.of(priced, 2, (on, in) -> own.enter(on, new Note(in.key, in.amount)))));
     }
     boolean isPriced = release == 2 || (release == 1 && dice.percent(50));
     dialect.senders.add(isPriced ? posting(priced, PRICED) : posting(own.post, PLAIN));
@@ -128,12 +129,12 @@ final class Dialect {
       if (release > 0 && dice.percent(50)) {
         var seated = new Endpoint<>(own.name, name, Seated.class, "key");
         handlers.add(
-            Handler.of(seated, 2, (on, in) -> own.book(on, in.key, in.tracking)).internal());
+            own.result(Handler.of(seated, 2, (on, in) -> own.book(on, in.key, in.tracking))));
         endpoints.add(seated);
       } else {
         var ticketed = new Endpoint<>(own.name, name, Ticketed.class, "key");
         handlers.add(
-            Handler.of(ticketed, 1, (on, in) -> own.book(on, in.key, in.tracking)).internal());
+            own.result(Handler.of(ticketed, 1, (on, in) -> own.book(on, in.key, in.tracking))));
         endpoints.add(ticketed);
       }
     }

@@ -76,7 +76,13 @@ enum Feature {
   /** So is the coordinator. */
   RESUMED_COORDINATOR(0),
   /** The whole cluster is restored from a backup. */
-  RESTORES(0);
+  RESTORES(0),
+  /** Most handlers declare their writes and calls. See {@link DeclarationMix}. */
+  DECLARATIONS(60),
+  /** Whole services are away for seconds, in a loosely knit application. See {@link Outages}. */
+  LONG_OUTAGES(0),
+  /** What they cannot reach must be published meanwhile. */
+  EARLY_PUBLISHING(0);
 
   private final int percent;
 
@@ -117,6 +123,23 @@ enum Feature {
       more.add(RESUMED_COORDINATOR);
       // AdoptedOrders cannot tell which patches are in force, or what had expired by each order.
       more.removeAll(EnumSet.of(PATCHES, RETENTION));
+    }
+    return more;
+  }
+
+  /** The features of one more run, in which services are away for long. */
+  static Set<Feature> withLongOutages(Set<Feature> drawn, Dice dice) {
+    Set<Feature> more = EnumSet.of(LONG_OUTAGES, DECLARATIONS, CALLS);
+    more.addAll(drawn);
+    for (Feature feature : EnumSet.of(STOPS, AMENDMENTS, DEPLOYMENTS)) {
+      if (dice.percent(25)) {
+        more.add(feature);
+      }
+    }
+    more.removeAll(EnumSet.of(HOT_ROWS, RETENTION, EXPIRY_AMID_ORDERS));
+    if (dice.percent(40)) {
+      // Clients cite at random, which soon ties every field to every other.
+      more.remove(RECEIPTS);
     }
     return more;
   }

@@ -188,7 +188,7 @@ final class Operator {
         });
   }
 
-  private void perhapsStop(RepairView repair) {
+  void perhapsStop(RepairView repair) {
     if (features.contains(Feature.STOPS) && dice.percent(40)) {
       var stop = new Control.Stop(author(), repair.id());
       later(dice.around(dice.oneOf(5_000, 30_000, 200_000)), () -> order(stop, _ -> {}));

@@ -66,6 +66,18 @@ final class Repairs {
     return lives.values().stream().anyMatch(Life::isOpen);
   }
 
+  /** Those whose turn it is, and that have values left to publish. */
+  List<RepairView> publishing() {
+    return views().stream()
+        .filter(
+            view ->
+                switch (view.state()) {
+                  case APPLYING, NEEDS_APPROVAL, STOPPING -> view.doneMicros() == 0;
+                  default -> false;
+                })
+        .toList();
+  }
+
   List<RepairView> views() {
     return lives.values().stream().map(life -> life.view).toList();
   }

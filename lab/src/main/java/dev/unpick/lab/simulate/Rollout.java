@@ -120,6 +120,10 @@ final class Rollout implements Checker {
     }
   }
 
+  boolean hasEverLostARelease() {
+    return lostAt != NEVER;
+  }
+
   boolean lacksARelease() {
     return lostAt != NEVER && foundAt == NEVER;
   }

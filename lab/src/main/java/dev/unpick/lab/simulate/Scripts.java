@@ -5,6 +5,7 @@ import dev.unpick.lab.simulate.Blueprint.Note;
 import dev.unpick.lab.simulate.Blueprint.Shape;
 import dev.unpick.model.Limits;
 import dev.unpick.sdk.Context;
+import dev.unpick.sdk.Declaration;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Handler;
@@ -66,6 +67,12 @@ final class Scripts {
   private final Blueprint own;
   private final int keys;
   private final List<Supplier<Step>> menu = new ArrayList<>();
+  private final List<String> writes = new ArrayList<>();
+  private final List<String> calls = new ArrayList<>();
+
+  /** Short scripts that seldom insert leave something that an absent service cannot reach. */
+  private final boolean sparse;
+
   private int names;
   private int nesting;
 
@@ -75,6 +82,7 @@ final class Scripts {
     this.services = services;
     this.own = own;
     this.keys = keys;
+    sparse = features.contains(Feature.LONG_OUTAGES);
     menu.addAll(List.of(this::read, this::read, this::read, this::set, this::set, this::set));
     menu.addAll(List.of(this::branch, this::branch, () -> Scripts::forget, this::insert));
     offer(Feature.CALLS, List.of(this::call, this::call, this::call));
@@ -97,16 +105,37 @@ final class Scripts {
     }
   }
 
-  /** One script, for each release that has it. */
-  Function<Dialect, Handler.Body<Job>> next() {
-    Step script = block(dice.between(2, 6));
+  /** One script, for each release that has it. It declares just what its steps could do. */
+  Function<Dialect, Handler<Job>> next(Endpoint<Job> endpoint, int version) {
+    writes.clear();
+    calls.clear();
+    Step script = block(dice.between(2, sparse ? 4 : 6));
     boolean answers = dice.percent(60);
+    var declaration = new Declaration(writes, calls);
     return dialect ->
-        (context, job) -> {
-          var frame = new Frame(context, job, dialect);
-          script.accept(frame);
-          return answers ? Integer.valueOf(frame.number) : null;
-        };
+        Handler.answering(
+                endpoint,
+                version,
+                (context, job) -> {
+                  var frame = new Frame(context, job, dialect);
+                  script.accept(frame);
+                  return answers ? Integer.valueOf(frame.number) : null;
+                })
+            .declaring(declaration);
+  }
+
+  private Field<Long> written(Field<Long> field) {
+    writes.add(field.table().name() + "." + field.name());
+    return field;
+  }
+
+  private void replaced(Shape shape) {
+    writes.add(shape.table().name());
+  }
+
+  private Endpoint<Job> called(Endpoint<Job> endpoint) {
+    calls.add(endpoint.toString());
+    return endpoint;
   }
 
   private Step block(int length) {
@@ -145,7 +174,11 @@ final class Scripts {
 
   /** Does something to a row. If it is missing, the script skips it, creates it, or is rejected. */
   private Step onRow(Own row, BiConsumer<Frame, Row> use) {
-    int way = dice.below(features.contains(Feature.REJECTIONS) ? 3 : 2);
+    int drawn = dice.below(features.contains(Feature.REJECTIONS) ? 3 : 2);
+    int way = sparse && drawn == 1 && dice.percent(85) ? 0 : drawn;
+    if (way == 1) {
+      replaced(row.shape);
+    }
     return frame -> {
       Row handle = row.in(frame);
       if (way == 2 || handle.exists()) {
@@ -174,7 +207,7 @@ final class Scripts {
 
   private Step set() {
     Own row = row();
-    Field<Long> field = row.shape.anyField(dice);
+    Field<Long> field = written(row.shape.anyField(dice));
     return switch (dice.below(12)) {
       case 0 -> onRow(row, (_, handle) -> handle.clear(field));
       case 1 -> onRow(row, (_, handle) -> handle.set(field, null));
@@ -185,7 +218,8 @@ final class Scripts {
   private Step add() {
     Own row = row();
     Function<Frame, Integer> amount = choice(Blueprint.VALUES);
-    return onRow(row, (frame, handle) -> handle.add(row.shape.counter(), amount.apply(frame) - 2L));
+    Field<Long> counter = written(row.shape.counter());
+    return onRow(row, (frame, handle) -> handle.add(counter, amount.apply(frame) - 2L));
   }
 
   private Step guard() {
@@ -202,11 +236,13 @@ final class Scripts {
   private Step insert() {
     Own row = dice.percent(15) ? row() : line();
     Field<Long> field = row.shape.anyField(dice);
+    replaced(row.shape);
     return frame -> row.in(frame).insert().set(field, (long) frame.number);
   }
 
   private Step delete() {
     Own row = dice.percent(15) ? row() : line();
+    replaced(row.shape);
     return frame -> row.in(frame).delete();
   }
 
@@ -216,6 +252,11 @@ final class Scripts {
     int limit = dice.between(1, 3);
     BiConsumer<Frame, RowView> read = reading(own.line);
     int use = dice.below(4);
+    switch (use) {
+      case 1 -> written(own.line.counter());
+      case 2 -> replaced(own.line);
+      default -> {}
+    }
     return frame -> {
       String from = Blueprint.lineKey(frame.job.key(), first.apply(frame));
       String to = Blueprint.lineKey(frame.job.key(), first.apply(frame) + length);
@@ -244,7 +285,7 @@ final class Scripts {
   }
 
   private Step call() {
-    Endpoint<Job> callee = dice.pick(dice.pick(services).jobs);
+    Endpoint<Job> callee = called(dice.pick(dice.pick(services).jobs));
     Function<Frame, Integer> key = choice(keys);
     Function<Frame, Integer> value = choice(Blueprint.VALUES);
     String name = name();
@@ -259,7 +300,7 @@ final class Scripts {
 
   /** Three calls to one key, of which one may be left out. */
   private Step callsInAnyOrder() {
-    Endpoint<Job> callee = dice.pick(dice.pick(services).jobs);
+    Endpoint<Job> callee = called(dice.pick(dice.pick(services).jobs));
     String key = Blueprint.key(dice.skewed(keys));
     String name = name();
     int leftOutAt = dice.below(Blueprint.VALUES);
@@ -273,7 +314,7 @@ final class Scripts {
   }
 
   private Step startRetrying() {
-    Endpoint<Job> retry = dice.pick(services).retry;
+    Endpoint<Job> retry = called(dice.pick(services).retry);
     Function<Frame, Integer> key = choice(keys);
     String name = name();
     return frame -> {
@@ -315,7 +356,7 @@ final class Scripts {
    */
   private Step number(String name) {
     Own row = row();
-    Field<Long> field = dice.pick(row.shape.plain());
+    Field<Long> field = written(dice.pick(row.shape.plain()));
     return onRow(
         row,
         (frame, handle) ->

@@ -29,13 +29,17 @@ public final class SimulateCommand extends TerminalCommand {
       description = "Stop once this many seeds have failed. Default: 100.")
   private long maxFailures = 100;
 
+  @Option(names = "--outages", description = "Play only runs in which services are away for long.")
+  private boolean outages;
+
   @Override
   protected Object run(Terminal terminal) {
     if (seeds < 1 || threads < 1 || maxFailures < 1) {
       throw new CommandFailure("--seeds, --threads and --max-failures must be 1 or more");
     }
+    var campaign = new Campaign(firstSeed, seeds, maxFailures);
     Campaign.Result result =
-        new Campaign(firstSeed, seeds, maxFailures).run(threads, terminal::progress);
+        (outages ? campaign.onlyOutages() : campaign).run(threads, terminal::progress);
     int shown = 0;
     for (Campaign.Failure failure : result.failed()) {
       String detail = failure.detail();
@@ -53,13 +57,14 @@ public final class SimulateCommand extends TerminalCommand {
     terminal.say(
         "%,d seeds from %d, %,d failures.".formatted(result.seeds(), firstSeed, result.failures()));
     terminal.say(
-        "Those that passed ran %,d actions, %,d faults and %,d repairs, which changed %,d actions and left %,d decisions."
+        "Those that passed ran %,d actions, %,d faults and %,d repairs, which changed %,d actions and left %,d decisions. %,d revisions were published in outages."
             .formatted(
                 covered.actions(),
                 covered.faults(),
                 covered.repairs(),
                 covered.changedActions(),
-                covered.decisions()));
+                covered.decisions(),
+                covered.publishedInOutages()));
     return result;
   }
 }

@@ -8,6 +8,7 @@ import dev.unpick.lab.oracle.Report;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Limits;
 import dev.unpick.model.api.Command;
+import dev.unpick.model.api.Control;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
@@ -54,9 +55,19 @@ final class Simulation {
    */
   private static final int STEPS_PER_REFUSAL = 2;
 
-  /** What a run did, to show that it tested something. */
-  record Coverage(long actions, long changedActions, long decisions, long repairs, long faults) {
-    static final Coverage NONE = new Coverage(0, 0, 0, 0, 0);
+  /**
+   * What a run did, to show that it tested something.
+   *
+   * @param publishedInOutages revisions, while a service had been away since before their order
+   */
+  record Coverage(
+      long actions,
+      long changedActions,
+      long decisions,
+      long repairs,
+      long faults,
+      long publishedInOutages) {
+    static final Coverage NONE = new Coverage(0, 0, 0, 0, 0, 0);
 
     Coverage plus(Coverage other) {
       return new Coverage(
@@ -64,7 +75,8 @@ final class Simulation {
           changedActions + other.changedActions,
           decisions + other.decisions,
           repairs + other.repairs,
-          faults + other.faults);
+          faults + other.faults,
+          publishedInOutages + other.publishedInOutages);
     }
   }
 
@@ -88,8 +100,11 @@ final class Simulation {
   private final StateEqualsSerialReplay replay;
   private final Losses losses = new Losses();
   private final Setbacks setbacks;
+  private final Outages outages;
+  private final OutagesHoldUpLittle promptness;
   private final List<Checker> afterLoss;
   private List<Checker> checkers;
+  private long publishedInOutages;
   private long handlerSteps;
   private long allowedSteps = SPARE_STEPS;
 
@@ -109,6 +124,8 @@ final class Simulation {
     replicas = new Replicas(application.catalog());
     effects = new EffectsHappenOnce(application, cluster, replicas, repairs, rollout, losses);
     setbacks = new Setbacks(new Dice(seed, "setbacks"), features, cluster, this::wentBack);
+    outages = new Outages(new Dice(seed, "outages"), cluster);
+    promptness = new OutagesHoldUpLittle(application, features, replicas, repairs);
     var inspector = cluster.inspector(Viewer.operator(Desk.OPERATOR));
     orders = new OrdersAreAsGiven(inspector, repairs);
     replay =
@@ -149,6 +166,8 @@ final class Simulation {
             rollout,
             replay,
             effects,
+            new CellsSwitchWhole(cluster.timeline(), replicas, repairs, outages),
+            promptness,
             new StatusesOnlyMoveForward(cluster, repairs),
             new SourcesAreWhole(cluster, inspector, replicas),
             orders,
@@ -161,13 +180,7 @@ final class Simulation {
     desk = new Desk(new Dice(seed, "desk"), features, cluster, orders);
     reviewer = new Reviewer(new Dice(seed, "reviewer"), inspector, repairs, orders);
     operator =
-        new Operator(
-            new Dice(seed, "operator"),
-            features,
-            cluster,
-            repairs,
-            desk,
-            order -> checkers.forEach(checker -> checker.ordered(order)));
+        new Operator(new Dice(seed, "operator"), features, cluster, repairs, desk, this::ordered);
     cluster.setConditions(weather);
     cluster.setReceiver(receivers);
     cluster.onCommit(this::committed);
@@ -196,6 +209,11 @@ final class Simulation {
         tiny ? dice.oneOf(1, 2, 8) : usual.cacheEntries(),
         dice.oneOf(1, 2, 8, usual.sliceSteps()),
         () -> handlerSteps++);
+  }
+
+  private void ordered(Control order) {
+    outages.ordered();
+    checkers.forEach(checker -> checker.ordered(order));
   }
 
   private void answered(Checker.Exchange exchange) {
@@ -227,6 +245,11 @@ final class Simulation {
     } else {
       Batch whole = replicas.committed(group, batch);
       long revisions = whole.puts().stream().filter(put -> put.space() == Spaces.REVISED).count();
+      if (revisions > 0
+          && repairs.publishing().stream()
+              .anyMatch(it -> outages.awaySince() <= repairs.of(it.id()).createdAt)) {
+        publishedInOutages += revisions;
+      }
       allowedSteps += STEPS_PER_RUN * (batch.records().size() + revisions);
       allowedSteps = Math.min(allowedSteps, MOST_STEPS);
       checkers.forEach(checker -> checker.committed(group, whole));
@@ -254,7 +277,10 @@ final class Simulation {
   /** Throws a {@link Violation}, or whatever the engine throws. */
   Coverage run() {
     long stormMicros = dice.oneOf(200_000, 400_000, 800_000);
-    if (features.contains(Feature.DEPLOYMENTS)) {
+    boolean deploysInOutage =
+        features.containsAll(EnumSet.of(Feature.LONG_OUTAGES, Feature.DEPLOYMENTS))
+            && dice.percent(50);
+    if (features.contains(Feature.DEPLOYMENTS) && !deploysInOutage) {
       rollout.start(stormMicros);
     }
     if (features.contains(Feature.LATE_SERVICE)) {
@@ -271,6 +297,9 @@ final class Simulation {
     }
     if (features.contains(Feature.RESUMES) || features.contains(Feature.RESTORES)) {
       goBackAmidAStorm(stormMicros);
+    }
+    if (features.contains(Feature.LONG_OUTAGES)) {
+      liveThroughOutages(stormMicros, deploysInOutage);
     }
     storm(stormMicros);
     for (int i = dice.oneOf(0, 0, 1, 3) + (features.contains(Feature.REVOKED_DECIDERS) ? 3 : 0);
@@ -304,7 +333,8 @@ final class Simulation {
         report.changedActions(),
         report.decisions(),
         repairs.all().size(),
-        faults.count() + setbacks.count());
+        faults.count() + setbacks.count() + outages.count(),
+        publishedInOutages);
   }
 
   private List<EffectId> effectsOnTheirWay() {
@@ -321,6 +351,53 @@ final class Simulation {
     rage(micros);
     clients.stop();
     cluster.timeline().runFor(Setbacks.HALT.minus(micros, ChronoUnit.MICROS));
+  }
+
+  /** Afterwards the last absent services have just returned. */
+  private void liveThroughOutages(long micros, boolean deploys) {
+    outages.arm();
+    rage(micros);
+    for (int turn = dice.oneOf(1, 1, 1, 2, 3); turn > 0; turn--) {
+      letOnlyTheOutageLast();
+      repairs.publishing().forEach(operator::perhapsStop);
+      if (deploys && turn == 1) {
+        rollout.start(micros);
+      }
+      if (deploys || dice.percent(40)) {
+        rage(micros);
+        letOnlyTheOutageLast();
+      }
+      if (turn > 1) {
+        outages.takeTurns();
+      }
+    }
+    outages.end();
+  }
+
+  private void letOnlyTheOutageLast() {
+    weather.heal();
+    clients.slowDown();
+    if (dice.percent(30)) {
+      clients.stop();
+    }
+    BooleanSupplier calm =
+        () ->
+            operator.waiting() == 0
+                && faults.areMended()
+                && !outages.isDue()
+                && !rollout.isUnderway();
+    await(calm);
+    operator.approveEverything();
+    await(calm);
+    Runnable stretch = () -> cluster.timeline().runFor(OutagesHoldUpLittle.PATIENCE);
+    // Nobody knows what a release declared once its copies are lost.
+    if (features.contains(Feature.EARLY_PUBLISHING) && !rollout.hasEverLostARelease()) {
+      promptness.watch(outages.absent(), stretch);
+    } else {
+      stretch.run();
+    }
+    clients.stop();
+    cluster.timeline().runFor(POLL);
   }
 
   private void rage(long micros) {

@@ -2,6 +2,7 @@ package dev.unpick.lab.simulate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.unpick.knownbugs.KnownBug;
 import java.util.EnumSet;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -16,6 +17,20 @@ final class SimulationTest {
     assertThat(result.covered().changedActions()).isGreaterThan(1000);
     assertThat(result.covered().decisions()).isPositive();
     assertThat(result.covered().faults()).isPositive();
+  }
+
+  @Test
+  void whatAbsentServicesCannotReachIsPublishedWithoutThem() {
+    Campaign.Result result =
+        new Campaign(15, 12, 1)
+            .onlyOutages()
+            .run(Runtime.getRuntime().availableProcessors(), _ -> {});
+
+    KnownBug.stillBreaks(
+        () -> {
+          assertThat(result.failed()).isEmpty();
+          assertThat(result.covered().publishedInOutages()).isGreaterThan(20);
+        });
   }
 
   /** In this seed a call that was too deep moves to a lesser depth. */

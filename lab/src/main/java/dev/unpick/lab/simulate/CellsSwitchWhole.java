@@ -1,0 +1,168 @@
+package dev.unpick.lab.simulate;
+
+import dev.unpick.model.Cells;
+import dev.unpick.model.Position;
+import dev.unpick.model.RowRef;
+import dev.unpick.model.Value;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Keys;
+import dev.unpick.model.history.Revised;
+import dev.unpick.model.history.Revision;
+import dev.unpick.model.history.Run;
+import dev.unpick.model.history.Write;
+import dev.unpick.model.store.Batch;
+import dev.unpick.model.store.Spaces;
+import dev.unpick.testkit.Timeline;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * After every commit, a cell has its recorded value, or that of the true replay up to a cut with
+ * the live writes since. The cut never moves back. While a service has been away since before the
+ * order, the cut is not before the order either: no half-repaired total lasts for an outage.
+ */
+final class CellsSwitchWhole implements Checker {
+  /** A row's existence, and the fields of a {@link Blueprint.Shape}. */
+  private static final int CELLS = 4;
+
+  private record Place(int partition, RowRef row) {}
+
+  /**
+   * A row as it was committed.
+   *
+   * @param lastClock of its partition's last action by then
+   * @param awaySince the true time since when a service had been away
+   */
+  private record Sighting(Cells cells, long lastClock, long awaySince) {}
+
+  /** What an action does to a row before the repair, and after it. */
+  private record Writer(Position position, @Nullable Write was, @Nullable Write is) {}
+
+  private final Timeline timeline;
+  private final Replicas replicas;
+  private final Repairs repairs;
+  private final Outages outages;
+  private final Map<Place, List<Sighting>> sightings = new LinkedHashMap<>();
+
+  /** By partition and true time, the clock value of the last action that was committed. */
+  private final Map<Integer, NavigableMap<Long, Long>> clocks = new HashMap<>();
+
+  CellsSwitchWhole(Timeline timeline, Replicas replicas, Repairs repairs, Outages outages) {
+    this.timeline = timeline;
+    this.replicas = replicas;
+    this.repairs = repairs;
+    this.outages = outages;
+  }
+
+  private NavigableMap<Long, Long> clocksOf(int partition) {
+    return clocks.computeIfAbsent(partition, _ -> new TreeMap<>(Map.of(0L, 0L)));
+  }
+
+  @Override
+  public void committed(int partition, Batch batch) {
+    batch.records().forEach(record -> clocksOf(partition).put(timeline.now(), record.clock()));
+    long lastClock = clocksOf(partition).lastEntry().getValue();
+    for (Batch.Put put : batch.puts()) {
+      if (put.space() == Spaces.ROWS) {
+        byte[] stored = replicas.stores().get(partition - 1).get(Spaces.ROWS, put.key());
+        Cells cells = stored == null ? Cells.EMPTY : Codec.CELLS.decode(stored);
+        sightings
+            .computeIfAbsent(new Place(partition, Keys.row(put.key())), _ -> new ArrayList<>())
+            .add(new Sighting(cells, lastClock, outages.awaySince()));
+      }
+    }
+  }
+
+  @Override
+  public void repairDone(RepairView repair) {
+    long orderedAt = repairs.of(repair.id()).createdAt;
+    Map<Place, List<Writer>> writers = writers(repair.id());
+    sightings.forEach(
+        (place, seen) -> {
+          long saved = clocksOf(place.partition).headMap(orderedAt, false).lastEntry().getValue();
+          long orderClock = Math.min(saved, repair.createdMicros() - 1);
+          for (int cell = 0; cell < CELLS; cell++) {
+            judge(place, cell, seen, writers.getOrDefault(place, List.of()), orderedAt, orderClock);
+          }
+        });
+    sightings.clear();
+  }
+
+  /** A cut is how many of the row's writers are repaired. It takes the least that explains each. */
+  private void judge(
+      Place place,
+      int cell,
+      List<Sighting> seen,
+      List<Writer> all,
+      long orderedAt,
+      long orderClock) {
+    List<Writer> writers =
+        all.stream().filter(it -> touches(it.was, cell) || touches(it.is, cell)).toList();
+    long beforeOrder = writers.stream().filter(it -> it.position.clock() <= orderClock).count();
+    int cut = 0;
+    int ran = 0;
+    for (Sighting sighting : seen) {
+      // Calls that exist only in a replay count up to the next live writer.
+      while (ran < writers.size() && !isLater(writers.get(ran).position, sighting)) {
+        ran++;
+      }
+      int from = cut;
+      long least = sighting.awaySince <= orderedAt ? beforeOrder : 0;
+      while (cut <= ran
+          && !fold(writers.subList(0, ran), cut, cell).equals(sighting.cells.get(cell))) {
+        cut = (int) Math.max(cut + 1, least);
+      }
+      require(
+          cut <= ran,
+          () ->
+              "Cell %d of %s was seen in %s. No cut explains that, at %d or from %d on, in %s%s"
+                  .formatted(
+                      cell, place, sighting, from, Math.max(from + 1, least), writers, repairs));
+    }
+  }
+
+  private static boolean touches(@Nullable Write write, int cell) {
+    return write != null && write.touches(cell);
+  }
+
+  private static boolean isLater(Position position, Sighting sighting) {
+    return position.isLive() && position.clock() > sighting.lastClock;
+  }
+
+  private static Value fold(List<Writer> writers, int cut, int cell) {
+    Value value = Value.Missing.ABSENT;
+    for (int index = 0; index < writers.size(); index++) {
+      Write write = index < cut ? writers.get(index).is : writers.get(index).was;
+      value = write == null ? value : write.applyTo(cell, value);
+    }
+    return value;
+  }
+
+  private Map<Place, List<Writer>> writers(long repair) {
+    var writers = new HashMap<Place, List<Writer>>();
+    for (int partition = 1; partition <= replicas.stores().size(); partition++) {
+      for (Revised revised : Replicas.history(replicas.stores().get(partition - 1)).values()) {
+        Run was = revised.action().run();
+        for (Revision revision : revised.revisions()) {
+          was = revision.repair() == repair ? was : revision.run();
+        }
+        Run is = revised.current();
+        var writes = Stream.concat(was.writes().stream(), is.writes().stream());
+        for (RowRef row : writes.map(Write::row).distinct().toList()) {
+          writers
+              .computeIfAbsent(new Place(partition, row), _ -> new ArrayList<>())
+              .add(new Writer(revised.action().position(), was.write(row), is.write(row)));
+        }
+      }
+    }
+    return writers;
+  }
+}

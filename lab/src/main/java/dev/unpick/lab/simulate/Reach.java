@@ -1,0 +1,189 @@
+package dev.unpick.lab.simulate;
+
+import dev.unpick.model.ActionId;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.Cells;
+import dev.unpick.model.Deployment;
+import dev.unpick.model.Json;
+import dev.unpick.model.RowRef;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.EditInput;
+import dev.unpick.model.history.Reads;
+import dev.unpick.model.store.Store;
+import dev.unpick.sdk.Declaration;
+import dev.unpick.sdk.Handler;
+import dev.unpick.sdk.Table;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * The actions whose repair may have to wait for absent services, by the manual's rule. It ignores
+ * time, and takes all releases together, so it errs towards waiting. Fields are named as in {@link
+ * ObservedReads}.
+ */
+final class Reach {
+  private static final String ANY_HANDLER = "*";
+
+  /** A handler, or the direct edits of one table. */
+  private static final class Code {
+    final String service;
+    final String name;
+    final Set<String> own = new HashSet<>();
+    final Set<String> remote = new HashSet<>();
+    final Set<String> writes = new HashSet<>();
+    final Set<String> calls = new HashSet<>();
+
+    Code(String service, String name) {
+      this.service = service;
+      this.name = name;
+    }
+  }
+
+  private record Key(String service, String key) {}
+
+  private final Catalog catalog;
+  private final Set<String> absent;
+  private final Map<String, Code> codes = new HashMap<>();
+  private final Map<Key, Map<ActionId, Code>> keys = new HashMap<>();
+  private final Set<String> reachedFields = new HashSet<>();
+  private final Set<String> reachedCalls = new HashSet<>();
+
+  private Reach(Catalog catalog, Set<String> absent) {
+    this.catalog = catalog;
+    this.absent = absent;
+  }
+
+  /** The stores are those of partition 1 and on. */
+  static Set<ActionId> of(
+      Set<String> absent, Application application, List<? extends Store> stores) {
+    var reach = new Reach(application.catalog(), absent);
+    for (Catalog release : application.releases()) {
+      for (Deployment service : release.services()) {
+        service.service().handlers().forEach(it -> reach.add(service, it, application.reads()));
+      }
+    }
+    for (int partition = 1; partition <= stores.size(); partition++) {
+      for (var revised : Replicas.history(stores.get(partition - 1)).values()) {
+        reach.add(partition, revised.action());
+      }
+    }
+    reach.followBetweenKeys();
+    var held = new HashSet<ActionId>();
+    reach.keys.values().forEach(actions -> reach.followWithinKey(actions, held));
+    return held;
+  }
+
+  private Code code(Deployment service, String handler) {
+    return codes.computeIfAbsent(
+        service.name() + "." + handler, name -> new Code(service.name(), name));
+  }
+
+  private void add(Deployment service, Handler<?> handler, ObservedReads reads) {
+    Code code = code(service, handler.endpoint().name());
+    code.own.addAll(reads.of(code.name).own());
+    code.remote.addAll(reads.of(code.name).lookedUp());
+    Declaration declared = handler.declaration();
+    code.calls.addAll(declared == null ? List.of(ANY_HANDLER) : declared.calls());
+    for (Table table : service.service().tables()) {
+      if (declared == null || declared.writes().contains(table.name())) {
+        writesAll(code, table);
+      }
+    }
+    if (declared != null) {
+      declared.writes().forEach(name -> code.writes.add(service.name() + "." + name));
+    }
+  }
+
+  private static void writesAll(Code code, Table table) {
+    code.writes.add(table.toString());
+    table.fields().forEach(field -> code.writes.add(field.toString()));
+  }
+
+  private void add(int partition, Action action) {
+    Deployment service = catalog.ofPartition(partition);
+    Code code;
+    if (action.handler().equals(Action.EDIT)) {
+      String name = Json.read(action.run().input(), EditInput.class).table();
+      Table table = service.table(service.tableNumberOrThrow(name));
+      code = code(service, Action.EDIT + name);
+      code.own.add(table.toString());
+      writesAll(code, table);
+    } else {
+      code = code(service, action.handler());
+    }
+    for (Reads.Remote cited : action.run().reads().citations()) {
+      Deployment source = catalog.ofPartition(cited.partition());
+      for (long cells = cited.mask() | Cells.EXISTENCE; cells != 0; cells &= cells - 1) {
+        code.remote.add(source.cellName(cited.row().table(), Cells.first(cells)));
+      }
+    }
+    keys.computeIfAbsent(new Key(service.name(), action.key()), _ -> new HashMap<>())
+        .put(new ActionId(partition, action.position()), code);
+  }
+
+  private void followBetweenKeys() {
+    for (String name : absent) {
+      Deployment service = catalog.serviceOrThrow(name);
+      service.service().tables().forEach(table -> writesAll(code(service, Action.EDIT), table));
+    }
+    exhaust(
+        codes.values(),
+        code -> {
+          if (!isReachedFromOutside(code) && Collections.disjoint(code.own, reachedFields)) {
+            return false;
+          }
+          reachedFields.addAll(code.writes);
+          reachedFields.add(catalog.serviceOrThrow(code.service).cellName(RowRef.ANSWERS, 0));
+          reachedCalls.addAll(code.calls);
+          return true;
+        });
+  }
+
+  private boolean isCallable(Code code) {
+    return !code.name.contains("$")
+        && !Collections.disjoint(reachedCalls, List.of(ANY_HANDLER, code.service, code.name));
+  }
+
+  private boolean isReachedFromOutside(Code code) {
+    return absent.contains(code.service)
+        || isCallable(code)
+        || !Collections.disjoint(code.remote, reachedFields);
+  }
+
+  private void followWithinKey(Map<ActionId, Code> actions, Set<ActionId> held) {
+    String service = actions.values().iterator().next().service;
+    var fields = new HashSet<String>();
+    codes.values().stream()
+        .filter(code -> code.service.equals(service) && isCallable(code))
+        .forEach(code -> fields.addAll(code.writes));
+    exhaust(
+        actions.entrySet(),
+        action -> {
+          Code code = action.getValue();
+          if (!isReachedFromOutside(code)
+              && Collections.disjoint(code.own, fields)
+              && Collections.disjoint(code.writes, fields)) {
+            return false;
+          }
+          fields.addAll(code.writes);
+          held.add(action.getKey());
+          return true;
+        });
+  }
+
+  /** Offers the items until no more are taken. */
+  private static <T> void exhaust(Collection<T> items, Predicate<T> takes) {
+    var left = new ArrayList<>(items);
+    boolean tookAny = true;
+    while (tookAny) {
+      tookAny = left.removeIf(takes);
+    }
+  }
+}
