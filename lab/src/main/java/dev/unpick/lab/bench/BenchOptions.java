@@ -191,7 +191,7 @@ final class BenchOptions {
     return Objects.requireNonNullElse(regions, shape().regions());
   }
 
-  private static void require(boolean holds, String rule) {
+  static void require(boolean holds, String rule) {
     if (!holds) {
       throw new CommandFailure(rule + ".");
     }

@@ -17,7 +17,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -109,13 +108,7 @@ final class Killer {
     List<Deployment> services = bed.catalog().services();
     while (!stopping) {
       Deployment service = services.get(random.nextInt(services.size()));
-      List<LocalNode> nodes =
-          IntStream.range(0, service.partitions())
-              .mapToObj(shard -> bed.cluster().groups().get(service.firstPartition() + shard))
-              .flatMap(group -> group.replicas().stream())
-              .distinct()
-              .map(spec -> bed.nodes().node(spec.name()))
-              .toList();
+      List<LocalNode> nodes = bed.nodesOf(service);
       nodes.forEach(this::kill);
       nodes.forEach(LocalNode::start);
       serviceRestarts.incrementAndGet();

@@ -19,13 +19,17 @@ final class Night extends Scenario {
   @Option(names = "--replay-only", description = "Only time the full replay. No cluster runs.")
   boolean replayOnly;
 
-  @Override
-  Figures measure(Terminal terminal) throws IOException, InterruptedException {
+  static NightWorkload workload(BenchOptions options, long defaultHistory) {
     Firm firm = options.firm();
     BadNight night = BadNight.scaled(firm, options.scale);
     long ordinary =
-        night.ordinaryActionsIn(Objects.requireNonNullElse(options.history, DEFAULT_HISTORY));
-    var workload = new NightWorkload(firm, night, ordinary, options.endMicros);
+        night.ordinaryActionsIn(Objects.requireNonNullElse(options.history, defaultHistory));
+    return new NightWorkload(firm, night, ordinary, options.endMicros);
+  }
+
+  @Override
+  Figures measure(Terminal terminal) throws IOException, InterruptedException {
+    NightWorkload workload = workload(options, DEFAULT_HISTORY);
     Layout layout = options.layout();
     Figures figures = replayOnly ? new Figures() : repair(layout, workload, terminal);
     return withFullReplay(figures, layout, workload, terminal);

@@ -65,6 +65,10 @@ public final class NightWorkload implements Workload {
     return this;
   }
 
+  BadNight night() {
+    return night;
+  }
+
   @Override
   public Firm firm() {
     return firm;

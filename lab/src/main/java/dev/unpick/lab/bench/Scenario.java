@@ -62,6 +62,22 @@ abstract class Scenario extends TerminalCommand {
   /** What to do between the load and the cluster's start. */
   void afterLoading(Testbed bed) throws IOException, InterruptedException {}
 
+  /** Whether processes are killed during the repair. */
+  boolean kills() {
+    return options.killEverySeconds != null;
+  }
+
+  /** Gives the order, and returns once its repair is done. */
+  RepairClock revokeAndRepair(Trial trial, Meters meters, Terminal terminal) {
+    RepairClock clock = revoke(trial);
+    awaitDone(clock, trial, meters, terminal);
+    return clock;
+  }
+
+  final RepairClock revoke(Trial trial) {
+    return trial.revoke(true).givingUpAfter(Duration.ofSeconds(options.giveUpSeconds));
+  }
+
   /** What to do between the end of the traffic and the check. */
   void afterTraffic(Trial trial, Terminal terminal) {}
 
@@ -86,7 +102,7 @@ abstract class Scenario extends TerminalCommand {
       } else {
         trial.restore(saved);
       }
-      Meters meters = trial.meter(options.killEverySeconds != null);
+      Meters meters = trial.meter(kills());
       afterLoading(trial.bed());
       Traffic traffic =
           trial.startCluster(options.noReferences ? options.rate : References.BURST_RATE);
@@ -98,10 +114,8 @@ abstract class Scenario extends TerminalCommand {
       var profiler = new Profiler(options.profiler, trial.bed());
       profiler.tell("start");
       Duration cpuBefore = trial.bed().nodesCpuTime();
-      RepairClock clock =
-          trial.revoke(true).givingUpAfter(Duration.ofSeconds(options.giveUpSeconds));
-      awaitDone(clock, trial, meters, terminal);
-      if (options.killEverySeconds == null && !options.site.isElsewhere()) {
+      RepairClock clock = revokeAndRepair(trial, meters, terminal);
+      if (!kills() && !options.site.isElsewhere()) {
         figures.put("repair_cpu_s", trial.bed().nodesCpuTime().minus(cpuBefore).toMillis() / 1e3);
       }
       profiler.tell("stop");

@@ -13,6 +13,7 @@ import dev.unpick.lab.standin.DirectStandIns;
 import dev.unpick.lab.standin.Quirks;
 import dev.unpick.lab.standin.StandIns;
 import dev.unpick.model.Catalog;
+import dev.unpick.model.Deployment;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Ruling;
@@ -310,6 +311,20 @@ public final class Testbed implements AutoCloseable {
     String leader = UnpickClient.await(operator().status()).groups().get(group).leader();
     return nodes.node(
         leader != null ? leader : cluster.groups().get(group).replicas().getFirst().name());
+  }
+
+  /** The processes that hold a service's replicas. */
+  List<LocalNode> nodesOf(Deployment service) {
+    return groupsOf(service).stream()
+        .flatMap(group -> group.replicas().stream())
+        .distinct()
+        .map(spec -> nodes.node(spec.name()))
+        .toList();
+  }
+
+  List<GroupSpec> groupsOf(Deployment service) {
+    int first = service.firstPartition();
+    return cluster.groups().subList(first, first + service.partitions());
   }
 
   /** Kills a process with no warning, and remembers that one was killed. */

@@ -6,7 +6,9 @@ import dev.unpick.lab.load.Series;
 import dev.unpick.lab.load.Skew;
 import dev.unpick.lab.load.Span;
 import dev.unpick.lab.load.Task;
+import java.math.BigDecimal;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -101,6 +103,17 @@ public final class BadNight {
         .filter(NightOrder::isMispriced)
         .mapToLong(order -> order.sale().lines().size())
         .sum();
+  }
+
+  /** A line that the agent rewrites, with the price that it was ordered at. */
+  public record RewrittenLine(Orders orders, String key, BigDecimal rightPrice) {}
+
+  public List<RewrittenLine> rewrittenLines() {
+    return IntStream.range(0, book.size())
+        .mapToObj(this::order)
+        .filter(NightOrder::isMispriced)
+        .flatMap(NightOrder::lines)
+        .toList();
   }
 
   /** The key of a line of the first region that the agent rewrote and that was then billed. */

@@ -27,7 +27,7 @@ public final class Firm {
   public static final String PRICING_AGENT = "pricing-agent";
 
   /** Ordinary traffic never uses this zone, so the damage does not grow with the history. */
-  static final String BAD_ZONE = "zone-0";
+  public static final String BAD_ZONE = "zone-0";
 
   static final int LINES_PER_ORDER = 6;
 

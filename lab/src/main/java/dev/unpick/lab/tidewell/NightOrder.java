@@ -10,6 +10,8 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * One order of the bad night, and what happens to it. Its methods are the steps, in order.
@@ -56,9 +58,20 @@ record NightOrder(OrderBook.Sale sale, String zone, BigDecimal error, boolean bi
     }
   }
 
+  Stream<BadNight.RewrittenLine> lines() {
+    return IntStream.rangeClosed(1, sale.lines().size())
+        .mapToObj(
+            number ->
+                new BadNight.RewrittenLine(
+                    orders(), Orders.lineKey(key(), number), rightPrice(number)));
+  }
+
+  private BigDecimal rightPrice(int number) {
+    return Objects.requireNonNull(sale.lines().get(number - 1).price());
+  }
+
   Task misprice(int number) {
-    BigDecimal right = Objects.requireNonNull(sale.lines().get(number - 1).price());
-    BigDecimal wrong = right.multiply(error).setScale(2, RoundingMode.UP);
+    BigDecimal wrong = rightPrice(number).multiply(error).setScale(2, RoundingMode.UP);
     return Task.readAndSet(
         Firm.PRICING_AGENT, orders().price, Orders.lineKey(key(), number), wrong);
   }
