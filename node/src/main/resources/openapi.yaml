@@ -207,7 +207,7 @@ paths:
   /v1/revocations:
     post:
       operationId: revoke
-      summary: Block principals or grants, and draft their repair
+      summary: Block principals, grants or labels, and draft their repair
       x-roles: [operator]
       parameters:
         - $ref: "#/components/parameters/Idempotency-Key"
@@ -222,7 +222,7 @@ paths:
   /v1/reinstatements:
     post:
       operationId: reinstate
-      summary: Draft the return of a principal's work
+      summary: Draft the return of the work of principals, grants or labels
       x-roles: [operator]
       parameters:
         - $ref: "#/components/parameters/Idempotency-Key"
@@ -237,7 +237,7 @@ paths:
   /v1/unblocks:
     post:
       operationId: unblock
-      summary: Let a principal work again, and leave its revoked work undone
+      summary: Let principals, grants or labels work again, and leave their revoked work undone
       x-roles: [operator]
       parameters:
         - $ref: "#/components/parameters/Idempotency-Key"
@@ -838,7 +838,7 @@ paths:
   /v1/audit/tokens:
     post:
       operationId: noteToken
-      summary: Record that a token was made with the cluster's keys
+      summary: Record that tokens were made with the cluster's keys. It answers with the last entry
       x-roles: [operator]
       requestBody:
         required: true

@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -440,6 +441,39 @@ class CommandsTest {
     assertThat(ok("replica", "list", "cafe/1").out()).contains("n4").doesNotContain("n1");
     assertThat(ok("replica", "move", "--reason=Again").out()).contains("No group needs that");
     assertThat(run("status").out()).doesNotContain("unpick replica move");
+  }
+
+  @Test
+  void aFleetGetsItsTokensAtOnce_andIsFoundRevokedAndLetBackInByItsLabel() throws IOException {
+    Stream<String> agents = IntStream.range(0, 500).mapToObj(number -> "fleet-" + number);
+    List<String> lines =
+        ok(Stream.concat(Stream.of("token", "--label=model=v7"), agents).toArray(String[]::new))
+            .out()
+            .lines()
+            .toList();
+    assertThat(lines).hasSize(500);
+    Path token =
+        Files.writeString(
+            folder.resolve("fleet.token"), lines.getLast().substring("fleet-499 ".length()));
+    String underV7 = "--token-file=" + token;
+    ok("edit", "cafe.menu", "soup", "price=5", "--insert", "--as=fleet-499");
+    ok("edit", "cafe.menu", "soup", "price=500", underV7);
+
+    assertThat(ok("history", "cafe.menu", "soup").out()).contains("by fleet-499 (model=v7)");
+    assertThat(ok("why", "cafe.menu", "soup", "price").out()).containsPattern("model=v7 +1");
+    assertThat(ok("activity", "model=v7", "--requests").out()).containsOnlyOnce("by fleet-499");
+    assertThat(run("revoke", "fleet-1", "--label=model=v7", "--reason=x").err())
+        .contains("takes no agents");
+    String id =
+        ok("revoke", "--label=model=v7", "--apply", "--reason=Bad", "--json")
+            .json()
+            .at("/repair/id")
+            .asText();
+
+    assertThat(ok("get", "cafe.menu", "soup", "--as=fleet-499").out()).contains("price: 5\n");
+    assertThat(run("get", "cafe.menu", "soup", underV7).err()).contains("(revoked)");
+    ok("unblock", "--repair=" + id, "--reason=Mended");
+    assertThat(ok("get", "cafe.menu", "soup", underV7).out()).contains("price: 5\n");
   }
 
   @Test

@@ -25,12 +25,22 @@ public final class Operator {
   }
 
   public CompletableFuture<RepairView> reinstate(String principal, String reason, boolean apply) {
-    return post("/v1/reinstatements", new Orders.Reinstate(principal, reason, apply));
+    return reinstate(List.of(principal), reason, apply);
+  }
+
+  /** Reinstates those of the names that are revoked, in one repair. */
+  public CompletableFuture<RepairView> reinstate(List<String> names, String reason, boolean apply) {
+    return post("/v1/reinstatements", new Orders.Reinstate(null, names, reason, apply));
   }
 
   /** Lets a principal work again, and leaves its revoked work undone. */
   public CompletableFuture<RepairView> unblock(String principal, String reason) {
-    return post("/v1/unblocks", new Orders.Unblock(principal, reason));
+    return unblock(List.of(principal), reason);
+  }
+
+  /** Unblocks those of the names that are blocked, in one repair. */
+  public CompletableFuture<RepairView> unblock(List<String> names, String reason) {
+    return post("/v1/unblocks", new Orders.Unblock(null, names, reason));
   }
 
   /**
@@ -98,8 +108,17 @@ public final class Operator {
 
   /** Records that a token was made. The record holds its claims, and not the token. */
   public CompletableFuture<AuditEntry> noteToken(String made, String reason) {
+    return noteTokens(List.of(made), reason);
+  }
+
+  /** Makes an entry for each, and gives the last. */
+  public CompletableFuture<AuditEntry> noteTokens(List<String> made, String reason) {
     return client.call(
-        token, "POST", "/v1/audit/tokens", new Orders.NoteToken(made, reason), AuditEntry.class);
+        token,
+        "POST",
+        "/v1/audit/tokens",
+        new Orders.NoteToken(null, made, reason),
+        AuditEntry.class);
   }
 
   public CompletableFuture<ClusterStatus> status() {

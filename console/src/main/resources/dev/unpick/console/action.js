@@ -5,7 +5,7 @@ import { get } from "./api.js";
 import { card, h } from "./dom.js";
 import { badge, link, moment } from "./format.js";
 import { sourcesLink } from "./sources.js";
-import { actionName, handlerName, lines, rowLink, value, whyLink, write } from "./values.js";
+import { actionName, handlerName, labelLinks, lines, rowLink, value, whyLink, write } from "./values.js";
 
 function execution(run) {
   const sent = (each) =>
@@ -62,6 +62,7 @@ export async function actionPage(page, { id }) {
       action.principal && [
         "Requested by ",
         h("a", { href: link("agent", { name: action.principal }) }, action.principal),
+        labelLinks(action),
         via.length > 0 && ` through ${via.join(", ")}`,
         ".",
       ],

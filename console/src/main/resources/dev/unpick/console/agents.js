@@ -15,7 +15,7 @@ export async function agentsPage() {
   const name = h("input", {
     name: "principal",
     type: "search",
-    placeholder: "Name, or part of one",
+    placeholder: "Name or label, or part of one",
     autofocus: true,
     value: recall("search"),
     onchange: () => remember("search", name.value),
@@ -41,7 +41,7 @@ export async function agentsPage() {
       results,
       found.length > 0
         ? table(
-            ["Principal", "Share of requests", "Seen using", "Last seen in the sample"],
+            ["Principal or label", "Share of requests", "Seen using", "Last seen in the sample"],
             found.map(row),
           )
         : empty(
@@ -57,7 +57,7 @@ export async function agentsPage() {
     h(
       "p.lead",
       {},
-      "The busiest principals, from a sample of history. A whole name is always found. If you only know a wrong value, ",
+      "The busiest principals and labels, from a sample of history. A whole name is always found. If you only know a wrong value, ",
       h("a", { href: link("rows") }, "see who wrote it"),
       ".",
     ),

@@ -45,6 +45,9 @@ export const isStopped = (repair) => ["stopping", "stopped"].includes(repair.sta
 export const reopening = (repair) =>
   repair.rulings.find((each) => each["@type"] === "TakeBack" && !each.stopped);
 
+export const some = (names) =>
+  names.length > 4 ? `${names.slice(0, 3).join(", ")} and ${count(names.length - 3)} more` : names.join(", ");
+
 /** What a repair is about. */
 export function repairTitle(repair) {
   const named = (type) => [
@@ -55,9 +58,9 @@ export function repairTitle(repair) {
   if (repair.orders[0].command === "lost") return "Lost in a resume or restore";
   if (reopening(repair)) return `Take the decisions of repair ${reopening(repair).repair} back`;
   if (isTakeBack(repair)) return "Take a stopped repair back";
-  if (named("Revoke").length > 0) return `Revoke ${named("Revoke").join(", ")}`;
-  if (named("Reinstate").length > 0) return `Reinstate ${named("Reinstate").join(", ")}`;
-  if (named("Unblock").length > 0) return `Unblock ${named("Unblock").join(", ")}`;
+  if (named("Revoke").length > 0) return `Revoke ${some(named("Revoke"))}`;
+  if (named("Reinstate").length > 0) return `Reinstate ${some(named("Reinstate"))}`;
+  if (named("Unblock").length > 0) return `Unblock ${some(named("Unblock"))}`;
   const patch = repair.rulings.find((each) => each["@type"] === "Patch");
   if (patch) return `Patch ${patch.service}.${patch.handler} from version ${patch.from} to ${patch.to}`;
   const amended = sum(repair.rulings, (each) => (each["@type"] === "Amend" ? each.actions : 0));

@@ -17,6 +17,7 @@ import {
   plural,
   reopening,
   repairTitle,
+  some,
   sum,
   words,
 } from "./format.js";
@@ -104,26 +105,26 @@ function stop(repair) {
   );
 }
 
-function reinstate(principal) {
+function reinstate(principals) {
   const body = h(
     "p",
     {},
     "This drafts a plan that ends all of its revocations, not only this repair's, and brings all that work back. It is unblocked once you have applied that plan.",
   );
   confirmWithReason(
-    { title: `Reinstate ${principal}`, body, verb: "Draft the plan" },
+    { title: `Reinstate ${some(principals)}`, body, verb: "Draft the plan" },
     async (reason, key) => {
       location.hash = link("repair", {
-        id: (await post("reinstatements", { principal, reason, apply: false }, key)).id,
+        id: (await post("reinstatements", { principals, reason, apply: false }, key)).id,
       });
     },
   );
 }
 
-function unblock(principal) {
+function unblock(principals) {
   const body = h("p", {}, "It can work again. What was undone stays undone.");
-  confirmWithReason({ title: `Unblock ${principal}`, body, verb: "Unblock" }, async (reason, key) => {
-    location.hash = link("repair", { id: (await post("unblocks", { principal, reason }, key)).id });
+  confirmWithReason({ title: `Unblock ${some(principals)}`, body, verb: "Unblock" }, async (reason, key) => {
+    location.hash = link("repair", { id: (await post("unblocks", { principals, reason }, key)).id });
   });
 }
 
@@ -154,6 +155,8 @@ function commands(state, approved, principals, verdicts, held, latest) {
         !held &&
         button("button.primary", "Approve the effects…", () => apply(latest())),
     ];
+  const choices = principals.length > 4 ? [] : principals.map((name) => [name]);
+  if (principals.length > 1) choices.push(principals);
   if (state === "done" || state === "discarded" || state === "stopped")
     return [
       state === "done" &&
@@ -162,8 +165,8 @@ function commands(state, approved, principals, verdicts, held, latest) {
         !isTakeBack(repair) &&
         !reopening(repair) &&
         button("button", "Take the decisions back…", () => reopen(latest())),
-      principals.map((name) => button("button", `Unblock ${name}…`, () => unblock(name))),
-      principals.map((name) => button("button", `Reinstate ${name}…`, () => reinstate(name))),
+      choices.map((names) => button("button", `Unblock ${some(names)}…`, () => unblock(names))),
+      choices.map((names) => button("button", `Reinstate ${some(names)}…`, () => reinstate(names))),
     ];
   return [
     button("button", "Discard…", () => discard(latest().repair)),

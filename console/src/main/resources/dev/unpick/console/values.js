@@ -147,6 +147,9 @@ export const outcomeOf = ({ note, diff: difference }) =>
 
 export const handlerName = (handler) => (handler === "$edit" ? "direct edit" : handler);
 
+export const labelLinks = ({ labels }) =>
+  labels.map((name) => [" ", h("a.quiet", { href: link("agent", { name }) }, name)]);
+
 export function actionName(action) {
   return h(
     "span.action",
@@ -163,6 +166,7 @@ export function actionName(action) {
       action.principal && [
         " by ",
         h("a.quiet", { href: link("agent", { name: action.principal }) }, action.principal),
+        labelLinks(action),
       ],
     ),
   );

@@ -1,6 +1,7 @@
 package dev.unpick.terminal;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.unpick.model.api.Labels;
 import dev.unpick.model.history.Status;
 import dev.unpick.model.view.ActionLabel;
 import dev.unpick.model.view.AffectedAction;
@@ -24,7 +25,9 @@ public final class ChangeText {
             action.service(),
             action.handler(),
             action.key(),
-            action.principal() == null ? "" : " by " + action.principal(),
+            action.principal() == null
+                ? ""
+                : " by " + Labels.after(action.principal(), action.labels()),
             Words.exactTime(action.atMicros()),
             action.id());
   }

@@ -5,21 +5,24 @@ import static dev.unpick.client.UnpickClient.await;
 import dev.unpick.cli.access.ConnectedCommand;
 import dev.unpick.cli.access.Connection;
 import dev.unpick.cli.access.ReasonOption;
+import dev.unpick.model.api.RepairView;
 import dev.unpick.terminal.Terminal;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 /** {@code unpick reinstate}. */
 @Command(
     name = "reinstate",
     description =
         "Plan the return of a wrongly revoked agent's work. It is unblocked once that is applied.")
-@SuppressWarnings("NullAway.Init") // Picocli sets what is required.
 public final class ReinstateCommand extends ConnectedCommand {
-  @Parameters(paramLabel = "AGENT", description = "The principal or grant.")
-  private String principal;
+  @Mixin private NameOptions names = new NameOptions();
+
+  @Option(names = "--repair", paramLabel = "ID", description = "All that this repair has revoked.")
+  private @Nullable Long revokedBy;
 
   @Mixin private ReasonOption reason = new ReasonOption();
 
@@ -28,7 +31,10 @@ public final class ReinstateCommand extends ConnectedCommand {
 
   @Override
   protected Object run(Terminal terminal, Connection connection) throws InterruptedException {
-    long id = await(connection.operator().reinstate(principal, reason.text(), apply)).id();
+    List<String> all = names.andRevokedBy(revokedBy, connection.operator());
+    RepairView repair = await(connection.operator().reinstate(all, reason.text(), apply));
+    NameOptions.warnOfLeftOut(terminal, all, repair);
+    long id = repair.id();
     terminal.say("The reinstatement is saved as repair " + id + ".");
     terminal.say(
         "Decisions made since the revocation stand. `unpick decision reopen` takes them back.\n");

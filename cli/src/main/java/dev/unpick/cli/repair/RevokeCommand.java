@@ -17,15 +17,13 @@ import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 /** {@code unpick revoke}. */
 @Command(
     name = "revoke",
-    description = "Block an agent at once, and plan the repair of what it did.")
+    description = "Block agents or a label at once, and plan the repair of what they did.")
 public final class RevokeCommand extends ConnectedCommand {
-  @Parameters(arity = "1..*", paramLabel = "AGENT", description = "Principals or grants.")
-  private List<String> principals = new ArrayList<>();
+  @Mixin private NameOptions names = new NameOptions();
 
   @Mixin private ReasonOption reason = new ReasonOption();
   @Mixin private RangeOptions range = new RangeOptions();
@@ -57,6 +55,7 @@ public final class RevokeCommand extends ConnectedCommand {
 
   @Override
   protected Object run(Terminal terminal, Connection connection) throws InterruptedException {
+    List<String> principals = names.all();
     var order =
         new Orders.Revoke(
             principals.stream()

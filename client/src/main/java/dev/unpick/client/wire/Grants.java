@@ -1,5 +1,6 @@
 package dev.unpick.client.wire;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -9,15 +10,29 @@ public final class Grants {
 
   /** The expiry is RFC 3339. */
   public record Holder(
-      String principal, String role, String scope, List<String> via, String expires) {}
+      String principal,
+      String role,
+      String scope,
+      List<String> via,
+      List<String> labels,
+      String expires) {}
 
   /**
    * Asks for a token for an agent named {@code CALLER~name}.
    *
    * @param scope null for the caller's own
    * @param lifetimeSeconds null for as long as the caller's token lives
+   * @param labels beside the caller's own, each as {@code KEY=VALUE}
    */
-  public record Delegate(String name, @Nullable String scope, @Nullable Integer lifetimeSeconds) {}
+  public record Delegate(
+      String name,
+      @Nullable String scope,
+      @Nullable Integer lifetimeSeconds,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> labels) {
+    public Delegate(String name, @Nullable String scope, @Nullable Integer lifetimeSeconds) {
+      this(name, scope, lifetimeSeconds, null);
+    }
+  }
 
   /** Revoking the grant's id revokes what was done with this token, and nothing else. */
   public record Grant(String id, String token, Holder holder) {}

@@ -7,16 +7,20 @@ import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The bodies of an operator's requests. Each is recorded with its author and its reason. */
 public final class Orders {
+  /** The most names or tokens in one order. */
+  public static final int MAX_NAMES = 1000;
+
   private Orders() {}
 
   /**
-   * A principal or grant, and which of its requests to cancel: those with {@code since <= time <
-   * until}. Times are RFC 3339, and null is no bound. A service, a handler of that, or a prefix of
-   * the partition key narrows it.
+   * A principal, grant or label, and which of its requests to cancel: those with {@code since <=
+   * time < until}. Times are RFC 3339, and null is no bound. A service, a handler of that, or a
+   * prefix of the partition key narrows it.
    */
   public record Target(
       String principal,
@@ -42,9 +46,16 @@ public final class Orders {
   /** Unless {@code apply} is true, the repair stops at a plan. */
   public record Revoke(List<Target> targets, String reason, @Nullable Boolean apply) {}
 
-  public record Reinstate(String principal, String reason, @Nullable Boolean apply) {}
+  /** It has either one name or a list of them, which are one repair. */
+  public record Reinstate(
+      @Nullable String principal,
+      @Nullable List<String> principals,
+      String reason,
+      @Nullable Boolean apply) {}
 
-  public record Unblock(String principal, String reason) {}
+  /** It has either one name or a list of them, which are one repair. */
+  public record Unblock(
+      @Nullable String principal, @Nullable List<String> principals, String reason) {}
 
   /**
    * Replays what version {@code from} of a handler did with the active version, {@code to}. Times
@@ -98,12 +109,26 @@ public final class Orders {
   /** Keeps the history that one node has of a forked group, and sets the others aside. */
   public record Choose(String winner, String reason) {}
 
-  /** Puts a token that was made with the cluster's keys on record. */
-  public record NoteToken(String token, String reason) {}
+  /** Puts on record a token, or a list of tokens, made with the cluster's keys. */
+  public record NoteToken(@Nullable String token, @Nullable List<String> tokens, String reason) {}
 
   public record Listing(List<RepairView> repairs) {}
 
   public record Audit(List<AuditEntry> entries) {}
+
+  /** The values of a member that has a singular and a plural form. */
+  public static List<String> oneOrMore(
+      String name, @Nullable String one, @Nullable List<String> more) {
+    List<String> all = one == null ? more : more == null ? List.of(one) : null;
+    if (all == null
+        || all.isEmpty()
+        || all.size() > MAX_NAMES
+        || all.stream().anyMatch(Objects::isNull)) {
+      throw new IllegalArgumentException(
+          "Give either %s, or from 1 to %d %ss".formatted(name, MAX_NAMES, name));
+    }
+    return all;
+  }
 
   /** An order's time, in microseconds since 1970. */
   public static long micros(String name, @Nullable String time, long otherwise) {

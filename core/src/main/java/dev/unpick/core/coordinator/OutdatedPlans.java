@@ -15,7 +15,14 @@ record OutdatedPlans(RepairStore repairStore) {
     }
     if (repair.phase() == Phase.PLAN
         && repair.kind == Repair.Kind.ORDERED
-        && repair.rulings.getFirst() instanceof Ruling.Reinstate(String principal)) {
+        && repair.rulings.getFirst() instanceof Ruling.Reinstate) {
+      discardIfRevokedSince(repair, now);
+    }
+  }
+
+  private void discardIfRevokedSince(Repair repair, long now) {
+    for (Ruling.Reinstate ruling : repair.rulingsOf(Ruling.Reinstate.class)) {
+      String principal = ruling.principal();
       long revokedBy = repairStore.stateOf(principal).lastRevokedBy();
       if (revokedBy > repair.id) {
         String why =
@@ -23,6 +30,7 @@ record OutdatedPlans(RepairStore repairStore) {
                 .formatted(revokedBy, principal);
         repair.record("discard", because(why), now);
         repairStore.discard(repair);
+        return;
       }
     }
   }

@@ -22,7 +22,9 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The orders that revoke, reinstate and unblock. One that would change nothing is a repeat. */
@@ -48,10 +50,7 @@ final class PrincipalOrders {
   }
 
   Repair revoke(Control.Revoke command, long now) {
-    require(
-        !command.revocations().isEmpty() && command.revocations().size() <= Orders.MAX_RULINGS,
-        Problem.BAD_REQUEST,
-        "Name from 1 to " + Orders.MAX_RULINGS + " principals");
+    requireSome(command.revocations());
     for (Ruling.Revoke revocation : command.revocations()) {
       require(
           !revocation.principal().isBlank() && !revocation.principal().startsWith("$"),
@@ -152,53 +151,98 @@ final class PrincipalOrders {
     return courses.approve(repair, null, author, now);
   }
 
+  /** It leaves out the names that are not revoked, if any is. */
   Repair reinstate(Control.Reinstate command, long now) {
-    String principal = command.principal();
-    Repair repair = twin("reinstate " + principal);
-    PrincipalState state = repairStore.stateOf(principal);
-    // Release 0.3.0 did not note which repair made a revocation.
-    if (repair == null
-        || repair.id < state.lastRevokedBy()
-        || (!repair.phase().isOpen() && !state.inForce().isEmpty())) {
-      require(
-          state.lastRevokedBy() != 0 || !state.inForce().isEmpty(),
-          Problem.NOT_FOUND,
-          principal + " is not revoked");
-      requireNoPlanToRevoke(principal);
-      repair =
-          repairStore.create(
-              List.of(new Ruling.Reinstate(principal)), "reinstate", command.author(), now);
-      known.put("reinstate " + principal, repair.id);
+    List<PrincipalState> states = statesOf(command.principals());
+    String content = content("reinstate", states);
+    Repair repair = twin(content);
+    if (repair == null || !reinstatesAll(repair, states)) {
+      List<Ruling.Reinstate> rulings =
+          those(
+                  "revoked",
+                  states,
+                  state -> state.lastRevokedBy() != 0 || !state.inForce().isEmpty())
+              .map(Ruling.Reinstate::new)
+              .toList();
+      repair = repairStore.create(rulings, "reinstate", command.author(), now);
+      known.put(content, repair.id);
     }
     return command.apply() ? approveIfPlan(repair, command.author(), now) : repair;
   }
 
+  /** Release 0.3.0 did not note which repair made a revocation. */
+  private static boolean reinstatesAll(Repair repair, List<PrincipalState> states) {
+    return states.stream()
+        .allMatch(
+            state ->
+                repair.id >= state.lastRevokedBy()
+                    && (repair.phase().isOpen() || state.inForce().isEmpty()));
+  }
+
+  /** It leaves out the names that are not blocked, if any is. */
   Repair unblock(Control.Unblock command, long now) {
-    String principal = command.principal();
-    PrincipalState state = repairStore.stateOf(principal);
-    Repair repair = twin("unblock " + principal);
-    if (repair == null || repair.id < state.blockedBy()) {
-      require(state.isBlocked(), Problem.NOT_FOUND, principal + " is not blocked");
-      requireNoPlanToRevoke(principal);
-      repair =
-          repairStore.create(
-              List.of(new Ruling.Unblock(principal, 0)), "unblock", command.author(), now);
-      known.put("unblock " + principal, repair.id);
+    List<PrincipalState> states = statesOf(command.principals());
+    String content = content("unblock", states);
+    Repair repair = twin(content);
+    if (repair == null
+        || repair.id < states.stream().mapToLong(PrincipalState::blockedBy).max().orElse(0)) {
+      List<Ruling.Unblock> rulings =
+          those("blocked", states, PrincipalState::isBlocked)
+              .map(name -> new Ruling.Unblock(name, 0))
+              .toList();
+      repair = repairStore.create(rulings, "unblock", command.author(), now);
+      known.put(content, repair.id);
       repairStore.approve(repair);
     }
     return repair;
   }
 
-  private void requireNoPlanToRevoke(String principal) {
-    for (Repair other : repairStore.open()) {
-      boolean revokes =
-          other.rulingsOf(Ruling.Revoke.class).stream()
-              .anyMatch(revocation -> revocation.principal().equals(principal));
-      require(
-          !revokes || other.phase().isApproved() || other.isAutomatic(),
-          Problem.CONFLICT,
-          "Repair " + other.id + " plans to revoke " + principal + ". Apply or discard it first");
+  private List<PrincipalState> statesOf(List<String> names) {
+    requireSome(names);
+    return names.stream().distinct().sorted().map(repairStore::stateOf).toList();
+  }
+
+  private static void requireSome(List<?> named) {
+    require(
+        !named.isEmpty() && named.size() <= Orders.MAX_RULINGS,
+        Problem.BAD_REQUEST,
+        "Name from 1 to " + Orders.MAX_RULINGS + " principals");
+  }
+
+  private static String content(String verb, List<PrincipalState> states) {
+    String names = states.stream().map(PrincipalState::principal).collect(Collectors.joining(" "));
+    return verb + " " + (states.size() == 1 ? names : "$" + Hashes.of(0, names));
+  }
+
+  /**
+   * The names that an order would change something for. Throws if there are none, or a plan would
+   * revoke one.
+   */
+  private Stream<String> those(
+      String word, List<PrincipalState> states, Predicate<PrincipalState> concerned) {
+    Set<String> names =
+        states.stream()
+            .filter(concerned)
+            .map(PrincipalState::principal)
+            .collect(Collectors.toCollection(TreeSet::new));
+    require(
+        !names.isEmpty(),
+        Problem.NOT_FOUND,
+        (states.size() == 1 ? states.getFirst().principal() + " is not " : "None of them is ")
+            + word);
+    for (Repair plan : repairStore.active(it -> it.phase() == Phase.PLAN && !it.isAutomatic())) {
+      for (Ruling.Revoke revocation : plan.rulingsOf(Ruling.Revoke.class)) {
+        require(
+            !names.contains(revocation.principal()),
+            Problem.CONFLICT,
+            "Repair "
+                + plan.id
+                + " plans to revoke "
+                + revocation.principal()
+                + ". Apply or discard it first");
+      }
     }
+    return names.stream();
   }
 
   /** A name that is mistyped would match nothing, and leave the damage in place. */

@@ -77,7 +77,10 @@ final class Reversals {
   private static String describe(Repair later) {
     return switch (later.rulings.getFirst()) {
       case Ruling.TakeBack back when back.stopped() -> "took it back";
-      case Ruling.Reinstate(String principal) -> "reinstated " + principal;
+      case Ruling.Reinstate(String principal) -> {
+        int others = later.rulingsOf(Ruling.Reinstate.class).size() - 1;
+        yield "reinstated " + principal + (others == 0 ? "" : " and " + others + " more");
+      }
       case Ruling.Revoke _ -> "revoked an author of its decisions, or of their reopening";
       default -> "took its decisions back";
     };

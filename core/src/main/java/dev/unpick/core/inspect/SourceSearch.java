@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Walks back from a value or an action through all that was read for it, breadth first. */
@@ -83,7 +84,9 @@ final class SourceSearch {
     if (followed.add(action.id())) {
       writer.leads().forEach(lead -> open.add(new Open(action.id(), lead)));
       if (action.principal() != null) {
-        requests.computeIfAbsent(action.principal(), _ -> new ArrayList<>()).add(action.id());
+        Stream.concat(Stream.of(action.principal()), action.labels().stream())
+            .forEach(
+                name -> requests.computeIfAbsent(name, _ -> new ArrayList<>()).add(action.id()));
       }
     }
   }

@@ -12,6 +12,7 @@ import dev.unpick.model.Limits;
 import dev.unpick.model.Position;
 import dev.unpick.model.Quota;
 import dev.unpick.model.RowRef;
+import dev.unpick.model.api.Labels;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Query;
 import dev.unpick.model.api.Reply;
@@ -224,7 +225,9 @@ final class Provenance {
     return new ActionRecord(
         words.label(action),
         action.version(),
-        action.origin() instanceof Origin.Request request ? request.via() : List.of(),
+        action.origin() instanceof Origin.Request request
+            ? Labels.without(request.via())
+            : List.of(),
         parent,
         action.run().isCancelled() ? null : execution(action.run()),
         repairs);

@@ -6,6 +6,7 @@ import dev.unpick.core.state.QuotaMeter;
 import dev.unpick.model.Hashes;
 import dev.unpick.model.Position;
 import dev.unpick.model.Quota;
+import dev.unpick.model.api.Labels;
 import dev.unpick.model.api.Query;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;
@@ -20,6 +21,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** Who sent requests to this partition, and when. Counts go by the clock, from the index alone. */
 final class Senders {
@@ -98,11 +100,8 @@ final class Senders {
       if (action.origin() instanceof Origin.Request request
           && !request.principal().startsWith("$")) {
         requests++;
-        if (request.principal().toLowerCase(Locale.ROOT).contains(wanted)) {
-          byName.merge(
-              request.principal(),
-              share(request.principal(), action, 1.0 / actions.size()),
-              PrincipalShare::plus);
+        for (String name : matching(request, wanted)) {
+          byName.merge(name, share(name, action, 1.0 / actions.size()), PrincipalShare::plus);
         }
       }
     }
@@ -119,6 +118,17 @@ final class Senders {
     }
     return new Query.Sample(
         principals, (double) requests / Math.max(actions.size(), 1), store.recordCount());
+  }
+
+  /** A request's labels that hold a text, and its principal if that or one of those does. */
+  private static List<String> matching(Origin.Request request, String lowerCase) {
+    Predicate<String> holds = name -> name.toLowerCase(Locale.ROOT).contains(lowerCase);
+    var names = new ArrayList<>(Labels.among(request.via()));
+    names.removeIf(holds.negate());
+    if (!names.isEmpty() || holds.test(request.principal())) {
+      names.add(request.principal());
+    }
+    return names;
   }
 
   /**

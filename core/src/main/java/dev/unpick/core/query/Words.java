@@ -11,6 +11,7 @@ import dev.unpick.model.Json;
 import dev.unpick.model.JsonValues;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.Value;
+import dev.unpick.model.api.Labels;
 import dev.unpick.model.attach.Attached;
 import dev.unpick.model.attach.CellTable;
 import dev.unpick.model.history.Action;
@@ -44,7 +45,10 @@ final class Words {
         action.handler(),
         action.key(),
         action.wallMicros(),
-        action.origin() instanceof Origin.Request request ? request.principal() : null);
+        action.origin() instanceof Origin.Request request ? request.principal() : null,
+        action.origin() instanceof Origin.Request request
+            ? Labels.among(request.via())
+            : List.of());
   }
 
   String service(int owner) {

@@ -27,7 +27,7 @@ final class Deputies implements Gateway {
   @FunctionalInterface
   interface Issuer {
     /** Empty if the node that was asked gave none. */
-    Optional<Grants.Grant> delegate(String holder, String name);
+    Optional<Grants.Grant> delegate(String holder, Grants.Delegate request);
   }
 
   /** A name to revoke, and the grants that must be refused once that is confirmed. */
@@ -42,6 +42,7 @@ final class Deputies implements Gateway {
 
   private static final int TASKS_PER_DELEGATED_ONE = 50;
   private static final int WORKING = 9;
+  private static final int GRANTS_PER_LABEL = 6;
 
   private final Gateway gateway;
   private final Issuer issuer;
@@ -56,16 +57,21 @@ final class Deputies implements Gateway {
     this.logbook = logbook;
   }
 
-  /** A new agent gives two grants under one name, and the first of those gives one more. */
+  /**
+   * A new agent gives two grants under one name. The first has a label, which it shares with
+   * another agent's, and gives one more.
+   */
   void hire() {
     String agent = "manager-" + deputies.size();
     var root = new Deputy(List.of(agent));
-    grant(root).ifPresent(this::grant);
-    grant(root);
+    grant(root, List.of("model=m" + deputies.size() / GRANTS_PER_LABEL))
+        .ifPresent(first -> grant(first, List.of()));
+    grant(root, List.of());
   }
 
   /**
-   * One grant at work, or a holder above it. Call it before the order, whose answer may be lost.
+   * One grant at work, its label, or a holder above it. Call it before the order, whose answer may
+   * be lost.
    */
   Optional<Target> chooseRevocation(RandomGenerator random) {
     List<Deputy> working = working();
@@ -120,14 +126,16 @@ final class Deputies implements Gateway {
     return deputy.names().stream().anyMatch(revoked::contains);
   }
 
-  private Optional<Deputy> grant(Deputy holder) {
+  private Optional<Deputy> grant(Deputy holder, List<String> labels) {
     Optional<Deputy> granted =
         issuer
-            .delegate(holder.id(), "helper")
+            .delegate(holder.id(), new Grants.Delegate("helper", null, null, labels))
             .map(
                 grant ->
                     new Deputy(
-                        Stream.concat(holder.names().stream(), Stream.of(grant.id())).toList()));
+                        Stream.of(holder.names(), labels, List.of(grant.id()))
+                            .flatMap(List::stream)
+                            .toList()));
     granted.ifPresent(deputies::add);
     return granted;
   }

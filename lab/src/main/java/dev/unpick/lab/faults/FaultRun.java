@@ -217,9 +217,9 @@ final class FaultRun implements AutoCloseable {
   }
 
   /** Asks any node, since delegating must work without the coordinator. */
-  private Optional<Grants.Grant> delegate(String holder, String name) {
+  private Optional<Grants.Grant> delegate(String holder, Grants.Delegate asked) {
     NodeSpec node = Loops.pick(bed.cluster().nodes(), ThreadLocalRandom.current());
-    JsonNode request = Json.MAPPER.valueToTree(new Grants.Delegate(name, null, null));
+    JsonNode request = Json.MAPPER.valueToTree(asked);
     NodeApi.Answer answer = api.post(node, "/v1/grants", bed.token(holder), request);
     if (!answer.isOk()) {
       return Optional.empty();

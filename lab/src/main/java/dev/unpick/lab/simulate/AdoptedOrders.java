@@ -22,7 +22,7 @@ record AdoptedOrders(MemoryCluster cluster, Replicas replicas, Repairs repairs) 
   List<RepairView> views() {
     var log = new RevocationLog(new Staging(cluster.coordinator().store(), 0, 1));
     var revocations = new ArrayList<Ruling>();
-    for (String principal : Clients.SUSPECTS) {
+    for (String principal : Clients.REVOCABLE) {
       revocations.addAll(log.current().of(principal).revocations());
     }
     long last = repairs.all().size() + 1L;

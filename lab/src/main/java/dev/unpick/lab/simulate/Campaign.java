@@ -20,6 +20,7 @@ final class Campaign {
   private static final int FAILURES_KEPT = 100;
   private static final int PERCENT_WITH_LOSSES = 25;
   private static final int PERCENT_WITH_OUTAGES = 25;
+  private static final int PERCENT_WITH_LABELS = 20;
 
   /**
    * A seed that failed.
@@ -98,6 +99,10 @@ final class Campaign {
     }
     if (outages.percent(PERCENT_WITH_OUTAGES)) {
       runs.add(withOutages);
+    }
+    if (Simulation.runsOf(seed).size() == 1
+        && new Dice(seed, "labels").percent(PERCENT_WITH_LABELS)) {
+      runs.add(Feature.withLabels(runs.getLast()));
     }
     return runs;
   }

@@ -24,6 +24,11 @@ final class Clients {
   /** The principals and the grant that the operator may revoke. Staff are never revoked. */
   static final List<String> SUSPECTS = List.of("agent0", "agent1", "agent2", "grant");
 
+  /** Only agents have them, so that staff go on whatever is revoked. */
+  static final List<String> LABELS = List.of("model=v0", "model=v1");
+
+  static final List<String> REVOCABLE = Stream.concat(SUSPECTS.stream(), LABELS.stream()).toList();
+
   static final String STAFF = "staff";
 
   static final List<Caller> CALLERS =
@@ -217,7 +222,18 @@ final class Clients {
   }
 
   private Caller caller() {
-    return dice.percent(agentPercent) ? CALLERS.get(dice.skewed(CALLERS.size())) : Caller.of(STAFF);
+    return dice.percent(agentPercent)
+        ? labelled(CALLERS.get(dice.skewed(CALLERS.size())), features, dice)
+        : Caller.of(STAFF);
+  }
+
+  /** An agent under any of its labels, if the run has them. */
+  static Caller labelled(Caller agent, Set<Feature> features, Dice dice) {
+    return features.contains(Feature.LABELS)
+        ? new Caller(
+            agent.principal(),
+            Stream.concat(agent.via().stream(), Stream.of(dice.pick(LABELS))).toList())
+        : agent;
   }
 
   private void invoke(Endpoint<Job> endpoint, Job job, List<Receipt> receipts) {

@@ -86,7 +86,7 @@ final class Desk {
     }
     Viewer viewer =
         plan == null && features.contains(Feature.REVOKED_DECIDERS) && dice.percent(25)
-            ? Viewer.agent(dice.pick(Clients.CALLERS))
+            ? Viewer.agent(Clients.labelled(dice.pick(Clients.CALLERS), features, dice))
             : anOperator();
     Inspection inspector = cluster.inspector(viewer);
     var groups =

@@ -82,7 +82,9 @@ enum Feature {
   /** Whole services are away for seconds, in a loosely knit application. See {@link Outages}. */
   LONG_OUTAGES(0),
   /** What they cannot reach must be published meanwhile. */
-  EARLY_PUBLISHING(0);
+  EARLY_PUBLISHING(0),
+  /** Agents change between labels, which are revoked too. One order lets several names back in. */
+  LABELS(0);
 
   private final int percent;
 
@@ -141,6 +143,13 @@ enum Feature {
       // Clients cite at random, which soon ties every field to every other.
       more.remove(RECEIPTS);
     }
+    return more;
+  }
+
+  /** The features of one more run, in which tokens have labels. */
+  static Set<Feature> withLabels(Set<Feature> drawn) {
+    Set<Feature> more = EnumSet.of(LABELS, SELECTORS, REINSTATEMENT);
+    more.addAll(drawn);
     return more;
   }
 

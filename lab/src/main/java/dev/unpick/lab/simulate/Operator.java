@@ -94,19 +94,32 @@ final class Operator {
       return;
     }
     if (features.contains(Feature.SELECTORS) && !revoked.isEmpty() && dice.percent(35)) {
-      order(new Control.Unblock(author(), dice.pick(List.copyOf(revoked))), this::perhapsStop);
+      order(new Control.Unblock(author(), someRevoked()), this::perhapsStop);
       return;
     }
     int kind = dice.below(4);
     if (kind < 2 && features.contains(Feature.DECISIONS)) {
       decide(null);
     } else if (kind == 2 && features.contains(Feature.REINSTATEMENT) && !revoked.isEmpty()) {
-      String principal = dice.pick(List.copyOf(revoked));
+      List<String> names = someRevoked();
       boolean apply = appliesAtOnce();
-      order(new Control.Reinstate(author(), principal, apply), repair -> follow(repair, apply));
+      order(new Control.Reinstate(author(), names, apply), repair -> follow(repair, apply));
     } else {
       revoke();
     }
+  }
+
+  private List<String> someRevoked() {
+    String one = dice.pick(List.copyOf(revoked));
+    return revoked.stream()
+        .filter(name -> name.equals(one) || (features.contains(Feature.LABELS) && dice.percent(60)))
+        .toList();
+  }
+
+  private String anySuspect() {
+    return features.contains(Feature.LABELS) && dice.percent(50)
+        ? dice.pick(Clients.LABELS)
+        : Clients.SUSPECTS.get(dice.skewed(Clients.SUSPECTS.size()));
   }
 
   private boolean appliesAtOnce() {
@@ -119,7 +132,7 @@ final class Operator {
       String principal =
           features.contains(Feature.REVOKED_DECIDERS) && !revoked.isEmpty() && dice.percent(40)
               ? Desk.DEPUTY
-              : Clients.SUSPECTS.get(dice.skewed(Clients.SUSPECTS.size()));
+              : anySuspect();
       revoked.add(principal);
       revocations.add(random.revocation(principal, cluster.timeline().now()));
     }

@@ -13,6 +13,7 @@ import dev.unpick.model.store.MemoryStore;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -39,8 +40,8 @@ final class RevokedAgentsAreBlocked implements Checker {
   /** For each request, how many repairs had been ordered when it was committed. */
   private final Map<Position, Integer> ordersBefore = new HashMap<>();
 
-  /** By reinstatement. */
-  private final Map<Long, Lifted> lifted = new TreeMap<>();
+  /** By the ruling that would take the reinstatement back. */
+  private final Map<Ruling.Restore, Lifted> lifted = new LinkedHashMap<>();
 
   /** The revocations with no end that a reinstatement ended, and their principal's work since. */
   private record Lifted(String principal, Set<Long> revocations, List<Action> newWork) {}
@@ -60,7 +61,7 @@ final class RevokedAgentsAreBlocked implements Checker {
             .filter(each -> request.isBy(each.principal))
             .forEach(each -> each.newWork.add(action));
         require(
-            Clients.SUSPECTS.stream().noneMatch(name -> request.isBy(name) && isBlocked(name)),
+            Clients.REVOCABLE.stream().noneMatch(name -> request.isBy(name) && isBlocked(name)),
             () -> "Recorded although blocked: " + action);
         unblockedAfter.forEach(
             (name, clock) ->
@@ -146,11 +147,13 @@ final class RevokedAgentsAreBlocked implements Checker {
         }
         case Ruling.Reinstate(String principal) -> {
           unblockedBy.merge(principal, repair, Math::max);
-          lifted.put(repair, new Lifted(principal, new HashSet<>(endless), new ArrayList<>()));
+          lifted.put(
+              new Ruling.Restore(principal, repair),
+              new Lifted(principal, new HashSet<>(endless), new ArrayList<>()));
           endless.clear();
         }
         case Ruling.Restore(_, long reinstatement) -> {
-          Lifted back = Objects.requireNonNull(lifted.remove(reinstatement));
+          Lifted back = Objects.requireNonNull(lifted.remove(named));
           require(
               back.revocations.isEmpty() || back.newWork.isEmpty(),
               () ->

@@ -39,14 +39,18 @@ class DeputiesTest {
   }
 
   @Test
-  void aRecordMustNameEveryGrantBehindItsRequest() {
+  void aRecordMustNameEveryGrantAndLabelBehindItsRequest() {
     deputies.hire();
     work();
-    deputies.audit(requestOfSecondGrant("manager-0", "grant-1", "manager-0~helper", "grant-2"));
+    deputies.audit(
+        requestOfSecondGrant("manager-0", "model=m0", "grant-1", "manager-0~helper", "grant-2"));
     assertThat(logbook.count(Violation.WRONG_RECORDS)).isZero();
 
-    deputies.audit(requestOfSecondGrant("manager-0~helper", "grant-2"));
+    deputies.audit(requestOfSecondGrant("model=m0", "manager-0~helper", "grant-2"));
     assertThat(logbook.count(Violation.WRONG_RECORDS)).isOne();
+
+    deputies.audit(requestOfSecondGrant("manager-0", "grant-1", "manager-0~helper", "grant-2"));
+    assertThat(logbook.count(Violation.WRONG_RECORDS)).isEqualTo(2);
   }
 
   private Origin.Request requestOfSecondGrant(String... via) {
@@ -67,8 +71,9 @@ class DeputiesTest {
     return CompletableFuture.completedFuture(new Gateway.Refused(problem, ""));
   }
 
-  private Optional<Grants.Grant> delegate(String holder, String name) {
-    var held = new Grants.Holder(holder + "~" + name, "agent", "*", List.of(), "");
+  private Optional<Grants.Grant> delegate(String holder, Grants.Delegate asked) {
+    var held =
+        new Grants.Holder(holder + "~" + asked.name(), "agent", "*", List.of(), List.of(), "");
     return Optional.of(new Grants.Grant("grant-" + ++grants, "token", held));
   }
 }

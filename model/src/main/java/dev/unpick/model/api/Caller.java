@@ -6,7 +6,8 @@ import java.util.function.Predicate;
 /**
  * Who a verified token says is asking.
  *
- * @param via the principals and grants that delegated to it; revoking any of them revokes it
+ * @param via the principals and grants that delegated to it, and its {@link Labels}. Revoking any
+ *     of them revokes it
  */
 public record Caller(String principal, List<String> via) {
   /** How the name of a grant begins. */

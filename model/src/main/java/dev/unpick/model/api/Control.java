@@ -70,14 +70,22 @@ public sealed interface Control extends Command {
     }
   }
 
-  /** Drafts the return of a principal's work. It is unblocked when that repair is done. */
-  record Reinstate(Author author, String principal, boolean apply) implements Control {}
+  /** Drafts the return of principals' work. They are unblocked when that repair is done. */
+  record Reinstate(Author author, List<String> principals, boolean apply) implements Control {
+    public Reinstate(Author author, String principal, boolean apply) {
+      this(author, List.of(principal), apply);
+    }
+  }
 
   /**
-   * Unblocks a principal, and leaves its revoked work undone. That changes no value, so it has no
+   * Unblocks principals, and leaves their revoked work undone. That changes no value, so it has no
    * plan.
    */
-  record Unblock(Author author, String principal) implements Control {}
+  record Unblock(Author author, List<String> principals) implements Control {
+    public Unblock(Author author, String principal) {
+      this(author, List.of(principal));
+    }
+  }
 
   /** Drafts the replay of a handler's actions with mended code. */
   record Patch(Author author, Ruling.Patch patch) implements Control {}

@@ -11,7 +11,8 @@ public sealed interface Origin {
   /**
    * A client asked.
    *
-   * @param via the principals and grants through which the principal got its authority
+   * @param via the principals and grants through which the principal got its authority, and its
+   *     labels
    * @param idempotencyKey empty if there was none
    * @param fingerprint the hash of the request as sent, for a key's reuse
    * @param digest of a save as sent, whose action records only what it changed. A reported request

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * A principal that a sample of history found.
+ * A principal or a label that a sample of history found.
  *
  * @param share its part of the sampled requests, from 0 to 1
  * @param handlers what it was seen to invoke, as {@code service.handler}

@@ -45,6 +45,6 @@ public record Sources(List<Step> steps, List<Principal> principals, boolean comp
       @Nullable JsonNode input,
       List<Change> wrote) {}
 
-  /** The requests that one principal made among the steps. */
+  /** The requests among the steps that one principal made, or that bear one label. */
   public record Principal(String name, List<ActionId> requests) {}
 }

@@ -2,6 +2,7 @@ package dev.unpick.node.auth;
 
 import dev.unpick.client.RefusedException;
 import dev.unpick.model.api.Caller;
+import dev.unpick.model.api.Labels;
 import dev.unpick.model.api.Problem;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Handler;
@@ -9,6 +10,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** What a token says. No identity can name one of Unpick's own principals, which start with $. */
 public record Identity(Caller caller, Role role, Scope scope, Instant expires) {
@@ -18,15 +20,27 @@ public record Identity(Caller caller, Role role, Scope scope, Instant expires) {
 
   public Identity {
     checkPrincipal(caller.principal());
-    caller.via().forEach(Identity::checkPrincipal);
-    if (caller.via().size() > MAX_VIA) {
-      throw new IllegalArgumentException(
-          "Authority can pass through at most " + MAX_VIA + " principals and grants");
+    if (!caller.via().isEmpty()) {
+      checkVia(caller.via(), role);
     }
     // A repair spans services, so a narrower scope would promise what the API does not enforce.
     if (role.may(Permission.INSPECT) && !scope.equals(Scope.EVERYTHING)) {
       throw new IllegalArgumentException(
           "An " + role + " sees every service, so it takes no scope");
+    }
+  }
+
+  private static void checkVia(List<String> via, Role role) {
+    List<String> delegators = Labels.without(via);
+    delegators.forEach(Identity::checkPrincipal);
+    if (delegators.size() > MAX_VIA) {
+      throw new IllegalArgumentException(
+          "Authority can pass through at most " + MAX_VIA + " principals and grants");
+    }
+    Labels.check(Labels.among(via));
+    // Most orders record only their author's name.
+    if (role.may(Permission.INSPECT) && delegators.size() < via.size()) {
+      throw new IllegalArgumentException("An " + role + " takes no labels");
     }
   }
 
@@ -45,6 +59,15 @@ public record Identity(Caller caller, Role role, Scope scope, Instant expires) {
           "The principal \"%.300s\" must start with a letter or digit and have at most 255 letters, digits or _.:@+/-"
               .formatted(name));
     }
+  }
+
+  /** Returns a name that an order can be about: a principal, a grant or a label. */
+  public static String checkedName(String name) {
+    if (Labels.isLabel(name)) {
+      return Labels.checked(name);
+    }
+    checkPrincipal(name);
+    return name;
   }
 
   private static boolean isPrincipal(String name) {
@@ -76,6 +99,20 @@ public record Identity(Caller caller, Role role, Scope scope, Instant expires) {
 
   public String principal() {
     return caller.principal();
+  }
+
+  /** Each is {@code KEY=VALUE}. */
+  public List<String> labels() {
+    return Labels.among(caller.via());
+  }
+
+  /** With more labels. Its delegates inherit them, and can neither drop nor change one. */
+  public Identity labelled(List<String> more) {
+    List<String> via =
+        Stream.concat(caller.via().stream(), more.stream().map(Labels::checked))
+            .distinct()
+            .toList();
+    return new Identity(new Caller(principal(), via), role, scope, expires);
   }
 
   public Identity withScope(Scope other) {

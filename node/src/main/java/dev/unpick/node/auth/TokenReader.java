@@ -97,6 +97,7 @@ final class TokenReader {
   private Claims claims(JsonScanner in, OctetSequenceKey key) {
     List<String> audience = List.of();
     List<String> via = List.of();
+    List<String> labels = List.of();
     String subject = null;
     String role = null;
     Scope scope = Scope.EVERYTHING;
@@ -111,6 +112,7 @@ final class TokenReader {
           case "role" -> role = in.string();
           case "scope" -> scope = Scope.parse(in.string());
           case "via" -> via = strings(in);
+          case "labels" -> labels = strings(in);
           case "exp" -> expires = time(in);
           case "nbf" -> notBefore = time(in);
           default -> in.skip();
@@ -124,8 +126,8 @@ final class TokenReader {
     if (subject == null || role == null || expires == null) {
       throw refuse("needs the claims sub, role and exp");
     }
-    return new Claims(
-        new Identity(new Caller(subject, via), Role.parse(role), scope, expires), notBefore, key);
+    var identity = new Identity(new Caller(subject, via), Role.parse(role), scope, expires);
+    return new Claims(labels.isEmpty() ? identity : identity.labelled(labels), notBefore, key);
   }
 
   private static List<String> strings(JsonScanner in) {

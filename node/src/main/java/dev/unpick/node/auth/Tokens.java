@@ -11,6 +11,7 @@ import com.nimbusds.jose.jwk.OctetSequenceKey;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import dev.unpick.client.RefusedException;
+import dev.unpick.model.api.Labels;
 import dev.unpick.model.api.Problem;
 import java.text.ParseException;
 import java.time.Duration;
@@ -57,7 +58,8 @@ public final class Tokens {
   }
 
   private String mint(Identity identity, OctetSequenceKey key) {
-    List<String> via = identity.caller().via();
+    List<String> via = Labels.without(identity.caller().via());
+    List<String> labels = identity.labels();
     var claims =
         new JWTClaimsSet.Builder()
             .audience(cluster)
@@ -69,7 +71,8 @@ public final class Tokens {
             .claim(
                 "scope",
                 identity.scope().equals(Scope.EVERYTHING) ? null : identity.scope().toString())
-            .claim("via", via.isEmpty() ? null : via);
+            .claim("via", via.isEmpty() ? null : via)
+            .claim("labels", labels.isEmpty() ? null : labels);
     var token =
         new SignedJWT(
             new JWSHeader.Builder(JWSAlgorithm.HS256).keyID(key.getKeyID()).build(),

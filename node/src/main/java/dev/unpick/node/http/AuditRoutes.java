@@ -7,6 +7,7 @@ import dev.unpick.model.api.AuditCommand;
 import dev.unpick.model.api.AuditEntry;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Control;
+import dev.unpick.model.api.Labels;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
 import dev.unpick.node.auth.Credentials;
@@ -119,21 +120,33 @@ final class AuditRoutes {
   private AuditEntry noteToken(Exchange exchange) {
     Orders.NoteToken order = exchange.body(Orders.NoteToken.class);
     Control.Author author = exchange.author(order.reason());
-    Identity made;
-    try {
-      made = credentials.authenticate(order.token(), groups.clock().instant());
-    } catch (RefusedException e) {
-      throw new IllegalArgumentException("token: " + e.getMessage(), e);
-    }
-    String detail =
-        "%s as %s, with %s, until %s"
-            .formatted(made.principal(), made.role(), made.scope(), made.expires());
+    List<AuditCommand.Note> notes =
+        Orders.oneOrMore("token", order.token(), order.tokens()).stream()
+            .map(token -> new AuditCommand.Note(author, "token", claimsOf(token)))
+            .toList();
     var question = new Command.Vouch(exchange.identity().caller());
     if (ask(Catalog.COORDINATOR, question).join() instanceof Reply.Refused refusal) {
       throw new RefusedException(refusal);
     }
-    var note = new AuditCommand.Note(author, "token", detail);
-    return entriesOrThrow(ask(Catalog.COORDINATOR, note).join()).getFirst();
+    return groups.execute(Catalog.COORDINATOR, notes).join().stream()
+        .map(reply -> entriesOrThrow(reply).getFirst())
+        .toList()
+        .getLast();
+  }
+
+  private String claimsOf(String token) {
+    Identity made;
+    try {
+      made = credentials.authenticate(token, groups.clock().instant());
+    } catch (RefusedException e) {
+      throw new IllegalArgumentException("token: " + e.getMessage(), e);
+    }
+    return "%s as %s, with %s, until %s"
+        .formatted(
+            Labels.after(made.principal(), made.labels()),
+            made.role(),
+            made.scope(),
+            made.expires());
   }
 
   private Orders.Audit list(Exchange exchange) {

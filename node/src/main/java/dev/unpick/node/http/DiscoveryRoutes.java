@@ -2,6 +2,7 @@ package dev.unpick.node.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toMap;
 
 import dev.unpick.client.wire.Grants;
@@ -10,6 +11,7 @@ import dev.unpick.model.Catalog;
 import dev.unpick.model.Deployment;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Caller;
+import dev.unpick.model.api.Labels;
 import dev.unpick.node.auth.Credentials;
 import dev.unpick.node.auth.Identity;
 import dev.unpick.node.auth.Permission;
@@ -85,13 +87,15 @@ final class DiscoveryRoutes {
     }
     String grant = Caller.GRANT + HexFormat.of().toHexDigits(grantNumber(exchange, request));
     Identity child =
-        parent.delegate(
-            request.name(),
-            grant,
-            request.scope() == null ? parent.scope() : Scope.parse(request.scope()),
-            seconds == null
-                ? parent.expires()
-                : Instant.now().plusSeconds(seconds).truncatedTo(ChronoUnit.SECONDS));
+        parent
+            .delegate(
+                request.name(),
+                grant,
+                request.scope() == null ? parent.scope() : Scope.parse(request.scope()),
+                seconds == null
+                    ? parent.expires()
+                    : Instant.now().plusSeconds(seconds).truncatedTo(ChronoUnit.SECONDS))
+            .labelled(requireNonNullElse(request.labels(), List.of()));
     String callersToken = requireNonNull(Routes.token(exchange.request()));
     return new Grants.Grant(
         grant, credentials.tokens().mintGrant(child, callersToken), holder(child));
@@ -115,7 +119,8 @@ final class DiscoveryRoutes {
         identity.principal(),
         identity.role().toString(),
         identity.scope().toString(),
-        identity.caller().via(),
+        Labels.without(identity.caller().via()),
+        identity.labels(),
         identity.expires().toString());
   }
 }

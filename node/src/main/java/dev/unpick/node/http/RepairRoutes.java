@@ -12,10 +12,11 @@ import dev.unpick.node.auth.Identity;
 import dev.unpick.node.auth.Permission;
 import dev.unpick.node.replica.Groups;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The operator's orders to the coordinator. */
 final class RepairRoutes {
-  private static final int MAX_TARGETS = 1000;
+
   private static final int MAX_LISTED = 1000;
 
   private final Groups groups;
@@ -42,7 +43,7 @@ final class RepairRoutes {
 
   private RepairView revoke(Exchange exchange) {
     Orders.Revoke order = exchange.body(Orders.Revoke.class);
-    Admission.checkLength("targets", order.targets().size(), MAX_TARGETS);
+    Admission.checkLength("targets", order.targets().size(), Orders.MAX_NAMES);
     if (order.targets().isEmpty()) {
       throw new IllegalArgumentException("targets must name one principal or more");
     }
@@ -57,31 +58,35 @@ final class RepairRoutes {
   }
 
   private static Ruling.Revoke ruling(Orders.Target target) {
-    Identity.checkPrincipal(target.principal());
+    String name = Identity.checkedName(target.principal());
     long since = Orders.micros("since", target.since(), 0);
     long until = Orders.micros("until", target.until(), Long.MAX_VALUE);
     if (since >= until) {
-      throw new IllegalArgumentException("since must be before until, for " + target.principal());
+      throw new IllegalArgumentException("since must be before until, for " + name);
     }
     var only = new Selector(target.service(), target.handler(), target.keyPrefix());
-    return new Ruling.Revoke(target.principal(), since, until)
+    return new Ruling.Revoke(name, since, until)
         .narrowedTo(only.equals(new Selector(null, null, null)) ? null : only);
   }
 
   private RepairView reinstate(Exchange exchange) {
     Orders.Reinstate order = exchange.body(Orders.Reinstate.class);
-    Identity.checkPrincipal(order.principal());
     return one(
         new Control.Reinstate(
             exchange.author(order.reason()),
-            order.principal(),
+            names(order.principal(), order.principals()),
             Boolean.TRUE.equals(order.apply())));
   }
 
   private RepairView unblock(Exchange exchange) {
     Orders.Unblock order = exchange.body(Orders.Unblock.class);
-    Identity.checkPrincipal(order.principal());
-    return one(new Control.Unblock(exchange.author(order.reason()), order.principal()));
+    return one(
+        new Control.Unblock(
+            exchange.author(order.reason()), names(order.principal(), order.principals())));
+  }
+
+  private static List<String> names(@Nullable String one, @Nullable List<String> more) {
+    return Orders.oneOrMore("principal", one, more).stream().map(Identity::checkedName).toList();
   }
 
   private RepairView apply(Exchange exchange) {
