@@ -36,7 +36,9 @@ final class Application {
     boolean sparse = features.contains(Feature.LONG_OUTAGES);
     keys = sparse ? dice.oneOf(2, 3, 8, 20) : dice.oneOf(1, 2, 3, 3, 5, 8);
     for (int i = dice.between(sparse ? 2 : 1, 4); i > 0; i--) {
-      blueprints.add(new Blueprint("s" + blueprints.size(), dice.between(2, 4), dice));
+      int jobs = sparse ? dice.between(4, 7) : dice.between(2, 4);
+      blueprints.add(
+          new Blueprint("s" + blueprints.size(), jobs, sparse ? dice.between(2, 4) : 1, dice));
     }
     record Generated(List<Service> versions, int partitions) {}
     var generated = new ArrayList<Generated>();

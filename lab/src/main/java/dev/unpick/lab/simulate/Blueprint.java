@@ -8,6 +8,7 @@ import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Row;
 import dev.unpick.sdk.Table;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -31,14 +32,28 @@ final class Blueprint {
   /** What a booking's receiver answered. */
   record Booked(String key, String reference, int tracking) {}
 
-  /** A table with two plain fields and a counter. */
-  record Shape(Table table, List<Field<Long>> plain, Field<Long> counter) {
-    static Shape of(Table table) {
-      return new Shape(table, List.of(table.integer("a"), table.integer("b")), table.counter("n"));
+  /** A table with one or more sets of two plain fields and a counter. */
+  record Shape(Table table, List<Field<Long>> plain, List<Field<Long>> counters) {
+    static Shape of(Table table, int sets) {
+      var shape = new Shape(table, new ArrayList<>(), new ArrayList<>());
+      for (int set = 0; set < sets; set++) {
+        String suffix = set == 0 ? "" : Integer.toString(set);
+        shape.plain.addAll(List.of(table.integer("a" + suffix), table.integer("b" + suffix)));
+        shape.counters.add(table.counter("n" + suffix));
+      }
+      return shape;
+    }
+
+    Field<Long> counter() {
+      return counters.getFirst();
+    }
+
+    Field<Long> anyCounter(Dice dice) {
+      return counters.size() == 1 ? counter() : dice.pick(counters);
     }
 
     Field<Long> anyField(Dice dice) {
-      return dice.percent(20) ? counter : dice.pick(plain);
+      return dice.percent(20) ? anyCounter(dice) : dice.pick(plain);
     }
   }
 
@@ -54,10 +69,10 @@ final class Blueprint {
   final Endpoint<Note> post;
   final List<EffectKind<Note>> kinds;
 
-  Blueprint(String name, int jobCount, Dice dice) {
+  Blueprint(String name, int jobCount, int fieldSets, Dice dice) {
     this.name = name;
-    item = Shape.of(Table.of(name, "item"));
-    line = Shape.of(Table.scannable(name, "line"));
+    item = Shape.of(Table.of(name, "item"), fieldSets);
+    line = Shape.of(Table.scannable(name, "line"), fieldSets);
     jobs = IntStream.range(0, jobCount).mapToObj(i -> endpoint("job" + i, Job.class)).toList();
     seed = endpoint("seed", Job.class);
     retry = endpoint("retry", Job.class);

@@ -82,7 +82,7 @@ final class Campaign {
     return this;
   }
 
-  private List<Set<Feature>> runsOf(long seed) {
+  List<Set<Feature>> runsOf(long seed) {
     var runs = new ArrayList<>(Simulation.runsOf(seed));
     var outages = new Dice(seed, "long outages");
     Set<Feature> withOutages = Feature.withLongOutages(runs.getFirst(), outages);

@@ -13,7 +13,8 @@ import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Write;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.Spaces;
-import dev.unpick.testkit.Timeline;
+import dev.unpick.sdk.Table;
+import dev.unpick.testkit.MemoryCluster;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -30,9 +31,6 @@ import org.jspecify.annotations.Nullable;
  * order, the cut is not before the order either: no half-repaired total lasts for an outage.
  */
 final class CellsSwitchWhole implements Checker {
-  /** A row's existence, and the fields of a {@link Blueprint.Shape}. */
-  private static final int CELLS = 4;
-
   private record Place(int partition, RowRef row) {}
 
   /**
@@ -46,7 +44,7 @@ final class CellsSwitchWhole implements Checker {
   /** What an action does to a row before the repair, and after it. */
   private record Writer(Position position, @Nullable Write was, @Nullable Write is) {}
 
-  private final Timeline timeline;
+  private final MemoryCluster cluster;
   private final Replicas replicas;
   private final Repairs repairs;
   private final Outages outages;
@@ -55,8 +53,8 @@ final class CellsSwitchWhole implements Checker {
   /** By partition and true time, the clock value of the last action that was committed. */
   private final Map<Integer, NavigableMap<Long, Long>> clocks = new HashMap<>();
 
-  CellsSwitchWhole(Timeline timeline, Replicas replicas, Repairs repairs, Outages outages) {
-    this.timeline = timeline;
+  CellsSwitchWhole(MemoryCluster cluster, Replicas replicas, Repairs repairs, Outages outages) {
+    this.cluster = cluster;
     this.replicas = replicas;
     this.repairs = repairs;
     this.outages = outages;
@@ -68,7 +66,9 @@ final class CellsSwitchWhole implements Checker {
 
   @Override
   public void committed(int partition, Batch batch) {
-    batch.records().forEach(record -> clocksOf(partition).put(timeline.now(), record.clock()));
+    batch
+        .records()
+        .forEach(record -> clocksOf(partition).put(cluster.timeline().now(), record.clock()));
     long lastClock = clocksOf(partition).lastEntry().getValue();
     for (Batch.Put put : batch.puts()) {
       if (put.space() == Spaces.ROWS) {
@@ -87,9 +87,10 @@ final class CellsSwitchWhole implements Checker {
     Map<Place, List<Writer>> writers = writers(repair.id());
     sightings.forEach(
         (place, seen) -> {
+          Table table = cluster.catalog().ofPartition(place.partition).table(place.row.table());
           long saved = clocksOf(place.partition).headMap(orderedAt, false).lastEntry().getValue();
           long orderClock = Math.min(saved, repair.createdMicros() - 1);
-          for (int cell = 0; cell < CELLS; cell++) {
+          for (int cell = 0; cell <= table.fields().size(); cell++) {
             judge(place, cell, seen, writers.getOrDefault(place, List.of()), orderedAt, orderClock);
           }
         });

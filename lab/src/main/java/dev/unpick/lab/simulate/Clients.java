@@ -48,6 +48,7 @@ final class Clients {
   private List<Receipt> kept = List.of();
   private final int agentPercent;
   private final long gapMicros;
+  private final boolean onlySets;
   private boolean stopped;
   private int slowdown = 1;
   private int requests;
@@ -66,6 +67,7 @@ final class Clients {
     this.observer = observer;
     agentPercent = dice.oneOf(8, 25, 50);
     gapMicros = dice.oneOf(2500, 5000, 12_000);
+    onlySets = features.contains(Feature.LONG_OUTAGES) && dice.percent(60);
   }
 
   /** Creates most rows, so that handlers have something to work on. */
@@ -200,7 +202,9 @@ final class Clients {
     ObjectNode fields = Json.MAPPER.createObjectNode();
     fields.put(target.shape.anyField(dice).name(), dice.below(Blueprint.VALUES));
     int kind = dice.below(10);
-    if (kind == 0 && features.contains(Feature.DELETES)) {
+    if (onlySets) {
+      edit(EditInput.Kind.SET, target, fields, receipts);
+    } else if (kind == 0 && features.contains(Feature.DELETES)) {
       edit(EditInput.Kind.DELETE, target, null, receipts);
     } else if (kind == 1 && features.contains(Feature.RECEIPTS)) {
       read(target, List.of(), read -> save(target, read, fields));

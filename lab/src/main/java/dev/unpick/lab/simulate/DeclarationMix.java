@@ -17,7 +17,6 @@ record DeclarationMix(Dice dice, Set<Feature> features) {
     SOME_HANDLERS,
     /** One declaration for all its handlers, which names only services, as in a cluster file. */
     WHOLE_SERVICE,
-    /** Some leave out what they do, and so fail live or in a replay. */
     TOO_NARROW
   }
 
@@ -37,10 +36,12 @@ record DeclarationMix(Dice dice, Set<Feature> features) {
     if (!features.contains(Feature.DECLARATIONS)) {
       return Style.NONE;
     }
-    Style style = dice.percent(65) ? Style.EXACT : dice.pick(List.of(Style.values()));
-    return style == Style.TOO_NARROW && !features.contains(Feature.LONG_OUTAGES)
+    if (features.contains(Feature.NARROW_DECLARATIONS) && dice.percent(40)) {
+      return Style.TOO_NARROW;
+    }
+    return dice.percent(82)
         ? Style.EXACT
-        : style;
+        : dice.pick(List.of(Style.NONE, Style.SOME_HANDLERS, Style.WHOLE_SERVICE));
   }
 
   private @Nullable Declaration declare(Style style, Service service, Handler<?> handler) {

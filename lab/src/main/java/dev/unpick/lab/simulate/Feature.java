@@ -79,6 +79,8 @@ enum Feature {
   RESTORES(0),
   /** Most handlers declare their writes and calls. See {@link DeclarationMix}. */
   DECLARATIONS(60),
+  /** Some of them declare less than they do, and so fail live or in a replay. */
+  NARROW_DECLARATIONS(0),
   /** Whole services are away for seconds, in a loosely knit application. See {@link Outages}. */
   LONG_OUTAGES(0),
   /** What they cannot reach must be published meanwhile. */
@@ -133,10 +135,13 @@ enum Feature {
   static Set<Feature> withLongOutages(Set<Feature> drawn, Dice dice) {
     Set<Feature> more = EnumSet.of(LONG_OUTAGES, DECLARATIONS, CALLS);
     more.addAll(drawn);
-    for (Feature feature : EnumSet.of(STOPS, AMENDMENTS, DEPLOYMENTS)) {
+    for (Feature feature : EnumSet.of(STOPS, AMENDMENTS, DEPLOYMENTS, NARROW_DECLARATIONS)) {
       if (dice.percent(25)) {
         more.add(feature);
       }
+    }
+    if (dice.percent(50)) {
+      more.removeAll(EnumSet.of(TIME_RANGES, SELECTORS));
     }
     more.removeAll(EnumSet.of(HOT_ROWS, RETENTION, EXPIRY_AMID_ORDERS));
     if (dice.percent(40)) {

@@ -37,7 +37,7 @@ final class Outages {
   void ordered() {
     if (armed) {
       armed = false;
-      if (dice.percent(55)) {
+      if (dice.percent(65)) {
         begin(Set.of());
       } else {
         due = true;
@@ -94,7 +94,7 @@ final class Outages {
     absent.add(service.name());
     int first = service.firstPartition();
     int end = first + (dice.percent(85) ? service.partitions() : 1);
-    if (dice.percent(30)) {
+    if (dice.percent(45)) {
       Network.Hold hold =
           cluster
               .network()

@@ -14,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Once an outage is the only fault left, the repair that is being applied soon publishes all that
@@ -51,7 +52,9 @@ final class OutagesHoldUpLittle implements Checker {
     this.application = application;
     this.replicas = replicas;
     this.repairs = repairs;
-    jobsReject = features.contains(Feature.REJECTIONS);
+    jobsReject =
+        Stream.of(Feature.REJECTIONS, Feature.FAILURES, Feature.NARROW_DECLARATIONS)
+            .anyMatch(features::contains);
   }
 
   /** Runs a stretch of {@link #PATIENCE} in which no order is given, and only these are away. */
@@ -74,7 +77,7 @@ final class OutagesHoldUpLittle implements Checker {
     batch.records().forEach(record -> lastClocks.put(partition, record.clock()));
   }
 
-  /** A rejection that the repair may overturn has to wait, so only jobs that never reject count. */
+  /** A refusal that the repair may overturn has to wait, so only jobs that always succeed count. */
   @Override
   public void answered(Exchange exchange) {
     if (!absent.isEmpty()

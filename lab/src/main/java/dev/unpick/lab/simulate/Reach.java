@@ -20,8 +20,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * The actions whose repair may have to wait for absent services, by the manual's rule. It ignores
@@ -46,12 +48,15 @@ final class Reach {
     }
   }
 
+  /** An action, with all that it may write. */
+  private record Step(Code code, Set<String> writes) {}
+
   private record Key(String service, String key) {}
 
   private final Catalog catalog;
   private final Set<String> absent;
   private final Map<String, Code> codes = new HashMap<>();
-  private final Map<Key, Map<ActionId, Code>> keys = new HashMap<>();
+  private final Map<Key, Map<ActionId, Step>> keys = new HashMap<>();
   private final Set<String> reachedFields = new HashSet<>();
   private final Set<String> reachedCalls = new HashSet<>();
 
@@ -93,7 +98,7 @@ final class Reach {
     code.calls.addAll(declared == null ? List.of(ANY_HANDLER) : declared.calls());
     for (Table table : service.service().tables()) {
       if (declared == null || declared.writes().contains(table.name())) {
-        writesAll(code, table);
+        code.writes.addAll(all(table));
       }
     }
     if (declared != null) {
@@ -101,22 +106,33 @@ final class Reach {
     }
   }
 
-  private static void writesAll(Code code, Table table) {
-    code.writes.add(table.toString());
-    table.fields().forEach(field -> code.writes.add(field.toString()));
+  private static List<String> all(Table table) {
+    return Stream.concat(Stream.of(table), table.fields().stream()).map(Object::toString).toList();
+  }
+
+  /** With the field that an amendment may add. */
+  private static List<String> named(EditInput edit, Table table) {
+    var names = new ArrayList<>(List.of(table.fields().getFirst().toString()));
+    Objects.requireNonNull(edit.fields())
+        .fieldNames()
+        .forEachRemaining(name -> names.add(table + "." + name));
+    return names;
   }
 
   private void add(int partition, Action action) {
     Deployment service = catalog.ofPartition(partition);
     Code code;
+    Set<String> writes;
     if (action.handler().equals(Action.EDIT)) {
-      String name = Json.read(action.run().input(), EditInput.class).table();
-      Table table = service.table(service.tableNumberOrThrow(name));
-      code = code(service, Action.EDIT + name);
+      EditInput edit = Json.read(action.run().input(), EditInput.class);
+      Table table = service.table(service.tableNumberOrThrow(edit.table()));
+      code = code(service, Action.EDIT + edit.table());
       code.own.add(table.toString());
-      writesAll(code, table);
+      writes = new HashSet<>(edit.kind() == EditInput.Kind.SET ? named(edit, table) : all(table));
+      code.writes.addAll(writes);
     } else {
       code = code(service, action.handler());
+      writes = code.writes;
     }
     for (Reads.Remote cited : action.run().reads().citations()) {
       Deployment source = catalog.ofPartition(cited.partition());
@@ -125,13 +141,16 @@ final class Reach {
       }
     }
     keys.computeIfAbsent(new Key(service.name(), action.key()), _ -> new HashMap<>())
-        .put(new ActionId(partition, action.position()), code);
+        .put(new ActionId(partition, action.position()), new Step(code, writes));
   }
 
   private void followBetweenKeys() {
     for (String name : absent) {
       Deployment service = catalog.serviceOrThrow(name);
-      service.service().tables().forEach(table -> writesAll(code(service, Action.EDIT), table));
+      service
+          .service()
+          .tables()
+          .forEach(table -> code(service, Action.EDIT).writes.addAll(all(table)));
     }
     exhaust(
         codes.values(),
@@ -157,8 +176,8 @@ final class Reach {
         || !Collections.disjoint(code.remote, reachedFields);
   }
 
-  private void followWithinKey(Map<ActionId, Code> actions, Set<ActionId> held) {
-    String service = actions.values().iterator().next().service;
+  private void followWithinKey(Map<ActionId, Step> actions, Set<ActionId> held) {
+    String service = actions.values().iterator().next().code.service;
     var fields = new HashSet<String>();
     codes.values().stream()
         .filter(code -> code.service.equals(service) && isCallable(code))
@@ -166,13 +185,14 @@ final class Reach {
     exhaust(
         actions.entrySet(),
         action -> {
-          Code code = action.getValue();
+          Code code = action.getValue().code;
+          Set<String> writes = action.getValue().writes;
           if (!isReachedFromOutside(code)
               && Collections.disjoint(code.own, fields)
-              && Collections.disjoint(code.writes, fields)) {
+              && Collections.disjoint(writes, fields)) {
             return false;
           }
-          fields.addAll(code.writes);
+          fields.addAll(writes);
           held.add(action.getKey());
           return true;
         });

@@ -70,7 +70,10 @@ final class Scripts {
   private final List<String> writes = new ArrayList<>();
   private final List<String> calls = new ArrayList<>();
 
-  /** Short scripts that seldom insert leave something that an absent service cannot reach. */
+  /**
+   * Scripts that seldom insert, and call few handlers, leave something that an absent service
+   * cannot reach.
+   */
   private final boolean sparse;
 
   private int names;
@@ -109,7 +112,7 @@ final class Scripts {
   Function<Dialect, Handler<Job>> next(Endpoint<Job> endpoint, int version) {
     writes.clear();
     calls.clear();
-    Step script = block(dice.between(2, sparse ? 4 : 6));
+    Step script = block(dice.between(2, sparse ? 5 : 6));
     boolean answers = dice.percent(60);
     var declaration = new Declaration(writes, calls);
     return dialect ->
@@ -131,6 +134,11 @@ final class Scripts {
 
   private void replaced(Shape shape) {
     writes.add(shape.table().name());
+  }
+
+  private Endpoint<Job> callee() {
+    List<Endpoint<Job>> jobs = dice.pick(services).jobs;
+    return called(dice.pick(sparse ? jobs.subList(0, 2) : jobs));
   }
 
   private Endpoint<Job> called(Endpoint<Job> endpoint) {
@@ -175,7 +183,7 @@ final class Scripts {
   /** Does something to a row. If it is missing, the script skips it, creates it, or is rejected. */
   private Step onRow(Own row, BiConsumer<Frame, Row> use) {
     int drawn = dice.below(features.contains(Feature.REJECTIONS) ? 3 : 2);
-    int way = sparse && drawn == 1 && dice.percent(85) ? 0 : drawn;
+    int way = sparse && drawn == 1 && dice.percent(95) ? 0 : drawn;
     if (way == 1) {
       replaced(row.shape);
     }
@@ -218,22 +226,24 @@ final class Scripts {
   private Step add() {
     Own row = row();
     Function<Frame, Integer> amount = choice(Blueprint.VALUES);
-    Field<Long> counter = written(row.shape.counter());
+    Field<Long> counter = written(row.shape.anyCounter(dice));
     return onRow(row, (frame, handle) -> handle.add(counter, amount.apply(frame) - 2L));
   }
 
   private Step guard() {
     Own row = row();
+    Field<Long> counter = row.shape.anyCounter(dice);
     int floor = dice.between(-2, 4);
     Step enough = nested();
     Step lacking = nested();
     return onRow(
-        row,
-        (frame, handle) ->
-            (handle.atLeast(row.shape.counter(), floor) ? enough : lacking).accept(frame));
+        row, (frame, handle) -> (handle.atLeast(counter, floor) ? enough : lacking).accept(frame));
   }
 
   private Step insert() {
+    if (sparse && dice.percent(75)) {
+      return set();
+    }
     Own row = dice.percent(15) ? row() : line();
     Field<Long> field = row.shape.anyField(dice);
     replaced(row.shape);
@@ -241,6 +251,9 @@ final class Scripts {
   }
 
   private Step delete() {
+    if (sparse && dice.percent(75)) {
+      return set();
+    }
     Own row = dice.percent(15) ? row() : line();
     replaced(row.shape);
     return frame -> row.in(frame).delete();
@@ -285,7 +298,7 @@ final class Scripts {
   }
 
   private Step call() {
-    Endpoint<Job> callee = called(dice.pick(dice.pick(services).jobs));
+    Endpoint<Job> callee = callee();
     Function<Frame, Integer> key = choice(keys);
     Function<Frame, Integer> value = choice(Blueprint.VALUES);
     String name = name();
@@ -300,7 +313,7 @@ final class Scripts {
 
   /** Three calls to one key, of which one may be left out. */
   private Step callsInAnyOrder() {
-    Endpoint<Job> callee = called(dice.pick(dice.pick(services).jobs));
+    Endpoint<Job> callee = callee();
     String key = Blueprint.key(dice.skewed(keys));
     String name = name();
     int leftOutAt = dice.below(Blueprint.VALUES);

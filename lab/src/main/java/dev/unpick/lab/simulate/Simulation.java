@@ -166,7 +166,7 @@ final class Simulation {
             rollout,
             replay,
             effects,
-            new CellsSwitchWhole(cluster.timeline(), replicas, repairs, outages),
+            new CellsSwitchWhole(cluster, replicas, repairs, outages),
             promptness,
             new StatusesOnlyMoveForward(cluster, repairs),
             new SourcesAreWhole(cluster, inspector, replicas),
@@ -355,6 +355,7 @@ final class Simulation {
 
   /** Afterwards the last absent services have just returned. */
   private void liveThroughOutages(long micros, boolean deploys) {
+    work(micros);
     outages.arm();
     rage(micros);
     for (int turn = dice.oneOf(1, 1, 1, 2, 3); turn > 0; turn--) {
@@ -424,12 +425,16 @@ final class Simulation {
     comeToRest();
   }
 
-  /** Afterwards the history so far is about as old as a look-up may be, or older. */
-  private void doDamageAndPause(long micros) {
+  private void work(long micros) {
     clients.start();
     cluster.timeline().runFor(Duration.of(micros, ChronoUnit.MICROS));
     clients.stop();
     comeToRest();
+  }
+
+  /** Afterwards the history so far is about as old as a look-up may be, or older. */
+  private void doDamageAndPause(long micros) {
+    work(micros);
     clients.keepReceipts();
     long pause = Limits.LOOKUP_AGE_MICROS / dice.oneOf(1, 1, 2);
     cluster.timeline().jump(Duration.of(pause, ChronoUnit.MICROS));

@@ -84,9 +84,13 @@ final class SimulationTest {
     Set<Feature> fresh = EnumSet.copyOf(old);
     fresh.remove(Feature.OLD_DAMAGE);
 
-    Campaign.Result result = new Campaign(seed, 1, 1).run(1, _ -> {});
+    var campaign = new Campaign(seed, 1, 1);
+    Simulation.Coverage ofAllRuns = Simulation.Coverage.NONE;
+    for (Set<Feature> features : campaign.runsOf(seed)) {
+      ofAllRuns = ofAllRuns.plus(new Simulation(seed, features).run());
+    }
 
-    assertThat(result.covered())
-        .isEqualTo(new Simulation(seed, fresh).run().plus(new Simulation(seed, old).run()));
+    assertThat(campaign.runsOf(seed)).contains(fresh, old);
+    assertThat(campaign.run(1, _ -> {}).covered()).isEqualTo(ofAllRuns);
   }
 }
