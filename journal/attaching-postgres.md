@@ -53,11 +53,33 @@ At first the partition ignored whole directives while it waited. Reading showed 
 A run with faults took 89 s, since the outbox waited its full minute for the steps that a killed adapter had fetched. A new adapter now says that it has started, and they are repeated at once.
 The test of a stored dump found that installing again after `pg_restore` ended every table's generation, as its oid had changed.
 
+## A trial from outside
+
+A model that had not seen the code attached Debian's Redmine 5.0.4, unmodified, on PostgreSQL 15, from the manual alone. Two instances logged in as `web` and `triage_bot`, and all work went through Redmine's REST API.
+The bot rewrote four issues, closed one, deleted one with its note and time entry, added two, overwrote a wiki page, and took two trackers off the project. A user worked before and after it, partly in the same issues.
+
+- Revoking the bot undid its 12 transactions, in 10 of 54 tables. Redmine then showed every issue, the page and the trackers as they should be, with the user's later work. Three of the user's transactions were asked about: those in rows that the bot had changed.
+- `verify` agreed, `reinstate` brought the damage back, and after `remove` the schema's dump was as before.
+- The manual did not say how an application with one login gives an agent a role.
+- Two of four ordinary saves after the repair were asked about, since they counted a version column up to the number that the bot had given it. A stale save of a stock looks the same, so that stays, and the manual says so.
+- Ten `unseen-readers` questions fill most of `decision list`, and each is closed by itself. An absent row's integers are shown as 0.
+
+It then read the code for steps in which attaching meets something else, and ran them on a real node.
+
+| Steps | What happened | Root, and fix |
+|---|---|---|
+| Back up, revoke, reinstate, restore Unpick, revoke, `send` | `compensated`, and `verify` agreed, but the wrong price stood | The database knew the step's key from the lost history. Keys now name the partition's last loss. Dropping them would let a late step overrule a newer one |
+| Restore Unpick to before its first revocation | The role stayed blocked, and `unblock` said that it was not | Version 0 meant both "nobody is revoked" and "not enforced yet" |
+| Undo the insert of a `citext` key that a row refers to in other capitals | An orphan, past its foreign key, and nobody was asked | Under the adapter's search path `=` compared text. It now names the constraint's or the type's operator. A wider search path would run others' functions as a superuser |
+| Exclude a table and take it in again, or rename an enum's value | Every later write to a changed row was `wrong-row`, with no repair | Unpick's cells had gone stale. Both now end the table's generation, as does `SET UNLOGGED`. The price is that earlier work in its unchanged rows can no longer be undone |
+| `remove --gone`, and the database comes back | Revocations said that every partition refused a role that could still write | Nothing ended a detachment. An adapter's start now does. Any report would not do, since one can arrive just after `remove` |
+
 ## Left open
 
 - The target was 90,000 transactions in 30 s, and it takes about 75. On a busy machine, a run of 94,361 with faults was right in every check, and spent 44 of its 100 s before the first undo could leave. A database is one key, so its jobs run one after another, and no void leaves until all is published. The adapter also rereads the busy rows' journal for each 12,288 steps. None of this has been tuned.
 - A transaction of over 4,000 cells is several actions. A revocation undoes them together, but a decision is about one. The design was for them to share rulings, which needs a verdict on one action to reach earlier ones.
 - A refused undo leaves Unpick's cells right and the database's wrong, so later writes there go on being asked about.
 - An application that saves whole rows keeps a bad value standing through its first save, so its questions come one round at a time.
-- The simulator and `lab faults` have no attached service. Restoring Unpick beside a database that has gone on is untested.
+- The simulator and `lab faults` have no attached service.
+- After Unpick is restored, nothing lists the undos that only the database still knows of.
 - Managed databases that give no true superuser are refused.

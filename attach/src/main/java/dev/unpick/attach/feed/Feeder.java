@@ -32,6 +32,9 @@ public final class Feeder {
 
   private static final Duration EXPIRY_PAUSE = Duration.ofMinutes(1);
 
+  /** Not 0, at which nobody is revoked: the database may have blocks that a restore has lost. */
+  private static final long NO_VERSION = -1;
+
   private final Sql sql;
   private final Packer packer;
   private final Journal journal;
@@ -41,10 +44,10 @@ public final class Feeder {
   private final ArrayDeque<Commit> unsent = new ArrayDeque<>();
   private final Set<Long> namedLayouts = new HashSet<>();
   private Synced state;
-  private long enforced;
+  private long enforced = NO_VERSION;
 
   /** The version that the database enforces, and the last commit from before it did. */
-  private long blockedVersion;
+  private long blockedVersion = NO_VERSION;
 
   private long blockedAfter;
   private long vacuumedAt;
@@ -60,7 +63,7 @@ public final class Feeder {
     this.partition = partition;
     journal = new Journal(sql, packer.layouts());
     blocks = new Blocks(sql, warnings);
-    state = partition.apply(Sync.feeding(id, 0, List.of(), List.of(), false));
+    state = partition.apply(Sync.feeding(id, enforced, List.of(), List.of(), false));
     List<Commit> known = journal.from(state.number());
     if (state.number() >= journal.first()
         && (known.isEmpty() || known.getFirst().micros() != state.micros())) {
@@ -123,8 +126,8 @@ public final class Feeder {
       // Unpick has been restored.
       unsent.clear();
       namedLayouts.clear();
-      blockedVersion = 0;
-      enforced = 0;
+      blockedVersion = NO_VERSION;
+      enforced = NO_VERSION;
     }
     unsent.removeIf(commit -> commit.number() <= state.number());
   }

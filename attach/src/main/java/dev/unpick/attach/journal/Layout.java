@@ -1,5 +1,6 @@
 package dev.unpick.attach.journal;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import dev.unpick.model.attach.RowName;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +31,8 @@ public record Layout(long id, long rel, long generation, Body body) {
       boolean referenced,
       boolean reacts) {}
 
-  /** See {@link CellChange} for the scale. */
+  /** See {@link CellChange} for the scale. Only the database needs an enum's labels. */
+  @JsonIgnoreProperties("labels")
   public record Column(
       int slot, String name, boolean generated, long type, @Nullable Integer scale) {}
 

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
  * Checks what PostgreSQL checks by triggers. An undo writes as a replica, so that nothing cascades
@@ -28,18 +29,26 @@ final class Constraints {
           where attrelid = conrelid order by n),
         (select name from tables where oid = confrelid),
         array(select attname::text from unnest(confkey) with ordinality k (attnum, n) join pg_attribute using (attnum)
-          where attrelid = confrelid order by n)
+          where attrelid = confrelid order by n),
+        array(select format('operator(%s.%s)', oprnamespace::regnamespace, oprname)
+          from unnest(conpfeqop) with ordinality k (oid, n) join pg_operator using (oid) order by n)
       from pg_constraint
       where conparentid = 0 and (contype = 'f' or condeferrable and contype in ('p', 'u', 'x'))
         and (conrelid in (table family) or confrelid in (table family))
       """;
 
-  private record Side(String table, List<String> columns) {
+  private record Side(String table, List<String> columns, List<String> equalities) {
     /** Its rows that have the values of {@code v}. */
     String matching(List<Layout.Column> given) {
-      String own = columns.stream().map(name -> "s." + Sql.quote(name)).collect(joining(", "));
-      return "select from %s s where (%s) = (%s)"
-          .formatted(table, own, LiveTable.names("v.", given));
+      return IntStream.range(0, columns.size())
+          .mapToObj(
+              at ->
+                  "s.%s %s v.%s"
+                      .formatted(
+                          Sql.quote(columns.get(at)),
+                          equalities.get(at),
+                          Sql.quote(given.get(at).name())))
+          .collect(joining(" and ", "select from " + table + " s where ", ""));
     }
   }
 
@@ -61,11 +70,15 @@ final class Constraints {
 
   private void checkOne(ResultSet row) throws SQLException {
     String name = row.getString(1);
-    var own = new Side(row.getString(5), Sql.texts(row, 6));
+    List<String> columns = Sql.texts(row, 6);
+    boolean foreign = row.getString(2).equals("f");
+    List<String> equalities =
+        foreign ? Sql.texts(row, 9) : columns.stream().map(table::equalityOf).toList();
+    var own = new Side(row.getString(5), columns, equalities);
     if (row.getString(2).equals("x")) {
       throw new Conflict("An undo cannot check the deferrable exclusion constraint " + name);
     }
-    if (!row.getString(2).equals("f")) {
+    if (!foreign) {
       refuseAny(
           own.columns,
           true,
@@ -73,7 +86,7 @@ final class Constraints {
           "Two rows would break the constraint " + name);
       return;
     }
-    var parent = new Side(row.getString(7), Sql.texts(row, 8));
+    var parent = new Side(row.getString(7), Sql.texts(row, 8), equalities);
     Function<List<Layout.Column>, String> orphaned =
         given ->
             "not exists (%s for key share) and exists (%s)"

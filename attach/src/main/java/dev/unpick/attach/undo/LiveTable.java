@@ -26,6 +26,19 @@ final class LiveTable {
   private static final Pattern COMPARABLE =
       Pattern.compile("smallint|integer|bigint|text|character varying|uuid|date|timestamp[a-z ]*");
 
+  /** The search path has no extension's schema, so a plain {@code =} would take citext for text. */
+  private static final String COLUMNS =
+      """
+      select attname, format_type(atttypid, -1), coalesce((
+        with recursive bases (oid) as (select atttypid union select typbasetype from pg_type join bases using (oid))
+        select format('operator(%s.%s)', oprnamespace::regnamespace, oprname)
+        from pg_opclass join pg_am m on m.oid = opcmethod
+          join pg_amop on (amopfamily, amoplefttype, amoprighttype) = (opcfamily, opcintype, opcintype)
+          join pg_operator o on o.oid = amopopr
+        where opcdefault and amname = 'btree' and amopstrategy = 3 and opcintype in (table bases) limit 1), '=')
+      from pg_attribute where attrelid = ?::oid
+      """;
+
   /** A row that has been written. A side is null if it is absent there. */
   record Written(@Nullable Image before, @Nullable Image after) {}
 
@@ -34,6 +47,7 @@ final class LiveTable {
   final List<Written> written = new ArrayList<>();
   private final Sql sql;
   private final Map<String, String> types = new HashMap<>();
+  private final Map<String, String> equalities = new HashMap<>();
 
   LiveTable(Sql sql, Layout layout) throws SQLException {
     this.sql = sql;
@@ -48,8 +62,11 @@ final class LiveTable {
     }
     name = names.getFirst();
     sql.forEach(
-        "select attname, format_type(atttypid, -1) from pg_attribute where attrelid = ?::oid",
-        row -> types.put(row.getString(1), row.getString(2)),
+        COLUMNS,
+        row -> {
+          types.put(row.getString(1), row.getString(2));
+          equalities.put(row.getString(1), row.getString(3));
+        },
         layout.rel());
   }
 
@@ -57,8 +74,8 @@ final class LiveTable {
   Map<RowName, Image> lock(Collection<Image> rows) throws SQLException {
     List<Layout.Column> key = layout.keyColumns();
     String query =
-        "select concat(t.*) from only %s t where (%s) in (select * from %s) order by %s for no key update"
-            .formatted(name, names("t.", key), values(key), names("t.", key));
+        "select concat(t.*) from only %s t where exists (select from %s where %s) order by %s for no key update"
+            .formatted(name, values(key), sameKey(), names("t.", key));
     var found = new HashMap<RowName, Image>();
     for (Image row : images(query, arrays(key, rows))) {
       found.put(layout.nameOf(row), row);
@@ -70,8 +87,8 @@ final class LiveTable {
     if (!rows.isEmpty()) {
       List<Layout.Column> key = layout.keyColumns();
       String statement =
-          "delete from only %s t where (%s) in (select * from %s) returning concat(t.*)"
-              .formatted(name, names("t.", key), values(key));
+          "delete from only %s t using %s where %s returning concat(t.*)"
+              .formatted(name, values(key), sameKey());
       expect(rows, images(statement, arrays(key, rows)))
           .forEach(row -> written.add(new Written(row, null)));
     }
@@ -137,19 +154,28 @@ final class LiveTable {
       List<Layout.Column> set = group.getKey();
       List<Layout.Column> sent = Stream.concat(key.stream(), set.stream()).distinct().toList();
       String statement =
-          "update only %s t set (%s) = row(%s) from %s where (%s) = (%s) returning concat(t.*)"
-              .formatted(
-                  name,
-                  names("", set),
-                  names("v.", set),
-                  values(sent),
-                  names("t.", key),
-                  names("v.", key));
+          "update only %s t set (%s) = row(%s) from %s where %s returning concat(t.*)"
+              .formatted(name, names("", set), names("v.", set), values(sent), sameKey());
       for (Image row :
           expect(group.getValue(), images(statement, arrays(sent, group.getValue())))) {
         written.add(new Written(actual.get(layout.nameOf(row)), row));
       }
     }
+  }
+
+  private String sameKey() {
+    return layout.keyColumns().stream()
+        .map(it -> "t.%s %s v.%1$s".formatted(Sql.quote(it.name()), equalityOf(it.name())))
+        .collect(joining(" and "));
+  }
+
+  /** The operator by which a column's indexes compare it. */
+  String equalityOf(String column) {
+    String operator = equalities.get(column);
+    if (operator == null) {
+      throw altered();
+    }
+    return operator;
   }
 
   /** Returns what a statement returned, if that is what it was given. */

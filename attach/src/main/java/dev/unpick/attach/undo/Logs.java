@@ -131,7 +131,7 @@ final class Logs {
     Layout now = requireNonNull(journal.layouts().current(then.rel()));
     if (now.generation() != then.generation()) {
       throw new Conflict(
-          "The columns of %s have been converted since, or its key has changed"
+          "The columns of %s have been converted since, its key has changed, or it has not been recorded throughout"
               .formatted(now.name()));
     }
     return now;

@@ -2,15 +2,7 @@ drop event trigger if exists unpick_ddl;
 drop event trigger if exists unpick_rewrite;
 
 do $$
-declare
-  statement text;
 begin
-  for statement in
-    select format('drop trigger %I on %s', tgname, tgrelid::regclass) from pg_trigger
-    where tgname in ('!unpick', '!unpick truncate') and not unpick.is_watched(tgrelid)
-  loop
-    execute statement;
-  end loop;
   perform unpick.watch(oid, false) from pg_class where relkind = 'r';
 end $$;
 

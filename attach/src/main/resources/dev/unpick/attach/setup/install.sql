@@ -124,6 +124,8 @@ create function unpick.describe(rel oid) returns jsonb language sql stable set s
       select jsonb_build_object('slot', attnum - 1, 'name', attname, 'generated', attgenerated <> '', 'type', base::int8,
         'scale', case when base in ('int2'::regtype, 'int4'::regtype, 'int8'::regtype) then 0
           when base = 'numeric'::regtype then case when (modifier - 4) & 2047 <= 18 then (modifier - 4) & 2047 else -1 end end)
+        || jsonb_strip_nulls(jsonb_build_object('labels', (
+          select jsonb_agg(enumlabel order by enumsortorder) from pg_enum where enumtypid in (base, t.typelem))))
       from pg_attribute join pg_type t on t.oid = atttypid,
         lateral (select coalesce(nullif(typbasetype, 0), atttypid), greatest(atttypmod, typtypmod)) b (base, modifier)
       where attrelid = rel and attnum > 0 and not attisdropped order by attnum),
@@ -149,9 +151,13 @@ declare
   next_id bigint;
 begin
   if not unpick.is_watched(target) then
-    return;
-  end if;
-  if not converted then
+    if not exists (select from pg_trigger where tgrelid = target and tgname = '!unpick') then
+      return;
+    end if;
+    -- Its rows will change unseen, so what is known of them ends here.
+    execute format('drop trigger "!unpick" on %1$s; drop trigger if exists "!unpick truncate" on %1$s', target);
+    converted := true;
+  elsif not converted then
     select case when bool_and(typtype = 'e' or atttypid = any ('{bool,int2,int4,int8,numeric,text,varchar,bpchar,uuid,json,jsonb}'::regtype[]))
         then 'unpick.capture_plain' else 'unpick.capture' end
       into capture from pg_attribute join pg_type t on t.oid = atttypid where attrelid = target and attnum > 0;
@@ -175,7 +181,8 @@ begin
       or described -> 'key' = '[]' and jsonb_path_query_array(earlier.body, '$.columns.slot') <> jsonb_path_query_array(described, '$.columns.slot')
       or exists (
         select from jsonb_array_elements(earlier.body -> 'columns') a join jsonb_array_elements(described -> 'columns') b on a -> 'slot' = b -> 'slot'
-        where a - 'name' <> b - 'name' and not array[(a ->> 'type')::oid, (b ->> 'type')::oid] <@ '{text,varchar}'::regtype[]::oid[]);
+        where not b -> 'labels' @> (a -> 'labels')
+          or a - 'name' - 'labels' <> b - 'name' - 'labels' and not array[(a ->> 'type')::oid, (b ->> 'type')::oid] <@ '{text,varchar}'::regtype[]::oid[]);
     next_id := nextval('unpick.ids');
     insert into unpick.layouts values (next_id, target, target, case when converted then next_id else earlier.generation end, described);
     perform unpick.mark('layout', next_id);
@@ -193,7 +200,9 @@ begin
     -- A cascade names no tables, but it has locked those that it changed.
     perform unpick.watch(relation, false) from (
       select distinct relation from pg_locks
-      where pid = pg_backend_pid() and locktype = 'relation' and mode = 'AccessExclusiveLock') locked;
+      where pid = pg_backend_pid() and locktype = 'relation' and mode = 'AccessExclusiveLock'
+      -- Renaming an enum's value locks none.
+      union select rel from unpick.layouts where tg_tag = 'ALTER TYPE' and jsonb_path_exists(body, '$.columns.labels')) tables;
   else
     perform unpick.watch(rel, false) from (
       with recursive changed (rel) as (

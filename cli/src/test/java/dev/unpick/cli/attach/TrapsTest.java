@@ -34,6 +34,26 @@ class TrapsTest extends OnPostgres {
   }
 
   @Test
+  void keysAreComparedAsTheirTypeComparesThem() throws Exception {
+    attach(
+        """
+        create extension citext; create extension ltree; create domain login as citext;
+        create table users (name login primary key); insert into users values ('Ann');
+        create table posts (path ltree primary key, author login references users);
+        insert into posts values ('a.b', 'ANN');
+        """);
+    shop.as("bot", "delete from posts", "insert into users values ('Bob')");
+    shop.as("bot", "update users set name = 'ann' where name = 'Ann'");
+    shop.as("clerk", "insert into posts values ('c', 'BOB')");
+
+    shop.revoke("bot");
+
+    assertThat(shop.rows("users")).containsExactly("(Ann)", "(Bob)");
+    assertThat(shop.rows("posts")).containsExactly("(a.b,ANN)", "(c,BOB)");
+    assertThat(shop.refusals()).singleElement().asString().contains("posts_author_fkey");
+  }
+
+  @Test
   void aRowDoesNotComeBackWithoutItsParent() throws Exception {
     attach(ITEMS + LINES + "insert into lines values (1, 1)");
     shop.as("bot", "delete from lines");

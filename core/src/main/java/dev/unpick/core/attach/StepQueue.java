@@ -35,7 +35,11 @@ public final class StepQueue {
     waiting.add(attempt);
   }
 
-  public List<Synced.Step> take(int most, long now) {
+  /**
+   * The database remembers the keys of steps that this partition has lost, and may have reversed
+   * them since. So each loss gives the steps new keys, and one that is done again does no harm.
+   */
+  public List<Synced.Step> take(int most, long lossFoundAt, long now) {
     tick(now);
     var steps = new ArrayList<Synced.Step>();
     while (steps.size() < most && !waiting.isEmpty()) {
@@ -46,7 +50,7 @@ public final class StepQueue {
               attempt.effect().toString(),
               attempt.number(),
               outbox.repairOf(attempt.effect()),
-              attempt.key(),
+              attempt.key() + "@" + lossFoundAt,
               attempt.verb() == Attempt.Verb.VOID,
               Json.read(attempt.payload(), Attached.Stands.class)));
     }

@@ -142,8 +142,8 @@ public final class Reported {
     }
     long enforced =
         Math.max(was.enforced, Math.min(sync.enforced(), parts.revocations().version()));
-    var next =
-        new Progress(was.journal, was.number, was.micros, enforced, was.detached || sync.detach());
+    boolean detached = sync.detach() || (was.detached && !sync.anew());
+    var next = new Progress(was.journal, was.number, was.micros, enforced, detached);
 
     if (!next.equals(stored.get())) {
       stored.set(next);
@@ -338,7 +338,7 @@ public final class Reported {
             log.version(),
             sync.enforced() == log.version() ? null : log.blocked(),
             oldest(),
-            steps.take(sync.room(), now)));
+            steps.take(sync.room(), parts.loss().foundAt(), now)));
   }
 
   private long oldest() {

@@ -8,14 +8,15 @@ import java.util.List;
  *
  * @param journal tells this installation in a database from every other
  * @param enforced the {@link Synced#revocations} that the database enforces, once all that was
- *     committed before then has been recorded. Otherwise 0
+ *     committed before then has been recorded. At first -1
  * @param tables those of the entries that the partition may not know
  * @param entries with consecutive numbers
  * @param current the journal has nothing after them
  * @param outcomes of steps
  * @param room for how many more steps
  * @param anew the adapter has started, so the steps that were fetched before have no answer coming
- * @param detach the journal is being removed, so no repair is to wait for it
+ * @param detach the journal is being removed, so no repair is to wait for it until an adapter
+ *     starts
  */
 public record Sync(
     long journal,
