@@ -156,3 +156,13 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: a}
             exp_annotations: {summary: "The certificate of a expires within 30 days"}
+  - interval: 1m
+    input_series:
+      - {series: 'unpick_topology_blocked{instance="a"}', values: 0 1x7}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: UnpickHealingBlocked}
+      - eval_time: 6m
+        alertname: UnpickHealingBlocked
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "Replicas cannot be moved off dead or draining nodes"}

@@ -29,6 +29,11 @@ groups:
         expr: unpick_replica_forked == 1
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.group }} has another history on {{ $labels.instance }}, and one must be chosen"}
+      - alert: UnpickHealingBlocked
+        expr: max by (job, cluster, namespace) (unpick_topology_blocked) == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "Replicas cannot be moved off dead or draining nodes"}
       - alert: UnpickRepairStalled
         expr: max by (job, cluster, namespace, repair) (unpick_repair_stalled_seconds) >= 120
         labels: {severity: critical}

@@ -763,6 +763,61 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/NodeStatus"}}}
         default: {$ref: "#/components/responses/Refused"}
+  /v1/nodes:
+    get:
+      operationId: listNodes
+      summary: The cluster's nodes, and the replicas that are moving between them
+      x-roles: [operator, auditor]
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/NodeList"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/nodes/{node}/drain:
+    post:
+      operationId: drainNode
+      summary: Start moving every replica off a node
+      x-roles: [operator]
+      parameters:
+        - $ref: "#/components/parameters/node"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Move"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/NodeList"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/nodes/{node}/undrain:
+    post:
+      operationId: undrainNode
+      summary: Let a drained or removed node have replicas again
+      x-roles: [operator]
+      parameters:
+        - $ref: "#/components/parameters/node"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Move"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/NodeList"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/nodes/{node}/remove:
+    post:
+      operationId: removeNode
+      summary: Start draining a node, and then take it out of the cluster
+      x-roles: [operator]
+      parameters:
+        - $ref: "#/components/parameters/node"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Move"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/NodeList"}}}
+        default: {$ref: "#/components/responses/Refused"}
   /v1/admin/groups/{group}:
     get:
       operationId: replicas
@@ -928,6 +983,7 @@ components:
     repairId: {name: id, in: path, required: true, schema: {type: integer}, description: "A repair"}
     actionId: {name: id, in: path, required: true, schema: {type: string}, description: "An action"}
     group: {name: group, in: path, required: true, schema: {type: integer}, description: "0 for the coordinator, or a partition"}
+    node: {name: node, in: path, required: true, schema: {type: string}, description: "A node's name"}
     before: {name: before, in: query, schema: {type: integer}, description: "Only repairs with a lower id"}
     limit: {name: limit, in: query, schema: {type: integer}, description: "The most items"}
     cursor: {name: cursor, in: query, schema: {type: string}, description: "The next of an earlier page"}
@@ -1144,6 +1200,7 @@ components:
     NodeStatus: {x-record: dev.unpick.node.http.StatusRoutes$NodeStatus}
     Replicas: {x-record: dev.unpick.node.http.AdminRoutes$Replicas}
     Move: {x-record: dev.unpick.client.wire.Orders$Move}
+    NodeList: {x-record: dev.unpick.client.wire.NodeList}
     Choose: {x-record: dev.unpick.client.wire.Orders$Choose}
     Resume: {x-record: dev.unpick.client.wire.Orders$Resume}
     NoteToken: {x-record: dev.unpick.client.wire.Orders$NoteToken}

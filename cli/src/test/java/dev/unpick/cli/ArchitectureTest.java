@@ -143,6 +143,17 @@ class ArchitectureTest {
   }
 
   @Test
+  void theTopologyUsesNothingOfTheEngineButItsStore() {
+    noClasses()
+        .that()
+        .resideInAPackage("dev.unpick.core.topology..")
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching("dev\\.unpick\\.core\\.(?!topology|state).*")
+        .check(ALL);
+  }
+
+  @Test
   void onlyTheExamplesAndTheLabMentionTidewell() throws IOException {
     Path root = Path.of("..").toRealPath();
     var mentions = new ArrayList<Path>();

@@ -478,6 +478,8 @@ class CommandsTest {
 
   @Test
   void mistakesNameTheirCause() throws IOException {
+    assertThat(run("node").exitCode()).isEqualTo(2);
+    assertThat(run("node", "drain", "n9", "--reason=x").err()).contains("no node of that name");
     assertThat(run("edit", "cafe.menu", "tea", "price=cheap").err()).contains("price is \"cheap\"");
     assertThat(run("edit", "cafe.menus", "tea", "price=1").err())
         .contains("cafe has no table menus");

@@ -1,10 +1,14 @@
 package dev.unpick.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.unpick.client.wire.ClusterStatus;
+import dev.unpick.client.wire.NodeList;
 import dev.unpick.client.wire.Orders;
 import dev.unpick.model.api.AuditEntry;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.view.AmendmentOrder;
+import java.net.URLEncoder;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -123,6 +127,29 @@ public final class Operator {
 
   public CompletableFuture<ClusterStatus> status() {
     return client.call(token, "GET", "/v1/status", null, ClusterStatus.class);
+  }
+
+  public CompletableFuture<NodeList> nodes() {
+    return client.call(token, "GET", "/v1/nodes", null, NodeList.class);
+  }
+
+  /** Has the cluster move every replica off a node. {@link #nodes} shows how far that has got. */
+  public CompletableFuture<NodeList> drainNode(String node, String reason) {
+    return orderNode(node, "drain", reason);
+  }
+
+  public CompletableFuture<NodeList> undrainNode(String node, String reason) {
+    return orderNode(node, "undrain", reason);
+  }
+
+  /** Drains a node, and then takes it out of the cluster. */
+  public CompletableFuture<NodeList> removeNode(String node, String reason) {
+    return orderNode(node, "remove", reason);
+  }
+
+  private CompletableFuture<NodeList> orderNode(String node, String verb, String reason) {
+    String path = "/v1/nodes/" + URLEncoder.encode(node, UTF_8) + "/" + verb;
+    return client.call(token, "POST", path, new Orders.Move(reason), NodeList.class);
   }
 
   private CompletableFuture<RepairView> post(String path, Object order) {

@@ -1,7 +1,7 @@
 // The health of nodes and partitions.
 
 import { get } from "./api.js";
-import { card, h, region, table } from "./dom.js";
+import { card, empty, h, region, table } from "./dom.js";
 import { badge, count, plural } from "./format.js";
 import { liveTraffic, millis } from "./live.js";
 
@@ -67,6 +67,31 @@ function nodeTable({ nodes, groups }) {
   );
 }
 
+function topologyView({ nodes, moves, troubles }) {
+  const tones = { up: "up", silent: "slow", dead: "down", unknown: "pending" };
+  const node = ({ name, address, zone, health, state, replicas, deadInSeconds }) =>
+    h(
+      "tr",
+      {},
+      h("td", { title: address }, name),
+      h("td", {}, zone),
+      h("td", {}, badge(tones[health], deadInSeconds ? `silent, dead in ${deadInSeconds} s` : health)),
+      h("td", {}, state),
+      h("td.number", {}, count(replicas)),
+    );
+  const move = ({ group, from, to, reason }) =>
+    h(
+      "tr",
+      {},
+      [group, from.join(", "), to.join(", "), reason].map((text) => h("td", {}, text)),
+    );
+  return [
+    troubles.map((trouble) => h("p.holdup", {}, trouble)),
+    table(["Node", "Zone", "Health", "State", "#Replicas"], nodes.map(node)),
+    moves.length > 0 ? table(["Moving", "From", "To", "Why"], moves.map(move)) : empty("No replica is moving."),
+  ];
+}
+
 export function clusterPage(page) {
   const [name, health, groups, nodes] = [
     region("h1", (text) => `Cluster ${text}`),
@@ -90,6 +115,8 @@ export function clusterPage(page) {
     secrets.show(status.nodes.filter((node) => node.trouble).map((node) => `${node.name}: ${node.trouble}`));
   });
   page.every(5000, async () => waiting.show((await get("backlogs")).troubles));
+  const topology = region("div.stack", topologyView);
+  page.every(2000, async () => topology.show(await get("nodes")));
   name.show("");
   return [
     name,
@@ -98,5 +125,6 @@ export function clusterPage(page) {
     waiting,
     traffic,
     h("div.pair", {}, card("Partitions", groups), card("Nodes", nodes)),
+    card("Placement", topology),
   ];
 }

@@ -1,20 +1,20 @@
 package dev.unpick.node;
 
-import static java.util.stream.Collectors.toMap;
-
 import dev.unpick.connectors.Connectors;
 import dev.unpick.core.Settings;
 import dev.unpick.model.Catalog;
+import dev.unpick.model.topology.ClusterTopology;
 import dev.unpick.node.auth.Certificates;
 import dev.unpick.node.auth.Credentials;
-import dev.unpick.node.auth.Founders;
 import dev.unpick.node.auth.KeyRing;
 import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.ClusterFile;
+import dev.unpick.node.config.EffectiveLayout;
 import dev.unpick.node.config.GroupSpec;
 import dev.unpick.node.config.LayoutRecord;
 import dev.unpick.node.config.NodeSpec;
 import dev.unpick.node.config.TlsFiles;
+import dev.unpick.node.config.TopologyCache;
 import dev.unpick.node.drill.DrillThread;
 import dev.unpick.node.http.HttpApi;
 import dev.unpick.node.http.Routes;
@@ -23,10 +23,11 @@ import dev.unpick.node.mcp.McpRoutes;
 import dev.unpick.node.replica.Groups;
 import dev.unpick.node.replica.GroupsConfig;
 import dev.unpick.node.replica.PeriodicTasks;
-import dev.unpick.node.replica.Placement;
 import dev.unpick.node.replica.ReplicaStatus;
 import dev.unpick.node.services.KeptCode;
 import dev.unpick.node.services.ServiceJar;
+import dev.unpick.node.topology.LocalTopology;
+import dev.unpick.node.topology.TopologyAgent;
 import dev.unpick.replication.link.Address;
 import dev.unpick.replication.link.LinkConfig;
 import dev.unpick.sdk.Service;
@@ -37,7 +38,6 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import org.jspecify.annotations.Nullable;
@@ -55,17 +55,24 @@ public final class Node implements AutoCloseable {
   private final ScheduledExecutorService watcher =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("file-watcher").daemon().factory());
-  private volatile Cluster cluster;
+  private final LocalTopology topology;
+  private final TopologyAgent agent;
   private @Nullable FileTime fileSeen;
   private volatile @Nullable DrillThread drill;
 
   private Node(
-      Cluster cluster, NodeSpec self, Catalog catalog, Credentials credentials, Groups groups) {
-    this.cluster = cluster;
+      LocalTopology topology,
+      NodeSpec self,
+      Catalog catalog,
+      Credentials credentials,
+      Groups groups) {
+    this.topology = topology;
     this.self = self;
     this.credentials = credentials;
     this.groups = groups;
-    api = new HttpApi(() -> this.cluster, self, catalog, groups, credentials);
+    agent = new TopologyAgent(topology, groups);
+    api = new HttpApi(topology::layout, self, catalog, groups, credentials);
+    api.mount(agent);
     InspectRoutes.mount(api.routes(), catalog, groups, credentials);
     McpRoutes.mount(
         api.routes(),
@@ -107,7 +114,9 @@ public final class Node implements AutoCloseable {
     Catalog checked = cluster.catalog(services);
     Connectors.check(checked, cluster.connectors());
     var credentials = new Credentials(cluster.name(), cluster.secrets());
-    LinkConfig links = links(cluster, self);
+    ClusterTopology cached = TopologyCache.read(self.data());
+    Cluster layout = EffectiveLayout.of(cluster, cached, self);
+    LinkConfig links = links(layout, self);
     LayoutRecord.verify(cluster, self);
     RestoredSignal.take(self.data());
     RocksLibrary.load(self.data().resolve("native"));
@@ -125,13 +134,16 @@ public final class Node implements AutoCloseable {
             GroupsConfig.of(
                 links,
                 self.data(),
-                placement(cluster, self),
+                LocalTopology.placement(cluster, cached, layout, self),
                 catalog,
                 settings(cluster, beforeHandler),
                 cluster.connectors()));
-    var node = new Node(cluster, self, catalog, credentials, groups);
+    var node =
+        new Node(
+            new LocalTopology(self, groups, cluster, cached), self, catalog, credentials, groups);
     try {
       LayoutRecord.save(cluster, self);
+      node.agent.start();
       node.api.listen();
     } catch (IOException | RuntimeException e) {
       node.close();
@@ -143,7 +155,7 @@ public final class Node implements AutoCloseable {
         "{} listens at {} and holds {}",
         name,
         cluster.url(self),
-        cluster.groupsOn(self).stream().map(GroupSpec::name).toList());
+        layout.groupsOn(self).stream().map(GroupSpec::name).toList());
     if (!cluster.tls() && !cluster.isLocal()) {
       LOG.warn("TLS is off, so tokens and data cross the network in the clear");
     }
@@ -154,7 +166,7 @@ public final class Node implements AutoCloseable {
   void startDrill(Runnable beforeHandler) {
     drill =
         new DrillThread(
-            settings(cluster, beforeHandler),
+            settings(topology.file(), beforeHandler),
             self.data().resolve("drill"),
             () ->
                 groups.localStatus().stream()
@@ -196,30 +208,18 @@ public final class Node implements AutoCloseable {
     return new LinkConfig(
         self.name(),
         new Address(self.listen(), self.peerPort()),
-        peers(cluster),
+        LocalTopology.peers(cluster),
         KeyRing.peerSecret(cluster.secrets()),
         cluster.tls()
             ? new LinkConfig.Tls(files.certificate(), files.key(), files.authority())
             : null);
   }
 
-  private static Map<String, Address> peers(Cluster cluster) {
-    return cluster.nodes().stream()
-        .collect(toMap(NodeSpec::name, node -> new Address(node.host(), node.peerPort())));
-  }
-
-  private static Placement placement(Cluster cluster, NodeSpec self) {
-    return new Placement(
-        cluster.groups().stream().map(GroupSpec::nodeNames).toList(),
-        cluster.nodes().stream()
-            .filter(node -> node.host().equals(self.host()))
-            .collect(toMap(NodeSpec::name, NodeSpec::data)),
-        Founders.areAllGone(cluster));
-  }
-
   /** Takes up new keys, and new nodes and placements. Anything else waits for a restart. */
   private void followFiles() {
     credentials.reload();
+    topology.saveCopy();
+    Cluster cluster = topology.file();
     try {
       FileTime modified = Files.getLastModifiedTime(cluster.file());
       if (!modified.equals(fileSeen)) {
@@ -234,7 +234,10 @@ public final class Node implements AutoCloseable {
   }
 
   private void takeUp(Cluster changed) throws IOException {
-    if (changed.nodes().equals(cluster.nodes()) && changed.groups().equals(cluster.groups())) {
+    Cluster cluster = topology.file();
+    if (changed.nodes().equals(cluster.nodes())
+        && changed.groups().equals(cluster.groups())
+        && changed.replaceAfter().equals(cluster.replaceAfter())) {
       return;
     }
     if (!changed.services().equals(cluster.services())
@@ -245,8 +248,7 @@ public final class Node implements AutoCloseable {
     }
     LayoutRecord.verify(changed, self);
     LayoutRecord.save(changed, self);
-    groups.reconfigure(peers(changed), placement(changed, self));
-    cluster = changed;
+    topology.takeUp(changed);
     LOG.info("Took up the nodes and placement in {}", changed.file());
   }
 
@@ -260,6 +262,8 @@ public final class Node implements AutoCloseable {
   @Override
   public void close() {
     watcher.shutdown();
+    agent.close();
+    topology.saveCopy();
     groups.close();
     api.close();
     DrillThread practising = drill;

@@ -74,7 +74,7 @@ class AlertRulesTest {
       assertThat(used).hasSizeGreaterThan(8);
       for (String name : used) {
         String label = name.startsWith("unpick_repair") ? "repair" : "group";
-        String rest = name.startsWith("unpick_certificate") ? " " : "{" + label + "=";
+        String rest = name.matches("unpick_(certificate|topology).*") ? " " : "{" + label + "=";
         assertThat(metrics).contains("\n" + name + rest);
       }
       assertThat(client.inspect(olga).backlogs().troubles())

@@ -130,7 +130,7 @@ class ConsoleTest {
       browser.sees("Unblock pricer", "done");
 
       browser.click("Cluster");
-      browser.sees("Every partition has a leader");
+      browser.sees("Every partition has a leader", "Placement", "active", "No replica is moving");
       browser.run(WITH_A_FAILED_REPLICA);
       browser.sees("Replicas need attention in coordinator");
       browser.click("Repairs");

@@ -278,8 +278,16 @@ class ContractTest {
     assertThat(refusal.path("status").asInt()).isBetween(400, 409);
     refusal = exchange(operator, "choose", "1", "{'winner':'n1','reason':'r'}");
     assertThat(refusal.path("detail").asText()).contains("nothing to choose");
+    while (call(operator, "listNodes", "", "").path("version").asLong() == 0) {
+      Thread.sleep(50);
+    }
+    call(operator, "undrainNode", "n1", "{'reason':'r'}");
+    for (String order : List.of("drainNode", "removeNode")) {
+      assertThat(exchange(operator, order, "n1", "{'reason':'r'}").path("detail").asText())
+          .contains("Add a node first");
+    }
     assertThat(OPERATIONS.stream().map(Operation::id).filter(id -> !succeeded.contains(id)))
-        .containsExactly("resume", "choose");
+        .containsExactly("drainNode", "removeNode", "resume", "choose");
   }
 
   private void awaitDone(String repair) throws Exception {

@@ -1,5 +1,7 @@
 package dev.unpick.cli.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.unpick.node.config.NodeSpec;
 import dev.unpick.node.local.LocalCluster;
 import dev.unpick.node.local.NodeCommandLine;
@@ -11,12 +13,25 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** {@code unpick node}. */
-@Command(name = "node", description = "Run one node in the foreground, as a service manager does.")
-@SuppressWarnings("NullAway.Init") // Picocli sets what is required.
+@Command(
+    name = "node",
+    description =
+        "Run one node in the foreground, as a service manager does. Or list, drain or remove"
+            + " nodes.",
+    subcommands = {
+      NodeCommands.Listing.class,
+      NodeCommands.Drain.class,
+      NodeCommands.Undrain.class,
+      NodeCommands.Remove.class
+    })
 public final class NodeCommand extends TerminalCommand {
   /**
    * The launcher names a file here, and replaces itself with the command that it finds in it. So a
@@ -24,16 +39,36 @@ public final class NodeCommand extends TerminalCommand {
    */
   private static final String HANDOVER_PROPERTY = "unpick.handover";
 
-  @Parameters(index = "0", paramLabel = "CLUSTER.yaml", description = "The cluster file.")
-  private Path file;
+  // Optional only so that a subcommand can stand in their place.
+  @Parameters(
+      index = "0",
+      arity = "0..1",
+      paramLabel = "CLUSTER.yaml",
+      description = "The cluster file.")
+  private @Nullable Path file;
 
-  @Parameters(index = "1", paramLabel = "NAME", description = "The node's name in it.")
-  private String name;
+  @Parameters(
+      index = "1",
+      arity = "0..1",
+      paramLabel = "NAME",
+      description = "The node's name in it.")
+  private @Nullable String name;
+
+  @Spec private @Nullable CommandSpec spec;
 
   record Starting(String node, List<String> command) {}
 
   @Override
   protected Starting run(Terminal terminal) throws IOException {
+    if (file == null || name == null) {
+      throw new ParameterException(
+          requireNonNull(spec).commandLine(),
+          "Give the cluster file and the node's name, or a subcommand");
+    }
+    return handOver(terminal, file, name);
+  }
+
+  static Starting handOver(Terminal terminal, Path file, String name) throws IOException {
     var local = LocalCluster.of(file);
     NodeSpec node = local.cluster().nodeOrThrow(name);
     local.checkLayout();

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -96,7 +97,8 @@ public final class ReplicaCommand {
   @Command(
       name = "move",
       description =
-          "Move replicas to where the cluster file now places them. Start any new node first.")
+          "Move replicas to where they should be at once, after a resume or a new placement. Start"
+              + " any new node first.")
   static final class Move extends ForGroups {
     private static final int SECONDS_TO_TAKE_UP = 10;
 
@@ -109,16 +111,17 @@ public final class ReplicaCommand {
       if (group.number() >= cluster.groups().size()) {
         throw new CommandFailure(cluster.file() + " is out of date: it has no " + group.name());
       }
-      List<String> wanted = cluster.groups().get(group.number()).nodeNames();
-      if (Replicas.of(connection, group).areOn(wanted)) {
+      List<String> written = cluster.groups().get(group.number()).rule().home();
+      Predicate<Replicas> inPlace = it -> it.placement().equals(written) && it.areOn(it.wanted());
+      if (inPlace.test(Replicas.of(connection, group))) {
         return Optional.empty();
       }
       // A node moves a group to where its own copy of the file says, which it reads once a second.
       for (int second = 0; second < SECONDS_TO_TAKE_UP; second++) {
         Thread.sleep(Duration.ofSeconds(1));
-        terminal.progress("moving " + group.name() + " to " + String.join(", ", wanted));
+        terminal.progress("moving " + group.name());
         Replicas replicas = move(connection, group);
-        if (replicas.areOn(wanted)) {
+        if (inPlace.test(replicas)) {
           return Optional.of(replicas);
         }
       }

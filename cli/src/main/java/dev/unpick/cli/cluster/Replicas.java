@@ -14,8 +14,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
-/** How one group's replicas stand, each by its own account. */
-record Replicas(List<ReplicaStatus> replicas) {
+/**
+ * How one group's replicas stand, each by its own account.
+ *
+ * @param wanted where the group should be
+ * @param placement what the answering node's cluster file has written for it, if anything
+ */
+record Replicas(List<ReplicaStatus> replicas, List<String> wanted, List<String> placement) {
   static Replicas of(Connection connection, ClusterStatus.Group group) {
     return await(
         connection.client().call(connection.token(), "GET", path(group), null, Replicas.class));

@@ -37,10 +37,8 @@ class ReplicasTest {
   @Test
   void withNoLeaderAMoveHasEndedOnlyIfMostLogsAndTheNewestSaySo() {
     List<String> moved = List.of("a", "b", "d");
-    Replicas begun =
-        new Replicas(List.of(log("a", 10, moved), log("b", 9, MEMBERS), log("c", 9, MEMBERS)));
-    Replicas ended =
-        new Replicas(List.of(log("a", 10, moved), log("b", 10, moved), log("c", 9, MEMBERS)));
+    Replicas begun = of(List.of(log("a", 10, moved), log("b", 9, MEMBERS), log("c", 9, MEMBERS)));
+    Replicas ended = of(List.of(log("a", 10, moved), log("b", 10, moved), log("c", 9, MEMBERS)));
 
     assertThat(begun.areOn(moved)).isFalse();
     assertThat(begun.areOn(MEMBERS)).isFalse();
@@ -49,8 +47,7 @@ class ReplicasTest {
 
   @Test
   void emptyReplicasOnlyRepeatTheClusterFile() {
-    assertThat(new Replicas(List.of(log("a", 0, MEMBERS), log("b", 0, MEMBERS))).areOn(MEMBERS))
-        .isFalse();
+    assertThat(of(List.of(log("a", 0, MEMBERS), log("b", 0, MEMBERS))).areOn(MEMBERS)).isFalse();
   }
 
   private static ReplicaStatus log(String node, long last, List<String> members) {
@@ -59,12 +56,16 @@ class ReplicasTest {
   }
 
   private static Replicas of(State... states) {
-    return new Replicas(
+    return of(
         IntStream.range(0, states.length)
             .mapToObj(
                 i ->
                     new ReplicaStatus(
                         1, MEMBERS.get(i), states[i], null, 2, 9, 9, MEMBERS, 0, null, 0, false))
             .toList());
+  }
+
+  private static Replicas of(List<ReplicaStatus> replicas) {
+    return new Replicas(replicas, MEMBERS, List.of());
   }
 }

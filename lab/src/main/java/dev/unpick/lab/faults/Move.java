@@ -114,7 +114,7 @@ final class Move {
 
   private List<GroupSpec> changed(UnaryOperator<List<NodeSpec>> change) {
     return home.stream()
-        .map(one -> new GroupSpec(one.number(), one.name(), change.apply(one.replicas()), false))
+        .map(one -> new GroupSpec(one.number(), one.name(), change.apply(one.replicas())))
         .toList();
   }
 }

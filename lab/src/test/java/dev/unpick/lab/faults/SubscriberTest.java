@@ -19,7 +19,7 @@ final class SubscriberTest {
   private final Queue<FeedPage> pages = new ArrayDeque<>();
   private final Probes.Probe probe =
       new Probes.Probe(
-          new GroupSpec(1, "shop/0", List.of(), true),
+          new GroupSpec(1, "shop/0", List.of()),
           Table.of("shop", "rows").text("value"),
           "probe",
           register);

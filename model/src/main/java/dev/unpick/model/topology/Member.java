@@ -35,6 +35,14 @@ public record Member(
     REMOVED
   }
 
+  /** Whether it may be given a replica of a group with this rule. */
+  public boolean mayTake(PlacementRule rule) {
+    return state == State.ACTIVE
+        && origin != Origin.DROPPED
+        && rule.allows(name)
+        && (!dedicated || rule.home().contains(name));
+  }
+
   public Member in(State next) {
     return new Member(name, host, port, peerPort, zone, dedicated, origin, next);
   }

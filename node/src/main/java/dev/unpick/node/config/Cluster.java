@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param groups by number: the coordinator, then each service's partitions
  * @param secrets the folder of keys and certificates
  * @param requestsPerSecond the most that one principal may send to one node; 0 for no limit
+ * @param replaceAfter how long a node is silent before its replicas are replaced
  */
 public record Cluster(
     Path file,
@@ -30,7 +31,8 @@ public record Cluster(
     Path secrets,
     boolean tls,
     Duration retention,
-    int requestsPerSecond) {
+    int requestsPerSecond,
+    Duration replaceAfter) {
 
   /** Every jar of a file has all its declarations, since only loading tells whose they are. */
   public record Jar(Path path, Map<String, String> settings, Declarations declarations) {
@@ -44,6 +46,22 @@ public record Cluster(
     public ServiceSpec {
       attached = Boolean.TRUE.equals(attached) ? attached : null;
     }
+  }
+
+  Cluster withLayout(List<NodeSpec> present, List<GroupSpec> placed) {
+    return new Cluster(
+        file,
+        name,
+        jars,
+        services,
+        present,
+        placed,
+        connectors,
+        secrets,
+        tls,
+        retention,
+        requestsPerSecond,
+        replaceAfter);
   }
 
   public NodeSpec nodeOrThrow(String node) {

@@ -27,6 +27,7 @@ public final class ClusterFile {
   private static final int MAX_RETENTION_DAYS = 100_000;
 
   private static final int DEFAULT_REQUESTS_PER_SECOND = 100_000;
+  private static final int DEFAULT_REPLACE_AFTER_SECONDS = 300;
   private static final Pattern NAME = Pattern.compile("[A-Za-z][A-Za-z0-9_-]{0,62}");
 
   private ClusterFile() {}
@@ -63,6 +64,12 @@ public final class ClusterFile {
     int rate = requireNonNullElse(limits.requestsPerSecond(), DEFAULT_REQUESTS_PER_SECOND);
     check(rate >= 0, "limits.requestsPerSecond must be 0, for no limit, or more");
     var declarations = Declarations.of(document.services());
+    int replaceAfter =
+        requireNonNullElse(document.replaceAfterSeconds(), DEFAULT_REPLACE_AFTER_SECONDS);
+    check(replaceAfter >= 1, "replaceAfterSeconds must be 1 or more");
+    check(
+        nodes.stream().map(node -> node.zone().isEmpty()).distinct().count() <= 1,
+        "give every node a zone, or none");
     var cluster =
         new Cluster(
             file,
@@ -89,7 +96,8 @@ public final class ClusterFile {
             folder.resolve(requireNonNullElse(document.secrets(), "secrets")).normalize(),
             requireNonNullElse(document.tls(), !areLocal(nodes)),
             Duration.ofDays(retentionDays),
-            rate);
+            rate,
+            Duration.ofSeconds(replaceAfter));
     nodes.forEach(cluster::url);
     return cluster;
   }

@@ -20,6 +20,7 @@ record Document(
     @Nullable String secrets,
     @Nullable Boolean tls,
     @Nullable Integer retentionDays,
+    @Nullable Integer replaceAfterSeconds,
     @Nullable Limits limits) {
 
   record Jar(String path, @Nullable Map<String, String> settings) {}
@@ -47,6 +48,7 @@ record Document(
       @Nullable Integer count,
       @Nullable Boolean processPerReplica,
       @Nullable String host,
+      @Nullable String zone,
       @Nullable String listen,
       @Nullable Integer peerPort,
       @Nullable String data,

@@ -5,6 +5,9 @@ import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.unpick.model.Json;
+import dev.unpick.model.topology.Assignment;
+import dev.unpick.model.topology.ClusterTopology;
+import dev.unpick.model.topology.Member;
 import java.io.File;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
@@ -15,6 +18,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -192,6 +196,17 @@ public record LayoutRecord(
             });
   }
 
+  /**
+   * The groups whose places the topology decides. Processes for one replica follow the file alone.
+   */
+  private static Map<Integer, Assignment> managedGroups(Cluster next, NodeSpec self) {
+    ClusterTopology topology = TopologyCache.read(self.data());
+    return next.nodes().stream().anyMatch(NodeSpec::dedicated)
+            || topology.nodes().stream().anyMatch(Member::dedicated)
+        ? Map.of()
+        : topology.groups();
+  }
+
   private void admit(Cluster next, NodeSpec self) {
     check(
         cluster.equals(next.name()) && node.equals(self.name()),
@@ -205,8 +220,14 @@ public record LayoutRecord(
         services.stream()
             .map(it -> it.name() + " (" + it.partitions() + ")")
             .collect(joining(", ")));
-    for (int group = 0; group < replicas.size(); group++) {
-      checkMove(next, next.groups().get(group), replicas.get(group));
+    Map<Integer, Assignment> managed = managedGroups(next, self);
+    for (GroupSpec group : next.groups().subList(0, replicas.size())) {
+      Assignment known = managed.get(group.number());
+      if (known == null) {
+        checkMove(next, group, replicas.get(group.number()));
+      } else if (!group.automatic() && !group.rule().equals(known.rule())) {
+        checkMove(next, group, known.replicas());
+      }
     }
     String moved =
         next.groups().stream()
@@ -214,6 +235,7 @@ public record LayoutRecord(
             .filter(
                 group ->
                     group.automatic()
+                        && !managed.containsKey(group.number())
                         && !Set.copyOf(group.nodeNames())
                             .equals(Set.copyOf(replicas.get(group.number()))))
             .map(group -> group.name() + " is on " + replicas.get(group.number()))

@@ -1,5 +1,6 @@
 package dev.unpick.node.config;
 
+import dev.unpick.model.topology.Member;
 import java.nio.file.Path;
 
 /**
@@ -10,6 +11,8 @@ import java.nio.file.Path;
  * @param port for clients
  * @param peerPort for everything between nodes, Raft included
  * @param memoryMegabytes the most heap that its launcher gives it
+ * @param zone empty if it has none
+ * @param dedicated whether it is a process for one replica
  */
 public record NodeSpec(
     String name,
@@ -18,4 +21,37 @@ public record NodeSpec(
     int port,
     int peerPort,
     Path data,
-    int memoryMegabytes) {}
+    int memoryMegabytes,
+    String zone,
+    boolean dedicated) {
+
+  public NodeSpec(
+      String name,
+      String host,
+      String listen,
+      int port,
+      int peerPort,
+      Path data,
+      int memoryMegabytes) {
+    this(name, host, listen, port, peerPort, data, memoryMegabytes, "", false);
+  }
+
+  /** One that this machine's file does not list. Its folder and its memory are not known. */
+  static NodeSpec of(Member member) {
+    return new NodeSpec(
+        member.name(),
+        member.host(),
+        member.host(),
+        member.port(),
+        member.peerPort(),
+        Path.of(""),
+        0,
+        member.zone(),
+        member.dedicated());
+  }
+
+  public Member asMember() {
+    return new Member(
+        name, host, port, peerPort, zone, dedicated, Member.Origin.FILE, Member.State.ACTIVE);
+  }
+}

@@ -4,10 +4,13 @@ import static dev.unpick.node.config.ClusterFile.check;
 import static java.util.Comparator.comparingInt;
 import static java.util.Comparator.comparingLong;
 
+import dev.unpick.model.topology.PlacementRule;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +45,15 @@ final class Placement {
             : choose(group, among == null ? sites : find(group, among));
     var processes = new ArrayList<NodeSpec>();
     chosen.forEach(site -> processes.add(site.place(group, processes.isEmpty())));
-    groups.add(new GroupSpec(groups.size(), group, List.copyOf(processes), exactly == null));
+    List<String> names = processes.stream().map(NodeSpec::name).toList();
+    List<String> allowed =
+        among == null
+            ? List.of()
+            : Stream.concat(find(group, among).stream().map(Site::name), names.stream())
+                .distinct()
+                .toList();
+    var rule = new PlacementRule(names.size(), exactly == null ? List.of() : names, allowed);
+    groups.add(new GroupSpec(groups.size(), group, List.copyOf(processes), rule, null));
   }
 
   private List<Site> named(String group, List<String> names) {
@@ -68,7 +79,9 @@ final class Placement {
     return found.stream().distinct().toList();
   }
 
-  /** Spreads over hosts first, then takes the emptiest. The one that leads least comes first. */
+  /**
+   * Spreads over zones and hosts, then takes the emptiest. The one that leads least comes first.
+   */
   private List<Site> choose(String group, List<Site> candidates) {
     check(
         candidates.size() >= replicas,
@@ -82,14 +95,17 @@ final class Placement {
       Site best =
           Collections.min(
               left,
-              comparingLong(
-                      (Site site) ->
-                          chosen.stream().filter(other -> other.host().equals(site.host())).count())
+              comparingLong((Site site) -> sharing(Site::zone, site, chosen))
+                  .thenComparingLong(site -> sharing(Site::host, site, chosen))
                   .thenComparingInt(Site::replicas));
       left.remove(best);
       chosen.add(best);
     }
     chosen.sort(comparingInt(Site::leaders));
     return chosen;
+  }
+
+  private static long sharing(Function<Site, String> place, Site site, List<Site> others) {
+    return others.stream().filter(other -> place.apply(other).equals(place.apply(site))).count();
   }
 }

@@ -60,6 +60,10 @@ final class Site {
     return requireNonNullElse(entry.host(), "127.0.0.1");
   }
 
+  String zone() {
+    return requireNonNullElse(entry.zone(), "");
+  }
+
   int replicas() {
     return replicas;
   }
@@ -108,7 +112,9 @@ final class Site {
             port,
             requireNonNullElse(entry.peerPort(), port + 1),
             alone && entry.data() != null ? data : data.resolve(process),
-            megabytes()));
+            megabytes(),
+            zone(),
+            isSplit()));
   }
 
   private int megabytes() {

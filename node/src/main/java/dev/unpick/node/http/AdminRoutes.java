@@ -24,9 +24,15 @@ final class AdminRoutes {
   private final Groups groups;
   private final AuditRoutes audit;
 
-  record Replicas(List<ReplicaStatus> replicas) {
+  /**
+   * How a group's replicas stand.
+   *
+   * @param wanted where the group should be
+   * @param placement what this node's cluster file has written for it, if anything
+   */
+  record Replicas(List<ReplicaStatus> replicas, List<String> wanted, List<String> placement) {
     /** A replica that a move has removed takes itself for a follower until it has retired. */
-    static Replicas of(List<ReplicaStatus> surveyed, List<String> placed) {
+    static Replicas of(List<ReplicaStatus> surveyed, List<String> placed, List<String> placement) {
       Set<String> members = ReplicaStatus.membersOf(surveyed);
       Predicate<ReplicaStatus> removed =
           it ->
@@ -34,7 +40,7 @@ final class AdminRoutes {
                   && !members.isEmpty()
                   && !members.contains(it.node())
                   && !placed.contains(it.node());
-      return new Replicas(surveyed.stream().filter(removed.negate()).toList());
+      return new Replicas(surveyed.stream().filter(removed.negate()).toList(), placed, placement);
     }
   }
 
@@ -51,7 +57,7 @@ final class AdminRoutes {
     routes.post("/v1/admin/groups/:group/choose", Permission.OPERATE, this::choose);
   }
 
-  /** The cluster file says where to, so that it and the group cannot be left to disagree. */
+  /** The layout says where to, so that it and the group cannot be left to disagree. */
   private Replicas move(Exchange exchange) {
     GroupSpec group = group(exchange);
     String reason = exchange.body(Orders.Move.class).reason();
@@ -90,7 +96,8 @@ final class AdminRoutes {
   }
 
   private Replicas survey(GroupSpec group) {
-    return Replicas.of(groups.status(group.number()).join(), group.nodeNames());
+    return Replicas.of(
+        groups.status(group.number()).join(), group.nodeNames(), group.rule().home());
   }
 
   private GroupSpec group(Exchange exchange) {

@@ -8,6 +8,8 @@ import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.Installation;
 import dev.unpick.node.config.NodeSpec;
 import dev.unpick.node.replica.Groups;
+import dev.unpick.node.topology.NodeListing;
+import dev.unpick.node.topology.TopologyAgent;
 import io.vertx.core.DeploymentOptions;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpClientOptions;
@@ -43,7 +45,9 @@ public final class HttpApi implements AutoCloseable {
       Credentials credentials) {
     Cluster layout = cluster.get();
     int cores = Runtime.getRuntime().availableProcessors();
-    threads = Math.clamp(Math.min(layout.groupsOn(self).size(), cores / 2), 1, MAX_THREADS);
+    threads =
+        Math.clamp(
+            Math.min(self.dedicated() ? 1 : layout.groups().size(), cores / 2), 1, MAX_THREADS);
     options = serverOptions(self);
     certificate =
         layout.tls()
@@ -89,6 +93,12 @@ public final class HttpApi implements AutoCloseable {
           rates.nextSecond();
           metrics.nextSecond();
         });
+  }
+
+  /** Adds the routes and the metrics about nodes and moves. */
+  public void mount(TopologyAgent agent) {
+    new NodeRoutes(agent, audit).mount(routes);
+    metrics.watchNodes(() -> new NodeListing(agent).list());
   }
 
   public Routes routes() {

@@ -3,6 +3,7 @@ package dev.unpick.node.http;
 import static java.util.Objects.requireNonNull;
 
 import dev.unpick.client.wire.ClusterStatus;
+import dev.unpick.client.wire.NodeList;
 import dev.unpick.client.wire.ProblemDetails;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Problem;
@@ -27,6 +28,7 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
@@ -100,6 +102,20 @@ final class Metrics {
           .tag("group", catalog.groupName(group))
           .register(registry);
     }
+  }
+
+  void watchNodes(Supplier<NodeList> list) {
+    Gauge.builder(
+            "unpick.topology.dead.nodes",
+            () -> list.get().nodes().stream().filter(it -> it.health().equals("dead")).count())
+        .description("Nodes that have been silent for the grace time, and are not removed")
+        .register(registry);
+    Gauge.builder("unpick.topology.moves", () -> list.get().moves().size())
+        .description("Groups that the cluster is moving by itself")
+        .register(registry);
+    Gauge.builder("unpick.topology.blocked", () -> list.get().troubles().isEmpty() ? 0 : 1)
+        .description("1 if replicas cannot be moved off dead or draining nodes")
+        .register(registry);
   }
 
   void watchDrill(BooleanSupplier running) {

@@ -12,6 +12,7 @@ import dev.unpick.model.Catalog;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
+import dev.unpick.model.topology.Assignment;
 import dev.unpick.model.view.Backlogs;
 import dev.unpick.node.auth.Permission;
 import dev.unpick.node.config.Cluster;
@@ -90,7 +91,10 @@ final class StatusRoutes {
         .get("/health/ready")
         .handler(
             context ->
-                health(context, groups.localStatus().stream().allMatch(ReplicaStatus::ready)));
+                health(
+                    context,
+                    groups.localStatus().stream()
+                        .allMatch(it -> it.ready() || isMoving(it.group()))));
     routes.router().get("/health/groups").handler(this::standings);
     routes.router().get("/health/groups/:group").handler(this::standing);
     routes.get(
@@ -99,6 +103,12 @@ final class StatusRoutes {
         exchange -> own(exchange.query("hears").filter("true"::equals).isPresent()));
     routes.get("/v1/status", Permission.INSPECT, this::gather);
     routes.get("/metrics", Permission.INSPECT, this::scrape);
+  }
+
+  /** A load balancer would otherwise drop every node that is sent a dead node's replicas. */
+  private boolean isMoving(int group) {
+    Assignment place = cluster.get().groups().get(group).assignment();
+    return place.arriving().contains(self) || !place.replicas().contains(self);
   }
 
   private static void health(RoutingContext context, boolean ok) {
@@ -303,11 +313,14 @@ final class StatusRoutes {
           sorted(forked.stream().map(ReplicaStatus::node).toList())
               + ClusterStatus.FORKED
               + forked.getFirst().problem());
-    } else if (!Set.copyOf(members).equals(Set.copyOf(group.nodeNames()))) {
+    } else if (group.move() == null && !Set.copyOf(members).equals(Set.copyOf(group.nodeNames()))) {
       // After a resume, a group may have one replica left, while every node looks well.
       troubles.add(
-          "its replicas are on %s, but the cluster file says %s. Run unpick replica move"
-              .formatted(sorted(members), sorted(group.nodeNames())));
+          "its replicas are on %s, but the %s says %s. Run unpick replica move"
+              .formatted(
+                  sorted(members),
+                  group.nodeNames().equals(group.rule().home()) ? "cluster file" : "topology",
+                  sorted(group.nodeNames())));
     }
     for (String member : members) {
       ReplicaStatus report =

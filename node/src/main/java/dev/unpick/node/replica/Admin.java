@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.unpick.core.topology.MemberChange;
+import dev.unpick.core.topology.NodeReport;
 import dev.unpick.model.Json;
 import dev.unpick.node.replica.ReplicaStatus.State;
 import dev.unpick.replication.Census;
@@ -29,6 +31,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -36,9 +39,12 @@ import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Questions and operators' orders for a replica on any node. Its workers may block. */
 final class Admin implements Links.Service {
+  private static final Logger LOG = LoggerFactory.getLogger(Admin.class);
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
 
   /** A link gives up on a silent peer after three seconds, so only a slow one uses all of this. */
@@ -94,6 +100,9 @@ final class Admin implements Links.Service {
   private final InstantSource clock;
   private final Executor workers;
 
+  /** By group, the last order to change its members that a leader here has yet to finish. */
+  private final Map<Integer, CompletableFuture<?>> moves = new ConcurrentHashMap<>();
+
   Admin(
       Links links,
       Map<Integer, Replica> replicas,
@@ -129,6 +138,45 @@ final class Admin implements Links.Service {
 
   CompletableFuture<?> chooseHistory(int group, String winner) {
     return CompletableFuture.runAsync(() -> choose(group, winner), workers);
+  }
+
+  /** Empty unless this node leads the group. */
+  Optional<NodeReport.Lead> lead(int group) {
+    boolean ordered = moves.containsKey(group);
+    return Optional.ofNullable(replicas.get(group))
+        .filter(
+            replica ->
+                links.self().equals(replica.leader()) && replica.status().state() == State.LEADER)
+        .map(Replica::log)
+        .map(ReplicatedLog::status)
+        .map(
+            log ->
+                new NodeReport.Lead(
+                    group, log.term(), log.members(), ordered || log.changingMembers()));
+  }
+
+  void changeMembers(MemberChange change) {
+    if (lead(change.group())
+        .filter(it -> !it.changing() && it.members().equals(change.from()))
+        .isPresent()) {
+      var _ =
+          obey(new Order(change.group(), Verb.MOVE, change.to(), null, 0))
+              .exceptionally(
+                  error -> {
+                    LOG.warn(
+                        "group-{}: it could not move to {}: {}",
+                        change.group(),
+                        change.to(),
+                        failure(error).error());
+                    return failure(error);
+                  });
+    }
+  }
+
+  private CompletableFuture<?> move(int group, Replica replica, List<String> members) {
+    CompletableFuture<?> move = logOf(replica).changeMembers(members);
+    moves.put(group, move);
+    return move.whenComplete((_, _) -> moves.remove(group, move));
   }
 
   @Override
@@ -361,7 +409,7 @@ final class Admin implements Links.Service {
     CompletableFuture<?> done =
         switch (order.verb()) {
           case ASK -> completedFuture(order);
-          case MOVE -> logOf(replica).changeMembers(requireNonNull(order.members()));
+          case MOVE -> move(order.group(), replica, requireNonNull(order.members()));
           case HALT -> logOf(replica).halt();
           case RESUME -> logOf(replica).resume(requireNonNull(order.resumption()));
           case GIVE_WAY ->

@@ -1,13 +1,18 @@
 package dev.unpick.node.replica;
 
 import dev.unpick.core.Machine;
+import dev.unpick.core.topology.MemberChange;
+import dev.unpick.core.topology.NodeReport;
 import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
 import dev.unpick.node.transport.ReplySink;
 import dev.unpick.replication.link.Address;
+import dev.unpick.replication.link.Lane;
+import dev.unpick.replication.link.Links;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
@@ -88,7 +93,23 @@ public interface Groups extends AutoCloseable {
   /** By the latest word of any replica that can be reached, whether or not it has a leader. */
   CompletableFuture<Boolean> isKnownAsRevoked(Caller caller);
 
-  /** Takes up a changed cluster file, and starts the replicas that it newly puts on this node. */
+  /** The groups that this node leads. */
+  List<NodeReport.Lead> leads();
+
+  /**
+   * Begins the change if this node leads the group, and its members are as expected and at rest.
+   */
+  void changeMembers(MemberChange change);
+
+  boolean isDiskFull();
+
+  /** Answers other nodes on a lane that replicas do not use. */
+  void serve(Lane lane, Links.Service service);
+
+  /** Asks another node, through a third if need be. */
+  CompletableFuture<byte[]> request(String node, Lane lane, byte[] body, Duration timeout);
+
+  /** Takes up a changed layout, and starts the replicas that it newly puts on this node. */
   void reconfigure(Map<String, Address> peers, Placement placement);
 
   /** The time that machines are given. It does not follow jumps of the system clock. */

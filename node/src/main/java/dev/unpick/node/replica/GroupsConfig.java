@@ -60,8 +60,7 @@ public record GroupsConfig(
       Catalog catalog,
       Settings settings,
       Map<String, ConnectorConfig> connectors) {
-    int replicas = Math.max(1, placement.groupsOn(links.self()).size());
-    long share = Runtime.getRuntime().maxMemory() / (replicas > MemoryPool.FEW ? 6 : 3) / replicas;
+    int replicas = expectedReplicas(links, placement);
     return new GroupsConfig(
         links,
         data,
@@ -69,11 +68,24 @@ public record GroupsConfig(
         catalog,
         settings,
         connectors,
-        Math.clamp(share, MIN_STORE_BYTES, MAX_STORE_BYTES),
+        storeBytesFor(replicas, replicas > MemoryPool.FEW),
         SNAPSHOT_BYTES,
         snapshotEntriesFor(Runtime.getRuntime().maxMemory(), replicas),
         Duration.ofDays(1),
         Mark.defaultFolder());
+  }
+
+  /** A node that has less than an even share, such as a new one, is likely to be given more. */
+  static int expectedReplicas(LinkConfig links, Placement placement) {
+    int even =
+        placement.replicas().stream().mapToInt(List::size).sum()
+            / Math.max(1, links.peers().size());
+    return Math.max(1, Math.max(even, placement.groupsOn(links.self()).size()));
+  }
+
+  static long storeBytesFor(int replicas, boolean pooled) {
+    long share = Runtime.getRuntime().maxMemory() / (pooled ? 6 : 3) / Math.max(1, replicas);
+    return Math.clamp(share, MIN_STORE_BYTES, MAX_STORE_BYTES);
   }
 
   /** The logs of all replicas then take a sixteenth of the heap at most. */

@@ -3,6 +3,8 @@ package dev.unpick.node.replica;
 import dev.unpick.connectors.Connectors;
 import dev.unpick.core.Machine;
 import dev.unpick.core.partition.Workers;
+import dev.unpick.core.topology.MemberChange;
+import dev.unpick.core.topology.NodeReport;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Command;
@@ -65,6 +67,7 @@ final class HostedGroups implements Groups {
   private final FileChannel folderLock;
   private final Foundings foundings;
   private final Links links;
+  private final Detours detours;
   private final Leaders leaders;
   private final Router router;
 
@@ -80,6 +83,7 @@ final class HostedGroups implements Groups {
       throws IOException {
     foundings =
         new Foundings(config.data(), config.placement().replicas().size(), this::lacksFounders);
+    config.placement().founded().forEach(foundings::note);
     locator = new Locator(config.links().peers().keySet(), config.placement(), foundings);
     var clock = new SteadyClock(system, System::nanoTime);
     Connectors connectors = Connectors.open(config.connectors(), System.getenv(), clock);
@@ -91,7 +95,7 @@ final class HostedGroups implements Groups {
       throw e;
     }
     leaders = new Leaders(links.self(), this::placedOn, replicas::get, foundings::note);
-    var detours = new Detours(links);
+    detours = new Detours(links);
     router = new Router(detours, leaders, WORKERS);
     var courier = new Courier(detours, leaders);
     dispatcher = new Dispatcher(connectors, router, clock);
@@ -121,7 +125,7 @@ final class HostedGroups implements Groups {
             new Quarantine(config.data()),
             Inbox.Rooms.ofHeap(Runtime.getRuntime().maxMemory()),
             FileThreads.pool(),
-            NodeMemory.of(config),
+            NodeMemory.of(config, replicas::size),
             config.replicasPerCore(),
             admin::survey);
     links.serve(Lane.COMMANDS, router);
@@ -226,8 +230,34 @@ final class HostedGroups implements Groups {
   }
 
   @Override
+  public List<NodeReport.Lead> leads() {
+    return replicas.keySet().stream().flatMap(group -> admin.lead(group).stream()).toList();
+  }
+
+  @Override
+  public void changeMembers(MemberChange change) {
+    admin.changeMembers(change);
+  }
+
+  @Override
+  public boolean isDiskFull() {
+    return services.diskSpace().shortage() != null;
+  }
+
+  @Override
+  public void serve(Lane lane, Links.Service service) {
+    links.serve(lane, service);
+  }
+
+  @Override
+  public CompletableFuture<byte[]> request(String node, Lane lane, byte[] body, Duration timeout) {
+    return detours.request(node, lane, body, timeout);
+  }
+
+  @Override
   public void reconfigure(Map<String, Address> peers, Placement changed) {
     links.setAddresses(peers);
+    changed.founded().forEach(foundings::note);
     locator = new Locator(Set.copyOf(peers.keySet()), changed, foundings);
 
     startReplicas();
@@ -265,7 +295,10 @@ final class HostedGroups implements Groups {
 
   /** Stops with no handover and no snapshot. */
   void halt() {
-    closed.set(true);
+    // A new topology may be starting replicas at this moment.
+    synchronized (this) {
+      closed.set(true);
+    }
     upkeep.shutdown();
     router.close();
     services.workers().close();
@@ -319,6 +352,10 @@ final class HostedGroups implements Groups {
 
   /** A replica that the cluster file has moved away is still a member until its log says not. */
   private synchronized void startReplicas() {
+    if (closed.get()) {
+      return;
+    }
+    long share = services.memory().ownBytes();
     Placement placement = locator.placement();
     for (int number = 0; number < placement.replicas().size(); number++) {
       int group = number;
@@ -331,6 +368,9 @@ final class HostedGroups implements Groups {
         replicas.put(group, replica);
         replica.start();
       }
+    }
+    if (services.memory().ownBytes() != share) {
+      services.memory().stores().announce();
     }
   }
 
@@ -377,7 +417,7 @@ final class HostedGroups implements Groups {
     if (foundings.isAdrift()) {
       var _ = admin.survey(Catalog.COORDINATOR);
     }
-    if (replicas.values().removeIf(Replica::hasLeft) && !closed.get()) {
+    if (replicas.values().removeIf(Replica::hasLeft)) {
       startReplicas();
     }
     replicas.values().forEach(Replica::keepUp);

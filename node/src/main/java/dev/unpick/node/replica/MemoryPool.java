@@ -36,6 +36,11 @@ final class MemoryPool {
     return loan;
   }
 
+  /** Has every borrower work out its size again. */
+  void announce() {
+    loans.forEach(loan -> loan.changed.run());
+  }
+
   /** Resizing has a cost, so a loan grows only by doubling, and then leaves room to spare. */
   synchronized void rebalance() {
     double sum = 0;

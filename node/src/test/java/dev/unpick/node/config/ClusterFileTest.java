@@ -1,10 +1,14 @@
 package dev.unpick.node.config;
 
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.unpick.model.topology.ClusterTopology;
+import dev.unpick.model.topology.Declaration;
+import dev.unpick.model.topology.Member;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -263,7 +267,9 @@ class ClusterFileTest {
                 "new, n2-coordinator, n3-coordinator",
                 listed));
     LayoutRecord.verify(moved, node);
-    assertThat(moved.nodes()).containsExactlyInAnyOrderElementsOf(before.nodes());
+    assertThat(moved.nodes())
+        .usingRecursiveFieldByFieldElementComparatorIgnoringFields("dedicated")
+        .containsExactlyInAnyOrderElementsOf(before.nodes());
   }
 
   @Test
@@ -312,5 +318,46 @@ class ClusterFileTest {
         .containsEntry("code", "010")
         .containsEntry("path", "~/x");
     assertThat(cluster.secrets()).isEqualTo(folder.resolve("~/x"));
+  }
+
+  @Test
+  void replicasSpreadOverZones() throws IOException {
+    String zones =
+        "{name: a, count: 3, port: 7100, zone: x}, {name: b, port: 7200, zone: y}, {name: c, port:"
+            + " 7300%s}";
+    String usual = "{name: n, count: 3, port: 7100}";
+
+    assertThat(read(USUAL.replace(usual, zones.formatted(", zone: z"))).groups())
+        .allSatisfy(group -> assertThat(group.nodeNames()).contains("b", "c"));
+    assertThatThrownBy(() -> read(USUAL.replace(usual, zones.formatted(""))))
+        .hasMessageContaining("give every node a zone");
+  }
+
+  @Test
+  void onceTheTopologyHasAGroup_aNewNodeDoesNotMoveIt_andANewGroupAvoidsRemovedNodes()
+      throws IOException {
+    Cluster before = read(USUAL);
+    NodeSpec node = before.nodeOrThrow("n1");
+    Declaration declared = EffectiveLayout.declaredBy(before);
+    Cluster after =
+        read(
+            USUAL
+                .replace("count: 3", "count: 5")
+                .replace("partitions: 2}", "partitions: 2}, {name: late, partitions: 5}"));
+    ClusterTopology topology =
+        declared
+            .applyTo(ClusterTopology.NONE)
+            .withGroups(
+                before.groups().stream().collect(toMap(GroupSpec::number, GroupSpec::assignment)))
+            .withNode(after.nodeOrThrow("n5").asMember().in(Member.State.REMOVED));
+    LayoutRecord.save(before, node);
+    TopologyCache.save(node.data(), topology);
+
+    LayoutRecord.verify(after, node);
+    List<GroupSpec> groups = EffectiveLayout.of(after, topology, node).groups();
+    assertThat(groups).startsWith(before.groups().toArray(GroupSpec[]::new));
+    assertThat(groups)
+        .allSatisfy(
+            group -> assertThat(group.nodeNames()).doesNotHaveDuplicates().doesNotContain("n5"));
   }
 }

@@ -37,7 +37,7 @@ class AdminRoutesTest {
   }
 
   private static List<String> listed(ReplicaStatus... surveyed) {
-    return AdminRoutes.Replicas.of(List.of(surveyed), AFTER).replicas().stream()
+    return AdminRoutes.Replicas.of(List.of(surveyed), AFTER, AFTER).replicas().stream()
         .map(ReplicaStatus::node)
         .toList();
   }

@@ -25,7 +25,7 @@ class StatusRoutesTest {
 
   @Test
   void aGroupWithNoLeaderIsWhereItsLogsSay_notWhereItIsPlaced() {
-    var group = new GroupSpec(0, "coordinator", List.of(node("a"), node("b"), node("d")), false);
+    var group = new GroupSpec(0, "coordinator", List.of(node("a"), node("b"), node("d")));
     var reports = List.of(replica("a", State.UNPROVEN, null), replica("b", State.UNPROVEN, null));
 
     var summary = StatusRoutes.summarise(group, reports, new HashSet<>(), Map.of());
@@ -36,7 +36,7 @@ class StatusRoutesTest {
 
   @Test
   void aFollowerThatIsCutOffIsATrouble_butNotOneThatHasYetToLearnWhoWon() {
-    var group = new GroupSpec(0, "coordinator", List.of(node("a"), node("b"), node("c")), true);
+    var group = new GroupSpec(0, "coordinator", List.of(node("a"), node("b"), node("c")));
     var reports =
         List.of(
             replica("a", State.LEADER, "a"),

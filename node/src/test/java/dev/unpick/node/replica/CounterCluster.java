@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
@@ -61,7 +62,8 @@ final class CounterCluster implements AutoCloseable {
 
   /** All on one machine, so that no group waits for the word of a node that never starts. */
   Placement place(List<List<String>> replicas) {
-    return new Placement(replicas, NODES.stream().collect(toMap(name -> name, this::data)), false);
+    return new Placement(
+        replicas, NODES.stream().collect(toMap(name -> name, this::data)), false, Set.of());
   }
 
   CounterCluster startAll() throws IOException {

@@ -257,7 +257,8 @@ class LostCopiesTest {
       throws IOException {
     try (var cluster = new CounterCluster(root, List.of(THREE))) {
       cluster.addresses.keySet().retainAll(List.of("d", "e", "out"));
-      cluster.placement = new Placement(List.of(List.of("d"), List.of("e")), Map.of(), true);
+      cluster.placement =
+          new Placement(List.of(List.of("d"), List.of("e")), Map.of(), true, Set.of());
       for (String name : cluster.addresses.keySet()) {
         cluster.start(name);
       }

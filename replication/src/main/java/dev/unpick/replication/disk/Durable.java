@@ -22,7 +22,7 @@ public final class Durable {
   }
 
   /** A power cut leaves the file's old contents, or the new. */
-  static void replace(Path file, byte[] contents) throws IOException {
+  public static void replace(Path file, byte[] contents) throws IOException {
     Path draft = Files.write(file.resolveSibling(file.getFileName() + ".tmp"), contents);
     sync(draft);
     Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);

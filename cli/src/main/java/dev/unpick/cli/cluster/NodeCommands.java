@@ -1,0 +1,135 @@
+package dev.unpick.cli.cluster;
+
+import static dev.unpick.client.UnpickClient.await;
+
+import dev.unpick.cli.access.ConnectedCommand;
+import dev.unpick.cli.access.Connection;
+import dev.unpick.cli.access.ReasonOption;
+import dev.unpick.client.wire.NodeList;
+import dev.unpick.terminal.CommandFailure;
+import dev.unpick.terminal.Terminal;
+import dev.unpick.terminal.TextTable;
+import dev.unpick.terminal.Words;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Objects;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The subcommands of {@code unpick node}. */
+final class NodeCommands {
+  private static final Duration POLL = Duration.ofMillis(500);
+
+  private NodeCommands() {}
+
+  @Command(name = "list", description = "Show each node, its replicas, and the moves under way.")
+  static final class Listing extends ConnectedCommand {
+    @Override
+    protected NodeList run(Terminal terminal, Connection connection) {
+      return show(terminal, await(connection.operator().nodes()));
+    }
+  }
+
+  @SuppressWarnings("NullAway.Init") // Picocli sets what is required.
+  abstract static class Order extends ConnectedCommand {
+    @Parameters(paramLabel = "NODE", description = "The node's name.")
+    String node;
+
+    @Mixin ReasonOption reason = new ReasonOption();
+  }
+
+  abstract static class Emptying extends Order {
+    @Option(
+        names = "--no-wait",
+        description = "Return once the order is stored. The moves go on either way.")
+    private boolean detached;
+
+    /** Waits for as long as the node is in that state. A node that is behind may answer too. */
+    final NodeList follow(Terminal terminal, Connection connection, NodeList ordered, String state)
+        throws InterruptedException {
+      NodeList list = ordered;
+      var told = new HashSet<String>();
+      while (!detached && list.node(node).filter(it -> it.state().equals(state)).isPresent()) {
+        terminal.progress(
+            "%s has %s left, and %d moving"
+                .formatted(
+                    node,
+                    Words.count(list.node(node).orElseThrow().replicas(), "replica"),
+                    list.moves().stream().filter(it -> it.from().contains(node)).count()));
+        list.troubles().stream().filter(told::add).forEach(terminal::warn);
+        Thread.sleep(POLL);
+        NodeList next = await(connection.operator().nodes());
+        list = next.version() >= list.version() ? next : list;
+      }
+      if (list.node(node).filter(it -> it.state().equals("active")).isPresent()) {
+        throw new CommandFailure(node + " was undrained meanwhile. See `unpick audit`");
+      }
+      return show(terminal, list);
+    }
+  }
+
+  @Command(name = "drain", description = "Move every replica off a node, and give it no more.")
+  static final class Drain extends Emptying {
+    @Override
+    protected NodeList run(Terminal terminal, Connection connection) throws InterruptedException {
+      return follow(
+          terminal,
+          connection,
+          await(connection.operator().drainNode(node, reason.text())),
+          "draining");
+    }
+  }
+
+  @Command(
+      name = "remove",
+      description = "Drain a node, dead or alive, and take it out of the cluster.")
+  static final class Remove extends Emptying {
+    @Override
+    protected NodeList run(Terminal terminal, Connection connection) throws InterruptedException {
+      return follow(
+          terminal,
+          connection,
+          await(connection.operator().removeNode(node, reason.text())),
+          "removing");
+    }
+  }
+
+  @Command(name = "undrain", description = "Let a drained or removed node have replicas again.")
+  static final class Undrain extends Order {
+    @Override
+    protected NodeList run(Terminal terminal, Connection connection) {
+      return show(terminal, await(connection.operator().undrainNode(node, reason.text())));
+    }
+  }
+
+  private static NodeList show(Terminal terminal, NodeList list) {
+    var table = new TextTable("Node", "address", "zone", "health", "state", "replicas");
+    for (NodeList.Node node : list.nodes()) {
+      table.add(
+          node.name(),
+          node.address(),
+          Objects.toString(node.zone(), ""),
+          node.health()
+              + (node.deadInSeconds() == null ? "" : " (dead in " + node.deadInSeconds() + " s)"),
+          node.state(),
+          node.replicas());
+    }
+    terminal.say(table.toString());
+    if (!list.moves().isEmpty()) {
+      var moves = new TextTable("Moving", "from", "to", "why");
+      list.moves()
+          .forEach(
+              it ->
+                  moves.add(
+                      it.group(),
+                      String.join(", ", it.from()),
+                      String.join(", ", it.to()),
+                      it.reason()));
+      terminal.say("\n" + moves);
+    }
+    list.troubles().forEach(terminal::say);
+    return list;
+  }
+}

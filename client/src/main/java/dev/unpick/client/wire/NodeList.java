@@ -1,0 +1,39 @@
+package dev.unpick.client.wire;
+
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cluster's nodes, and the replicas that are moving between them.
+ *
+ * @param version of the topology
+ * @param troubles why replicas that should move do not
+ */
+public record NodeList(long version, List<Node> nodes, List<Move> moves, List<String> troubles) {
+
+  /**
+   * One node.
+   *
+   * @param health {@code up}, {@code silent}, {@code dead}, or {@code unknown} if nobody polls it
+   * @param state {@code active}, {@code draining}, {@code drained}, {@code removing} or {@code
+   *     removed}
+   * @param replicas including those that are arriving or leaving
+   * @param deadInSeconds while it is silent, what is left of the grace time
+   */
+  public record Node(
+      String name,
+      String address,
+      @Nullable String zone,
+      String health,
+      String state,
+      int replicas,
+      @Nullable Long deadInSeconds) {}
+
+  /** The reason is {@code heal}, {@code drain}, {@code placement} or {@code balance}. */
+  public record Move(String group, List<String> from, List<String> to, String reason) {}
+
+  public Optional<Node> node(String name) {
+    return nodes.stream().filter(node -> node.name().equals(name)).findFirst();
+  }
+}

@@ -1,0 +1,33 @@
+package dev.unpick.core.topology;
+
+import java.util.Map;
+
+/**
+ * What the planner last found. Every node is told, so that any can show it, and the next planner
+ * need not start its timers again.
+ *
+ * @param silentMillis by silent node, how much of the grace time has passed
+ * @param paused whether so many nodes are silent that nothing moves
+ * @param blocked by group, why a replica that should leave its node cannot
+ */
+public record Outlook(
+    long graceMillis,
+    Map<String, Long> silentMillis,
+    boolean paused,
+    Map<Integer, Obstacle> blocked) {
+
+  /** What keeps a replica on a dead or draining node. */
+  public enum Obstacle {
+    NO_MAJORITY,
+    NO_TARGET,
+    OTHER_REPLICA_DOWN
+  }
+
+  public static Outlook calm(long graceMillis) {
+    return new Outlook(graceMillis, Map.of(), false, Map.of());
+  }
+
+  public boolean isDead(String node) {
+    return silentMillis.getOrDefault(node, -1L) >= graceMillis;
+  }
+}

@@ -1,0 +1,124 @@
+package dev.unpick.core.topology;
+
+import static dev.unpick.core.topology.ModelCluster.GRACE;
+import static dev.unpick.core.topology.ModelCluster.even;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.unpick.model.topology.Assignment;
+import dev.unpick.model.topology.Declaration;
+import dev.unpick.model.topology.Member;
+import dev.unpick.model.topology.PlacementRule;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class ReplicaPlannerTest {
+  private static final int LONG = 20 * GRACE;
+  private static final List<String> FIRST = List.of("n0", "n1", "n2");
+
+  private static ModelCluster oneGroup(int nodes, PlacementRule rule) {
+    return new ModelCluster(fileOf(nodes, rule), 1);
+  }
+
+  private static Declaration fileOf(int nodes, PlacementRule rule) {
+    return new Declaration(
+        even(nodes, 1, 0).nodes(),
+        List.of(new Assignment(rule.home().isEmpty() ? FIRST : rule.home(), rule, null)));
+  }
+
+  @Test
+  void aDeadNodeIsReplacedInItsZone_thoughThePlannerKeepsChanging() {
+    var cluster = new ModelCluster(even(6, 3, 20), 1);
+    cluster.kill("n0");
+    cluster.run(GRACE - 1);
+    assertThat(cluster.orders).isZero();
+    for (int turn = 0; turn < 100; turn++) {
+      cluster.replacePlanner();
+      cluster.run(10);
+    }
+    assertThat(cluster.replicasOn("n0")).isZero();
+    assertThat(cluster.replicasOn("n3")).isEqualTo(20);
+  }
+
+  @Test
+  void aNodeThatOnlyThePlannerCannotReachKeepsItsReplicas() {
+    var cluster = new ModelCluster(even(6, 3, 20), 1);
+    cluster.unpolled.add("n1");
+    cluster.run(LONG);
+    assertThat(cluster.orders).isZero();
+  }
+
+  @Test
+  void nothingMovesWhileAZoneIsSilent_andTheLastNodeBackStillHasItsGrace() {
+    var cluster = new ModelCluster(even(9, 3, 30), 1);
+    cluster.kill("n0", "n3", "n6");
+    cluster.run(LONG);
+    assertThat(cluster.outlook.paused()).isTrue();
+    cluster.downSince.keySet().retainAll(Set.of("n0"));
+    cluster.run(GRACE - 1);
+    assertThat(cluster.orders).isZero();
+    cluster.run(LONG);
+    assertThat(cluster.replicasOn("n0")).isZero();
+  }
+
+  @Test
+  void anOperatorsWordEndsThePause() {
+    var cluster = new ModelCluster(even(6, 3, 20), 1);
+    cluster.kill("n0", "n3");
+    cluster.run(LONG);
+    cluster.order("n0", Member.State.REMOVING);
+    cluster.run(LONG);
+    assertThat(cluster.replicasOn("n0") + cluster.replicasOn("n3")).isZero();
+    assertThat(cluster.topology.node("n0").orElseThrow().state()).isEqualTo(Member.State.REMOVED);
+  }
+
+  @Test
+  void aMinorityIsLeftAsItIs() {
+    var cluster = oneGroup(12, PlacementRule.anywhere(3));
+    cluster.kill("n1", "n2");
+    cluster.run(LONG);
+    assertThat(cluster.orders).isZero();
+    assertThat(cluster.outlook.blocked()).containsEntry(0, Outlook.Obstacle.NO_MAJORITY);
+  }
+
+  @Test
+  void aHandWrittenPlacementIsLeftForADeadNode_andRestoredWhenThatIsBack() {
+    var cluster = oneGroup(4, new PlacementRule(3, FIRST, List.of()));
+    cluster.kill("n0");
+    cluster.run(LONG);
+    assertThat(cluster.groups.getFirst().members).containsOnly("n1", "n2", "n3");
+    cluster.downSince.clear();
+    cluster.run(LONG);
+    assertThat(cluster.groups.getFirst().members).hasSameElementsAs(FIRST);
+    assertThat(cluster.topology.groups().values())
+        .extracting(Assignment::replicas)
+        .containsExactly(FIRST);
+  }
+
+  @Test
+  void aGroupNeverLeavesTheNodesThatItIsLimitedTo() {
+    var cluster = oneGroup(5, new PlacementRule(3, List.of(), FIRST));
+    cluster.kill("n0");
+    cluster.run(LONG);
+    assertThat(cluster.outlook.blocked()).containsEntry(0, Outlook.Obstacle.NO_TARGET);
+  }
+
+  @Test
+  void aMoveThatKeepsFailingGoesElsewhere() {
+    var cluster = oneGroup(5, PlacementRule.anywhere(3));
+    cluster.refusing.add("n3");
+    cluster.kill("n0");
+    cluster.run(LONG);
+    assertThat(cluster.groups.getFirst().members).containsOnly("n1", "n2", "n4");
+  }
+
+  @Test
+  void theFileCanGrowAGroup_andDropANode() {
+    var cluster = oneGroup(6, PlacementRule.anywhere(3));
+    Declaration five = fileOf(6, PlacementRule.anywhere(5));
+    cluster.file = new Declaration(five.nodes().subList(1, 6), five.groups());
+    cluster.run(LONG);
+    assertThat(cluster.groups.getFirst().members).containsOnly("n1", "n2", "n3", "n4", "n5");
+    assertThat(cluster.topology.node("n0")).isEmpty();
+  }
+}

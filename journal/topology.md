@@ -1,0 +1,33 @@
+# The cluster holds its topology
+
+## The problem
+
+Each log knew its members, but only the cluster file said where a group should be. A dead machine left its groups with two copies until somebody
+wrote a placement for each of them, on every machine: 200 edits for one of 30 nodes with 2,000 partitions. Adding a node was refused unless every group was pinned.
+
+## What was built
+
+The shape is that of TiKV's placement driver and CockroachDB's allocator: a time until a node is dead, dead replicas before draining ones before balance, a limit on copies to one node, and a band in which nothing moves.
+The topology holds only **wishes**. Members change through each group's own leader, by the code that `replica move` uses, so a wrong or old topology costs copies and never a write.
+
+| Question | Chosen | Not chosen (argued) |
+|---|---|---|
+| Who starts a round | The coordinator's node polls | Heartbeats to it. A node with an old copy may not know where the coordinator is. One that is not polled asks its peers in turn |
+| The coordinator loses history | Its store takes any higher version, and nodes pass on only stored ones. So the latest copy anywhere restores it | Rebuilding it from the groups' logs, which would lose drains |
+| The file and the topology differ | The topology takes the file that most nodes have. Only a changed `placement` moves a wish | Writing the topology from `replica move`. That command has to work with no coordinator |
+| Members differ from the wish, with no move of the planner's | It waits for the grace time, and then mends that | At once. Its single steps would replace an operator's longer order |
+| A hand-written placement | A home, left for a dead node and returned to | A limit. Earlier releases made everybody who added a node write one, so most grown clusters would never heal. `nodes` stays a limit |
+| Many silent nodes | Timers stand still | Starting them again, by which one flapping node would keep a dead one from ever being replaced. Letting them run, by which the last machine back from a power cut is replaced at once |
+| A new coordinator | Inherits the timers, since every poll carries them | Storing them, which is a log entry a second |
+
+## What it needed elsewhere
+
+- A node that starts with no replicas gave its first store a third of its heap, and each later one the same. Shares now shrink as replicas arrive.
+- `/health/ready` counted a replica that was being filled. Healing fills replicas on every node at once, so a load balancer would have dropped them all.
+- A wrong guess: that an empty replica which is ready for its copy knows its leader. It often does not, and every such move was taken back after 30 s. The model could not show that. The first run on real nodes did.
+
+## What remains
+
+- `Foundings`, `Founders` and `Locator` stay. The first founding has no coordinator to ask, and nodes that have all lost their disks have no copy.
+- Between a newcomer's first vote and the dead member's removal, a group has four voters of which three run. If the newcomer dies in those milliseconds, the group halts until one of the two is back or it is resumed.
+- With `processPerReplica`, no process takes another's replica. Such a cluster heals only onto ordinary nodes.

@@ -1,0 +1,60 @@
+package dev.unpick.node.http;
+
+import dev.unpick.client.wire.NodeList;
+import dev.unpick.client.wire.Orders;
+import dev.unpick.model.topology.ClusterTopology;
+import dev.unpick.model.topology.Member;
+import dev.unpick.node.auth.Permission;
+import dev.unpick.node.topology.NodeListing;
+import dev.unpick.node.topology.NodeOrders;
+import dev.unpick.node.topology.TopologyAgent;
+import java.util.function.UnaryOperator;
+
+/**
+ * Lists, drains and removes nodes. An order is answered once it is stored, before anything has
+ * moved.
+ */
+final class NodeRoutes {
+  private final TopologyAgent agent;
+  private final AuditRoutes audit;
+
+  NodeRoutes(TopologyAgent agent, AuditRoutes audit) {
+    this.agent = agent;
+    this.audit = audit;
+  }
+
+  void mount(Routes routes) {
+    routes.get("/v1/nodes", Permission.INSPECT, _ -> new NodeListing(agent).list());
+    mountOrder(routes, "drain", Member.State.DRAINING);
+    mountOrder(routes, "undrain", Member.State.ACTIVE);
+    mountOrder(routes, "remove", Member.State.REMOVING);
+  }
+
+  private void mountOrder(Routes routes, String verb, Member.State state) {
+    routes.post(
+        "/v1/nodes/:node/" + verb,
+        Permission.OPERATE,
+        exchange -> {
+          String node = exchange.path("node");
+          return order(
+              exchange,
+              exchange.body(Orders.Move.class).reason(),
+              verb,
+              node,
+              topology -> NodeOrders.setState(topology, node, state));
+        });
+  }
+
+  private NodeList order(
+      Exchange exchange,
+      String reason,
+      String verb,
+      String node,
+      UnaryOperator<ClusterTopology> edit) {
+    // An order that would be refused is not recorded.
+    var _ = edit.apply(agent.local().latest());
+    audit.admit(exchange, reason, verb, node);
+    agent.local().change(edit);
+    return new NodeListing(agent).list();
+  }
+}

@@ -1,0 +1,115 @@
+package dev.unpick.node.topology;
+
+import dev.unpick.client.wire.NodeList;
+import dev.unpick.core.topology.Outlook;
+import dev.unpick.model.topology.Assignment;
+import dev.unpick.model.topology.ClusterTopology;
+import dev.unpick.model.topology.Member;
+import dev.unpick.node.config.GroupSpec;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** Puts the topology, and what the planner last found, into an operator's words. */
+public final class NodeListing {
+  private final ClusterTopology topology;
+  private final List<GroupSpec> groups;
+  private final @Nullable Outlook outlook;
+
+  public NodeListing(TopologyAgent agent) {
+    LocalTopology.State state = agent.local().state();
+    topology =
+        state.topology().nodes().isEmpty()
+            ? state.declared().applyTo(state.topology())
+            : state.topology();
+    groups = state.layout().groups();
+    outlook = agent.outlook().orElse(null);
+  }
+
+  public NodeList list() {
+    var moves = new ArrayList<NodeList.Move>();
+    for (GroupSpec group : groups) {
+      if (group.move() != null) {
+        Assignment assignment = group.assignment();
+        moves.add(
+            new NodeList.Move(
+                group.name(),
+                assignment.leaving(),
+                assignment.arriving(),
+                word(group.move().reason())));
+      }
+    }
+    return new NodeList(
+        topology.version(),
+        topology.nodes().stream().map(this::describe).toList(),
+        moves,
+        troubles());
+  }
+
+  private NodeList.Node describe(Member node) {
+    int replicas =
+        (int) groups.stream().filter(group -> group.assignment().involves(node.name())).count();
+    String health = "unknown";
+    Long deadIn = null;
+    if (outlook != null && node.state() != Member.State.REMOVED) {
+      Long silent = outlook.silentMillis().get(node.name());
+      health = silent == null ? "up" : outlook.isDead(node.name()) ? "dead" : "silent";
+      deadIn =
+          silent == null || outlook.isDead(node.name())
+              ? null
+              : Math.ceilDiv(outlook.graceMillis() - silent, 1000);
+    }
+    return new NodeList.Node(
+        node.name(),
+        node.host() + ":" + node.port(),
+        node.zone().isEmpty() ? null : node.zone(),
+        health,
+        state(node, replicas),
+        replicas,
+        deadIn);
+  }
+
+  private static String state(Member node, int replicas) {
+    if (node.origin() == Member.Origin.DROPPED) {
+      return word(Member.State.REMOVING);
+    }
+    return node.state() == Member.State.DRAINING && replicas == 0 ? "drained" : word(node.state());
+  }
+
+  private List<String> troubles() {
+    if (outlook == null) {
+      return List.of();
+    }
+    if (outlook.paused()) {
+      return List.of(
+          "No replica moves while so many nodes are silent: %s. Start them, or run `unpick node remove` for those that are gone for good."
+              .formatted(String.join(", ", outlook.silentMillis().keySet())));
+    }
+    var blocked = new EnumMap<Outlook.Obstacle, List<String>>(Outlook.Obstacle.class);
+    for (GroupSpec group : groups) {
+      Outlook.Obstacle obstacle = outlook.blocked().get(group.number());
+      if (obstacle != null) {
+        blocked.computeIfAbsent(obstacle, _ -> new ArrayList<>()).add(group.name());
+      }
+    }
+    return blocked.entrySet().stream().map(it -> explain(it.getKey(), it.getValue())).toList();
+  }
+
+  private static String explain(Outlook.Obstacle obstacle, List<String> names) {
+    return "%s%s cannot leave a dead or draining node: %s."
+        .formatted(
+            names.getFirst(),
+            names.size() > 1 ? " and " + (names.size() - 1) + " more" : "",
+            switch (obstacle) {
+              case NO_MAJORITY -> "too few replicas are healthy. See `unpick status`";
+              case NO_TARGET -> "no other node is up, has room and is allowed. Add one";
+              case OTHER_REPLICA_DOWN -> "another replica is down. The move waits for it";
+            });
+  }
+
+  private static String word(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,51 @@
+package dev.unpick.node.topology;
+
+import dev.unpick.client.RefusedException;
+import dev.unpick.model.api.Problem;
+import dev.unpick.model.topology.Assignment;
+import dev.unpick.model.topology.ClusterTopology;
+import dev.unpick.model.topology.Member;
+
+/**
+ * What operators' orders make of a topology. Each throws a {@link RefusedException} if it cannot be
+ * carried out.
+ */
+public final class NodeOrders {
+  private NodeOrders() {}
+
+  public static ClusterTopology setState(
+      ClusterTopology topology, String name, Member.State state) {
+    Member node =
+        topology
+            .node(name)
+            .orElseThrow(
+                () ->
+                    new RefusedException(
+                        Problem.NOT_FOUND,
+                        "The cluster has no node of that name. See `unpick node list`"));
+    if (state == Member.State.ACTIVE) {
+      return topology.withNode(node.in(state));
+    }
+    if (node.state() == Member.State.REMOVED) {
+      return topology;
+    }
+    ClusterTopology next = topology.withNode(node.in(state));
+    for (Assignment group : next.groups().values()) {
+      long left =
+          next.nodes().stream()
+              .filter(
+                  other ->
+                      other.mayTake(group.rule())
+                          || (other.state() == Member.State.ACTIVE
+                              && group.replicas().contains(other.name())))
+              .count();
+      if (group.replicas().contains(name) && left < group.replicas().size()) {
+        throw new RefusedException(
+            Problem.CONFLICT,
+            "Without %s, a group of %d replicas would have only %d nodes that may hold it. Add a node first, or widen its service's `nodes`"
+                .formatted(name, group.replicas().size(), left));
+      }
+    }
+    return next;
+  }
+}

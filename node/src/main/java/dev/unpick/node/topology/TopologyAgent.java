@@ -1,0 +1,159 @@
+package dev.unpick.node.topology;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.unpick.core.topology.NodeReport;
+import dev.unpick.core.topology.Outlook;
+import dev.unpick.model.Json;
+import dev.unpick.model.topology.ClusterTopology;
+import dev.unpick.node.config.NodeSpec;
+import dev.unpick.node.replica.Groups;
+import dev.unpick.node.replica.PeriodicTasks;
+import dev.unpick.node.replica.ReplicaStatus;
+import dev.unpick.replication.link.Lane;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Answers the controller's polls on every node. While none come, it asks its peers in turn for a
+ * later topology.
+ */
+public final class TopologyAgent implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(TopologyAgent.class);
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+  private static final long UNPOLLED_NANOS = Duration.ofSeconds(3).toNanos();
+  private static final long OUTLOOK_NANOS = Duration.ofSeconds(30).toNanos();
+  private static final Executor WORKERS = Thread::startVirtualThread;
+
+  private record Told(Outlook outlook, long atNanos) {}
+
+  private final LocalTopology local;
+  private final Groups groups;
+  private final ScheduledExecutorService timer =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("topology").daemon().factory());
+  private volatile @Nullable Told told;
+  private int turn;
+
+  public TopologyAgent(LocalTopology local, Groups groups) {
+    this.local = local;
+    this.groups = groups;
+  }
+
+  public void start() {
+    groups.serve(
+        Lane.TOPOLOGY, (_, request, respond) -> WORKERS.execute(() -> handle(request, respond)));
+    PeriodicTasks.repeat(timer, Duration.ZERO, Duration.ofSeconds(1), this::askNextPeer);
+    PeriodicTasks.repeat(
+        timer,
+        Duration.ZERO,
+        TopologyController.BUSY_ROUND,
+        new TopologyController(local, this, groups)::run);
+  }
+
+  public LocalTopology local() {
+    return local;
+  }
+
+  /** Empty unless a controller has spoken lately. */
+  public Optional<Outlook> outlook() {
+    return toldWithin(OUTLOOK_NANOS);
+  }
+
+  /** Takes up any later topology in the answer. */
+  CompletableFuture<Poll.Answer> send(String node, Poll poll) {
+    if (node.equals(local.self())) {
+      return CompletableFuture.supplyAsync(() -> answer(poll), WORKERS);
+    }
+    return groups
+        .request(node, Lane.TOPOLOGY, Json.write(poll).getBytes(UTF_8), TIMEOUT)
+        .thenApplyAsync(
+            bytes -> {
+              Poll.Answer answer = Json.read(new String(bytes, UTF_8), Poll.Answer.class);
+              local.accept(answer.topology());
+              return answer;
+            },
+            WORKERS);
+  }
+
+  @Override
+  public void close() {
+    timer.shutdown();
+  }
+
+  private Optional<Outlook> toldWithin(long nanos) {
+    return Optional.ofNullable(told)
+        .filter(it -> System.nanoTime() - it.atNanos < nanos)
+        .map(Told::outlook);
+  }
+
+  private void askNextPeer() {
+    if (toldWithin(UNPOLLED_NANOS).isEmpty()) {
+      List<NodeSpec> nodes = local.layout().nodes();
+      var _ =
+          send(
+              nodes.get(Math.floorMod(turn++, nodes.size())).name(),
+              new Poll(local.current().stamp(), null, null, List.of()));
+    }
+  }
+
+  private void handle(byte[] request, Consumer<byte[]> respond) {
+    try {
+      respond.accept(
+          Json.write(answer(Json.read(new String(request, UTF_8), Poll.class))).getBytes(UTF_8));
+    } catch (RuntimeException e) {
+      LOG.warn("A poll about the topology could not be answered", e);
+    }
+  }
+
+  private Poll.Answer answer(Poll poll) {
+    local.accept(poll.topology());
+    LocalTopology.State state = local.state();
+    ClusterTopology.Stamp own = state.topology().stamp();
+    if (own.equals(poll.stamp())) {
+      poll.changes().forEach(groups::changeMembers);
+    }
+    Outlook outlook = poll.outlook();
+    if (outlook != null) {
+      told = new Told(outlook, System.nanoTime());
+    }
+    return new Poll.Answer(
+        own,
+        own.isAfter(poll.stamp()) ? state.topology() : null,
+        outlook == null ? null : report(state));
+  }
+
+  private NodeReport report(LocalTopology.State state) {
+    var healthy = new TreeSet<Integer>();
+    var filling = new TreeSet<Integer>();
+    for (ReplicaStatus replica : groups.localStatus()) {
+      switch (replica.state()) {
+        case LEADER, FOLLOWER ->
+            (replica.leader() != null ? healthy : filling).add(replica.group());
+        case CATCHING_UP -> filling.add(replica.group());
+        default -> {}
+      }
+    }
+    boolean isTakenUp =
+        state.fileHash() == state.topology().fileHash()
+            && state.topology().groups().size() >= state.declared().groups().size();
+    return new NodeReport(
+        groups.heardLately(),
+        state.fileHash(),
+        isTakenUp ? null : state.declared(),
+        healthy,
+        filling,
+        groups.leads(),
+        groups.isDiskFull());
+  }
+}
