@@ -29,6 +29,7 @@ import dev.unpick.model.view.Page;
 import dev.unpick.model.view.Paging;
 import dev.unpick.model.view.PrincipalShare;
 import dev.unpick.model.view.QuestionItem;
+import dev.unpick.model.view.ReleaseOrder;
 import dev.unpick.model.view.RepairSummary;
 import dev.unpick.model.view.Sources;
 import dev.unpick.model.view.TimeRange;
@@ -107,6 +108,13 @@ public final class HttpInspector implements Inspector {
     String body = Json.write(Map.of("reason", reason));
     return Json.read(
         exchange.send("POST", "/v1/repairs/" + repair + "/reopen", body), Decided.class);
+  }
+
+  @Override
+  public RepairView release(long repair, ReleaseOrder order) {
+    return Json.read(
+        exchange.send("POST", "/v1/repairs/" + repair + "/release", Json.write(order)),
+        RepairView.class);
   }
 
   @Override

@@ -5,6 +5,8 @@ import dev.unpick.core.control.Directive;
 import dev.unpick.core.control.Lineage;
 import dev.unpick.core.control.Report;
 import dev.unpick.core.control.Version;
+import dev.unpick.core.dependents.PartitionReviews;
+import dev.unpick.core.dependents.ReviewMessage;
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.live.Reported;
 import dev.unpick.core.outbox.Outbox;
@@ -57,6 +59,7 @@ final class CoordinatorClient {
   private final Register<Lineage.Stamp> stamp;
   private final RevocationLog revocations;
   private final Gossip gossip;
+  private final PartitionReviews reviews;
   private final EarlierFailures earlierFailures;
   private final EarlierUndos earlierUndos;
   private final StateTable<Long, Ruling.Verdict> followUps;
@@ -82,6 +85,7 @@ final class CoordinatorClient {
     gossip = new Gossip(revocations, parts.post(), parts.id(), parts.catalog().partitionCount());
     earlierFailures = new EarlierFailures(parts);
     earlierUndos = new EarlierUndos(parts);
+    reviews = new PartitionReviews(parts, outbox);
     followUps =
         staging.shelf(
             Spaces.META, 'u', number -> Keys.of(number.longValue()), HistoryCodec.VERDICT);
@@ -122,6 +126,7 @@ final class CoordinatorClient {
   void tick(long now) {
     gossip.tick(now);
     parts.timestamps().tick();
+    parts.listings().forgetAnswered(repairs.standing().lastDone());
     earlierFailures.tick(repairs.standing().horizon());
     if (repairs.standing().openRepairs().isEmpty()) {
       earlierUndos.tick();
@@ -136,6 +141,11 @@ final class CoordinatorClient {
   void requestVerdict(Ruling.Verdict verdict) {
     followUps.put(followUpsMade.get(), verdict);
     followUpsMade.set(followUpsMade.get() + 1);
+  }
+
+  void review(ReviewMessage message) {
+    reviews.receive(message);
+    news |= message instanceof ReviewMessage.End;
   }
 
   /** The coordinator has dropped a report for its stamps. */
@@ -275,7 +285,8 @@ final class CoordinatorClient {
             withheld.get(),
             repairs.fences(),
             outbox.repairsAwaitingResults(),
-            parts.questions().unreported());
+            parts.questions().unreported(),
+            reviews.status());
     var footing =
         new Lineage.Footing(
             stamp.get(),

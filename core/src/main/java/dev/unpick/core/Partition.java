@@ -3,6 +3,7 @@ package dev.unpick.core;
 import dev.unpick.core.control.ControlCodec;
 import dev.unpick.core.control.Inquiry;
 import dev.unpick.core.control.Lineage;
+import dev.unpick.core.dependents.ReviewMessage;
 import dev.unpick.core.feed.ChangeLog;
 import dev.unpick.core.history.Sweeper;
 import dev.unpick.core.link.Delivery;
@@ -263,6 +264,8 @@ final class Partition implements Machine, Outbox.Host, Repairs.Host {
         }
         case Frame.Recall recall ->
             coordinatorClient.recall(Lineage.Recall.CODEC.decode(recall.bytes()));
+        case Frame.Review review ->
+            coordinatorClient.review(ReviewMessage.CODEC.decode(review.bytes()));
         case Frame.Inquiry inquiry -> answer(Inquiry.CODEC.decode(inquiry.bytes()), now);
         case Frame.Gossip gossip -> {
           coordinatorClient.hear(from, gossip, now);

@@ -218,11 +218,18 @@ public final class RepairText {
   private static String statuses(List<OutsideCount> kinds) {
     var table =
         new TextTable(
-            "Outside effects", "pending", "undone", "re-executed", "compensated", "to decide");
+            "Outside effects",
+            "pending",
+            "wait for decisions",
+            "undone",
+            "re-executed",
+            "compensated",
+            "to decide");
     for (OutsideCount kind : kinds) {
       table.add(
           kind.service() + "." + kind.kind(),
-          kind.count(Status.PENDING),
+          kind.count(Status.PENDING) - kind.waiting(),
+          kind.waiting(),
           kind.count(Status.UNDONE),
           kind.count(Status.RE_EXECUTED),
           kind.count(Status.COMPENSATED),

@@ -23,6 +23,7 @@ import dev.unpick.model.view.AmendmentOrder;
 import dev.unpick.model.view.Page;
 import dev.unpick.model.view.PatchOrder;
 import dev.unpick.model.view.QuestionItem;
+import dev.unpick.model.view.ReleaseOrder;
 import dev.unpick.model.view.TimeRange;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Field;
@@ -213,6 +214,16 @@ public final class TestCluster {
   /** Applies verdicts, such as {@link Decision#keep}, in a follow-up repair. */
   public RepairView decide(Ruling.Verdict... verdicts) {
     return finish(order(new Control.Decide(author(), null, List.of(verdicts))));
+  }
+
+  /** Lets the outside effects of all repairs leave, though open decisions could change them. */
+  public void release() {
+    for (RepairView repair : repairs()) {
+      if (repair.order() > 0) {
+        asOperator().release(repair.id(), new ReleaseOrder("a test", null, false));
+      }
+    }
+    settle();
   }
 
   /** A new author for {@link #order}, whose key makes it a new order. */

@@ -2,9 +2,10 @@ package dev.unpick.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.unpick.knownbugs.KnownBug;
+import dev.unpick.core.inspect.Viewer;
 import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.Outcome;
+import dev.unpick.model.view.ReleaseOrder;
 import dev.unpick.sdk.Context;
 import dev.unpick.sdk.EffectKind;
 import dev.unpick.sdk.Endpoint;
@@ -102,11 +103,18 @@ final class WhatCorrectionsWaitForTest {
   }
 
   @Test
-  void aVoidThatStaysPendingIsWaitedForOnlySoLong() {
+  void aVoidThatStaysPendingIsWaitedForUntilTheMessageIsReleased() {
     answerVoids(Outcome.pending(0));
     revoke("bot");
 
     unpick.advance(Duration.ofMinutes(11));
+    runFor(3);
+    assertThat(corrections()).isEmpty();
+
+    unpick
+        .cluster()
+        .inspector(Viewer.operator("olga"))
+        .release(1, new ReleaseOrder("enough", null, true));
     runFor(3);
 
     assertThat(corrections()).containsExactly("ann 1");
@@ -121,17 +129,16 @@ final class WhatCorrectionsWaitForTest {
     unpick.advance(Duration.ofMinutes(11));
     runFor(5);
 
-    assertThat(corrections()).isNotEmpty();
-    KnownBug.stillBreaks(() -> assertThat(corrections()).containsExactly("ann 2"));
+    assertThat(corrections()).containsExactly("ann 2");
   }
 
   @Test
-  void aVoidThatIsPutOffForADayHoldsNothing() {
+  void aVoidThatIsPutOffForADayHoldsNoOtherCustomersCorrection() {
     answerVoids(Outcome.notSent("HTTP 429", Duration.ofDays(1).toNanos() / 1000));
     revoke("bot");
     revoke("other bot");
 
-    assertThat(corrections()).containsExactly("ann 1", "bob 1");
+    assertThat(corrections()).containsExactly("bob 1");
   }
 
   @Test

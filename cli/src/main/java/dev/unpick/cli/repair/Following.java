@@ -64,12 +64,18 @@ public record Following(Terminal terminal, Connection connection, long id) {
           "`repair apply` will not notice if this is added to, since it cannot be noted (%s)."
               .formatted(e));
     }
-    List<String> steps = nextSteps(summary, effectsWait);
+    boolean effectsAreHeld = statuses.stream().anyMatch(it -> it.waiting() > 0);
+    List<String> steps = nextSteps(summary, effectsWait || effectsAreHeld);
+    if (effectsAreHeld) {
+      steps.add("unpick repair effects " + id + " --outside --status pending");
+      steps.add("unpick repair release " + id + " --reason TEXT");
+    }
     if (!steps.isEmpty()) {
       terminal.say("\n" + ChangeText.block("Next", steps));
     }
     return new Outcome(
-        summary, toTheEnd && (effectsWait || !summary.repair().openQuestions().isEmpty()));
+        summary,
+        toTheEnd && (effectsWait || effectsAreHeld || !summary.repair().openQuestions().isEmpty()));
   }
 
   /** Empty until the repair is published, and while a partition does not answer. */

@@ -12,6 +12,7 @@ import dev.unpick.model.api.Tally;
 import dev.unpick.model.history.Status;
 import dev.unpick.model.view.EffectFilter;
 import dev.unpick.model.view.Inspector;
+import dev.unpick.model.view.ReleaseOrder;
 import dev.unpick.terminal.ChangeText;
 import dev.unpick.terminal.CommandFailure;
 import dev.unpick.terminal.RepairText;
@@ -37,6 +38,7 @@ import picocli.CommandLine.Parameters;
       RepairCommand.Effects.class,
       RepairCommand.Apply.class,
       RepairCommand.Watch.class,
+      RepairCommand.Release.class,
       RepairCommand.Stop.class,
       RepairCommand.Discard.class
     })
@@ -190,6 +192,37 @@ public final class RepairCommand {
                   ? repair.settled()
                   : RepairWatch.isAtRest(repair));
       return following.report(settled);
+    }
+  }
+
+  @Command(
+      name = "release",
+      description =
+          "Let outside effects leave that wait for open decisions. A second correction may follow.")
+  static final class Release extends OneRepair {
+    @Option(
+        names = "--effect",
+        paramLabel = "ID",
+        description = "Only this one, whatever it waits for. Repeatable.")
+    private @Nullable List<String> effects;
+
+    @Option(
+        names = "--even-messages",
+        description = "Also the messages about steps that have not been carried out.")
+    private boolean evenMessages;
+
+    @Mixin private ReasonOption reason = new ReasonOption();
+
+    @Override
+    protected Object run(Terminal terminal, Connection connection) {
+      RepairView repair =
+          connection
+              .inspector()
+              .release(id, new ReleaseOrder(reason.text(), effects, evenMessages));
+      terminal.say(
+          "Released. See what is left with `unpick repair effects %d --outside --status pending`."
+              .formatted(id));
+      return repair;
     }
   }
 

@@ -46,6 +46,7 @@ public final class ControlCodec {
         .list(report.awaitingResults(), Encoder::number)
         .number(0)
         .list(report.questions(), ListSize.CODEC.writer());
+    ReviewStatus.CODEC.writer().accept(out, report.reviews());
   }
 
   private static Report readReport(Decoder in) {
@@ -66,7 +67,8 @@ public final class ControlCodec {
         in.hasMore() ? in.list(Decoder::number) : List.of(),
         in.hasMore() ? in.number() : 0,
         in.hasMore() ? in.list(Decoder::number) : List.of(),
-        readQuestions(in));
+        readQuestions(in),
+        in.hasMore() ? ReviewStatus.CODEC.reader().apply(in) : ReviewStatus.UNKNOWN);
   }
 
   private static List<ListSize> readQuestions(Decoder in) {

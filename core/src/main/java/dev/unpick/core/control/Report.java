@@ -40,7 +40,8 @@ public record Report(
     List<Long> withheld,
     long fences,
     List<Long> awaitingResults,
-    List<ListSize> questions) {
+    List<ListSize> questions,
+    ReviewStatus reviews) {
 
   /**
    * Where one epoch stands.

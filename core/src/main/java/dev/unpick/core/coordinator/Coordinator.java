@@ -7,6 +7,7 @@ import dev.unpick.core.control.ControlCodec;
 import dev.unpick.core.control.Inquiry;
 import dev.unpick.core.control.Lineage;
 import dev.unpick.core.control.Report;
+import dev.unpick.core.dependents.ReviewMessage;
 import dev.unpick.core.link.Envelope;
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.link.Outputs;
@@ -98,7 +99,7 @@ public final class Coordinator implements Machine {
             moments,
             catalog,
             repair -> view(repair, List.of(), steppedAt));
-    maintenance = new Maintenance(staging, repairStore, reports, settings.retention(), now);
+    maintenance = new Maintenance(staging, repairStore, reports, post, settings.retention(), now);
     redos = new Redos(staging, repairStore);
     reportValidator =
         new ReportValidator(staging, repairStore, redos, reports, catalog, post, term, now);
@@ -279,6 +280,9 @@ public final class Coordinator implements Machine {
         schedule();
       } else if (frame instanceof Frame.Relayed(RelayMessage.Carried parcel)) {
         relayStore.take(envelope.from(), parcel);
+      } else if (frame instanceof Frame.Review review) {
+        maintenance.receive(envelope.from(), ReviewMessage.CODEC.decode(review.bytes()), now);
+        news = true;
       } else if (frame instanceof Frame.Inquiry answer) {
         Inquiry inquiry = Inquiry.CODEC.decode(answer.bytes());
         cascades.values().forEach(cascade -> cascade.take(envelope.from(), inquiry));

@@ -1,7 +1,10 @@
 package dev.unpick.core.coordinator;
 
 import dev.unpick.core.control.Report;
+import dev.unpick.core.dependents.ReviewMessage;
+import dev.unpick.core.link.Outputs;
 import dev.unpick.core.outbox.Outbox;
+import dev.unpick.core.outbox.Review;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.history.Ruling;
@@ -26,7 +29,7 @@ final class Maintenance {
   private static final long FOLLOW_UP_BESIDE_PLANS_MICROS = 60_000_000;
 
   /** Corrections wait this long for a silent partition, which is far longer than an election. */
-  private static final long OUTAGE_MICROS = 30_000_000;
+  static final long OUTAGE_MICROS = 30_000_000;
 
   /** The horizon moves in this many steps over one period of retention. */
   private static final int RETENTION_STEPS = 720;
@@ -36,18 +39,45 @@ final class Maintenance {
   private final long retentionMicros;
   private final Uptime uptime;
   private final Map<Integer, Long> silentSince = new HashMap<>();
+  private final EffectReviews decisionReviews;
+  private final EffectReviews stepReviews;
   private long lastApplied;
   private long lastFollowUp;
 
   Maintenance(
-      Staging staging, RepairStore repairStore, Reports reports, Duration retention, long now) {
+      Staging staging,
+      RepairStore repairStore,
+      Reports reports,
+      Outputs outputs,
+      Duration retention,
+      long now) {
+    decisionReviews = new EffectReviews(Review.Kind.DECISIONS, reports, outputs, silentSince, now);
+    stepReviews = new EffectReviews(Review.Kind.STEPS, reports, outputs, silentSince, now);
     this.repairStore = repairStore;
     this.reports = reports;
     retentionMicros = retention.toNanos() / 1000;
     uptime = new Uptime(staging, retentionMicros, now);
   }
 
+  void receive(int partition, ReviewMessage message, long now) {
+    decisionReviews.receive(partition, message, now);
+    stepReviews.receive(partition, message, now);
+  }
+
   void run(long now) {
+    advance(now);
+    CoordinatorState state = repairStore.coordinatorState();
+    boolean resultsAreIn =
+        repairStore.applying() == null
+            && reports.partitions().stream()
+                .filter(each -> !silentSince.containsKey(each))
+                .map(reports::of)
+                .allMatch(report -> report != null && hasItsResults(report));
+    decisionReviews.run(state.lastDone, resultsAreIn, now);
+    stepReviews.run(state.released, resultsAreIn, now);
+  }
+
+  private void advance(long now) {
     CoordinatorState coordinatorState = repairStore.coordinatorState();
     releaseInOutage(now);
     Repair applying = repairStore.applying();
@@ -74,6 +104,7 @@ final class Maintenance {
       release(reports.partitions().stream().map(reports::of).filter(Objects::nonNull).toList());
     }
     if (resultsAreIn
+        && stepReviews.isCurrent()
         && coordinatorState.settled != coordinatorState.lastDone
         && reports.all(
             report -> report.released() == coordinatorState.lastDone && report.unanswered() == 0)) {

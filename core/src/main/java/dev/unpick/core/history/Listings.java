@@ -29,6 +29,7 @@ public final class Listings {
   public static final long PREVIEWS = 1 << 11;
 
   private static final int FIRST_HANDLER_BIT = 16;
+  private static final int FORGOTTEN_AT_ONCE = 256;
   private static final char EPOCH_TAG = 'l';
 
   private final Store store;
@@ -39,11 +40,15 @@ public final class Listings {
 
   private final Timelines<Boolean, Boolean> undecided;
 
+  /** Those that an epoch has settled, each with that epoch, until it is done. */
+  private final Timelines<Boolean, Long> answered;
+
   public Listings(Staging staging, RevisionStore revisions) {
     store = staging.store();
     this.revisions = revisions;
     earlier = new Timelines<>(staging, Spaces.POSTINGS, 'r', Encoder::number, Timelines.NO_VALUE);
     undecided = new Timelines<>(staging, Spaces.POSTINGS, 'u', Encoder::flag, Timelines.NO_VALUE);
+    answered = new Timelines<>(staging, Spaces.POSTINGS, 'v', Encoder::flag, Codec.NUMBER);
   }
 
   /** An open epoch's drafts, each with its address. They stay as its listing if it is applied. */
@@ -108,5 +113,36 @@ public final class Listings {
   public @Nullable Position nextUndecided(Position after) {
     var item = undecided.next(true, after, 1);
     return item == null ? null : item.position();
+  }
+
+  /** An epoch has published whether an action awaits a decision. */
+  public void setUndecided(Position position, boolean awaitsDecision, long epoch) {
+    if (!awaitsDecision && undecided.get(true, position) != null) {
+      answered.put(true, position, 1, epoch);
+    }
+    setUndecided(position, awaitsDecision);
+  }
+
+  /** With those that a later epoch has settled, since what follows from that may be unpublished. */
+  public @Nullable Position nextUndecidedSince(long epoch, Position after) {
+    Position open = nextUndecided(after);
+    var item = answered.next(true, after, 1);
+    while (item != null
+        && item.value() <= epoch
+        && (open == null || item.position().isBefore(open))) {
+      item = answered.next(true, item.position(), 1);
+    }
+    return Position.earlier(open, item == null ? null : item.position());
+  }
+
+  /** Forgets some of those that were settled by the epochs that are done. */
+  public void forgetAnswered(long lastDone) {
+    for (int i = 0; i < FORGOTTEN_AT_ONCE; i++) {
+      var first = answered.next(true, Position.START, 1);
+      if (first == null || first.value() > lastDone) {
+        return;
+      }
+      answered.remove(true, first.position());
+    }
   }
 }

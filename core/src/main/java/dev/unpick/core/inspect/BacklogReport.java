@@ -94,6 +94,7 @@ public final class BacklogReport {
         queues.failure(),
         dated(queues.inbox(), ages),
         dated(queues.decisions(), ages),
+        queues.heldEffects(),
         queues.unreportedSeconds());
   }
 

@@ -38,6 +38,7 @@ import dev.unpick.model.view.Paging;
 import dev.unpick.model.view.PatchOrder;
 import dev.unpick.model.view.PrincipalShare;
 import dev.unpick.model.view.QuestionItem;
+import dev.unpick.model.view.ReleaseOrder;
 import dev.unpick.model.view.RepairSummary;
 import dev.unpick.model.view.Sources;
 import dev.unpick.model.view.Standing;
@@ -135,6 +136,16 @@ public final class Inspection implements Inspector {
                   totals.merge(count.service() + "." + count.kind(), count, OutsideCount::plus));
     }
     return List.copyOf(totals.values());
+  }
+
+  @Override
+  public RepairView release(long repair, ReleaseOrder order) {
+    return release(
+        repair, order, new Control.Author(inbox.viewer.caller().principal(), order.reason(), ""));
+  }
+
+  public RepairView release(long repair, ReleaseOrder order, Control.Author author) {
+    return Releasing.carryOut(partitions, author, repair, order);
   }
 
   private static boolean counts(Map<String, ?> byName, @Nullable String name) {

@@ -88,6 +88,7 @@ public record Envelope(int from, @Nullable Stamps stamps, List<Frame> frames) {
       case Frame.Recall f -> out.number(13).bytes(f.bytes());
       case Frame.Gossip f -> out.number(6).bytes(f.bytes());
       case Frame.Inquiry f -> out.number(7).bytes(f.bytes());
+      case Frame.Review f -> out.number(31).bytes(f.bytes());
       case Frame.Peek f -> out.number(8).number(f.id()).row(f.row());
       case Frame.Preview f -> out.number(9).number(f.id()).row(f.row()).cells(f.values());
       case Frame.Hint f -> out.number(5).number(f.epoch()).bytes(f.signal());
@@ -154,6 +155,7 @@ public record Envelope(int from, @Nullable Stamps stamps, List<Frame> frames) {
       case 18 -> new Frame.LostCallers(in.number(), in.list(Decoder::number));
       case 19 -> new Frame.Resumed(in.number());
       case 30 -> new Frame.Relayed(RelayMessage.read(in));
+      case 31 -> new Frame.Review(in.bytes());
       default -> throw Decoder.unknown("frame", tag);
     };
   }

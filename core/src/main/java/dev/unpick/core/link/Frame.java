@@ -105,6 +105,9 @@ public sealed interface Frame {
   /** The coordinator's question about a plan's open decisions, or its answer. */
   record Inquiry(byte[] bytes) implements Frame {}
 
+  /** Part of a review of what changed outside effects hang on. */
+  record Review(byte[] bytes) implements Frame {}
+
   /** A report to the coordinator or its directive, and the history that it belongs to. */
   record Control(byte[] bytes, byte[] lineage) implements Frame {}
 

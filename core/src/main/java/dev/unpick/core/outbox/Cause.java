@@ -36,5 +36,7 @@ public enum Cause {
   /** An earlier release both reversed a posting, and let a person undo or amend it. */
   TAKEN_BACK_TWICE,
   /** It is to be taken back, and a resume or a restore has lost the key that it left under. */
-  KEY_UNKNOWN
+  KEY_UNKNOWN,
+  /** It is a message that may tell of a step which a person has decided against. */
+  TELLS_OF_LEFT
 }

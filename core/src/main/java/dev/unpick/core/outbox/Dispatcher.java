@@ -74,7 +74,13 @@ final class Dispatcher {
     this.host = host;
     for (Stage stage :
         List.of(
-            Stage.GATHERING, Stage.AWAITING_TWINS, Stage.WITHHELD, Stage.PARKED, Stage.BEHIND)) {
+            Stage.GATHERING,
+            Stage.AWAITING_TWINS,
+            Stage.WITHHELD,
+            Stage.PARKED,
+            Stage.BEHIND,
+            Stage.AWAITING_REVIEW,
+            Stage.WAITING)) {
       sweeps.put(stage, new Sweep(book, stage));
     }
     for (int lane = 0; lane < lanes.count(); lane++) {
@@ -86,6 +92,10 @@ final class Dispatcher {
 
   void pump(long now) {
     watchCode(now);
+    if (reconciler.holds.takeNews()) {
+      wake(Stage.AWAITING_REVIEW);
+      wake(Stage.WAITING);
+    }
     if (Math.abs(now - behindPolledMicros) >= HELD_PAUSE_MICROS && !isWaking(Stage.BEHIND)) {
       behindPolledMicros = now;
       wake(Stage.BEHIND);
@@ -189,7 +199,7 @@ final class Dispatcher {
       reconciler.abandon(entry, now);
       return !growth.isFull();
     }
-    if (entry.stage == Stage.WITHHELD
+    if ((entry.stage == Stage.WITHHELD || entry.stage == Stage.WAITING)
         && !reconciler.isWithheld(entry)
         && hasBecomeLate(entry, now)) {
       entry.question = Cause.LATE;
@@ -249,7 +259,10 @@ final class Dispatcher {
     // What may have arrived is not held: it has to be settled while its key is still known.
     if (operation == null || !operation.mayHaveArrived()) {
       entry.holder = host.holder(entry.position(), 0);
-      if (entry.holder != 0 || reconciler.isWithheld(entry) || reconciler.family.isBehind(entry)) {
+      if (entry.holder != 0
+          || reconciler.isWithheld(entry)
+          || reconciler.family.isBehind(entry)
+          || reconciler.holds.of(entry) != null) {
         return false;
       }
     }

@@ -57,6 +57,22 @@ final class EffectSets<K> {
     }
   }
 
+  boolean contains(K set, EffectId id) {
+    var item = names.get(set, id.action().position());
+    return item != null && Collections.binarySearch(item.value(), id.name()) >= 0;
+  }
+
+  /** Adds or removes an effect, and returns whether it was a member before. */
+  boolean set(K set, EffectId id, boolean isMember) {
+    boolean was = contains(set, id);
+    if (isMember && !was) {
+      add(set, id);
+    } else if (was && !isMember) {
+      remove(set, id);
+    }
+    return was;
+  }
+
   /** The first member after another effect, or the first of all. */
   @Nullable EffectId next(K set, @Nullable EffectId after) {
     Position from = after == null ? Position.START : after.action().position();

@@ -16,6 +16,7 @@ import dev.unpick.model.api.OutboxCommand;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.api.Tally;
+import dev.unpick.model.attach.Attached;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;
@@ -119,6 +120,7 @@ public final class Outbox {
             lanes,
             results,
             writeOffs,
+            new Holds(staging, partition, book, kinds, rounds, Attached.is(service.service())),
             rounds,
             releasedEpoch,
             awaitingResults);
@@ -283,6 +285,7 @@ public final class Outbox {
         dispatcher.attempted(report, clock.read(now));
         yield new Reply.Accepted();
       }
+      case OutboxCommand.Release release -> resolver.release(release);
       case OutboxCommand.Check check -> resolver.check(check.order());
       case OutboxCommand.Resolve resolve -> resolver.resolve(resolve, now, clock.read(now));
     };
@@ -324,6 +327,16 @@ public final class Outbox {
   /** A partition of the service may have lost its part of the netting of the epochs up to one. */
   public void abandonNetting(long epoch) {
     rounds.abandonThrough(epoch);
+  }
+
+  public Holds holds() {
+    return reconciler.holds;
+  }
+
+  /** Where the action is that took an effect's answer, if there is one. */
+  public @Nullable Position resultOf(EffectId id) {
+    Entry entry = book.find(id);
+    return entry == null || entry.result == null ? null : entry.result.position();
   }
 
   /** For the frames whose epoch is {@link #LINK}. */
@@ -377,18 +390,25 @@ public final class Outbox {
 
   /** A repair's postings, and its steps that will change a result, that have yet to be answered. */
   public long awaitedResults() {
-    return book.awaited() + (dispatcher.isWaking(Stage.WITHHELD) ? 1 : 0);
+    return book.awaited() + (mayFreeSome() ? 1 : 0);
+  }
+
+  private boolean mayFreeSome() {
+    return dispatcher.isWaking(Stage.WITHHELD)
+        || dispatcher.isWaking(Stage.WAITING)
+        || holds().isOutdated(Review.Kind.DECISIONS);
   }
 
   /** Effects of repairs that are neither settled, nor pending at a receiver, nor with a person. */
   public long unanswered() {
-    boolean mayRise = rounds.due() != null || dispatcher.isWaking(Stage.WITHHELD);
+    boolean mayRise =
+        rounds.due() != null || mayFreeSome() || holds().isOutdated(Review.Kind.STEPS);
     return book.unanswered() + (mayRise ? 1 : 0);
   }
 
   /** The first effect of each queue that needs no person. With none, nothing more will be sent. */
   public List<EffectId> onTheirWay() {
-    return book.heads(lanes.count(), stage -> stage != Stage.PARKED);
+    return book.heads(lanes.count(), stage -> stage != Stage.PARKED && stage != Stage.WAITING);
   }
 
   /** The oldest action whose history an open effect still needs, or {@link Position#END}. */
@@ -417,7 +437,7 @@ public final class Outbox {
       views.add(questions.view(entry, Objects.requireNonNull(entry.listing(repair))));
     }
     // Entries expire oldest first, so those that are gone are skipped in one step.
-    EffectId start = id(Position.before(book.expiredBefore()), "");
+    EffectId start = book.firstRetained();
     boolean resumes =
         after != null && start.action().position().isBefore(after.action().position());
     for (EffectId id : listings.page(repair, resumes ? after : start, limit - views.size())) {

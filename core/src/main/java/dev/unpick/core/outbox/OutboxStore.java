@@ -33,6 +33,7 @@ final class OutboxStore {
   static final int LISTINGS = Spaces.OUTBOX + 2;
   static final int NETTING = Spaces.OUTBOX + 3;
   static final int OFFERS = Spaces.OUTBOX + 4;
+  static final int HOLDS = Spaces.OUTBOX + 5;
 
   private static final Comparator<EffectId> ORDER =
       Comparator.comparing((EffectId id) -> id.action().position()).thenComparing(EffectId::name);
@@ -286,7 +287,7 @@ final class OutboxStore {
 
   /** A page of the effects that wait for a person, or that one has left. */
   List<EffectId> withPeople(@Nullable EffectId after, int limit) {
-    var start = new EffectId(new ActionId(partition, Position.before(expiredBefore.get())), "");
+    EffectId start = firstRetained();
     EffectId from = after == null || ORDER.compare(after, start) < 0 ? start : after;
     return Stream.concat(
             page(Stage.PARKED, 0, after, limit).stream(), left.page(true, from, limit).stream())
@@ -333,6 +334,11 @@ final class OutboxStore {
       }
     }
     return heads;
+  }
+
+  /** Sorts before every effect that has not expired. */
+  EffectId firstRetained() {
+    return new EffectId(new ActionId(partition, Position.before(expiredBefore.get())), "");
   }
 
   long expiredBefore() {

@@ -69,7 +69,9 @@ final class Questions {
   private Cause asked(Entry parked) {
     return Objects.requireNonNullElse(
         reconciler.causeOf(parked),
-        parked.held == null ? Cause.KIND_MISSING : Cause.NO_COMPENSATION);
+        parked.held == null || parked.operation != null
+            ? Cause.KIND_MISSING
+            : Cause.NO_COMPENSATION);
   }
 
   private static String closingNote(Entry entry, Entry.@Nullable Listing listing) {
@@ -120,6 +122,7 @@ final class Questions {
           case TAKEN_BACK_TWICE ->
               "An earlier release reversed this posting in full, and also let a person undo or"
                   + " amend it. send posts it once more, which makes up for an undo";
+          case TELLS_OF_LEFT -> "It may tell of a step that was never made. " + carrier.moved;
           case REPLACES_LEFT ->
               "The right one has not been sent, and the wrong one was left standing";
           case null ->
@@ -129,6 +132,7 @@ final class Questions {
                 case AWAITING_TWINS -> "Waiting to see whether it has only moved to another action";
                 case WITHHELD -> "Withheld until its repair is approved";
                 case BEHIND -> "Waiting for another correction of the same message";
+                case AWAITING_REVIEW, WAITING -> reconciler.holds.reason(carrier);
                 case IN_FLIGHT -> "On its way";
                 case DELAYED -> "To be tried again";
                 default -> entry.left ? "A person left it as it is" : "Queued";

@@ -34,6 +34,7 @@ final class Reconciler {
   private final Register<Long> releasedEpoch;
   private final Register<List<Long>> awaitingResults;
 
+  final Holds holds;
   final Family family;
   final Corrections corrections;
 
@@ -48,11 +49,13 @@ final class Reconciler {
       Lanes lanes,
       Results results,
       WriteOffs writeOffs,
+      Holds holds,
       Rounds rounds,
       Register<Long> releasedEpoch,
       Register<List<Long>> awaitingResults) {
     this.awaitingResults = awaitingResults;
     this.rounds = rounds;
+    this.holds = holds;
     this.cluster = cluster;
     this.kinds = kinds;
     this.book = book;
@@ -300,6 +303,14 @@ final class Reconciler {
     if (operation == null && isGathering(entry)) {
       return Stage.GATHERING;
     }
+    Holds.Hold hold = holds.of(entry);
+    if (hold != null) {
+      if (hold.stage() == Stage.PARKED) {
+        entry.question = Cause.TELLS_OF_LEFT;
+        entry.moved = hold.reason();
+      }
+      return hold.stage();
+    }
     if (operation != null && operation.failures > 0) {
       return operation.failures <= MAX_PASSING_FAILURES ? Stage.RETRYING : Stage.FAILING;
     }
@@ -363,7 +374,8 @@ final class Reconciler {
         && !isGathering(entry)
         && !rounds.isOpen(entry.epoch)
         && !isWithheld(entry)
-        && !family.isBehind(entry);
+        && !family.isBehind(entry)
+        && holds.ofItsOwn(entry) == null;
   }
 
   private boolean isGathering(Entry entry) {
@@ -432,20 +444,26 @@ final class Reconciler {
   /** Saves an entry with all that follows from its stage: queue, statuses, counts and result. */
   private void file(Entry entry, Stage stage, int lane, Entry carrier) {
     Operation operation = carrier.operation;
+    Stage before = entry.stage;
     book.file(entry, stage, lane, operation == null ? 0 : operation.dueMicros);
     boolean moving = stage != Stage.SETTLED && stage != Stage.PARKED;
     boolean needsCorrection = moving && operation == null && !entry.isRight() && isCorrected(entry);
     book.gather(entry, needsCorrection ? entry.addressee() : null);
     listings.update(entry);
+    holds.filed(entry, before);
     boolean unanswered =
         moving
             && stage != Stage.WITHHELD
             && stage != Stage.BEHIND
+            && stage != Stage.WAITING
             && !entry.listings.isEmpty()
             && (operation == null || !operation.pending);
     boolean imminent =
         unanswered
-            && (stage.isInLane() || stage == Stage.DELAYED || stage == Stage.AWAITING_TWINS)
+            && (stage.isInLane()
+                || stage == Stage.DELAYED
+                || stage == Stage.AWAITING_TWINS
+                || stage == Stage.AWAITING_REVIEW)
             && (operation == null || operation.failures < MAX_AWAITED_FAILURES);
     boolean awaited = false;
     boolean slow = false;

@@ -11,6 +11,7 @@ import dev.unpick.core.state.StateTable;
 import dev.unpick.core.state.Timelines;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.EffectId;
+import dev.unpick.model.api.OutboxCommand;
 import dev.unpick.model.api.OutboxCommand.Resolution;
 import dev.unpick.model.api.OutboxCommand.Resolve;
 import dev.unpick.model.api.Problem;
@@ -109,6 +110,21 @@ final class Resolver {
     if (!author.idempotencyKey().isEmpty()) {
       orders.put(keyOf(command), true);
     }
+    return new Reply.Accepted();
+  }
+
+  Reply release(OutboxCommand.Release command) {
+    for (EffectId id : command.effects()) {
+      Entry entry = book.find(id);
+      if (entry == null || entry.listing(command.repair()) == null) {
+        return Reply.refuse(
+            Problem.NOT_FOUND, "Repair " + command.repair() + " lists no effect " + id);
+      }
+    }
+    if (command.effects().isEmpty()) {
+      reconciler.holds.release(command.repair(), command.evenMessages());
+    }
+    book.retained(command.effects()).forEach(reconciler.holds::release);
     return new Reply.Accepted();
   }
 
@@ -286,6 +302,9 @@ final class Resolver {
         member.unsureSinceMicros = 0; // Nobody is asked the same twice.
       }
       member.left = word == LEAVE && !asksNext;
+      if (word == SEND) {
+        reconciler.holds.release(member);
+      }
       member.question =
           word != LEAVE && member.question == Cause.LEFT_BEFORE ? null : member.question;
       book.save(member);

@@ -132,6 +132,10 @@ final class Rounds {
     return state.get().abandonedThrough > 0;
   }
 
+  long lastDone() {
+    return state.get().lastDone;
+  }
+
   void done(long epoch) {
     if (epoch > state.get().lastDone) {
       state.get().lastDone = epoch;

@@ -36,7 +36,11 @@ enum Stage {
    * Another of its {@link Family}, which stands for the same message, or the next question of a
    * detour.
    */
-  BEHIND;
+  BEHIND,
+  /** The {@link Review} that says whether it has to wait. */
+  AWAITING_REVIEW,
+  /** A decision or another effect, as {@link Holds} says. */
+  WAITING;
 
   /** The queues of a lane, in the order in which they are served. */
   static final List<Stage> TURNS = List.of(READY, RETRYING, READY_FOR_REPAIR, FAILING);

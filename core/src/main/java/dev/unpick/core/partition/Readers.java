@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -120,6 +121,16 @@ public final class Readers {
       }
     }
     return all;
+  }
+
+  /** Those who may have read any of some cells. */
+  public List<Integer> of(RowRef row, long cells) {
+    OfRow known = (watchedIn(row.table()) & cells) == 0 ? OfRow.NONE : ofRow(row);
+    return Stream.concat(
+            ofTable(row.table()).stream(),
+            known.readers.stream().filter(it -> (it.cells & cells) != 0).map(Reader::partition))
+        .distinct()
+        .toList();
   }
 
   /** Whether any row of a table has a reader. */

@@ -204,7 +204,12 @@ final class Affected {
         .counts(repair)
         .forEach(
             (kind, statuses) ->
-                counts.add(new OutsideCount(evidence.parts.service().name(), kind, statuses)));
+                counts.add(
+                    new OutsideCount(
+                        evidence.parts.service().name(),
+                        kind,
+                        statuses,
+                        evidence.outbox.holds().count(repair, kind))));
     return new Query.OutsideCounts(counts);
   }
 }

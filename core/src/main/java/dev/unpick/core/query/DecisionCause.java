@@ -38,7 +38,8 @@ public enum DecisionCause {
   NOT_LOST("Was called lost, but has been carried out after all"),
   MAYBE_SENT("May have been put right already, in what a resume or a restore has lost"),
   TAKEN_BACK_TWICE("Was reversed, and also undone or amended by a person"),
-  KEY_UNKNOWN("Is to be taken back, and a resume or a restore has lost the key that it left under");
+  KEY_UNKNOWN("Is to be taken back, and a resume or a restore has lost the key that it left under"),
+  TELLS_OF_LEFT("May tell of an outside effect that was left as it is, and so be untrue");
 
   private static final Option KEEP =
       new Option(
@@ -169,6 +170,7 @@ public enum DecisionCause {
           MAYBE_FAILED,
           NOT_LOST,
           MAYBE_SENT,
+          TELLS_OF_LEFT,
           TAKEN_BACK_TWICE ->
           List.of(HAPPENED, SEND, LEAVE);
     };

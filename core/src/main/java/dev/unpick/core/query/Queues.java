@@ -32,6 +32,7 @@ final class Queues {
         failure,
         inbox(evidence.parts.waiting(), evidence.now),
         decisions.result(),
+        evidence.outbox.holds().count(Backlogs.MOST_COUNTED),
         Lag.seconds(evidence.parts.staging().store(), evidence.now));
   }
 

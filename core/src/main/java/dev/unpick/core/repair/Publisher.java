@@ -342,7 +342,7 @@ final class Publisher {
         Reruns.revised(parts, position, setting.rulings().repair());
       }
       if (entry.undecided() != null) {
-        parts.listings().setUndecided(position, entry.undecided());
+        parts.listings().setUndecided(position, entry.undecided(), setting.epoch());
       }
       if (entry.held()) {
         forecasts.published(position);

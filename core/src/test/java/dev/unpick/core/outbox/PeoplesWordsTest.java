@@ -7,7 +7,6 @@ import static dev.unpick.core.outbox.Rig.effect;
 import static dev.unpick.core.outbox.Rig.text;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.unpick.knownbugs.KnownBug;
 import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.EffectId;
@@ -435,18 +434,5 @@ class PeoplesWordsTest {
     assertThat(rig.view(bots).note()).contains(clerks.toString());
     assertThat(rig.view(clerks).status()).isEqualTo(Status.AWAITING_DECISION);
     assertThat(text(rig.view(clerks).sent())).isEqualTo("999");
-  }
-
-  @Test
-  void noCorrectionLeavesWhileThePaymentThatItTellsOfIsRefused() {
-    EffectId payment = rig.delivered(effect(CHARGE, "ann", "9500"));
-    EffectId mail = rig.delivered(effect(MAIL, "ann", "paid 9500"));
-    rig.repair(payment, effect(CHARGE, "ann", "500"));
-    rig.answer(rig.next(), REFUSED);
-    rig.revise(mail, effect(MAIL, "ann", "paid 500"));
-
-    List<Attempt> attempts = rig.soon();
-
-    KnownBug.stillBreaks(() -> assertThat(attempts).isEmpty());
   }
 }

@@ -15,6 +15,7 @@ import dev.unpick.model.Value;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.store.Archive;
 import dev.unpick.model.store.Store;
+import dev.unpick.model.view.ReleaseOrder;
 import dev.unpick.terminal.CommandFailure;
 import dev.unpick.terminal.Terminal;
 import dev.unpick.terminal.Words;
@@ -186,13 +187,29 @@ public final class Checker {
       terminal.progress("Waiting for the last mails and bookings");
       List<RepairView> repairs = bed.repairs();
       long now = PathUtils.sizeOfDirectory(bed.receivers());
-      if (now == logged && repairs.stream().allMatch(Checker::isOver)) {
+      if (now == logged
+          && repairs.stream().allMatch(Checker::isOver)
+          && !releaseAny(bed, repairs)) {
         return repairs;
       }
       logged = now;
       LoadGenerator.parkUntil(Span.starting(Span.nowMicros(), QUIET).toMicros());
     }
     throw new CommandFailure("The cluster is still busy, long after its traffic ended.");
+  }
+
+  /**
+   * Nobody answers the decisions that are left, so what waits for them is let go, to be checked.
+   */
+  private static boolean releaseAny(Testbed bed, List<RepairView> repairs) {
+    boolean any = false;
+    for (RepairView repair : repairs) {
+      if (bed.inspector().outsideCounts(repair.id()).stream().anyMatch(it -> it.waiting() > 0)) {
+        bed.inspector().release(repair.id(), new ReleaseOrder("The run is over", null, true));
+        any = true;
+      }
+    }
+    return any;
   }
 
   private static boolean isOver(RepairView repair) {

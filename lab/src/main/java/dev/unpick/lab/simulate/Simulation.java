@@ -98,6 +98,7 @@ final class Simulation {
   private final Operator operator;
   private final EffectsHappenOnce effects;
   private final StateEqualsSerialReplay replay;
+  private final CompensationsWait waits;
   private final Losses losses = new Losses();
   private final Setbacks setbacks;
   private final Outages outages;
@@ -128,6 +129,7 @@ final class Simulation {
     promptness = new OutagesHoldUpLittle(application, features, replicas, repairs);
     var inspector = cluster.inspector(Viewer.operator(Desk.OPERATOR));
     orders = new OrdersAreAsGiven(inspector, repairs);
+    waits = new CompensationsWait(cluster, inspector, replicas, repairs);
     replay =
         new StateEqualsSerialReplay(
             application.catalog(),
@@ -169,6 +171,7 @@ final class Simulation {
             new CellsSwitchWhole(cluster, replicas, repairs, outages),
             promptness,
             new StatusesOnlyMoveForward(cluster, repairs),
+            waits,
             new SourcesAreWhole(cluster, inspector, replicas),
             orders,
             new FixesByHandAreListed(application, cluster, inspector, replicas, repairs),
@@ -182,7 +185,13 @@ final class Simulation {
     operator =
         new Operator(new Dice(seed, "operator"), features, cluster, repairs, desk, this::ordered);
     cluster.setConditions(weather);
-    cluster.setReceiver(receivers);
+    cluster.setReceiver(
+        attempt -> {
+          if (!losses.any()) {
+            waits.attempted(attempt);
+          }
+          return receivers.attempt(attempt);
+        });
     cluster.onCommit(this::committed);
     cluster.network().setTap(this::sent);
   }
@@ -314,8 +323,12 @@ final class Simulation {
     if (!effectsOnTheirWay().isEmpty()) {
       receivers.requireBackOff(cluster.timeline());
     }
-    for (int i = 0; i < RETRY_ROUNDS && !effectsOnTheirWay().isEmpty(); i++) {
-      cluster.timeline().jump(RETRY_PAUSE);
+    for (int i = 0; i < RETRY_ROUNDS; i++) {
+      if (!effectsOnTheirWay().isEmpty()) {
+        cluster.timeline().jump(RETRY_PAUSE);
+      } else if (!waits.releaseAll()) {
+        break;
+      }
       comeToRest();
     }
     if (!effectsOnTheirWay().isEmpty()) {

@@ -45,6 +45,15 @@ public sealed interface OutboxCommand extends Command {
    */
   record Check(Resolve order) implements OutboxCommand {}
 
+  /**
+   * Lets a repair's effects leave, though an open decision could change them again.
+   *
+   * @param effects none for all. Those that are named wait for no other effect either
+   * @param evenMessages whether that holds for all its messages
+   */
+  record Release(long repair, List<EffectId> effects, boolean evenMessages)
+      implements OutboxCommand {}
+
   /** What a person can say about a send, void or correction that Unpick could not finish. */
   enum Resolution {
     /** It has been carried out, by Unpick or by hand. Go on from there. */

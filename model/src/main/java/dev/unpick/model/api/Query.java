@@ -211,6 +211,7 @@ public sealed interface Query extends Command {
       String failure,
       Waiting inbox,
       Waiting decisions,
+      long heldEffects,
       long unreportedSeconds)
       implements Answer {}
 

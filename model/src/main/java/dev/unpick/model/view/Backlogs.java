@@ -32,6 +32,7 @@ public record Backlogs(
    * @param failingSeconds for how long attempts at one of them have been failing
    * @param failure that one's kind and last error, or empty
    * @param inbox calls that have arrived and have not run
+   * @param heldEffects those that wait for an open decision, or for another effect
    * @param unreportedSeconds since all of its attached database's transactions were last recorded,
    *     or 0
    */
@@ -42,6 +43,7 @@ public record Backlogs(
       String failure,
       Queue inbox,
       Queue decisions,
+      long heldEffects,
       long unreportedSeconds) {}
 
   /**

@@ -32,6 +32,9 @@ public interface Inspector {
   /** How far a repair's outside effects have got, by kind. */
   List<OutsideCount> outsideCounts(long repair);
 
+  /** Lets outside effects leave that wait for decisions, and returns their repair. */
+  RepairView release(long repair, ReleaseOrder order);
+
   /** Everything that awaits a decision, by cause, largest group first. */
   List<DecisionGroup> decisionGroups(DecisionFilter filter);
 

@@ -4,12 +4,16 @@ import dev.unpick.model.history.Status;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** How many of a repair's published outside effects of one kind have each status. */
-public record OutsideCount(String service, String kind, Map<Status, Long> statuses) {
+/**
+ * How many of a repair's published outside effects of one kind have each status.
+ *
+ * @param waiting those of the pending ones that wait for a decision, or for another effect
+ */
+public record OutsideCount(String service, String kind, Map<Status, Long> statuses, long waiting) {
   public OutsideCount plus(OutsideCount other) {
     var sum = new TreeMap<>(statuses);
     other.statuses.forEach((status, count) -> sum.merge(status, count, Long::sum));
-    return new OutsideCount(service, kind, sum);
+    return new OutsideCount(service, kind, sum, waiting + other.waiting);
   }
 
   public long count(Status status) {

@@ -23,6 +23,8 @@ final class BacklogGauges {
     partition("outbox.effects", "Effects that are on their way", it -> it.outbox().count());
     partition("outbox.oldest.seconds", "Their longest wait", it -> it.outbox().seconds());
     partition("outbox.failing.seconds", "How long one has failed", OfPartition::failingSeconds);
+    partition(
+        "outbox.held.effects", "Effects that wait for open decisions", OfPartition::heldEffects);
     partition("inbox.calls", "Calls that have arrived and not run", it -> it.inbox().count());
     partition("inbox.oldest.seconds", "Their longest wait", it -> it.inbox().seconds());
     partition("decisions.open", "What awaits a person", it -> it.decisions().count());

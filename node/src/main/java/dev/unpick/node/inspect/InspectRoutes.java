@@ -16,6 +16,7 @@ import dev.unpick.model.api.Reply;
 import dev.unpick.model.view.AmendmentOrder;
 import dev.unpick.model.view.CellName;
 import dev.unpick.model.view.PatchOrder;
+import dev.unpick.model.view.ReleaseOrder;
 import dev.unpick.model.view.TimeRange;
 import dev.unpick.node.auth.Credentials;
 import dev.unpick.node.auth.Identity;
@@ -188,6 +189,14 @@ public final class InspectRoutes {
                       new TimeRange(
                           Orders.micros("since", order.since(), 0),
                           Orders.micros("until", order.until(), Long.MAX_VALUE))));
+            }));
+    routes.post(
+        "/v1/repairs/:id/release",
+        Permission.OPERATE,
+        endpoint(
+            (cluster, in) -> {
+              ReleaseOrder order = in.exchange().body(ReleaseOrder.class);
+              return cluster.release(in.repair(), order, in.exchange().author(order.reason()));
             }));
     routes.post(
         "/v1/repairs/:id/reopen",

@@ -102,7 +102,7 @@ class RepairViewsTest {
           .doesNotHaveDuplicates();
     }
     assertThat(inspector.outsideCounts(plan.id()))
-        .containsExactly(new OutsideCount("books", "invoice", Map.of(Status.COMPENSATED, 900L)));
+        .containsExactly(new OutsideCount("books", "invoice", Map.of(Status.COMPENSATED, 900L), 0));
   }
 
   private static List<ActionId> ids(List<AffectedAction> effects) {

@@ -1,0 +1,39 @@
+package dev.unpick.core.control;
+
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Decoder;
+import dev.unpick.model.codec.Encoder;
+
+/**
+ * What a partition has to do with the reviews of changed outside effects.
+ *
+ * @param wanted whether any effect here waits for one, or is about to
+ * @param stepsEnded rises whenever a repair's step is carried out or left
+ */
+public record ReviewStatus(boolean wanted, Part decisions, Part steps, long stepsEnded) {
+  /** For a report that an earlier release stored. */
+  static final ReviewStatus UNKNOWN =
+      new ReviewStatus(false, new Part(true, Version.NONE), new Part(true, Version.NONE), 0);
+
+  static final Codec<ReviewStatus> CODEC =
+      new Codec<>(
+          (out, it) ->
+              it.steps.write(it.decisions.write(out.flag(it.wanted))).number(it.stepsEnded),
+          in -> new ReviewStatus(in.flag(), Part.read(in), Part.read(in), in.number()));
+
+  /**
+   * One kind of review.
+   *
+   * @param last the one whose outcome the outbox goes by
+   */
+  public record Part(boolean hasSources, Version last) {
+    private Encoder write(Encoder out) {
+      ControlCodec.VERSION.writer().accept(out.flag(hasSources), last);
+      return out;
+    }
+
+    private static Part read(Decoder in) {
+      return new Part(in.flag(), ControlCodec.VERSION.reader().apply(in));
+    }
+  }
+}

@@ -1,0 +1,389 @@
+package dev.unpick.core.dependents;
+
+import dev.unpick.core.history.ReadAges;
+import dev.unpick.core.history.Terms;
+import dev.unpick.core.outbox.Outbox;
+import dev.unpick.core.partition.Parts;
+import dev.unpick.core.state.QuotaMeter;
+import dev.unpick.model.ActionId;
+import dev.unpick.model.Cells;
+import dev.unpick.model.Limits;
+import dev.unpick.model.Position;
+import dev.unpick.model.RowRef;
+import dev.unpick.model.api.EffectId;
+import dev.unpick.model.api.Lead;
+import dev.unpick.model.api.Lead.Source;
+import dev.unpick.model.api.SearchStep;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Call;
+import dev.unpick.model.history.Origin;
+import dev.unpick.model.history.Reads;
+import dev.unpick.model.history.Revised;
+import dev.unpick.model.history.Revision;
+import dev.unpick.model.history.Run;
+import dev.unpick.model.history.Write;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One partition's part in finding the actions that hang on some sources: through calls, results,
+ * reads, look-ups, scans and guards. It follows what any run of an action has done, since a
+ * decision can bring an earlier run back. Citations are not followed: a changed one only asks a
+ * person.
+ */
+public final class DependentSearch {
+  /** Each task reads a record or two, so a step takes a few milliseconds. */
+  private static final int TASKS_PER_STEP = 1024;
+
+  private static final int BYTES_PER_MARK = 256;
+  private static final int LEAST_MARKS = 50_000;
+
+  /** Where a search starts. */
+  public interface Sources {
+    /** Looks at the next candidate, and returns false if there is none. */
+    boolean addNext(DependentSearch search);
+  }
+
+  private record Visited(Position position, boolean left, boolean callsOnly) {}
+
+  /** Postings under a term, up to where their cells are next set. */
+  private record Span(long term, long mask, long cells, Position until, boolean left) {}
+
+  private final Parts parts;
+  private final Outbox outbox;
+  private final Function<Position, @Nullable Revised> actions;
+  private final long throughClock;
+  private final Sources sources;
+  private final BiConsumer<Revised, Source> visitor;
+  private final Set<Visited> visited = new HashSet<>();
+
+  /** From where each span has been searched. */
+  private final Map<Span, Position> searched = new HashMap<>();
+
+  private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+  private final List<Lead> outgoing = new ArrayList<>();
+  private boolean hasAllSources;
+  private SearchStep.Result last = new SearchStep.Result(-1, SearchStep.State.BUSY, List.of());
+
+  /**
+   * Starts a search.
+   *
+   * @param actions history, perhaps with a plan laid over it
+   * @param throughClock later actions are left out
+   */
+  public DependentSearch(
+      Parts parts,
+      Outbox outbox,
+      Function<Position, @Nullable Revised> actions,
+      long throughClock,
+      Sources sources,
+      BiConsumer<Revised, Source> visitor) {
+    this.parts = parts;
+    this.outbox = outbox;
+    this.actions = actions;
+    this.throughClock = throughClock;
+    this.sources = sources;
+    this.visitor = visitor;
+  }
+
+  /** The actions of a listing, as far as a decision can change them. */
+  public static Sources decisions(Function<Position, @Nullable Position> listing) {
+    return new Sources() {
+      private Position after = Position.START;
+
+      @Override
+      public boolean addNext(DependentSearch search) {
+        Position next = listing.apply(after);
+        if (next != null) {
+          after = next;
+          search.addDecision(next);
+        }
+        return next != null;
+      }
+    };
+  }
+
+  private void addDecision(Position position) {
+    Revised action = actions.apply(position);
+    if (action != null
+        && !action.standing().restoresIncompleteRow()
+        && !action.action().isPosting()) {
+      visit(action, new Source(new ActionId(parts.id(), position).toString(), false, false));
+    }
+  }
+
+  /** A message may tell of an effect from anywhere in the same request. */
+  void addEffect(EffectId effect, boolean left) {
+    Revised action = actions.apply(effect.action().position());
+    if (action != null) {
+      visitWithParent(action, new Source(effect.toString(), left, false));
+    }
+  }
+
+  public SearchStep.Result take(SearchStep step) {
+    if (step.number() <= last.number()) {
+      return last;
+    }
+    if (step.number() > last.number() + 1) {
+      return step.lost();
+    }
+    step.leads().forEach(this::pass);
+    long heldLimit = parts.staging().heldBytes() + QuotaMeter.LIMIT;
+    for (int done = 0;
+        done < TASKS_PER_STEP && isBusy() && parts.staging().heldBytes() < heldLimit;
+        done++) {
+      if (tasks.isEmpty()) {
+        hasAllSources = !sources.addNext(this);
+      } else {
+        tasks.remove().run();
+      }
+    }
+    last = new SearchStep.Result(step.number(), state(), List.copyOf(outgoing));
+    outgoing.clear();
+    return last;
+  }
+
+  private boolean isBusy() {
+    return !tasks.isEmpty() || !hasAllSources;
+  }
+
+  private SearchStep.State state() {
+    long room = Math.max(LEAST_MARKS, parts.workers().memory() / BYTES_PER_MARK);
+    if (visited.size() + searched.size() + tasks.size() > room) {
+      return SearchStep.State.FULL;
+    }
+    return isBusy() ? SearchStep.State.BUSY : SearchStep.State.IDLE;
+  }
+
+  private void pass(Lead lead) {
+    if (lead.partition() == parts.id()) {
+      tasks.add(() -> follow(lead));
+    } else {
+      outgoing.add(lead);
+    }
+  }
+
+  private void follow(Lead lead) {
+    Source source = lead.source();
+    switch (lead) {
+      case Lead.LiveCall call -> {
+        Action ran = parts.history().call(call.parent(), call.index(), 0);
+        if (ran != null) {
+          visitLater(ran.position(), source);
+        }
+      }
+      case Lead.ReplayedCall call ->
+          parts.history().placesOf(call.name()).stream()
+              .skip(1)
+              .forEach(at -> visitLater(at, source));
+      case Lead.Parent parent -> {
+        Revised action = actions.apply(parent.position());
+        if (action != null && !isBatch(action, parent)) {
+          visitWithParent(action, source);
+        }
+      }
+      case Lead.LookUps reads ->
+          search(
+              new Span(
+                  Terms.remote(reads.owner(), reads.row(), false),
+                  ReadAges.any(reads.cells()),
+                  reads.cells(),
+                  reads.until(),
+                  source.left()),
+              reads.from(),
+              Limits.LOOKUP_AGE_MICROS,
+              source,
+              seen -> seen.remotes().stream().anyMatch(read -> isAmong(read, reads)));
+    }
+  }
+
+  private static boolean isAmong(Reads.Remote read, Lead.LookUps reads) {
+    return !read.cited()
+        && read.partition() == reads.owner()
+        && read.row().equals(reads.row())
+        && (read.mask() & reads.cells()) != 0
+        && reads.from().isBefore(read.point())
+        && !reads.until().isBefore(read.point());
+  }
+
+  /** One that calls a handler for several keys serves several customers. */
+  private static boolean isBatch(Revised action, Lead.Parent called) {
+    return runsOf(action)
+            .flatMap(run -> run.calls().stream())
+            .filter(
+                call ->
+                    call.service().equals(called.service())
+                        && call.handler().equals(called.handler()))
+            .map(Call::key)
+            .distinct()
+            .count()
+        > 1;
+  }
+
+  private static Stream<Run> runsOf(Revised action) {
+    return Stream.concat(
+        Stream.of(action.action().run()), action.revisions().stream().map(Revision::run));
+  }
+
+  private void visitWithParent(Revised action, Source source) {
+    visit(action, source);
+    if (action.action().origin() instanceof Origin.Called call) {
+      pass(
+          new Lead.Parent(
+              call.source(),
+              source.throughCalls(),
+              call.parent(),
+              parts.service().name(),
+              action.action().handler()));
+    }
+  }
+
+  private void visitLater(Position position, Source source) {
+    tasks.add(() -> visit(actions.apply(position), source));
+  }
+
+  private void visit(@Nullable Revised action, Source source) {
+    if (action == null) {
+      return;
+    }
+    Position position = action.action().position();
+    if (position.clock() > throughClock
+        || !visited.add(new Visited(position, source.left(), source.callsOnly()))) {
+      return;
+    }
+    visitor.accept(action, source);
+    runsOf(action)
+        .flatMap(run -> run.calls().stream())
+        .map(call -> leadTo(call, position, source))
+        .distinct()
+        .forEach(this::pass);
+    var id = new ActionId(parts.id(), position);
+    runsOf(action)
+        .flatMap(run -> run.effects().stream())
+        .map(Run.Effect::name)
+        .distinct()
+        .flatMap(name -> Stream.ofNullable(outbox.resultOf(new EffectId(id, name))))
+        .forEach(result -> visitLater(result, source));
+    if (!source.callsOnly()) {
+      runsOf(action)
+          .flatMap(run -> run.writes().stream())
+          .map(Write::effect)
+          .distinct()
+          .forEach(write -> tasks.add(() -> followWrite(write, position, source)));
+    }
+  }
+
+  private Lead leadTo(Call call, Position parent, Source source) {
+    int target = parts.catalog().serviceOrThrow(call.service()).partitionOf(call.key());
+    return call.wasSentLive()
+        ? new Lead.LiveCall(target, source, parent, call.index())
+        : new Lead.ReplayedCall(
+            target, source, parent.child(call.index(), call.identity(), null).name());
+  }
+
+  private void followWrite(Write write, Position from, Source source) {
+    RowRef row = write.row();
+    findNextSets(write, write.setMask() | write.addMask(), from, from, source);
+    if (write.sets(0) && parts.schema().isScannable(row.table())) {
+      long term = Terms.row(Terms.range(row.table(), row.key()));
+      search(
+          new Span(
+              term, Terms.reads(Cells.EXISTENCE), Cells.EXISTENCE, Position.END, source.left()),
+          from,
+          0,
+          source,
+          seen -> seen.scans().stream().anyMatch(scan -> scan.table() == row.table()));
+    }
+  }
+
+  /** Follows each of a write's cells up to its next set, which comes after a position. */
+  private void findNextSets(Write write, long cells, Position from, Position after, Source source) {
+    Position next = parts.history().next(Terms.row(write.row()), Terms.sets(cells), after);
+    if (next == null || next.clock() > throughClock) {
+      followCells(write, cells, from, Position.END, source);
+      return;
+    }
+    Revised setter = actions.apply(next);
+    Write later = setter == null ? null : setter.current().write(write.row());
+    long ended = later == null ? 0 : cells & later.setMask();
+    if (ended != 0) {
+      followCells(write, ended, from, next, source);
+    }
+    if (ended != cells) {
+      tasks.add(() -> findNextSets(write, cells & ~ended, from, next, source));
+    }
+  }
+
+  private void followCells(Write write, long cells, Position from, Position until, Source source) {
+    RowRef row = write.row();
+    search(
+        new Span(Terms.row(row), Terms.reads(cells), cells, until, source.left()),
+        from,
+        0,
+        source,
+        seen ->
+            seen.rows().stream()
+                .anyMatch(read -> (read.mask() & cells) != 0 && read.row().equals(row)));
+    for (int reader : parts.readers().of(row, cells)) {
+      pass(new Lead.LookUps(reader, source, parts.id(), row, cells, from, until));
+    }
+    // An effect that is not carried out changes no value, and a guard tells of none.
+    long counters = source.isAction() ? cells & parts.schema().counters(row.table()) : 0;
+    for (long rest = counters; rest != 0; rest &= rest - 1) {
+      int cell = Cells.first(rest);
+      long swing =
+          write.sets(cell) ? Long.MAX_VALUE : Terms.gap(write.values().get(cell).count(), 0);
+      search(
+          new Span(
+              Terms.guards(row, cell), Terms.marginsUpTo(swing), Cells.bit(cell), until, false),
+          from,
+          0,
+          source,
+          seen ->
+              seen.guards().stream()
+                  .anyMatch(guard -> guard.cell() == cell && guard.row().equals(row)));
+    }
+  }
+
+  /**
+   * Visits the readers in the part of a span that has not been searched yet.
+   *
+   * @param ageMicros how long before its action a read may have been made
+   */
+  private void search(
+      Span span, Position from, long ageMicros, Source source, Predicate<Reads> reads) {
+    Position end = searched.getOrDefault(span, span.until);
+    Position limit = Position.after(Math.min(end.clock(), throughClock - ageMicros) + ageMicros);
+    if (from.isBefore(end)
+        && searchOn(span, from, ageMicros == 0 ? Position.min(end, limit) : limit, source, reads)) {
+      searched.put(span, from);
+    }
+  }
+
+  /** Returns whether the index has anything. */
+  private boolean searchOn(
+      Span span, Position after, Position end, Source source, Predicate<Reads> reads) {
+    Position next = parts.history().next(span.term, span.mask, after);
+    if (next == null || end.isBefore(next)) {
+      return false;
+    }
+    return tasks.add(
+        () -> {
+          Revised reader = actions.apply(next);
+          if (reader != null && reads.test(reader.current().reads())) {
+            visit(reader, source);
+          }
+          searchOn(span, next, end, source, reads);
+        });
+  }
+}

@@ -1,0 +1,116 @@
+package dev.unpick.core.dependents;
+
+import dev.unpick.core.control.ReviewStatus;
+import dev.unpick.core.control.Version;
+import dev.unpick.core.outbox.Outbox;
+import dev.unpick.core.outbox.Review;
+import dev.unpick.core.partition.Parts;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.Position;
+import dev.unpick.model.api.EffectId;
+import dev.unpick.model.api.Lead;
+import dev.unpick.model.history.Revised;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Takes a partition's part in the coordinator's reviews, and tells the outbox what they found. */
+public final class PartitionReviews {
+  private final Parts parts;
+  private final Outbox outbox;
+  private final Map<Review.Kind, Open> open = new EnumMap<>(Review.Kind.class);
+  private final Map<Review.Kind, Version> ended = new EnumMap<>(Review.Kind.class);
+
+  private record Open(Version id, DependentSearch search, Map<Position, Lead.Source> found) {}
+
+  public PartitionReviews(Parts parts, Outbox outbox) {
+    this.parts = parts;
+    this.outbox = outbox;
+  }
+
+  public ReviewStatus status() {
+    return new ReviewStatus(
+        outbox.holds().wantsReview(),
+        new ReviewStatus.Part(
+            parts.listings().nextUndecidedSince(0, Position.START) != null,
+            lastOf(Review.Kind.DECISIONS)),
+        new ReviewStatus.Part(outbox.holds().nextStep(null) != null, lastOf(Review.Kind.STEPS)),
+        outbox.holds().stepsEnded());
+  }
+
+  private Version lastOf(Review.Kind kind) {
+    return ended.getOrDefault(kind, Version.NONE);
+  }
+
+  public void receive(ReviewMessage message) {
+    ReviewMessage.Scope scope = message.scope();
+    Open review = open.get(scope.kind());
+    if (review == null || !review.id.equals(scope.id())) {
+      if (!scope.id().replaces(review == null ? lastOf(scope.kind()) : review.id)) {
+        return;
+      }
+      if (message instanceof ReviewMessage.End end && end.tookPart()) {
+        reply(new ReviewMessage.Forgotten(scope));
+        return;
+      }
+      review = begin(scope);
+      open.put(scope.kind(), review);
+    }
+    if (message instanceof ReviewMessage.Step step) {
+      reply(new ReviewMessage.Stepped(scope, review.search.take(step.step())));
+    } else if (message instanceof ReviewMessage.End end) {
+      open.remove(scope.kind());
+      ended.put(scope.kind(), scope.id());
+      outbox.holds().reviewed(scope.kind(), new Review(scope.epoch(), end.extent(), review.found));
+    }
+  }
+
+  private void reply(ReviewMessage message) {
+    parts.post().send(Catalog.COORDINATOR, message.frame());
+  }
+
+  private Open begin(ReviewMessage.Scope scope) {
+    var found = new HashMap<Position, Lead.Source>();
+    var search =
+        new DependentSearch(
+            parts,
+            outbox,
+            parts.history()::get,
+            scope.throughClock(),
+            scope.kind() == Review.Kind.STEPS
+                ? new OpenSteps()
+                : DependentSearch.decisions(
+                    after -> parts.listings().nextUndecidedSince(scope.epoch(), after)),
+            (action, source) -> {
+              if (mayHaveChangedEffects(action)) {
+                // Nobody is asked about a message while another step may still change the answer.
+                found.merge(
+                    action.action().position(),
+                    source,
+                    (first, next) -> first.left() ? next : first);
+              }
+            });
+    return new Open(scope.id(), search, found);
+  }
+
+  private static boolean mayHaveChangedEffects(Revised action) {
+    return action.revisions().stream()
+        .anyMatch(
+            revision ->
+                !revision.run().effects().isEmpty() || !action.action().run().effects().isEmpty());
+  }
+
+  private final class OpenSteps implements DependentSearch.Sources {
+    private @Nullable EffectId last;
+
+    @Override
+    public boolean addNext(DependentSearch search) {
+      last = outbox.holds().nextStep(last);
+      if (last != null) {
+        search.addEffect(last, outbox.holds().isLeft(last));
+      }
+      return last != null;
+    }
+  }
+}

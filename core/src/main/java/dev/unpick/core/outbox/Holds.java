@@ -1,0 +1,260 @@
+package dev.unpick.core.outbox;
+
+import dev.unpick.core.state.Staging;
+import dev.unpick.core.state.StateTable;
+import dev.unpick.model.Position;
+import dev.unpick.model.api.EffectId;
+import dev.unpick.model.api.Lead;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Decoder;
+import dev.unpick.model.codec.Encoder;
+import dev.unpick.model.codec.Keys;
+import dev.unpick.model.history.Status;
+import dev.unpick.sdk.Compensation;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a repair's step back while it may turn out wrong: if an open decision could change its
+ * effect again, or if it is a message that may tell of a step which has not been carried out. The
+ * reviews that say so are not stored, so a new leader waits for the next.
+ */
+public final class Holds {
+  private static final String UNREVIEWED = "Waiting to see whether an open decision concerns it";
+
+  private record KindInRepair(long repair, String kind) {}
+
+  private final OutboxStore store;
+  private final Kinds kinds;
+  private final Rounds rounds;
+
+  /** An attached database's effects are its values, which no decision holds up. */
+  private final boolean isExempt;
+
+  /** The repaired effects that are not right yet or were left wrong, other than messages. */
+  private final EffectSets<Boolean> steps;
+
+  private final EffectSets<KindInRepair> waiting;
+  private final EffectSets<Long> releasedEffects;
+
+  /** By repair, whether its messages are released from their steps too. */
+  private final StateTable<Long, Boolean> releasedRepairs;
+
+  private final Map<Review.Kind, Review> reviews = new EnumMap<>(Review.Kind.class);
+  private long stepsEnded;
+  private boolean hasNews;
+
+  Holds(
+      Staging staging,
+      int partition,
+      OutboxStore store,
+      Kinds kinds,
+      Rounds rounds,
+      boolean isExempt) {
+    this.store = store;
+    this.kinds = kinds;
+    this.rounds = rounds;
+    this.isExempt = isExempt;
+    steps = new EffectSets<>(staging, OutboxStore.HOLDS, 's', partition, (_, _) -> {});
+    waiting =
+        new EffectSets<>(
+            staging,
+            OutboxStore.HOLDS,
+            'w',
+            partition,
+            (out, set) -> out.number(set.repair).text(set.kind));
+    releasedEffects = new EffectSets<>(staging, OutboxStore.HOLDS, 'e', partition, Encoder::number);
+    releasedRepairs =
+        staging.shelf(
+            OutboxStore.HOLDS,
+            'r',
+            (Long repair) -> Keys.of(repair),
+            new Codec<>(Encoder::flag, Decoder::flag));
+  }
+
+  public void reviewed(Review.Kind kind, Review review) {
+    reviews.put(kind, review);
+    hasNews = true;
+  }
+
+  public boolean wantsReview() {
+    return !rounds.isEmpty()
+        || Stream.of(Stage.AWAITING_REVIEW, Stage.WAITING, Stage.GATHERING)
+            .anyMatch(stage -> store.first(stage, 0) != null);
+  }
+
+  /** The next effect that a message must not tell of as right. */
+  public @Nullable EffectId nextStep(@Nullable EffectId after) {
+    return steps.next(true, after == null ? store.firstRetained() : after);
+  }
+
+  public boolean isLeft(EffectId step) {
+    Entry entry = store.find(step);
+    return entry != null && entry.stage == Stage.SETTLED;
+  }
+
+  /** Under this leader. */
+  public long stepsEnded() {
+    return stepsEnded;
+  }
+
+  /** Whether what effects wait for may have changed, since this was last asked. */
+  boolean takeNews() {
+    boolean had = hasNews;
+    hasNews = false;
+    return had;
+  }
+
+  /** Whether some that wait may be about to be freed. */
+  boolean isOutdated(Review.Kind kind) {
+    return (hasNews || review(kind).epoch() < rounds.lastDone())
+        && store.first(Stage.WAITING, 0) != null;
+  }
+
+  private Review review(Review.Kind kind) {
+    return reviews.getOrDefault(kind, Review.NONE);
+  }
+
+  void release(long repair, boolean evenMessages) {
+    releasedRepairs.put(repair, evenMessages || Boolean.TRUE.equals(releasedRepairs.get(repair)));
+    hasNews = true;
+  }
+
+  /** Until a repair changes the effect again. */
+  void release(Entry entry) {
+    if (!entry.listings.isEmpty()) {
+      releasedEffects.add(entry.listings.getLast().repair(), entry.id);
+      hasNews = true;
+    }
+  }
+
+  /**
+   * Why an effect may not leave.
+   *
+   * @param stage {@link Stage#PARKED} if a person must say whether it does
+   */
+  record Hold(Stage stage, String reason) {}
+
+  /** Null if an entry's next step may be taken. */
+  @Nullable Hold of(Entry entry) {
+    Hold own = ofItsOwn(entry);
+    if (own != null || !mayWait(entry) || entry.held == null || !isMessage(entry)) {
+      return own;
+    }
+    // A recipient gets one correction, so it waits for whatever any part of it does.
+    for (Review.Kind kind : Review.Kind.values()) {
+      Map<Position, Lead.Source> sources = review(kind).sources();
+      if (!sources.isEmpty() && !isReleased(entry, kind)) {
+        for (EffectId other : store.gathered(entry.addressee(), Operations.MAX_MERGED)) {
+          Hold hold =
+              sources.containsKey(other.action().position()) ? under(kind, store.get(other)) : null;
+          if (hold != null && hold.stage == Stage.WAITING) {
+            return hold;
+          }
+        }
+      }
+    }
+    return null;
+  }
+
+  /** The same, whatever the other parts of its correction wait for. */
+  @Nullable Hold ofItsOwn(Entry entry) {
+    if (!mayWait(entry)) {
+      return null;
+    }
+    Hold hold = under(Review.Kind.DECISIONS, entry);
+    return hold == null && isMessage(entry) ? under(Review.Kind.STEPS, entry) : hold;
+  }
+
+  /** What has begun is finished, and a void with nothing to follow only stops something. */
+  private boolean mayWait(Entry entry) {
+    return !isExempt
+        && entry.operation == null
+        && entry.listingsServed < entry.listings.size()
+        && !(entry.wanted == null && kinds.compensationOf(entry) instanceof Compensation.Voiding);
+  }
+
+  private @Nullable Hold under(Review.Kind kind, Entry entry) {
+    Review review = review(kind);
+    Lead.Source source = review.sources().get(entry.position());
+    boolean waits = entry.stage == Stage.WAITING;
+    Hold hold;
+    if (!waits && review.epoch() < entry.epoch) {
+      hold = new Hold(Stage.AWAITING_REVIEW, UNREVIEWED);
+    } else if (source != null && !source.left()) {
+      hold =
+          new Hold(
+              Stage.WAITING,
+              (source.isAction()
+                      ? "Waits for the decision about %s, which could change it again"
+                      : "Waits for the outside effect %s, which it may tell of")
+                  .formatted(source.id()));
+    } else if (review.extent() == Review.Extent.TOO_FAR) {
+      hold =
+          new Hold(
+              Stage.WAITING,
+              "Waits, since too much hangs on open decisions to tell whether it does");
+    } else if (waits
+        && (review.epoch() < rounds.lastDone() || review.extent() == Review.Extent.PARTIAL)) {
+      hold = new Hold(Stage.WAITING, UNREVIEWED);
+    } else {
+      hold =
+          source == null
+              ? null
+              : new Hold(Stage.PARKED, "A person has left %s as it is".formatted(source.id()));
+    }
+    return hold == null || isReleased(entry, kind) ? null : hold;
+  }
+
+  private boolean isReleased(Entry entry, Review.Kind kind) {
+    for (Entry.Listing listing : entry.listings) {
+      Boolean evenMessages = listing.isOpen() ? releasedRepairs.get(listing.repair()) : null;
+      if (evenMessages != null && (evenMessages || kind == Review.Kind.DECISIONS)) {
+        return true;
+      }
+    }
+    return releasedEffects.contains(entry.listings.getLast().repair(), entry.id);
+  }
+
+  private boolean isMessage(Entry entry) {
+    Kinds.Declared declared = kinds.of(entry);
+    return declared != null && declared.compensation() instanceof Compensation.Correction;
+  }
+
+  /** What people are told of an entry that waits here. */
+  String reason(Entry entry) {
+    Hold hold = of(entry);
+    return hold == null || hold.stage == Stage.PARKED ? UNREVIEWED : hold.reason;
+  }
+
+  /** Call it once an entry has its new stage and statuses. */
+  void filed(Entry entry, Stage before) {
+    if (entry.listings.isEmpty() || isExempt) {
+      return;
+    }
+    if (before == Stage.WAITING || entry.stage == Stage.WAITING) {
+      // The other parts of its correction may have waited only for this one.
+      hasNews |= entry.stage == Stage.SETTLED || entry.stage == Stage.PARKED;
+      for (Entry.Listing listing : entry.listings) {
+        var set = new KindInRepair(listing.repair(), listing.subject().kind());
+        waiting.set(
+            set, entry.id, entry.stage == Stage.WAITING && listing.status() == Status.PENDING);
+      }
+    }
+    boolean isStep = (entry.operation != null || !entry.isRight()) && !isMessage(entry);
+    boolean wasStep = steps.set(true, entry.id, isStep);
+    stepsEnded += wasStep && (!isStep || entry.stage == Stage.SETTLED) ? 1 : 0;
+  }
+
+  /** How many of a repair's pending effects of a kind wait here. */
+  public long count(long repair, String kind) {
+    return waiting.count(new KindInRepair(repair, kind), Integer.MAX_VALUE);
+  }
+
+  /** How many wait here in all, up to a limit. */
+  public long count(int limit) {
+    return store.size(Stage.WAITING, 0, limit);
+  }
+}

@@ -1,0 +1,32 @@
+package dev.unpick.core.outbox;
+
+import dev.unpick.model.Position;
+import dev.unpick.model.api.Lead;
+import java.util.Map;
+
+/**
+ * Which of a partition's changed effects hang on something that is still open.
+ *
+ * @param epoch it speaks for the changes up to this one
+ * @param sources by action, one of the things that it hangs on
+ */
+public record Review(long epoch, Extent extent, Map<Position, Lead.Source> sources) {
+  static final Review NONE = new Review(-1, Extent.WHOLE, Map.of());
+
+  /** What an effect can hang on. */
+  public enum Kind {
+    /** Actions that await a decision. */
+    DECISIONS,
+    /** Outside effects that a repair has yet to put right. Only messages hang on those. */
+    STEPS
+  }
+
+  /** How much the search has seen. */
+  public enum Extent {
+    WHOLE,
+    /** It went on without a partition that is down, so it frees nothing that was waiting. */
+    PARTIAL,
+    /** It was given up, so everything waits. */
+    TOO_FAR
+  }
+}

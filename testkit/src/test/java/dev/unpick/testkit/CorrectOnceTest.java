@@ -1,0 +1,156 @@
+package dev.unpick.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.unpick.model.history.Status;
+import dev.unpick.model.view.EffectFilter;
+import dev.unpick.model.view.OutsideCount;
+import dev.unpick.model.view.OutsideEffect;
+import dev.unpick.model.view.Page;
+import dev.unpick.model.view.ReleaseOrder;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * What a repair's outside effects wait for, so that nobody is corrected twice or told an untruth.
+ */
+final class CorrectOnceTest {
+  private static final String ALL_RIGHT = "r1 is worth 1000, r2 is worth 1000, paid ";
+
+  private final Refunds shop = new Refunds();
+  private final TestCluster unpick = shop.unpick;
+
+  private List<OutsideEffect> pending() {
+    var filter = new EffectFilter(null, null, Status.PENDING, null, false);
+    return Page.all(paging -> shop.operator.outside(1, filter, paging));
+  }
+
+  private void refuseAReversal() {
+    shop.overcredit("ann");
+    shop.overcredit("bob");
+    unpick.as("cron").call(shop.nightly, new Refunds.Run("monday", List.of("ann", "bob")));
+    shop.refuseDebitsOf("ann");
+    unpick.revoke("bot");
+  }
+
+  @Test
+  void aPaymentAndAllItsCustomersCorrectionsWaitForADecision_andSaySo() {
+    shop.overpay("ann");
+    shop.overcredit("bob");
+    unpick.as("cron").call(shop.pay, new Refunds.Customer("bob"));
+
+    assertThat(unpick.revoke("bot").settled()).isTrue();
+
+    assertThat(shop.payments("ann")).containsExactly(20_000L);
+    assertThat(shop.corrections("ann")).isEmpty();
+    assertThat(shop.payments("bob")).containsExactly(9500L, -9500L, 500L);
+    assertThat(shop.corrections("bob")).containsExactly("paid 500");
+    String decision = unpick.decisions().getFirst().action().toString();
+    assertThat(pending()).hasSize(4).allMatch(effect -> effect.note().contains(decision));
+    assertThat(shop.operator.outsideCounts(1))
+        .extracting(OutsideCount::waiting)
+        .containsExactly(1L, 3L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"undo, 1000", "keep, 11000"})
+  void theDecisionLeadsToOneReversalAndOneCorrection_alsoUnderNewLeaders(
+      String choice, long cents) {
+    shop.overpay("ann");
+    unpick.revoke("bot");
+    unpick.cluster().groups().forEach(Group::restart);
+    unpick.advance(Duration.ofSeconds(5));
+
+    shop.answer(choice);
+
+    assertThat(shop.payments("ann")).containsExactly(20_000L, -20_000L, cents);
+    assertThat(shop.corrections("ann")).containsExactly(ALL_RIGHT + cents);
+    assertThat(shop.operator.outsideCounts(1)).allMatch(count -> count.waiting() == 0);
+  }
+
+  @Test
+  void aDecisionReachesThroughALookUp() {
+    unpick.as("bot").set(shop.price, "tea", 10_000L);
+    Actor clerk = unpick.as("clerk");
+    clerk.read(shop.price, "tea");
+    clerk.set(shop.price, "tea", 10_001L);
+    unpick.as("web").call(shop.open, new Refunds.Return("ann", "r1"));
+    unpick.as("web").call(shop.approve, new Refunds.Return("ann", "r1"));
+    shop.overcredit("ann");
+    unpick.as("cron").call(shop.pay, new Refunds.Customer("ann"));
+
+    unpick.revoke("bot");
+    shop.answer("undo");
+
+    assertThat(shop.payments("ann")).containsExactly(19_501L, -19_501L, 1500L);
+  }
+
+  @Test
+  void anOutageWhereTheDecisionIsFreesNothing() {
+    shop.overpay("ann");
+    unpick.revoke("bot");
+
+    unpick.cluster().partitionOf("returns", "ann").stop(0);
+    unpick.cluster().coordinator().restart();
+    unpick.cluster().timeline().runFor(Duration.ofSeconds(40));
+
+    assertThat(shop.payments("ann")).containsExactly(20_000L);
+  }
+
+  @Test
+  void anOperatorReleasesOneEffectOrAll() {
+    shop.overpay("ann");
+    unpick.revoke("bot");
+
+    shop.operator.release(1, new ReleaseOrder("urgent", List.of(pending().getFirst().id()), null));
+    unpick.settle();
+    assertThat(shop.payments("ann")).containsExactly(20_000L, -20_000L, 11_000L);
+    assertThat(shop.corrections("ann")).isEmpty();
+
+    unpick.release();
+    assertThat(shop.corrections("ann")).containsExactly(ALL_RIGHT + 11_000);
+  }
+
+  @Test
+  void noCorrectionLeavesWhileThePaymentThatItTellsOfIsRefused() {
+    refuseAReversal();
+    unpick.release();
+
+    assertThat(shop.corrections("ann")).isEmpty();
+    assertThat(shop.corrections("bob")).containsExactly("paid 500");
+    assertThat(pending().getFirst().note()).contains(":refund");
+
+    shop.refuseDebitsOf("nobody");
+    shop.answer("send");
+    assertThat(shop.corrections("ann")).containsExactly("paid 500");
+  }
+
+  @Test
+  void norOneFromElsewhereInTheSameRequest() {
+    shop.overcredit("ann");
+    unpick.as("closer").call(shop.close, new Refunds.Customer("ann"));
+    shop.refuseDebitsOf("ann");
+
+    unpick.revoke("closer");
+    assertThat(shop.corrections("ann's bank")).isEmpty();
+
+    shop.answer("happened");
+    assertThat(shop.corrections("ann's bank")).containsExactly("not closed");
+  }
+
+  @Test
+  void onceThePaymentIsLeftAPersonIsAskedAboutTheCorrection() {
+    refuseAReversal();
+    shop.answer("leave");
+    shop.answer("leave");
+
+    assertThat(shop.onlyGroup().id()).isEqualTo("tells-of-left:notify:mail");
+    assertThat(shop.corrections("ann")).isEmpty();
+
+    shop.answer("send");
+    assertThat(shop.corrections("ann")).containsExactly("paid 500");
+  }
+}
