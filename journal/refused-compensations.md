@@ -29,8 +29,4 @@ An effect that passed to another action, to be replaced there, was `undone` at o
 message back, a queue for the wait, and a rule for each resume that loses either side. That was designed and not built. It is `re-executed` instead, which already meant
 "something may stand", and the taker's listing has the outcome.
 
-## Open: the mail about a refused payment
-
-The payment and its mail are in different services, joined by a call. Holding every correction of a repair for one refusal would hold 14,000 mails for one customer.
-The precise rule needs three things: corrections wait for each compensation's first answer, a parked effect tells the calls of its action, and after `leave` the mail is
-asked about. Waiting for open decisions needs the same three, so they should be built together.
+The mail about a refused payment is in [Correcting once](correcting-once.md).

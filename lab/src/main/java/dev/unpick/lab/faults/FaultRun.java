@@ -19,6 +19,7 @@ import dev.unpick.lab.load.Schedule;
 import dev.unpick.lab.load.Series;
 import dev.unpick.lab.load.Span;
 import dev.unpick.lab.load.Task;
+import dev.unpick.lab.standin.WaitingEffects;
 import dev.unpick.lab.tidewell.Everyday;
 import dev.unpick.lab.tidewell.Firm;
 import dev.unpick.model.Deployment;
@@ -201,6 +202,11 @@ final class FaultRun implements AutoCloseable {
     reportRepairs(repairs);
     figures.put("drained_s", board.longestSeconds());
     OutsideDecisions.judge(bed.inspector(), logbook);
+    WaitingEffects.of(bed.inspector(), repairs)
+        .needless()
+        .forEach(
+            effect ->
+                logbook.violation(Violation.NEEDLESS_DECISIONS, "It waits for nothing: " + effect));
     return true;
   }
 

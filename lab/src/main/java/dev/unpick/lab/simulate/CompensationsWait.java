@@ -2,6 +2,7 @@ package dev.unpick.lab.simulate;
 
 import dev.unpick.core.inspect.Inspection;
 import dev.unpick.core.outbox.Outbox;
+import dev.unpick.lab.standin.WaitingEffects;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.Attempt;
@@ -9,24 +10,17 @@ import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;
-import dev.unpick.model.history.Status;
 import dev.unpick.model.history.Write;
 import dev.unpick.model.store.Store;
-import dev.unpick.model.view.DecisionFilter;
-import dev.unpick.model.view.EffectFilter;
 import dev.unpick.model.view.OutsideEffect;
-import dev.unpick.model.view.Page;
 import dev.unpick.model.view.ReleaseOrder;
 import dev.unpick.testkit.MemoryCluster;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /**
  * No reversal or correction leaves while an open decision could change its effect again, and
@@ -34,9 +28,6 @@ import java.util.regex.Pattern;
  * read in its own partition.
  */
 final class CompensationsWait implements Checker {
-  private static final Pattern AWAITED =
-      Pattern.compile("^Waits for the (?:decision about|outside effect) (.+?), which");
-
   private final MemoryCluster cluster;
   private final Inspection inspector;
   private final Replicas replicas;
@@ -140,22 +131,11 @@ final class CompensationsWait implements Checker {
 
   /** Call it at rest. Returns whether anything was waiting. */
   boolean releaseAll() {
-    var open = new HashSet<String>();
-    Page.forEach(
-        paging -> inspector.decisions(DecisionFilter.OPEN, paging),
-        decision -> open.add(decision.id()));
-    var pending = new ArrayList<OutsideEffect>();
-    var filter = new EffectFilter(null, null, Status.PENDING, false, false);
-    for (RepairView repair : repairs.views()) {
-      Page.forEach(paging -> inspector.outside(repair.id(), filter, paging), pending::add);
-    }
-    pending.forEach(effect -> open.add(effect.id()));
-    for (OutsideEffect effect : pending) {
-      Matcher reason = AWAITED.matcher(effect.note());
-      require(
-          reason.find() && open.contains(reason.group(1)),
-          () -> "It waits for nothing that is open: " + effect + repairs);
-    }
+    var waiting = WaitingEffects.of(inspector, repairs.views());
+    require(
+        waiting.needless().isEmpty(),
+        () -> "It waits for nothing that is open: " + waiting.needless().getFirst() + repairs);
+    List<OutsideEffect> pending = waiting.all();
     released = true;
     pending.stream()
         .map(OutsideEffect::repair)

@@ -1,0 +1,22 @@
+# Correcting once
+
+A customer who was owed 2,000 saw +20,000, -20,000, +11,000, -11,000 and +2,000, and two corrections: the repair compensated at once, and the decision did so again.
+Another was mailed "refunded 500" while the provider had refused the reversal. Both need one answer: which changed effects hang on something that is still open?
+
+| Option | |
+|---|---|
+| Hold all of a repair's effects while it has any open decision (argued) | One refusal would hold 14,000 mails. |
+| Mark revisions as provisional while drafting (argued) | An action in doubt keeps its writes, so the repair never visits what follows from them. Marks would need messages of their own, a stored format, unmarking, and a rule for each loss. |
+| Search backwards from each effect (argued) | It passes every unchanged ancestor, once for each effect, and cannot say what money a decision hides. |
+| Search forwards from what is open, and store nothing (**chosen**) | The work follows the open decisions, and is none without them. To the engine it is a query. A new leader, a resume or a restore only causes another search. |
+
+The coordinator passes leads between partitions (`core.dependents`). It searches from actions in doubt when a repair is done, and from unfinished steps when its corrections are due or a step ends.
+
+## What had to be added
+
+- A decision's action is published before the payment that follows from it. A search in between would free the old amount, so settled actions stay sources until their repair is done.
+- A payment and its mail are often two calls of one request, so a step's search first climbs to the callers. It stops at one that calls the same handler for several keys, or a nightly run would join all its customers.
+- A guard counts only if the action's own add could flip it, by its recorded margin. Several decisions together, or an earlier repair, can flip others. That costs a second correction, never a wrong value.
+- Voiding at once and holding only the rebooking would undo the booking's result in between, and put the parcel's scans in doubt. So both wait.
+
+A void that took over ten minutes used to lead to two corrections. Its own customer's mail now waits for as long as it takes.
