@@ -20,3 +20,7 @@ The coordinator passes leads between partitions (`core.dependents`). It searches
 - Voiding at once and holding only the rebooking would undo the booking's result in between, and put the parcel's scans in doubt. So both wait.
 
 A void that took over ten minutes used to lead to two corrections. Its own customer's mail now waits for as long as it takes.
+
+## What it costs
+
+In `unpick demo`, 175 actions and 206 bookings await decisions, and 332 of about 4,700 compensations wait for them. A repair counts as settled without those, so times to settle are not comparable with earlier ones.

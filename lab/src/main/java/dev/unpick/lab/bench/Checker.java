@@ -25,8 +25,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
@@ -183,13 +185,14 @@ public final class Checker {
   private static List<RepairView> awaitRest(Testbed bed, Terminal terminal) throws IOException {
     long deadline = Span.starting(Span.nowMicros(), REST_PATIENCE).toMicros();
     long logged = -1;
+    var released = new HashSet<Long>();
     while (Span.nowMicros() < deadline) {
       terminal.progress("Waiting for the last mails and bookings");
       List<RepairView> repairs = bed.repairs();
       long now = PathUtils.sizeOfDirectory(bed.receivers());
       if (now == logged
           && repairs.stream().allMatch(Checker::isOver)
-          && !releaseAny(bed, repairs)) {
+          && !releaseAny(bed, repairs, released)) {
         return repairs;
       }
       logged = now;
@@ -201,15 +204,17 @@ public final class Checker {
   /**
    * Nobody answers the decisions that are left, so what waits for them is let go, to be checked.
    */
-  private static boolean releaseAny(Testbed bed, List<RepairView> repairs) {
-    boolean any = false;
-    for (RepairView repair : repairs) {
-      if (bed.inspector().outsideCounts(repair.id()).stream().anyMatch(it -> it.waiting() > 0)) {
-        bed.inspector().release(repair.id(), new ReleaseOrder("The run is over", null, true));
-        any = true;
-      }
-    }
-    return any;
+  private static boolean releaseAny(Testbed bed, List<RepairView> repairs, Set<Long> released) {
+    List<Long> waiting =
+        repairs.stream()
+            .map(RepairView::id)
+            .filter(
+                id -> bed.inspector().outsideCounts(id).stream().anyMatch(it -> it.waiting() > 0))
+            .toList();
+    // Messages go last, since the other steps' results may change them.
+    var order = new ReleaseOrder("The run is over", null, !released.addAll(waiting));
+    waiting.forEach(id -> bed.inspector().release(id, order));
+    return !waiting.isEmpty();
   }
 
   private static boolean isOver(RepairView repair) {

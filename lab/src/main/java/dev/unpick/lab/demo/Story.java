@@ -11,6 +11,7 @@ import dev.unpick.lab.tidewell.Firm;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.DecisionGroup;
+import dev.unpick.model.view.OutsideCount;
 import dev.unpick.node.local.CurrentCluster;
 import dev.unpick.node.local.LocalNode;
 import dev.unpick.terminal.RepairText;
@@ -175,14 +176,21 @@ final class Story {
       table.add(group.count(), group.service() + " " + what, group.question());
     }
     say("\n%s", table);
+    long waiting =
+        bed.inspector().outsideCounts(clock.view().id()).stream()
+            .mapToLong(OutsideCount::waiting)
+            .sum();
+    say(
+        "\nOf the compensations, %s wait for those answers, so that nobody is corrected twice.",
+        Words.number(waiting));
   }
 
   private Figures check(@Nullable PlantedFault plant) throws IOException {
     chapter("The check");
     say(
         """
-        The cluster stops. An independent oracle replays the whole history without the agent. It
-        checks every stored value, and all that the mail server and the carrier logged.\
+        What waits is released, and the cluster stops. An independent oracle replays history without
+        the agent. It checks every stored value, and all that the mail server and the carrier logged.\
         """);
     Figures figures = trial.check(plant);
     terminal.say("\n" + figures.errorLines() + "\n");
