@@ -352,6 +352,22 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/Repair"}}}
         default: {$ref: "#/components/responses/Refused"}
+  /v1/repairs/{id}/release:
+    post:
+      operationId: release
+      summary: Let outside effects leave that wait for open decisions
+      x-roles: [operator]
+      parameters:
+        - $ref: "#/components/parameters/repairId"
+        - $ref: "#/components/parameters/Idempotency-Key"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Release"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Repair"}}}
+        default: {$ref: "#/components/responses/Refused"}
   /v1/repairs/{id}/reopen:
     post:
       operationId: reopen
@@ -1169,6 +1185,7 @@ components:
     Reinstate: {x-record: dev.unpick.client.wire.Orders$Reinstate}
     Unblock: {x-record: dev.unpick.client.wire.Orders$Unblock}
     Amend: {x-record: dev.unpick.model.view.AmendmentOrder}
+    Release: {x-record: dev.unpick.model.view.ReleaseOrder}
     Patch: {x-record: dev.unpick.client.wire.Orders$Patch}
     Sources: {x-record: dev.unpick.model.view.Sources}
     DecisionRecord: {x-record: dev.unpick.model.view.DecisionRecord}

@@ -3,6 +3,7 @@ package dev.unpick.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.client.UnpickClient;
+import dev.unpick.model.view.ReleaseOrder;
 import dev.unpick.node.auth.Role;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AutoClose;
@@ -37,6 +38,7 @@ class ConsoleRelapseTest {
 
       browser.click("Approve the effects…");
       browser.click("Approve");
+      client.inspect(olga).release(plan, new ReleaseOrder("Nobody will decide", null, false));
       Postbox.awaitTotal(shop, client, 9);
     }
   }
