@@ -23,7 +23,7 @@ async function call(client, name, args) {
   return JSON.parse(result.content[0].text);
 }
 
-const writing = (args) => ({ receipts: [], idempotencyKey: randomUUID(), ...args });
+const writing = (args) => ({ idempotencyKey: randomUUID(), ...args });
 
 async function operate(path, body) {
   const response = await fetch(UNPICK_URL + path, {
@@ -70,7 +70,7 @@ test("a repeated key runs once, and a rejection says why", async (context) => {
   assert.deepEqual(await call(agent, "shop-call-sell", sale), await call(agent, "shop-call-sell", sale));
   assert.equal((await call(agent, "shop-get", { table: "items", key: "once" })).fields.sold, 2);
   await assert.rejects(call(agent, "shop-call-sell", writing({ input: { item: "once", count: 0 } })), /Sell one/);
-  await assert.rejects(call(agent, "shop-call-sell", { input: sale.input }), /receipts/);
+  await assert.rejects(call(agent, "shop-call-sell", { input: sale.input }), /idempotencyKey/);
 });
 
 test("decimals keep their scale", async () => {
@@ -110,8 +110,8 @@ test("an agent answers the decision about its own write", async (context) => {
   const quote = { table: "quotes", key: "tea" };
   await call(agent, "shop-edit", writing({ op: "insert", ...tea, fields: { price: 1 } }));
   await call(rogue, "shop-edit", writing({ op: "set", ...tea, fields: { price: 99 } }));
-  const { receipt } = await call(agent, "shop-get", { ...tea, select: ["price"] });
-  await call(agent, "sales-edit", writing({ op: "insert", ...quote, fields: { amount: 198 }, receipts: [receipt] }));
+  await call(agent, "shop-get", { ...tea, select: ["price"] });
+  await call(agent, "sales-edit", writing({ op: "insert", ...quote, fields: { amount: 198 } }));
   const order = { targets: [{ principal: "mcp-rogue" }], reason: "a test", apply: true };
   await awaitRepair((await operate("/v1/revocations", order)).id);
 

@@ -13,6 +13,7 @@ import dev.unpick.core.link.Posting;
 import dev.unpick.core.live.Inbox;
 import dev.unpick.core.live.LookAhead;
 import dev.unpick.core.live.Lookups;
+import dev.unpick.core.live.ReadSets;
 import dev.unpick.core.live.Reading;
 import dev.unpick.core.live.Reported;
 import dev.unpick.core.live.Reposts;
@@ -39,6 +40,8 @@ import dev.unpick.model.api.Control;
 import dev.unpick.model.api.OutboxCommand;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Query;
+import dev.unpick.model.api.ReadSetCommand;
+import dev.unpick.model.api.Receipt;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.attach.Attached;
 import dev.unpick.model.history.Origin;
@@ -77,6 +80,7 @@ final class Partition implements Machine, Outbox.Host, Repairs.Host {
   private final CodeWatch codeWatch;
   private final Backlog questions;
   private final ChangeLog changes;
+  private final ReadSets readSets;
 
   Partition(Parts parts, long now) {
     this.parts = parts;
@@ -113,6 +117,7 @@ final class Partition implements Machine, Outbox.Host, Repairs.Host {
             parts.settings().retention());
     startupQueue = new StartupQueue(parts.post());
     codeWatch = new CodeWatch(parts, coordinatorClient::requestVerdict);
+    readSets = new ReadSets(parts.staging());
     changes = new ChangeLog(parts.staging());
     queries = new Queries(parts, repairs, outbox, changes, coordinatorClient::isBlocked);
   }
@@ -153,6 +158,8 @@ final class Partition implements Machine, Outbox.Host, Repairs.Host {
       case Command.Write write -> requests.submit(ticket, write, inbox.mayHaveRun(write, now), now);
       case Command.Report report -> Objects.requireNonNull(reported).submit(ticket, report, now);
       case Command.Get get -> respond(ticket, () -> read(get, now));
+      case Command.CheckReceipt(Receipt receipt) -> respond(ticket, () -> reading.check(receipt));
+      case ReadSetCommand reads -> respond(ticket, () -> readSets.submit(reads, now));
       case Query query -> ask(ticket, query, now);
       case OutboxCommand.Resolve order
           when coordinatorClient.isBlocked(order.author().principal()) ->

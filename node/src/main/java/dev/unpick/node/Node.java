@@ -77,6 +77,7 @@ public final class Node implements AutoCloseable {
     McpRoutes.mount(
         api.routes(),
         catalog,
+        groups,
         api.data(),
         identity -> InspectRoutes.inspection(catalog, groups, credentials, identity));
   }

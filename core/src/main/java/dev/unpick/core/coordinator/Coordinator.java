@@ -13,6 +13,7 @@ import dev.unpick.core.link.Frame;
 import dev.unpick.core.link.Outputs;
 import dev.unpick.core.link.RelayMessage;
 import dev.unpick.core.link.RelayStore;
+import dev.unpick.core.live.ReadSets;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.core.topology.TopologyStore;
@@ -22,6 +23,7 @@ import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Query;
+import dev.unpick.model.api.ReadSetCommand;
 import dev.unpick.model.api.Refusal;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
@@ -67,6 +69,7 @@ public final class Coordinator implements Machine {
   private final ReportValidator reportValidator;
   private final DirectiveSender directiveSender;
   private final AuditTrail trail;
+  private final ReadSets readSets;
   private final TopologyStore topology;
 
   /** By epoch. */
@@ -86,6 +89,7 @@ public final class Coordinator implements Machine {
     outdated = new OutdatedPlans(repairStore);
     losingEpoch = staging.register(Spaces.CONTROL, 'S', Codec.NUMBER, 0L);
     trail = new AuditTrail(staging);
+    readSets = new ReadSets(staging);
     topology = new TopologyStore(staging);
     reports = new Reports(staging, catalog);
     moments = new OrderPositions(staging, reports, now);
@@ -121,6 +125,7 @@ public final class Coordinator implements Machine {
                     .verdicts()
                     .list(repairStore.findOrThrow(list.repair()), list.action(), list.paging());
             case Control control -> execute(control, now);
+            case ReadSetCommand reads -> readSets.submit(reads, now);
             case AuditCommand audit -> trail.submit(audit, now);
             case Command.SaveTopology save -> topology.save(save.topology());
             case Query.ShowRepairWaits query ->

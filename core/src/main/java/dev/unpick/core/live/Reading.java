@@ -20,6 +20,7 @@ import dev.unpick.model.api.Refusal;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.history.Revised;
 import dev.unpick.sdk.Table;
+import org.jspecify.annotations.Nullable;
 
 /** Serves reads of this partition's rows, to clients and to other partitions. */
 public final class Reading {
@@ -67,9 +68,7 @@ public final class Reading {
     Cells cells = parts.rows().get(row);
     mask = cells.exists() ? mask : Cells.EXISTENCE;
     long clock = parts.clock().advance(now);
-    boolean suspect =
-        repairs.suspicions(row, mask, Position.after(clock)).stream()
-            .anyMatch(suspicion -> suspicion.wrong() != 0);
+    boolean suspect = isSuspect(row, mask, Position.after(clock));
     var receipt =
         new Receipt(
             parts.id(), row, clock, mask, cells.only(mask), repairs.standing().lastDone(), suspect);
@@ -140,11 +139,8 @@ public final class Reading {
     if (fetch.readClock() == 0) {
       values = parts.rows().get(row);
       withheld = largeCells(values, ~fetch.mask());
-    } else if (row.table() == RowRef.ANSWERS) {
-      Revised action = parts.history().get(Position.parse(row.key()));
-      values = action == null ? Cells.EMPTY : action.current().answerCells();
     } else {
-      values = walks.at(row, fetch.mask(), point);
+      values = valuesAt(row, fetch.mask(), point);
       if (values == null) {
         return 0; // The reader asks again.
       }
@@ -158,6 +154,35 @@ public final class Reading {
             new Frame.Fetched(
                 fetch.id(), clock, values, withheld, repairs.suspicions(row, covered, point)));
     return values.chars();
+  }
+
+  /** Refuses a receipt of this partition that a repair has changed, or would change. */
+  public Reply check(Receipt receipt) {
+    RowRef row = receipt.row();
+    Position point = Position.after(receipt.clock());
+    boolean known = row.table() == RowRef.ANSWERS || parts.schema().has(row.table());
+    Cells values = known ? valuesAt(row, receipt.mask(), point) : null;
+    if (values == null) {
+      return Reply.refuse(Problem.UNAVAILABLE, "An earlier read is still being checked");
+    }
+    return values.only(receipt.mask()).equals(receipt.values())
+            && !isSuspect(row, receipt.mask(), point)
+        ? new Reply.Accepted()
+        : Reply.refuse(Problem.STALE_RECEIPT, "A repair has changed what it read");
+  }
+
+  private boolean isSuspect(RowRef row, long mask, Position point) {
+    return repairs.suspicions(row, mask, point).stream()
+        .anyMatch(suspicion -> suspicion.wrong() != 0);
+  }
+
+  /** Null until a long walk has found them. */
+  private @Nullable Cells valuesAt(RowRef row, long mask, Position point) {
+    if (row.table() != RowRef.ANSWERS) {
+      return walks.at(row, mask, point);
+    }
+    Revised action = parts.history().get(Position.parse(row.key()));
+    return action == null ? Cells.EMPTY : action.current().answerCells();
   }
 
   private static long largeCells(Cells values, long unasked) {

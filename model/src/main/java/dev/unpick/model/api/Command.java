@@ -10,6 +10,7 @@ import dev.unpick.model.view.Paging;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,8 @@ public sealed interface Command
     permits Command.Write,
         Command.Get,
         Command.Vouch,
+        Command.CheckReceipt,
+        ReadSetCommand,
         Command.Report,
         Command.ListVerdicts,
         Command.SaveTopology,
@@ -35,6 +38,17 @@ public sealed interface Command
     String idempotencyKey();
 
     List<Receipt> receipts();
+
+    /** The same write, with more receipts. */
+    default Write citing(List<Receipt> more) {
+      List<Receipt> all = Stream.concat(receipts().stream(), more.stream()).distinct().toList();
+      return switch (this) {
+        case Invoke it ->
+            new Invoke(
+                it.caller, it.idempotencyKey, it.handler, it.input, all, it.query, it.posting);
+        case Edit it -> new Edit(it.caller, it.idempotencyKey, it.edit, all, it.left, it.reread);
+      };
+    }
   }
 
   /**
@@ -120,6 +134,9 @@ public sealed interface Command
    * @param receipts by the number of the entry that cites them
    */
   record Report(Caller adapter, Sync sync, Map<Long, List<Receipt>> receipts) implements Command {}
+
+  /** Asks a receipt's partition whether it is still right. Answered with {@link Reply.Accepted}. */
+  record CheckReceipt(Receipt receipt) implements Command {}
 
   /** Asks any group whether a caller is in good standing. Answered with {@link Reply.Accepted}. */
   record Vouch(Caller caller) implements Command {

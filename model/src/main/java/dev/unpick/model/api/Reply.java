@@ -20,6 +20,7 @@ public sealed interface Reply
         Reply.Audit,
         Reply.Reported,
         Reply.StoredTopology,
+        Reply.ReadSet,
         Reply.Accepted,
         Query.Answer {
   /**
@@ -52,6 +53,8 @@ public sealed interface Reply
   record Reported(Synced state) implements Reply {}
 
   record StoredTopology(ClusterTopology topology) implements Reply {}
+
+  record ReadSet(List<ReadSetCommand.Read> reads) implements Reply {}
 
   /** A command with nothing to tell has been saved. */
   record Accepted() implements Reply {}

@@ -47,6 +47,9 @@ public final class Spaces {
   /** How far an attached database has been recorded, and what it holds. */
   public static final int ATTACHED = 27;
 
+  /** Ordered. What agents have read over MCP, by task. */
+  public static final int READ_SETS = 30;
+
   /** The first of eight spaces that belong to the outbox. */
   public static final int OUTBOX = 16;
 

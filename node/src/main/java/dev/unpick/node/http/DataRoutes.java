@@ -5,12 +5,14 @@ import static dev.unpick.model.api.IdempotencyKeys.unquoted;
 import dev.unpick.client.RefusedException;
 import dev.unpick.client.wire.Batches;
 import dev.unpick.client.wire.Op;
+import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
 import dev.unpick.node.auth.Credentials;
 import dev.unpick.node.auth.Identity;
 import dev.unpick.node.auth.Permission;
 import dev.unpick.node.replica.Groups;
+import dev.unpick.storage.history.Part;
 import io.vertx.core.Context;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
@@ -23,6 +25,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and writes, alone and in batches. It stays on the I/O threads. */
@@ -65,11 +68,15 @@ public final class DataRoutes {
     }
   }
 
-  /** Runs one request as its own endpoint would, and blocks. Throws what that would refuse. */
-  public String execute(Identity identity, Op op, String request) {
+  /**
+   * Runs one request as its own endpoint would, and throws what that would refuse. The sender takes
+   * its command to a group.
+   */
+  public String execute(
+      Identity identity, Op op, String request, BiFunction<Integer, Command, Reply> sender) {
     long start = System.nanoTime();
     Admission.Routed routed = admit(identity, op, request, null);
-    Reply reply = groups.execute(routed.group(), List.of(routed.command())).join().getFirst();
+    Reply reply = sender.apply(routed.group(), routed.command());
     metrics.answered(reply, System.nanoTime() - start);
     if (admission.disclose(identity, reply) instanceof Reply.Refused refusal) {
       throw new RefusedException(refusal);

@@ -10,6 +10,7 @@ import dev.unpick.node.http.DataRoutes;
 import dev.unpick.node.http.Exchange;
 import dev.unpick.node.http.Responses;
 import dev.unpick.node.http.Routes;
+import dev.unpick.node.replica.Groups;
 import io.modelcontextprotocol.modern.McpHttp;
 import io.modelcontextprotocol.modern.McpSchema.ErrorCodes;
 import io.netty.util.NetUtil;
@@ -40,8 +41,13 @@ public final class McpRoutes {
   }
 
   public static void mount(
-      Routes routes, Catalog catalog, DataRoutes data, Function<Identity, Inspector> inspectors) {
-    var mcp = new McpRoutes(catalog, new Tools(routes, data, inspectors));
+      Routes routes,
+      Catalog catalog,
+      Groups groups,
+      DataRoutes data,
+      Function<Identity, Inspector> inspectors) {
+    var mcp =
+        new McpRoutes(catalog, new Tools(routes, data, new Citing(catalog, groups), inspectors));
     routes.router().route(PATH).handler(McpRoutes::admit);
     routes.post(PATH, Permission.SIGN_IN, mcp::answer);
   }

@@ -5,7 +5,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.model.Json;
-import dev.unpick.node.auth.Identity;
 import dev.unpick.node.http.Exchange;
 import io.modelcontextprotocol.common.McpTransportContext;
 import io.modelcontextprotocol.json.McpJsonMapper;
@@ -44,11 +43,11 @@ interface Revision {
   /** Answers a request, and blocks. A {@link Mistake} that it throws gets the status 400. */
   Answer answer(Exchange exchange, Message request) throws IOException;
 
-  static McpTransportContext context(Identity identity) {
-    return McpTransportContext.create(Map.of(Identity.class.getName(), identity));
+  static McpTransportContext context(Exchange exchange) {
+    return McpTransportContext.create(Map.of(Agent.class.getName(), Agent.of(exchange)));
   }
 
-  static Identity identity(McpTransportContext context) {
-    return (Identity) Objects.requireNonNull(context.get(Identity.class.getName()));
+  static Agent agent(McpTransportContext context) {
+    return (Agent) Objects.requireNonNull(context.get(Agent.class.getName()));
   }
 }

@@ -33,7 +33,7 @@ final class Revision2025 implements Revision {
                 (context, tool) ->
                     requireNonNull(tools.get(tool.name()))
                         .offeredTo()
-                        .test(Revision.identity(context)));
+                        .test(Revision.agent(context).identity()));
     for (Tool tool : tools.values()) {
       server.toolCall(
           McpSchema.Tool.builder(tool.name(), tool.inputSchema())
@@ -45,7 +45,7 @@ final class Revision2025 implements Revision {
                       .build())
               .build(),
           (context, request) -> {
-            Tool.Outcome outcome = tool.call(Revision.identity(context), request.arguments());
+            Tool.Outcome outcome = tool.call(Revision.agent(context), request.arguments());
             return McpSchema.CallToolResult.builder()
                 .addTextContent(outcome.text())
                 .isError(outcome.failed())
@@ -66,7 +66,7 @@ final class Revision2025 implements Revision {
     }
     var request =
         (McpSchema.JSONRPCRequest) McpSchema.deserializeJsonRpcMessage(MAPPER, exchange.body());
-    McpTransportContext context = Revision.context(exchange.identity());
+    McpTransportContext context = Revision.context(exchange);
     return new Answer(
         200,
         handler

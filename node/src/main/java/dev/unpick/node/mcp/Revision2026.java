@@ -58,7 +58,7 @@ final class Revision2026 implements Revision {
     var request = (JsonRpc.JSONRPCRequest) JsonRpc.deserializeMessage(MAPPER, exchange.body());
     // No tool mirrors an argument in a header.
     var context =
-        Revision.context(exchange.identity())
+        Revision.context(exchange)
             .putAll(Map.of(McpHeaders.TRANSPORT_CONTEXT_KEY, McpHeaders.NOT_MIRRORED));
     return switch (Objects.requireNonNull(server.handleBlocking(context, request).block())) {
       case McpTransportResponse.Result result -> new Answer(200, result.response());
@@ -102,7 +102,7 @@ final class Revision2026 implements Revision {
   private record Repository(Map<String, Tool> tools) implements McpSyncToolRepository {
     @Override
     public ToolsPage list(McpRequestContext context, @Nullable String cursor) {
-      var identity = Revision.identity(context.transportContext());
+      var identity = Revision.agent(context.transportContext()).identity();
       return ToolsPage.of(
           tools.values().stream()
               .filter(tool -> tool.offeredTo().test(identity))
@@ -120,7 +120,7 @@ final class Revision2026 implements Revision {
           define(tool),
           (_, request) -> {
             Tool.Outcome outcome =
-                tool.call(Revision.identity(context.transportContext()), request.arguments());
+                tool.call(Revision.agent(context.transportContext()), request.arguments());
             return McpSyncResponse.result(
                 McpSchema.CallToolResult.builder()
                     .addContent(McpSchema.TextContent.builder(outcome.text()).build())

@@ -26,7 +26,7 @@ record Tool(
     ObjectNode arguments,
     boolean readOnly,
     Predicate<Identity> offeredTo,
-    BiFunction<Identity, ObjectNode, String> body) {
+    BiFunction<Agent, ObjectNode, String> body) {
 
   /** Only text, since a client that parsed structured content would turn 1.10 into 1.1. */
   record Outcome(String text, boolean failed) {}
@@ -35,11 +35,11 @@ record Tool(
     return Json.MAPPER.convertValue(arguments, new TypeReference<Map<String, Object>>() {});
   }
 
-  Outcome call(Identity identity, @Nullable Map<String, Object> given) {
+  Outcome call(Agent agent, @Nullable Map<String, Object> given) {
     try {
       ObjectNode tree = Json.MAPPER.valueToTree(given == null ? Map.of() : given);
       tree.properties().removeIf(it -> isOptional(it.getKey()) && isBlank(it.getValue()));
-      return new Outcome(body.apply(identity, (ObjectNode) withIntegers(tree, arguments)), false);
+      return new Outcome(body.apply(agent, (ObjectNode) withIntegers(tree, arguments)), false);
     } catch (RuntimeException e) {
       return new Outcome(Json.write(ProblemDetails.of(Responses.explain(e))), true);
     }

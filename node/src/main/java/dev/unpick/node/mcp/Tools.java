@@ -22,13 +22,13 @@ import dev.unpick.node.http.Schemas;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The tools of a cluster. Each runs the same code as its HTTP endpoint. */
 final class Tools {
   static final String INSTRUCTIONS =
-      "Reads and handlers' answers come with a receipt. With every write, pass the receipts of all"
-          + " that you read to decide on it, so that the write is looked at again if that data"
-          + " turns out to be wrong. If an error is retryable, call again with the same"
+      "Each write is recorded with all that you have read, so that it is looked at again if that"
+          + " data turns out to be wrong. If an error is retryable, call again with the same"
           + " idempotencyKey. After a stale receipt, read again and reconsider. A write that got"
           + " no result, or unavailable, may have been saved even if its repeat is refused: read"
           + " before you send it under a new key.";
@@ -37,11 +37,13 @@ final class Tools {
 
   private final Routes routes;
   private final DataRoutes data;
+  private final Citing citing;
   private final Function<Identity, Inspector> inspectors;
 
-  Tools(Routes routes, DataRoutes data, Function<Identity, Inspector> inspectors) {
+  Tools(Routes routes, DataRoutes data, Citing citing, Function<Identity, Inspector> inspectors) {
     this.routes = routes;
     this.data = data;
+    this.citing = citing;
     this.inspectors = inspectors;
   }
 
@@ -73,7 +75,7 @@ final class Tools {
             .schema(),
         true,
         identity -> identity.may(Permission.READ, service.name()),
-        (identity, given) -> run(identity, Op.GET, service.name(), given));
+        (agent, given) -> run(agent, Op.GET, service.name(), given));
   }
 
   /** Whole-row saves are left out: a model that retypes a row changes more than it means to. */
@@ -96,12 +98,8 @@ final class Tools {
         writing(arguments),
         false,
         identity -> identity.may(Permission.WRITE, service.name()),
-        (identity, given) ->
-            run(
-                identity,
-                Op.parse(given.path("op").asText()),
-                service.name(),
-                given.without("op")));
+        (agent, given) ->
+            run(agent, Op.parse(given.path("op").asText()), service.name(), given.without("op")));
   }
 
   private Tool call(String service, Schema.Handler handler) {
@@ -114,13 +112,17 @@ final class Tools {
         handler.readOnly() ? arguments.schema() : writing(arguments),
         handler.readOnly(),
         identity -> identity.mayInvoke(service, handler.name(), handler.readOnly()),
-        (identity, given) ->
-            run(identity, Op.INVOKE, service, given.put("handler", handler.name())));
+        (agent, given) -> run(agent, Op.INVOKE, service, given.put("handler", handler.name())));
   }
 
-  private String run(Identity identity, Op op, String service, ObjectNode request) {
+  private String run(Agent agent, Op op, String service, ObjectNode request) {
     return routes.awaitGroup(
-        () -> data.execute(identity, op, Json.write(request.put("service", service))));
+        () ->
+            data.execute(
+                agent.identity(),
+                op,
+                Json.write(request.put("service", service)),
+                (group, command) -> citing.execute(agent, group, command)));
   }
 
   private Tool listDecisions() {
@@ -133,16 +135,15 @@ final class Tools {
             .schema(),
         true,
         identity -> identity.may(Permission.DECIDE_OWN),
-        (identity, given) ->
-            Json.write(
-                routes.awaitGroup(
-                    () ->
-                        inspectors
-                            .apply(identity)
-                            .decisions(
-                                new DecisionFilter(null, null, identity.principal()),
-                                new Paging(
-                                    given.path("cursor").textValue(), DECISIONS_PER_PAGE)))));
+        (agent, given) ->
+            routes.awaitGroup(() -> decisionsOf(agent, given.path("cursor").textValue())));
+  }
+
+  private String decisionsOf(Agent agent, @Nullable String cursor) {
+    citing.listedDecisions(agent);
+    var own = new DecisionFilter(null, null, agent.identity().principal());
+    return Json.write(
+        inspectors.apply(agent.identity()).decisions(own, new Paging(cursor, DECISIONS_PER_PAGE)));
   }
 
   private Tool decide() {
@@ -167,7 +168,8 @@ final class Tools {
         arguments.schema(),
         false,
         identity -> identity.may(Permission.DECIDE_OWN),
-        (identity, given) -> {
+        (agent, given) -> {
+          Identity identity = agent.identity();
           identity.require(Permission.DECIDE_OWN);
           given.putArray("ids").add(given.remove("id"));
           DecisionOrder order = Json.read(Json.write(given), DecisionOrder.class);
@@ -183,10 +185,11 @@ final class Tools {
         .required("key", typed("string", "The row's key."));
   }
 
-  /** Receipts are required, though they may be none, so that leaving them out is a choice. */
   private static ObjectNode writing(Arguments arguments) {
     return arguments
-        .required("receipts", texts("The receipts of everything that this write is based on."))
+        .optional(
+            "receipts",
+            texts("Only for reads that were made elsewhere, and that this write is based on."))
         .keyed()
         .schema();
   }

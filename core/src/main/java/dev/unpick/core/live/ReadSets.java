@@ -1,0 +1,185 @@
+package dev.unpick.core.live;
+
+import dev.unpick.core.state.Staging;
+import dev.unpick.core.state.StateTable;
+import dev.unpick.model.Hashes;
+import dev.unpick.model.Limits;
+import dev.unpick.model.api.ReadSetCommand;
+import dev.unpick.model.api.ReadSetCommand.Read;
+import dev.unpick.model.api.Receipt;
+import dev.unpick.model.api.Reply;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Decoder;
+import dev.unpick.model.codec.Encoder;
+import dev.unpick.model.store.Spaces;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * One group's copy of what agents have read, by task. A read leaves only for a bundle that has it,
+ * once its agent has been told that it is stale, or for a {@link Read#GAP}.
+ */
+public final class ReadSets {
+  static final int MAX_READS = 2048;
+  private static final int MAX_BYTES = 2 << 20;
+
+  /** How long an idle task's gap stays, after its reads have expired. */
+  private static final long GAP_MICROS = TimeUnit.DAYS.toMicros(30);
+
+  private static final long READ_MICROS = TimeUnit.MICROSECONDS.convert(Limits.RECEIPT_LIFETIME);
+
+  /** Each new task looks at this many others for expiry, so sweeping keeps up with any rate. */
+  private static final int SWEPT_PER_TASK = 8;
+
+  private static final char TASKS = 't';
+  private static final char READS = 'r';
+
+  private static final Codec<Read> READ =
+      new Codec<>(
+          (out, read) ->
+              out.bytes(read.receipt().toBytes()).number(read.micros()).count(read.level()),
+          in -> new Read(Receipt.fromBytes(in.bytes()), in.number(), in.count()));
+
+  private record Task(String name, long usedMicros, int reads, long bytes, List<Long> stale) {
+    static final Codec<Task> CODEC =
+        new Codec<>(
+            (out, task) ->
+                out.text(task.name)
+                    .number(task.usedMicros)
+                    .count(task.reads)
+                    .number(task.bytes)
+                    .list(task.stale, Encoder::fixed),
+            in ->
+                new Task(in.text(), in.number(), in.count(), in.number(), in.list(Decoder::fixed)));
+
+    Task marking(List<Long> ids) {
+      return new Task(name, usedMicros, reads, bytes, ids);
+    }
+  }
+
+  /** Reads that showed the same share two slots, for the first and the latest. */
+  private record Slot(String task, long number) {
+    static Slot first(String task, Receipt receipt) {
+      byte[] shown =
+          new Encoder()
+              .count(receipt.partition())
+              .row(receipt.row())
+              .mask(receipt.mask())
+              .cells(receipt.values())
+              .toBytes();
+      return new Slot(task, UUID.nameUUIDFromBytes(shown).getLeastSignificantBits() << 2 >>> 1);
+    }
+
+    byte[] key() {
+      byte[] prefix = keyOf(task);
+      return ByteBuffer.allocate(prefix.length + Long.BYTES).put(prefix).putLong(number).array();
+    }
+  }
+
+  private final StateTable<String, Task> tasks;
+  private final StateTable<Slot, Read> reads;
+
+  public ReadSets(Staging staging) {
+    tasks = staging.shelf(Spaces.READ_SETS, TASKS, ReadSets::keyOf, Task.CODEC);
+    reads = staging.shelf(Spaces.READ_SETS, READS, Slot::key, READ);
+  }
+
+  public Reply submit(ReadSetCommand command, long now) {
+    Task task = tasks.get(command.task());
+    switch (command) {
+      case ReadSetCommand.ListReads _ -> {
+        return new Reply.ReadSet(task == null ? List.of() : List.copyOf(readsOf(task).values()));
+      }
+      case ReadSetCommand.AddRead(String name, Read read, List<Long> replaced) -> {
+        Task before = task == null ? begin(name, now) : without(task, replaced);
+        tasks.put(name, withinLimits(with(before, read, now)));
+      }
+      case ReadSetCommand.MarkStale(String name, List<Long> ids) when task != null ->
+          tasks.put(name, task.marking(ids));
+      case ReadSetCommand.DropStale(String name) when task != null && !task.stale.isEmpty() ->
+          tasks.put(name, without(task, task.stale).marking(List.of()));
+      case ReadSetCommand.MarkStale _, ReadSetCommand.DropStale _ -> {}
+    }
+    return new Reply.Accepted();
+  }
+
+  private Task begin(String name, long now) {
+    byte[] own = Staging.tagged(TASKS, keyOf(name));
+    var others = new ArrayList<>(tasks.scan(own, new byte[] {TASKS + 1}, SWEPT_PER_TASK));
+    others.addAll(tasks.scan(new byte[] {TASKS}, own, SWEPT_PER_TASK - others.size()));
+    others.forEach(found -> expire(found.value(), now));
+    return new Task(name, now, 0, 0, List.of());
+  }
+
+  private void expire(Task task, long now) {
+    if (now - task.usedMicros > GAP_MICROS) {
+      readsOf(task).keySet().forEach(slot -> reads.put(slot, null));
+      tasks.put(task.name, null);
+    } else if (now - task.usedMicros > READ_MICROS && task.bytes > Read.GAP.bytes()) {
+      tasks.put(task.name, keepingLatest(task, 0, 0));
+    }
+  }
+
+  private Task withinLimits(Task task) {
+    return task.reads <= MAX_READS && task.bytes <= MAX_BYTES
+        ? task
+        : keepingLatest(task, MAX_READS / 2, MAX_BYTES / 2);
+  }
+
+  private Task keepingLatest(Task task, int most, long mostBytes) {
+    List<Read> all = readsOf(task).values().stream().sorted(Read.OLDEST_FIRST).toList();
+    List<Long> dropped = Read.beforeLatest(all, most, mostBytes).stream().map(Read::id).toList();
+    return with(without(task, dropped), Read.GAP, task.usedMicros).marking(List.of());
+  }
+
+  private Task with(Task task, Read read, long now) {
+    Slot slot = Slot.first(task.name, read.receipt());
+    Read earlier = reads.get(slot);
+    if (earlier != null && earlier.id() != read.id()) {
+      slot = new Slot(task.name, slot.number + 1);
+      earlier = reads.get(slot);
+    }
+    reads.put(slot, read);
+    return new Task(
+        task.name,
+        now,
+        task.reads + (earlier == null ? 1 : 0),
+        task.bytes + read.bytes() - (earlier == null ? 0 : earlier.bytes()),
+        task.stale);
+  }
+
+  private Task without(Task task, List<Long> ids) {
+    if (ids.isEmpty()) {
+      return task;
+    }
+    var unwanted = new HashSet<>(ids);
+    Map<Slot, Read> dropped = readsOf(task);
+    dropped.values().removeIf(read -> !unwanted.contains(read.id()));
+    dropped.keySet().forEach(slot -> reads.put(slot, null));
+    long bytes = dropped.values().stream().mapToLong(Read::bytes).sum();
+    return new Task(
+        task.name, task.usedMicros, task.reads - dropped.size(), task.bytes - bytes, task.stale);
+  }
+
+  private Map<Slot, Read> readsOf(Task task) {
+    var found = new LinkedHashMap<Slot, Read>();
+    byte[] from = Staging.tagged(READS, new Slot(task.name, 0).key());
+    byte[] to = Staging.tagged(READS, new Slot(task.name, -1).key());
+    for (StateTable.Found<Read> each : reads.scan(from, to, task.reads)) {
+      long number = ByteBuffer.wrap(each.key()).getLong(each.key().length - Long.BYTES);
+      found.put(new Slot(task.name, number), each.value());
+    }
+    return found;
+  }
+
+  /** The hash spreads new tasks evenly among the old ones, which they sweep. */
+  private static byte[] keyOf(String task) {
+    return new Encoder().fixed(Hashes.of(0, task)).text(task).toBytes();
+  }
+}

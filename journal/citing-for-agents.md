@@ -1,0 +1,50 @@
+# Citing for agents
+
+An agent read a wrong price over MCP, and credited it with `receipts: []`. The money was paid, and no repair ever listed it. A required argument makes a model
+pass something, and not the right thing. So the cluster has to remember reads itself, on an endpoint that keeps no session and that any node serves.
+
+## Where the reads are kept (argued)
+
+| Option | Against it |
+|---|---|
+| In the node's memory | Another node, or a restart, drops them silently. |
+| In the client, as a cookie or a rolling id | A session id is fixed at `initialize`, and 2026-07-28 has none. An id in a result is a receipt again. |
+| At each read's own partition | A write must ask every partition, and any outage stops all writes. |
+| At the coordinator, or one home partition | Its outage stops the agents of healthy services. |
+| At the source, and matched to later writes by the repair | Writes pay nothing, but it is a new kind of dependency for the engine and the oracle, and no write could be refused as stale. |
+| In three groups, of which any two will do | Chosen. To the engine, a write just has more receipts. |
+
+A task's reads are a set, and the union of two copies has every read that two took. Removals need no agreement: a copy that missed one brings a read back, which costs one more refusal at worst.
+The groups are the coordinator and a partition of each of the first two services, since those stay the same as services are added. Only the second service's arrival swaps one.
+A read is then missed only if the coordinator was away at the read, and the first service is away at the write. The coordinator takes every note, so it bounds MCP's rate; that bound was not reached.
+
+## Which reads a write cites
+
+Only the harness knows when a model's context is cleared.
+
+| Option (argued) | How it fails |
+|---|---|
+| Those since the last write | The second credit from one price is uncited. |
+| The latest N, or those of the last hour | A policy read at the start of a long conversation falls out. |
+| One MCP session | Some clients open one for each call. |
+| A tool with which the model begins a task | It begins one, and reuses a price that it remembers. |
+| All of a task that a header names, or else all of the principal | Chosen. Leaving the header out costs questions, and no money. |
+
+Scripted agents on three nodes: 50 agents with 40 cases each. A case reads three of 2,000 prices through random nodes, and writes a row from the first. One price in 50 is wrong.
+
+| Of 2,000 writes, 36 were wrong | Never listed | Needless questions |
+|---|---|---|
+| No receipts, and nothing noted, as before | 36 | 0 |
+| Exactly the receipt that mattered | 0 | 0 |
+| `Unpick-Task` for each case | 0 | 70 |
+| No header | 0 | 1,083 |
+
+The last row is the price of the safe default, and grows with an agent's day. A Java or Python session that is never ended pays the same.
+
+## When a read stops being cited
+
+The command line forgets all reads at `stale-receipt`. A model that simply retried would then save its wrong write uncited, and so would the second of two parallel calls.
+So the node asks each source which reads are stale, names them, and goes on refusing until the agent has read again. Expiry and overflow take the same path:
+what cannot be kept leaves a gap, which is a receipt that no partition accepts. A write that cannot be saved is still sent, since it may be the repeat of one that was.
+
+Two conversations that share a principal and send no header can still hide a stale read from each other: one is told, and reads again.

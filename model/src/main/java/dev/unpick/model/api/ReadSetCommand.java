@@ -1,0 +1,59 @@
+package dev.unpick.model.api;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * Keeps what an agent has read during a task, so that its writes can cite that without its help.
+ * Any group takes these, and answers with {@link Reply.Accepted} unless a command says otherwise.
+ */
+public sealed interface ReadSetCommand extends Command {
+  /**
+   * One read, or a bundle of them.
+   *
+   * @param micros when it was made, or a bundle's latest was
+   * @param level 0 for a read, and for a bundle one more than its members have
+   */
+  record Read(Receipt receipt, long micros, int level) {
+    /** Stands for reads that were not kept. No write that cites it is saved. */
+    public static final Read GAP = new Read(Receipt.UNVERIFIED, 0, 0);
+
+    public static final Comparator<Read> OLDEST_FIRST = Comparator.comparingLong(Read::micros);
+
+    /**
+     * What is left of some reads, oldest first, without as many of the latest as fit two limits.
+     */
+    public static List<Read> beforeLatest(List<Read> reads, int most, long mostBytes) {
+      int end = reads.size();
+      long room = mostBytes;
+      while (end > Math.max(0, reads.size() - most) && reads.get(end - 1).bytes() <= room) {
+        room -= reads.get(--end).bytes();
+      }
+      return reads.subList(0, end);
+    }
+
+    public long id() {
+      return UUID.nameUUIDFromBytes(receipt.toBytes()).getLeastSignificantBits();
+    }
+
+    public int bytes() {
+      return receipt.toBytes().length;
+    }
+  }
+
+  /** It includes the principal's name. */
+  String task();
+
+  /** Adds a read, in place of those with some ids. */
+  record AddRead(String task, Read read, List<Long> replaced) implements ReadSetCommand {}
+
+  /** Marks the reads that the agent is about to be told are stale. */
+  record MarkStale(String task, List<Long> ids) implements ReadSetCommand {}
+
+  /** Drops the marked reads. */
+  record DropStale(String task) implements ReadSetCommand {}
+
+  /** Answered with {@link Reply.ReadSet}. */
+  record ListReads(String task) implements ReadSetCommand {}
+}

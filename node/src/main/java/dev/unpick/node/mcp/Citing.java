@@ -1,0 +1,273 @@
+package dev.unpick.node.mcp;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.unpick.client.RefusedException;
+import dev.unpick.model.ActionId;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.Deployment;
+import dev.unpick.model.Hashes;
+import dev.unpick.model.Json;
+import dev.unpick.model.Limits;
+import dev.unpick.model.Position;
+import dev.unpick.model.RowRef;
+import dev.unpick.model.api.Caller;
+import dev.unpick.model.api.Command;
+import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.ReadSetCommand;
+import dev.unpick.model.api.ReadSetCommand.Read;
+import dev.unpick.model.api.Receipt;
+import dev.unpick.model.api.Reply;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Bundle;
+import dev.unpick.node.auth.Identity;
+import dev.unpick.node.replica.Groups;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Notes each read before its agent sees it, and cites all of a task's reads with each write. None
+ * stops being cited until a refusal has named it, and the agent has then read something again. See
+ * journal/citing-for-agents.md.
+ */
+final class Citing {
+  /** Of each level, the latest stay out of bundles. Twice as many have the rest bundled. */
+  private static final int LOOSE_READS = 24;
+
+  private static final int LOOSE_BYTES = 128 << 10;
+
+  private static final long LIFETIME_MICROS =
+      TimeUnit.MICROSECONDS.convert(Limits.RECEIPT_LIFETIME.minusHours(1));
+
+  private static final int MOST_NAMED = 20;
+
+  private final Catalog catalog;
+  private final Groups groups;
+  private final ReadSetQuorum readSets;
+
+  Citing(Catalog catalog, Groups groups) {
+    this.catalog = catalog;
+    this.groups = groups;
+    readSets = new ReadSetQuorum(catalog, groups);
+  }
+
+  /** Runs a read or a write, and blocks. */
+  Reply execute(Agent agent, int group, Command command) {
+    String task = agent.task();
+    if (task == null || !agent.identity().mayChangeAnything()) {
+      return send(group, command);
+    }
+    boolean isRead =
+        command instanceof Command.Get || (command instanceof Command.Invoke it && it.query());
+    Reply reply =
+        isRead
+            ? send(group, command)
+            : write(agent.identity(), task, group, (Command.Write) command);
+    Receipt receipt =
+        switch (reply) {
+          case Reply.Read read -> read.receipt();
+          case Reply.Done done -> done.receipt();
+          default -> null;
+        };
+    if (receipt != null) {
+      var note = new ReadSetCommand.AddRead(task, new Read(receipt, now(), 0), List.of());
+      if (isRead) {
+        readSets.change(new ReadSetCommand.DropStale(task), note);
+      } else {
+        readSets.change(note);
+      }
+    }
+    return reply;
+  }
+
+  /** For an agent that may read no row, listing its decisions stands for reading again. */
+  void listedDecisions(Agent agent) {
+    if (agent.task() != null && !readsRows(agent.identity())) {
+      readSets.change(new ReadSetCommand.DropStale(agent.task()));
+    }
+  }
+
+  private Reply write(Identity identity, String task, int group, Command.Write write) {
+    var reads = new ArrayList<>(readSets.list(task));
+    Reply.Refused obstacle =
+        expiring(reads).isEmpty()
+            ? bundleOlder(task, reads, group, write.caller())
+            : Reply.refuse(Problem.STALE_RECEIPT, "");
+    // Even a write that cannot be saved goes to its partition, which may have its first answer.
+    Reply reply =
+        send(group, write.citing(obstacle == null ? receipts(reads) : List.of(Receipt.UNVERIFIED)));
+    if (!isStale(reply)) {
+      return reply;
+    }
+    if (obstacle != null && !isStale(obstacle)) {
+      return obstacle;
+    }
+    List<Read> stale = staleAmong(reads);
+    if (stale.isEmpty() && !new HashSet<>(receipts(reads)).containsAll(write.receipts())) {
+      return reply;
+    }
+    // A partition whose clock is ahead can refuse reads that their own sources find right.
+    stale = stale.isEmpty() ? reads : stale;
+    readSets.change(new ReadSetCommand.MarkStale(task, ids(stale)));
+    return Reply.refuse(Problem.STALE_RECEIPT, explain(identity, stale));
+  }
+
+  /**
+   * Replaces reads with bundles, in the list and in the groups. Returns what stopped it, if
+   * anything did.
+   */
+  private Reply.@Nullable Refused bundleOlder(
+      String task, List<Read> reads, int group, Caller caller) {
+    for (List<Read> members = nextBundle(reads); !members.isEmpty(); members = nextBundle(reads)) {
+      String input = Json.write(new Bundle(keyIn(group, caller)));
+      Reply reply =
+          send(group, new Command.Invoke(caller, "", Action.CITE, input, receipts(members)));
+      if (reply instanceof Reply.Refused refusal) {
+        return refusal;
+      }
+      Read latest = members.getLast();
+      var bundle =
+          new Read(
+              requireNonNull(((Reply.Done) reply).receipt()), latest.micros(), latest.level() + 1);
+      readSets.change(new ReadSetCommand.AddRead(task, bundle, ids(members)));
+      reads.set(reads.indexOf(latest), bundle);
+      reads.removeAll(new HashSet<>(members));
+    }
+    return null;
+  }
+
+  private static List<Read> nextBundle(List<Read> reads) {
+    for (List<Read> level :
+        reads.stream()
+            .collect(Collectors.groupingBy(Read::level, TreeMap::new, Collectors.toList()))
+            .values()) {
+      if (!Read.beforeLatest(level, 2 * LOOSE_READS, 2 * LOOSE_BYTES).isEmpty()) {
+        return Read.beforeLatest(level, LOOSE_READS, LOOSE_BYTES).stream()
+            .limit(Limits.RECEIPTS)
+            .toList();
+      }
+    }
+    return List.of();
+  }
+
+  /** A bundle goes to the partition of the write, which needs that one anyway. */
+  private String keyIn(int group, Caller caller) {
+    Deployment service = catalog.ofPartition(group);
+    return LongStream.iterate(0, attempt -> attempt + 1)
+        .mapToObj(attempt -> "reads-" + Long.toHexString(Hashes.of(attempt, caller.principal())))
+        .filter(key -> service.partitionOf(key) == group)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /**
+   * Gaps and, once a read has expired, all that are halfway there. Otherwise an agent that never
+   * rests would be refused at every write.
+   */
+  private List<Read> expiring(List<Read> reads) {
+    long now = now();
+    boolean expired =
+        reads.stream()
+            .anyMatch(read -> !read.equals(Read.GAP) && now - read.micros() > LIFETIME_MICROS);
+    return reads.stream()
+        .filter(
+            read -> read.equals(Read.GAP) || (expired && now - read.micros() > LIFETIME_MICROS / 2))
+        .toList();
+  }
+
+  private List<Read> staleAmong(List<Read> reads) {
+    var stale = new LinkedHashSet<>(expiring(reads));
+    Map<Integer, List<Read>> bySource =
+        reads.stream()
+            .filter(read -> !stale.contains(read))
+            .collect(Collectors.groupingBy(read -> read.receipt().partition()));
+    var checks = new LinkedHashMap<List<Read>, CompletableFuture<List<Reply>>>();
+    bySource.forEach(
+        (source, some) ->
+            checks.put(
+                some,
+                groups.execute(
+                    source, receipts(some).stream().map(Command.CheckReceipt::new).toList())));
+    Reply.Refused unanswered = null;
+    for (var check : checks.entrySet()) {
+      List<Reply> replies = check.getValue().join();
+      for (int index = 0; index < replies.size(); index++) {
+        if (isStale(replies.get(index))) {
+          stale.add(check.getKey().get(index));
+        } else if (replies.get(index) instanceof Reply.Refused refusal) {
+          unanswered = refusal;
+        }
+      }
+    }
+    if (stale.isEmpty() && unanswered != null) {
+      throw new RefusedException(unanswered);
+    }
+    return stale.stream().sorted(Read.OLDEST_FIRST).toList();
+  }
+
+  private String explain(Identity identity, List<Read> stale) {
+    List<String> names =
+        stale.reversed().stream().map(read -> name(identity, read)).distinct().toList();
+    return "Nothing was saved. These reads of yours have been repaired, or are no longer on record: %s%s. Rely on none of them. %s, and reconsider this write"
+        .formatted(
+            String.join("; ", names.subList(0, Math.min(names.size(), MOST_NAMED))),
+            names.size() > MOST_NAMED
+                ? "; and " + (names.size() - MOST_NAMED) + " earlier ones"
+                : "",
+            readsRows(identity) ? "Read again what you need" : "Call decisions_list");
+  }
+
+  private String name(Identity identity, Read read) {
+    Receipt receipt = read.receipt();
+    RowRef row = receipt.row();
+    if (read.equals(Read.GAP)) {
+      return "your oldest reads";
+    }
+    if (read.level() == 0 && row.table() == RowRef.ANSWERS) {
+      return "the answer of action " + new ActionId(receipt.partition(), Position.parse(row.key()));
+    }
+    if (read.level() == 0 && catalog.hasTable(receipt.partition(), row.table())) {
+      Deployment service = catalog.ofPartition(receipt.partition());
+      if (identity.scope().reads(service.name())) {
+        return "%s.%s %s".formatted(service.name(), service.table(row.table()).name(), row.key());
+      }
+    }
+    return "what you read up to " + Instant.EPOCH.plus(read.micros(), ChronoUnit.MICROS);
+  }
+
+  private boolean readsRows(Identity identity) {
+    return catalog.services().stream().map(Deployment::name).anyMatch(identity.scope()::reads);
+  }
+
+  private Reply send(int group, Command command) {
+    return groups.execute(group, List.of(command)).join().getFirst();
+  }
+
+  private long now() {
+    return ChronoUnit.MICROS.between(Instant.EPOCH, groups.clock().instant());
+  }
+
+  private static boolean isStale(Reply reply) {
+    return reply instanceof Reply.Refused refusal && refusal.problem() == Problem.STALE_RECEIPT;
+  }
+
+  private static List<Receipt> receipts(List<Read> reads) {
+    return reads.stream().map(Read::receipt).toList();
+  }
+
+  private static List<Long> ids(List<Read> reads) {
+    return reads.stream().map(Read::id).toList();
+  }
+}

@@ -1,0 +1,209 @@
+package dev.unpick.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.unpick.client.Operator;
+import dev.unpick.client.UnpickClient;
+import dev.unpick.client.wire.Orders;
+import dev.unpick.model.Json;
+import dev.unpick.node.auth.Identity;
+import dev.unpick.node.auth.Role;
+import dev.unpick.node.auth.Scope;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Agents that never pass a receipt. Arguments are written with ' for ". */
+@SuppressWarnings("NullAway.Init")
+@Timeout(180)
+class McpCitingTest {
+  private static final String ONE_NODE_EACH =
+      """
+      replicas: 1
+      coordinator: {nodes: [n3]}
+      services: [{name: shop, nodes: [n2]}, {name: sales, nodes: [n1]}]
+      """;
+
+  private static ShopCluster shop;
+  private static UnpickClient client;
+  private static Operator operator;
+
+  @BeforeAll
+  static void start(@TempDir Path folder) throws IOException {
+    shop = new ShopCluster(folder, 3, "", ONE_NODE_EACH).start();
+    client = shop.client();
+    operator = client.operator(shop.token("admin", Role.OPERATOR));
+  }
+
+  @AfterAll
+  static void stop() {
+    client.close();
+    shop.close();
+  }
+
+  @Test
+  void everyWriteAfterAWrongReadIsAskedAbout_butNoneOfAnotherTask() throws Exception {
+    spoil("tea");
+    var agent = new Model("a", "Unpick-Task", "1");
+    agent.quote("before");
+    agent.readItem("tea");
+    List<String> later = List.of(agent.quote("first"), agent.quote("second"));
+    new Model("a", "Unpick-Task", "2").quote("other");
+    new Model("a", "Unpick-Task", "1", "Unpick-Cite", "receipts").quote("vouched");
+
+    repair("tea");
+
+    assertThat(agent.decisions()).containsExactlyElementsOf(later);
+  }
+
+  @Test
+  void aStaleReadIsNamedAndStopsWritesUntilTheNextRead_andTheSoundOnesStayCited() throws Exception {
+    spoil("jam");
+    spoil("ham");
+    var agent = new Model("b");
+    agent.readItem("jam");
+    agent.readItem("ham");
+    String saved = agent.quote("b1");
+    repair("jam");
+
+    assertThat(agent.quote("b2")).contains("stale-receipt", "shop.items jam").doesNotContain("ham");
+    assertThat(agent.quote("b3")).contains("stale-receipt");
+    assertThat(agent.quote("b1")).isEqualTo(saved);
+    agent.readItem("jam");
+    String reconsidered = agent.quote("b2");
+    assertThat(agent.decisions()).containsExactly(saved);
+    repair("ham");
+
+    assertThat(agent.decisions()).containsExactly(saved, reconsidered);
+  }
+
+  @Test
+  void aReadBehindHundredsOfOthersIsStillCited() throws Exception {
+    spoil("oil");
+    var agent = new Model("c");
+    agent.readItem("oil");
+    try (var threads = Executors.newFixedThreadPool(16)) {
+      for (Future<JsonNode> read :
+          threads.invokeAll(
+              IntStream.range(0, 320)
+                  .<Callable<JsonNode>>mapToObj(item -> () -> agent.readItem("item" + item))
+                  .toList())) {
+        assertThat(read.get().has("receipt")).isTrue();
+      }
+    }
+    List<String> writes = List.of(agent.quote("c1"), agent.quote("c2"));
+
+    repair("oil");
+
+    assertThat(agent.decisions()).containsExactlyElementsOf(writes);
+    assertThat(agent.quote("c3")).contains("stale-receipt", "what you read up to");
+  }
+
+  @Test
+  void anAnswerIsCitedToo_andAnAgentThatCannotReadGoesOnAfterListingItsDecisions()
+      throws Exception {
+    spoil("rye");
+    Identity caller =
+        Identity.of("d", Role.AGENT, Duration.ofHours(1)).withScope(Scope.parse("sales:call"));
+    var agent = new Model(shop.token(caller), List.of());
+    String first = agent.write("sales-call-quote", "'input':{'id':1,'item':'rye'}");
+    repair("rye");
+
+    assertThat(agent.write("sales-call-quote", "'input':{'id':2,'item':'rye'}"))
+        .contains("the answer of action " + first, "decisions_list");
+    assertThat(agent.decisions()).isEmpty();
+    assertThat(agent.write("sales-call-quote", "'input':{'id':2,'item':'rye'}")).matches("[\\d-]+");
+  }
+
+  @Test
+  void aReadIsCitedAfterEachGroupHasBeenDownInTurn() throws Exception {
+    new Model("owner").quote("base");
+    new Model("rogue-base")
+        .write("sales-edit", "'op':'set','table':'quotes','key':'base','fields':{'amount':9}");
+    var agent = new Model("e");
+
+    shop.stop("n3");
+    agent.call(1, "sales-get", "'table':'quotes','key':'base'");
+    shop.start("n3");
+    shop.restart("n1", Shop.SERVICES);
+    shop.stop("n2");
+    String write = agent.quote("e1");
+    shop.start("n2");
+    repair("base");
+
+    assertThat(agent.decisions()).containsExactly(write);
+  }
+
+  private static void spoil(String item) throws Exception {
+    String row = "'table':'items','key':'" + item + "','op':'upsert'";
+    new Model("owner").write("shop-edit", row + ",'fields':{'price':1}");
+    new Model("rogue-" + item).write("shop-edit", row + ",'fields':{'price':99}");
+  }
+
+  private static void repair(String item) {
+    var order = new Orders.Revoke(List.of(Orders.Target.of("rogue-" + item)), "a test", true);
+    long id = operator.revoke(order).join().id();
+    while (!operator.show(id).join().settled()) {
+      LockSupport.parkNanos(5_000_000);
+    }
+  }
+
+  /** It reads through the second node, and writes through the first. */
+  private record Model(String token, List<String> headers) {
+    Model(String name, String... headers) {
+      this(shop.token(name, Role.AGENT), List.of(headers));
+    }
+
+    JsonNode readItem(String key) throws Exception {
+      return call(1, "shop-get", "'table':'items','key':'" + key + "'");
+    }
+
+    String quote(String key) throws Exception {
+      return write("sales-edit", "'op':'insert','table':'quotes','key':'" + key + "'");
+    }
+
+    /** Its action, or else its problem. */
+    String write(String tool, String arguments) throws Exception {
+      JsonNode result =
+          call(0, tool, arguments + ",'idempotencyKey':'" + arguments.hashCode() + "'");
+      return result.has("type") ? result.toString() : result.path("action").asText();
+    }
+
+    List<String> decisions() throws Exception {
+      return call(0, "decisions_list", "")
+          .required("items")
+          .valueStream()
+          .map(it -> it.path("id").asText())
+          .toList();
+    }
+
+    JsonNode call(int node, String tool, String arguments) throws Exception {
+      String body =
+          "{'jsonrpc':'2.0','id':1,'method':'tools/call','params':{'name':'%s','arguments':{%s}}}"
+              .formatted(tool, arguments)
+              .replace('\'', '"');
+      JsonNode result;
+      do {
+        String answer =
+            shop.send(node, token, "POST", "/mcp", body, headers.toArray(String[]::new)).body();
+        result =
+            Json.read(
+                Json.read(answer, JsonNode.class).at("/result/content/0/text").asText(),
+                JsonNode.class);
+      } while (result.path("retryable").asBoolean());
+      return result;
+    }
+  }
+}
