@@ -219,7 +219,8 @@ final class Commander {
     DecisionGroup group = Loops.pick(groups, random);
     Paging some = Paging.first(1 + random.nextInt(MOST_DECISIONS_AT_ONCE));
     List<Decision> open =
-        inspector.decisions(new DecisionFilter(plan, group.id(), null), some).items();
+        inspector.decisions(new DecisionFilter(plan, group.id(), null), some).items().stream()
+ .filter(decision -> !Contractors.owns(decision)).toList();
     if (!open.isEmpty()) {
       String seen = String.join(",", open.stream().map(Decision::seen).toList());
       DecisionOrder order = choose(group, open).onPlan(plan).asSeen(seen);

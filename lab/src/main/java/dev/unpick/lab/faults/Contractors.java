@@ -1,5 +1,6 @@
 package dev.unpick.lab.faults;
 
+import dev.unpick.model.view.Decision;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.client.Operator;
 import dev.unpick.client.RefusedException;
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * needs neither the stores nor the oracle.
  */
 final class Contractors {
+  private static final String NAME = "contractor-";
   private static final String BAD = "bad-";
   private static final Duration POLL = Duration.ofMillis(100);
   private static final Duration PATIENCE = Duration.ofMinutes(5);
@@ -74,9 +76,18 @@ final class Contractors {
     this.random = random;
   }
 
+  /**
+   * Whether nobody else may answer it. Sound work is asked about if its partition missed the order
+   * to revoke, and must stand for as long as that question is open.
+   */
+  static boolean owns(Decision decision) {
+    String principal = decision.action() == null ? null : decision.action().principal();
+    return principal != null && principal.startsWith(NAME);
+  }
+
   /** An agent whose request has an unknown outcome is given up, and its rows are not judged. */
   void hire() {
-    String agent = "contractor-" + ++hired;
+    String agent = NAME + ++hired;
     try {
       var rows = new ArrayList<Row>();
       for (String kind : List.of(BAD, "undone-", "amended-", "sound-")) {
