@@ -79,3 +79,8 @@ groups:
         expr: unpick_certificate_remaining_seconds < 30 * 86400
         labels: {severity: warning}
         annotations: {summary: "The certificate of {{ $labels.instance }} expires within 30 days"}
+      - alert: UnpickSignOnUnreachable
+        expr: unpick_oidc_unreachable == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} cannot fetch the sign-on provider's keys"}

@@ -413,3 +413,11 @@ Machines of 8 cores, with TLS, and one more for the clients. Partitions were rea
 | 331793249065, 331793291028 | `EffectsHappenOnce`: an effect of the kind `hold` should stand, and does not. In both, a send with an unknown outcome never arrived, and its last attempts were look-ups (four and three), fewer than the ten after which a person is asked. Both pass in a scratch copy that goes on waiting while an effect is open, so the simulation ends too early. Main's is not changed yet |
 | 331793260491 | Calls or effects were still flowing after a simulated minute |
 | 331793286516 | `EverythingEnds`: under endless traffic, a repair had not ended after 110 fences |
+
+## Two of the run's own actors disagreed
+
+Seed 224125876122666 ended wrong once at `46880615`, with one line: a contractor's sound row was missing, while the oracle agreed with the stores. Its
+logbook was not kept, and three more runs of the seed were right. Its first two faults fall on that contractor's revocation. A partition that misses an
+order asks whether the last requests slipped in, and the run's operator answered any question at random. With the order's positions forced away, and the
+operator sent to those questions, the same line came back. The operator now leaves contractors' questions open, and the same forced run is right.
+What each row must hold is unchanged.

@@ -1,5 +1,6 @@
 # A node serves this at /v1/openapi.json, with each x-record replaced by the schema of that Java
-# record. x-roles lists who may call an operation. Tests hold both to what the server does.
+# record. x-roles lists who may call an operation, and on-call may call all that auditor may.
+# Tests hold both to what the server does.
 openapi: 3.1.0
 info:
   title: Unpick
@@ -161,6 +162,42 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/Holder"}}}
         default: {$ref: "#/components/responses/Refused"}
+  /v1/sign-on:
+    get:
+      operationId: signOnProvider
+      summary: The cluster's OpenID provider, if it has one
+      security: []
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/SignOnProvider"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/sign-on/start:
+    post:
+      operationId: startSignOn
+      summary: Where a person signs on
+      security: []
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/SignOnStart"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/SignOnStarted"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/sign-on/finish:
+    post:
+      operationId: finishSignOn
+      summary: A token for eight hours, once the person has signed on
+      security: []
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/SignOnFinish"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/SignOnFinished"}}}
+        default: {$ref: "#/components/responses/Refused"}
   /v1/schema:
     get:
       operationId: schema
@@ -208,7 +245,7 @@ paths:
     post:
       operationId: revoke
       summary: Block principals, grants or labels, and draft their repair
-      x-roles: [operator]
+      x-roles: [operator, on-call]
       parameters:
         - $ref: "#/components/parameters/Idempotency-Key"
       requestBody:
@@ -1179,6 +1216,11 @@ components:
     Schema: {x-record: dev.unpick.client.wire.Schema}
     Topology: {x-record: dev.unpick.client.wire.Topology}
     Grant: {x-record: dev.unpick.client.wire.Grants$Grant}
+    SignOnProvider: {x-record: dev.unpick.client.wire.SignOn$Provider}
+    SignOnStart: {x-record: dev.unpick.client.wire.SignOn$Start}
+    SignOnStarted: {x-record: dev.unpick.client.wire.SignOn$Started}
+    SignOnFinish: {x-record: dev.unpick.client.wire.SignOn$Finish}
+    SignOnFinished: {x-record: dev.unpick.client.wire.SignOn$Finished}
     Delegate: {x-record: dev.unpick.client.wire.Grants$Delegate}
     Repair: {x-record: dev.unpick.model.api.RepairView}
     Revoke: {x-record: dev.unpick.client.wire.Orders$Revoke}

@@ -1,5 +1,6 @@
 package dev.unpick.cli;
 
+import dev.unpick.cli.access.LoginCommand;
 import dev.unpick.cli.access.QualifiedName;
 import dev.unpick.cli.access.Times;
 import dev.unpick.cli.attach.AttachCommand;
@@ -76,6 +77,8 @@ import picocli.CommandLine.TypeConversionException;
       AttachCommand.class,
       RestartCommand.class,
       ReplicaCommand.class,
+      LoginCommand.class,
+      LoginCommand.Logout.class,
       TokenCommand.class,
       AuditCommand.class,
       SecretsCommand.class,

@@ -128,7 +128,7 @@ function selector({ services }, changed) {
 }
 
 function revokeCard(principal, { since, until, place, prefix }) {
-  if (!session.mayOperate) return card("Revoke", empty("Only an operator can revoke."));
+  if (!session.mayBlock) return card("Revoke", empty("Only an operator can revoke."));
   const reason = h("input", { name: "reason", required: true, maxlength: 1000 });
   const send = keyedPost("revocations");
   const revoke = async () => {

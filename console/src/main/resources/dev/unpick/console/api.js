@@ -11,6 +11,12 @@ export const session = {
   signOut: () => sessionStorage.removeItem(TOKEN),
   /** What the node says about the token, once signed in. */
   identity: null,
+  get mayInspect() {
+    return this.mayBlock || this.identity?.role === "auditor";
+  },
+  get mayBlock() {
+    return this.mayOperate || this.identity?.role === "on-call";
+  },
   get mayOperate() {
     return this.identity?.role === "operator";
   },

@@ -126,7 +126,7 @@ function subject(decision, plan) {
     ? [actionName(action), h("small", {}, time(action.atMicros))]
     : h("span.action", {}, effect.kind, h("small", {}, effect.reference));
   const mayAsk =
-    ["operator", "auditor"].includes(session.identity.role) && (plan ?? decision.repair) > 0;
+    session.mayInspect && (plan ?? decision.repair) > 0;
   return h(
     "div.subject",
     {},

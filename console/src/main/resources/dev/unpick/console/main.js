@@ -14,6 +14,7 @@ import { restoreScroll } from "./place.js";
 import { repairPage } from "./repair.js";
 import { repairsPage } from "./repairs.js";
 import { rowsPage } from "./rows.js";
+import { finishSignOn, signOnOffer } from "./signon.js";
 import { sourcesPage } from "./sources.js";
 import { whyPage } from "./why.js";
 
@@ -88,7 +89,7 @@ function signOut(error) {
     h(
       "div.narrow",
       {},
-      card("Sign in", error && problem(error), form("form.stack", signIn, fields)),
+      card("Sign in", error && problem(error), signOnOffer(), form("form.stack", signIn, fields)),
     ),
   );
 }
@@ -121,7 +122,7 @@ async function route() {
   const address = new URL(location.hash.slice(1) || "/", location.origin);
   try {
     if (!session.identity) await identify();
-    const home = ["operator", "auditor"].includes(session.identity.role) ? "agents" : "decisions";
+    const home = session.mayInspect ? "agents" : "decisions";
     const [draw, section] = PAGES.get(address.pathname.slice(1)) ?? PAGES.get(home);
     for (const tab of nav.children) tab.ariaCurrent = tab.hash === `#/${section}` ? "page" : null;
     put(main, empty("Loading…"));
@@ -149,7 +150,7 @@ async function route() {
 addEventListener("hashchange", route);
 // A link to the page that is open changes no address.
 nav.addEventListener("click", ({ target }) => target.hash === location.hash && route());
-if (JSON.rawJSON && Object.groupBy) route();
+if (JSON.rawJSON && Object.groupBy) finishSignOn().then(route, signOut);
 else
   put(
     main,

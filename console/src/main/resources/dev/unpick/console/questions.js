@@ -9,7 +9,7 @@ import { actionName } from "./values.js";
 const PAGE = 20;
 
 export const openQuestions = async (plan) =>
-  ["operator", "auditor"].includes(session.identity.role)
+  session.mayInspect
     ? (await get("questions")).filter((question) => !plan || question.repair === plan)
     : [];
 

@@ -26,6 +26,7 @@ import dev.unpick.node.replica.PeriodicTasks;
 import dev.unpick.node.replica.ReplicaStatus;
 import dev.unpick.node.services.KeptCode;
 import dev.unpick.node.services.ServiceJar;
+import dev.unpick.node.signon.OidcClient;
 import dev.unpick.node.topology.LocalTopology;
 import dev.unpick.node.topology.TopologyAgent;
 import dev.unpick.replication.link.Address;
@@ -113,6 +114,7 @@ public final class Node implements AutoCloseable {
       throws IOException {
     NodeSpec self = cluster.nodeOrThrow(name);
     Catalog checked = cluster.catalog(services);
+    var _ = OidcClient.of(cluster.oidc()); // Its mistakes are found before any data is touched.
     Connectors.check(checked, cluster.connectors());
     var credentials = new Credentials(cluster.name(), cluster.secrets());
     ClusterTopology cached = TopologyCache.read(self.data());

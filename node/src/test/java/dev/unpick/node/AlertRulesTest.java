@@ -74,7 +74,8 @@ class AlertRulesTest {
       assertThat(used).hasSizeGreaterThan(8);
       for (String name : used) {
         String label = name.startsWith("unpick_repair") ? "repair" : "group";
-        String rest = name.matches("unpick_(certificate|topology).*") ? " " : "{" + label + "=";
+        String rest =
+            name.matches("unpick_(certificate|topology|oidc).*") ? " " : "{" + label + "=";
         assertThat(metrics).contains("\n" + name + rest);
       }
       assertThat(client.inspect(olga).backlogs().troubles())

@@ -94,12 +94,26 @@ class ContractTest {
                 .spec()
                 .path("x-roles")
                 .valueStream()
-                .anyMatch(it -> it.asText().equals(role.toString()));
+                .anyMatch(
+                    it ->
+                        it.asText().equals(role.toString())
+                            || (role == Role.ON_CALL && it.asText().equals("auditor")));
         int status = status(shop.token("someone", role), operation);
         assertThat(status).as("%s as %s", operation.id(), role).isLessThan(500).isNotEqualTo(401);
         assertThat(status != 403).as("%s as %s", operation.id(), role).isEqualTo(allowed);
       }
     }
+  }
+
+  @Test
+  void whoeverIsOnCallCanBlockButNotApply() throws Exception {
+    String token = shop.token("pager", Role.ON_CALL);
+    String order = "{\"targets\":[{\"principal\":\"runaway\"}],\"reason\":\"Paged\",\"apply\":%s}";
+
+    assertThat(shop.send(token, "POST", "/v1/revocations", order.formatted(true)).statusCode())
+        .isEqualTo(403);
+    assertThat(shop.send(token, "POST", "/v1/revocations", order.formatted(false)).statusCode())
+        .isEqualTo(200);
   }
 
   private static int status(@Nullable String token, Operation operation) throws Exception {
@@ -287,8 +301,14 @@ class ContractTest {
       assertThat(exchange(operator, order, "n1", "{'reason':'r'}").path("detail").asText())
           .contains("Add a node first");
     }
+    // Nor has this cluster a provider.
+    assertThat(call(operator, "signOnProvider", "", "")).isEmpty();
+    assertThat(exchange(operator, "startSignOn", "", "{}").toString()).contains("no oidc");
+    assertThat(exchange(operator, "finishSignOn", "", "{'secret':'s'}").toString())
+        .contains("no oidc");
     assertThat(OPERATIONS.stream().map(Operation::id).filter(id -> !succeeded.contains(id)))
-        .containsExactly("drainNode", "removeNode", "resume", "choose");
+        .containsExactlyInAnyOrder(
+            "startSignOn", "finishSignOn", "drainNode", "removeNode", "resume", "choose");
   }
 
   private void awaitDone(String repair) throws Exception {

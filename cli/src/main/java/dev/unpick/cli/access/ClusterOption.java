@@ -21,6 +21,10 @@ public final class ClusterOption {
               + " cluster.yaml.")
   private @Nullable Path file;
 
+  boolean isAtHand() throws IOException {
+    return file != null || CurrentCluster.find().isPresent();
+  }
+
   public Cluster read() throws IOException {
     return read(null);
   }

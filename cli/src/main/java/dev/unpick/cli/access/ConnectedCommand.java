@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -68,9 +69,16 @@ public abstract class ConnectedCommand extends TerminalCommand {
     if (given != null && principal != null) {
       throw new CommandFailure("A token says who acts, so --as cannot go with one");
     }
+    if (given == null && principal == null) {
+      Optional<SavedLogin> login = SavedLogin.find();
+      if (login.isPresent() && isMeant(login.get())) {
+        return login.get().open();
+      }
+    }
     if (!urls.isEmpty()) {
       if (given == null) {
-        throw new CommandFailure("--url needs a token, in --token-file or UNPICK_TOKEN");
+        throw new CommandFailure(
+            "--url needs a token, in --token-file or UNPICK_TOKEN, or unpick login");
       }
       return Connection.open(urls, authority, given.strip());
     }
@@ -78,5 +86,11 @@ public abstract class ConnectedCommand extends TerminalCommand {
     return given == null
         ? Connection.asOperator(cluster, principal)
         : Connection.open(cluster, given.strip());
+  }
+
+  private boolean isMeant(SavedLogin login) throws IOException {
+    return urls.isEmpty()
+        ? !clusterOption.isAtHand() || login.isAtAnyOf(cluster().urls())
+        : login.isAtAnyOf(urls);
   }
 }

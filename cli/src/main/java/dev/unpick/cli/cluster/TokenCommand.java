@@ -48,7 +48,7 @@ public final class TokenCommand extends TerminalCommand {
   @Option(
       names = "--role",
       paramLabel = "ROLE",
-      description = "agent (the default), staff, operator or auditor.")
+      description = "agent (the default), staff, operator, on-call or auditor.")
   private Role role = Role.AGENT;
 
   @Option(

@@ -220,7 +220,8 @@ final class Commander {
     Paging some = Paging.first(1 + random.nextInt(MOST_DECISIONS_AT_ONCE));
     List<Decision> open =
         inspector.decisions(new DecisionFilter(plan, group.id(), null), some).items().stream()
- .filter(decision -> !Contractors.owns(decision)).toList();
+            .filter(decision -> !Contractors.owns(decision))
+            .toList();
     if (!open.isEmpty()) {
       String seen = String.join(",", open.stream().map(Decision::seen).toList());
       DecisionOrder order = choose(group, open).onPlan(plan).asSeen(seen);

@@ -1,6 +1,5 @@
 package dev.unpick.lab.faults;
 
-import dev.unpick.model.view.Decision;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.client.Operator;
 import dev.unpick.client.RefusedException;
@@ -16,6 +15,7 @@ import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.view.Amendment;
 import dev.unpick.model.view.AmendmentOrder;
+import dev.unpick.model.view.Decision;
 import dev.unpick.sdk.Field;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -22,6 +22,7 @@ public final class Credentials {
   private volatile Keys keys;
   private volatile long nextEarlyReload = System.nanoTime();
   private volatile boolean unreadable;
+  private @Nullable ExternalTokens external;
 
   /** Every process looks each second, and parsing is most of what that would cost. */
   private @Nullable String lastText;
@@ -52,6 +53,11 @@ public final class Credentials {
       }
       return keys.tokens().verify(token, now, systemNow);
     }
+  }
+
+  public synchronized void trust(ExternalTokens tokens) {
+    external = tokens;
+    keys = load(keys.ring());
   }
 
   public Tokens tokens() {
@@ -99,7 +105,7 @@ public final class Credentials {
   private Keys load(KeyRing ring) {
     return new Keys(
         ring,
-        new Tokens(cluster, ring),
+        new Tokens(cluster, ring, external),
         new Receipts(cluster, ring),
         Hmac.derived(ring.keys().getFirst(), "digests of " + cluster));
   }

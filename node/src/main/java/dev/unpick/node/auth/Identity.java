@@ -26,7 +26,7 @@ public record Identity(Caller caller, Role role, Scope scope, Instant expires) {
     // A repair spans services, so a narrower scope would promise what the API does not enforce.
     if (role.may(Permission.INSPECT) && !scope.equals(Scope.EVERYTHING)) {
       throw new IllegalArgumentException(
-          "An " + role + " sees every service, so it takes no scope");
+          "The role " + role + " sees every service, so it takes no scope");
     }
   }
 
@@ -40,7 +40,7 @@ public record Identity(Caller caller, Role role, Scope scope, Instant expires) {
     Labels.check(Labels.among(via));
     // Most orders record only their author's name.
     if (role.may(Permission.INSPECT) && delegators.size() < via.size()) {
-      throw new IllegalArgumentException("An " + role + " takes no labels");
+      throw new IllegalArgumentException("The role " + role + " takes no labels");
     }
   }
 
@@ -113,6 +113,10 @@ public record Identity(Caller caller, Role role, Scope scope, Instant expires) {
             .distinct()
             .toList();
     return new Identity(new Caller(principal(), via), role, scope, expires);
+  }
+
+  public Identity until(Instant other) {
+    return new Identity(caller, role, scope, other);
   }
 
   public Identity withScope(Scope other) {

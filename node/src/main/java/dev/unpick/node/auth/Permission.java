@@ -9,6 +9,7 @@ public enum Permission {
   DECIDE_OWN("make decisions"),
   HISTORY("read history"),
   INSPECT("inspect repairs or the cluster"),
+  BLOCK("revoke"),
   OPERATE("operate the cluster");
 
   private final String phrase;

@@ -8,16 +8,18 @@ public enum Role {
   AGENT,
   STAFF,
   OPERATOR,
+  ON_CALL,
   AUDITOR;
 
-  private final String text = name().toLowerCase(Locale.ROOT);
+  private final String text = name().toLowerCase(Locale.ROOT).replace('_', '-');
 
   public boolean may(Permission permission) {
     return switch (permission) {
       case SIGN_IN, READ -> true;
-      case WRITE, DELEGATE, DECIDE_OWN -> this != AUDITOR;
+      case WRITE, DELEGATE, DECIDE_OWN -> this != AUDITOR && this != ON_CALL;
       case HISTORY -> this != AGENT;
-      case INSPECT -> this == OPERATOR || this == AUDITOR;
+      case INSPECT -> this != AGENT && this != STAFF;
+      case BLOCK -> this == OPERATOR || this == ON_CALL;
       case OPERATE -> this == OPERATOR;
     };
   }

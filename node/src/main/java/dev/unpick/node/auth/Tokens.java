@@ -36,6 +36,7 @@ public final class Tokens {
   private final String cluster;
   private final KeyRing ring;
   private final TokenReader reader;
+  private final @Nullable ExternalTokens external;
 
   /** Threads may race: the entries are immutable, and any of them will do. */
   private final @Nullable Verified[] recent = new Verified[RECENT_TOKENS];
@@ -43,21 +44,32 @@ public final class Tokens {
   private record Verified(String token, TokenReader.Claims claims) {}
 
   public Tokens(String cluster, KeyRing ring) {
+    this(cluster, ring, null);
+  }
+
+  Tokens(String cluster, KeyRing ring, @Nullable ExternalTokens external) {
+    this.external = external;
     this.cluster = cluster;
     this.ring = ring;
     reader = new TokenReader(cluster, ring);
   }
 
   public String mint(Identity identity) {
-    return mint(identity, ring.keys().getLast());
+    // Only operators need a date, and every byte of the others travels with each write.
+    return mint(identity, ring.keys().getLast(), identity.role() == Role.OPERATOR);
+  }
+
+  /** For somebody who does not hold the keys, and so must not pass for {@link #madeAt} now. */
+  public String mintUndated(Identity identity) {
+    return mint(identity, ring.keys().getLast(), false);
   }
 
   /** A grant has the key of the token that asked for it, so that retiring that key ends both. */
   public String mintGrant(Identity delegate, String callersToken) {
-    return mint(delegate, claimsOf(callersToken).key());
+    return mint(delegate, claimsOf(callersToken).key(), false);
   }
 
-  private String mint(Identity identity, OctetSequenceKey key) {
+  private String mint(Identity identity, OctetSequenceKey key, boolean dated) {
     List<String> via = Labels.without(identity.caller().via());
     List<String> labels = identity.labels();
     var claims =
@@ -65,8 +77,7 @@ public final class Tokens {
             .audience(cluster)
             .subject(identity.principal())
             .expirationTime(Date.from(identity.expires()))
-            // Only operators need it, and every byte of the others travels with each write.
-            .issueTime(identity.role() == Role.OPERATOR ? new Date() : null)
+            .issueTime(dated ? new Date() : null)
             .claim("role", identity.role().toString())
             .claim(
                 "scope",
@@ -125,11 +136,11 @@ public final class Tokens {
     return now.isBefore(expires) ? null : "expired at " + expires;
   }
 
-  /** When a token that has been verified was made, or the distant past if it does not say. */
+  /** When a holder of the keys made a verified token, or else the distant past. */
   public Instant madeAt(String token) {
     try {
       Date made = SignedJWT.parse(token).getJWTClaimsSet().getIssueTime();
-      return made == null ? Instant.EPOCH : made.toInstant();
+      return made == null || ExternalTokens.mayInclude(token) ? Instant.EPOCH : made.toInstant();
     } catch (ParseException e) {
       throw refuse("is malformed: " + e.getMessage());
     }
@@ -151,6 +162,10 @@ public final class Tokens {
   private TokenReader.Claims claimsOf(String token) {
     if (token.length() > MAX_CHARS) {
       throw refuse("is longer than " + MAX_CHARS + " characters");
+    }
+    if (external != null && ExternalTokens.mayInclude(token)) {
+      ExternalTokens.Claims claims = external.read(token.strip());
+      return new TokenReader.Claims(claims.identity(), claims.notBefore(), ring.keys().getLast());
     }
     int hash = token.hashCode();
     Verified known = recent[hash & (RECENT_TOKENS - 1)];

@@ -30,6 +30,7 @@ public record Cluster(
     Map<String, ConnectorConfig> connectors,
     Path secrets,
     boolean tls,
+    @Nullable OidcConfig oidc,
     Duration retention,
     int requestsPerSecond,
     Duration replaceAfter) {
@@ -59,6 +60,7 @@ public record Cluster(
         connectors,
         secrets,
         tls,
+        oidc,
         retention,
         requestsPerSecond,
         replaceAfter);

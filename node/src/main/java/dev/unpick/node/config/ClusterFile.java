@@ -95,6 +95,7 @@ public final class ClusterFile {
             requireNonNullElse(document.connectors(), Map.of()),
             folder.resolve(requireNonNullElse(document.secrets(), "secrets")).normalize(),
             requireNonNullElse(document.tls(), !areLocal(nodes)),
+            document.oidc(),
             Duration.ofDays(retentionDays),
             rate,
             Duration.ofSeconds(replaceAfter));

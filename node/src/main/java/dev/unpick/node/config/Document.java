@@ -21,6 +21,7 @@ record Document(
     @Nullable Boolean tls,
     @Nullable Integer retentionDays,
     @Nullable Integer replaceAfterSeconds,
+    @Nullable OidcConfig oidc,
     @Nullable Limits limits) {
 
   record Jar(String path, @Nullable Map<String, String> settings) {}

@@ -66,6 +66,18 @@ final class AuditRoutes {
     }
   }
 
+  /** It does not wait for the coordinator, which this person may have come to bring back. */
+  void noteSignOn(Identity person, String issuer) {
+    if (person.may(Permission.INSPECT)) {
+      var author =
+          new Control.Author(
+              person.principal(), "Signed on at " + issuer, UUID.randomUUID().toString());
+      String detail =
+          "%s as %s, until %s".formatted(person.principal(), person.role(), person.expires());
+      unrecorded.add(new AuditCommand.Note(author, "sign-on", detail), groups.clock().instant());
+    }
+  }
+
   void close() {
     unrecorded.close();
   }

@@ -114,7 +114,7 @@ final class DiscoveryRoutes {
     return UUID.nameUUIDFromBytes(request.getBytes(UTF_8)).getLeastSignificantBits();
   }
 
-  private static Grants.Holder holder(Identity identity) {
+  static Grants.Holder holder(Identity identity) {
     return new Grants.Holder(
         identity.principal(),
         identity.role().toString(),

@@ -8,6 +8,7 @@ import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.Installation;
 import dev.unpick.node.config.NodeSpec;
 import dev.unpick.node.replica.Groups;
+import dev.unpick.node.signon.OidcClient;
 import dev.unpick.node.topology.NodeListing;
 import dev.unpick.node.topology.TopologyAgent;
 import io.vertx.core.DeploymentOptions;
@@ -35,6 +36,7 @@ public final class HttpApi implements AutoCloseable {
   private final Routes routes;
   private final DataRoutes data;
   private final AuditRoutes audit;
+  private final Optional<OidcClient> oidc;
 
   /** The cluster is asked for each time, since its file may be read again. */
   public HttpApi(
@@ -73,6 +75,10 @@ public final class HttpApi implements AutoCloseable {
     new AttachRoutes(catalog, groups, credentials).mount(routes);
     audit = new AuditRoutes(catalog, groups, credentials, self.data());
     audit.mount(routes);
+    oidc = OidcClient.of(layout.oidc());
+    oidc.map(OidcClient::start).ifPresent(credentials::trust);
+    metrics.watchOidc(() -> oidc.flatMap(OidcClient::trouble).isPresent());
+    new SignOnRoutes(oidc, credentials, audit, groups.clock()).mount(routes);
     new AdminRoutes(cluster, groups, audit).mount(routes);
     new StatusRoutes(
             self.name(),
@@ -80,7 +86,11 @@ public final class HttpApi implements AutoCloseable {
             catalog,
             groups,
             metrics,
-            () -> credentials.trouble().or(() -> certificate.flatMap(ServedCertificate::trouble)),
+            () ->
+                credentials
+                    .trouble()
+                    .or(() -> certificate.flatMap(ServedCertificate::trouble))
+                    .or(() -> oidc.flatMap(OidcClient::trouble)),
             HttpClients.create(
                 vertx,
                 new HttpClientOptions(),
@@ -157,6 +167,7 @@ public final class HttpApi implements AutoCloseable {
   @Override
   public void close() {
     audit.close();
+    oidc.ifPresent(OidcClient::close);
     HttpClients.close(vertx);
   }
 

@@ -118,6 +118,12 @@ final class Metrics {
         .register(registry);
   }
 
+  void watchOidc(BooleanSupplier unreachable) {
+    Gauge.builder("unpick.oidc.unreachable", () -> unreachable.getAsBoolean() ? 1 : 0)
+        .description("1 while it cannot fetch the sign-on provider's keys")
+        .register(registry);
+  }
+
   void watchDrill(BooleanSupplier running) {
     Gauge.builder("unpick.drilling", () -> running.getAsBoolean() ? 1 : 0)
         .description("1 while it warms its repair code up")

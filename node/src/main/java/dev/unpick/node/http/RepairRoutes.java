@@ -28,7 +28,7 @@ final class RepairRoutes {
   }
 
   void mount(Routes routes) {
-    routes.post("/v1/revocations", Permission.OPERATE, this::revoke);
+    routes.post("/v1/revocations", Permission.BLOCK, this::revoke);
     routes.post("/v1/reinstatements", Permission.OPERATE, this::reinstate);
     routes.post("/v1/unblocks", Permission.OPERATE, this::unblock);
     routes.post("/v1/repairs/:id/apply", Permission.OPERATE, this::apply);
@@ -43,6 +43,9 @@ final class RepairRoutes {
 
   private RepairView revoke(Exchange exchange) {
     Orders.Revoke order = exchange.body(Orders.Revoke.class);
+    if (Boolean.TRUE.equals(order.apply())) {
+      exchange.identity().require(Permission.OPERATE);
+    }
     Admission.checkLength("targets", order.targets().size(), Orders.MAX_NAMES);
     if (order.targets().isEmpty()) {
       throw new IllegalArgumentException("targets must name one principal or more");

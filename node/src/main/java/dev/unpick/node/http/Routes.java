@@ -9,6 +9,7 @@ import dev.unpick.model.api.Reply;
 import dev.unpick.node.auth.Credentials;
 import dev.unpick.node.auth.Identity;
 import dev.unpick.node.auth.Permission;
+import dev.unpick.node.auth.Tokens;
 import io.netty.handler.codec.TooLongFrameException;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpHeaders;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -35,6 +37,7 @@ public final class Routes {
   private static final Logger LOG = LoggerFactory.getLogger(Routes.class);
   private static final int MAX_RUNNING = 1024;
   private static final int MAX_BUILDING_LARGE = 3;
+  private static final int MAX_ANONYMOUS = 32;
   private static final int LARGE_PATIENCE_SECONDS = 10;
   private static final String BEARER = "Bearer ";
   private static final Pattern TRACEPARENT =
@@ -48,6 +51,7 @@ public final class Routes {
   private final QueryNames queryNames = new QueryNames(OpenApi.asWritten());
   private final Semaphore running = new Semaphore(MAX_RUNNING);
   private final Semaphore buildingLarge = new Semaphore(MAX_BUILDING_LARGE, true);
+  private final Semaphore anonymous = new Semaphore(MAX_ANONYMOUS);
   private final List<Mounted> mounted = new ArrayList<>();
 
   /** Runs on a virtual thread of its own, so it may block. */
@@ -128,6 +132,30 @@ public final class Routes {
           var exchange = new Exchange(context, received.identity(), received.body());
           Thread.startVirtualThread(() -> run(endpoint, exchange, logged));
         });
+  }
+
+  /** Mounts a function of the body that needs no token, and may block. */
+  void anonymous(HttpMethod method, String path, Function<String, Object> answer) {
+    BiConsumer<RoutingContext, Bodies.Body> handler =
+        (context, body) -> {
+          String text = body.text();
+          Admission.checkLength("the body", text.length(), Tokens.MAX_CHARS);
+          if (!anonymous.tryAcquire()) {
+            throw new RefusedException(Problem.OVERLOADED, "Too many are signing on at this node");
+          }
+          Thread.startVirtualThread(() -> runAnonymous(context, () -> answer.apply(text)));
+        };
+    router.route(method, path).handler(context -> withBody(method, path, context, handler));
+  }
+
+  private void runAnonymous(RoutingContext context, Supplier<Object> answer) {
+    try {
+      Responses.json(context.response(), 200, Json.write(answer.get()));
+    } catch (RuntimeException e) {
+      Responses.refuse(context.response(), Responses.explain(e));
+    } finally {
+      anonymous.release();
+    }
   }
 
   record Received(Identity identity, String body) {}

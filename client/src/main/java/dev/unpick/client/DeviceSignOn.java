@@ -1,0 +1,106 @@
+package dev.unpick.client;
+
+import dev.unpick.client.wire.HttpClients;
+import dev.unpick.client.wire.ProblemDetails;
+import dev.unpick.client.wire.SignOn;
+import dev.unpick.model.Json;
+import dev.unpick.model.api.Problem;
+import io.vertx.core.Vertx;
+import io.vertx.core.http.HttpClient;
+import io.vertx.core.http.HttpClientOptions;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.PoolOptions;
+import io.vertx.core.http.RequestOptions;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Gets a token for a person at a terminal, who signs on in any browser. */
+public final class DeviceSignOn implements AutoCloseable {
+  private static final int CONNECT_MILLIS = 2000;
+  private static final int ANSWER_MILLIS = 25_000;
+  private static final int SLOW_DOWN_SECONDS = 5;
+
+  private final Vertx vertx = Vertx.vertx(HttpClients.vertxOptions(1));
+  private final List<URI> nodes;
+  private final HttpClient http;
+
+  public DeviceSignOn(List<URI> nodes, @Nullable Path authority) {
+    this.nodes = nodes;
+    http =
+        HttpClients.create(
+            vertx,
+            new HttpClientOptions().setConnectTimeout(CONNECT_MILLIS),
+            new PoolOptions(),
+            authority);
+  }
+
+  public SignOn.Started start() {
+    return askAny("/v1/sign-on/start", new SignOn.Start(null), SignOn.Started.class);
+  }
+
+  /** Waits until the person has signed on, or the provider gives up on them. */
+  public SignOn.Finished await(SignOn.Started started) throws InterruptedException {
+    var finish = new SignOn.Finish(started.secret(), null, null);
+    long pause = started.pollSeconds();
+    while (true) {
+      Thread.sleep(Duration.ofSeconds(pause));
+      SignOn.Finished answer = askAny("/v1/sign-on/finish", finish, SignOn.Finished.class);
+      if (answer.token() != null) {
+        return answer;
+      }
+      pause += answer.slowDown() ? SLOW_DOWN_SECONDS : 0;
+    }
+  }
+
+  private <T> T askAny(String path, Object body, Class<T> type) {
+    var last = new RefusedException(Problem.BAD_REQUEST, "Name a node");
+    for (URI node : nodes) {
+      try {
+        return Json.read(ask(node.resolve(path), body), type);
+      } catch (RefusedException e) {
+        if (!e.problem().retryable()) {
+          throw e;
+        }
+        last = e;
+      } catch (Exception e) {
+        // Vert.x throws a checked failure as it is.
+        last =
+            new RefusedException(Problem.UNAVAILABLE, node + " does not answer: " + e.getMessage());
+      }
+    }
+    throw last;
+  }
+
+  private String ask(URI target, Object body) {
+    return http.request(
+            new RequestOptions()
+                .setMethod(HttpMethod.POST)
+                .setAbsoluteURI(target.toString())
+                .setIdleTimeout(ANSWER_MILLIS))
+        .compose(
+            request ->
+                request
+                    .send(Json.write(body))
+                    .compose(
+                        response ->
+                            response
+                                .body()
+                                .map(text -> textOrThrow(response.statusCode(), text.toString()))))
+        .await();
+  }
+
+  private static String textOrThrow(int status, String text) {
+    if (status != 200) {
+      throw new RefusedException(Json.read(text, ProblemDetails.class).toRefusal());
+    }
+    return text;
+  }
+
+  @Override
+  public void close() {
+    HttpClients.close(vertx);
+  }
+}

@@ -1,0 +1,204 @@
+package dev.unpick.node.signon;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.nimbusds.oauth2.sdk.AuthorizationCode;
+import com.nimbusds.oauth2.sdk.AuthorizationCodeGrant;
+import com.nimbusds.oauth2.sdk.AuthorizationGrant;
+import com.nimbusds.oauth2.sdk.ErrorObject;
+import com.nimbusds.oauth2.sdk.ParseException;
+import com.nimbusds.oauth2.sdk.Request;
+import com.nimbusds.oauth2.sdk.ResponseType;
+import com.nimbusds.oauth2.sdk.Scope;
+import com.nimbusds.oauth2.sdk.TokenRequest;
+import com.nimbusds.oauth2.sdk.TokenResponse;
+import com.nimbusds.oauth2.sdk.auth.ClientAuthentication;
+import com.nimbusds.oauth2.sdk.auth.ClientSecretBasic;
+import com.nimbusds.oauth2.sdk.auth.Secret;
+import com.nimbusds.oauth2.sdk.device.DeviceAuthorizationGrantError;
+import com.nimbusds.oauth2.sdk.device.DeviceAuthorizationRequest;
+import com.nimbusds.oauth2.sdk.device.DeviceAuthorizationResponse;
+import com.nimbusds.oauth2.sdk.device.DeviceAuthorizationSuccessResponse;
+import com.nimbusds.oauth2.sdk.device.DeviceCode;
+import com.nimbusds.oauth2.sdk.device.DeviceCodeGrant;
+import com.nimbusds.oauth2.sdk.http.HTTPRequest;
+import com.nimbusds.oauth2.sdk.http.HTTPResponse;
+import com.nimbusds.oauth2.sdk.id.ClientID;
+import com.nimbusds.oauth2.sdk.id.State;
+import com.nimbusds.oauth2.sdk.pkce.CodeChallengeMethod;
+import com.nimbusds.oauth2.sdk.pkce.CodeVerifier;
+import com.nimbusds.openid.connect.sdk.AuthenticationRequest;
+import com.nimbusds.openid.connect.sdk.OIDCTokenResponseParser;
+import dev.unpick.client.RefusedException;
+import dev.unpick.client.wire.SignOn;
+import dev.unpick.model.api.Problem;
+import dev.unpick.node.auth.ExternalTokens;
+import dev.unpick.node.config.OidcConfig;
+import java.io.IOException;
+import java.net.URI;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node as the provider's client. Browsers sign on by an authorization code with PKCE, and
+ * terminals by the device grant. It keeps nothing between the steps. Thread-safe.
+ */
+public final class OidcClient implements AutoCloseable {
+  /** What the provider says of a sign-on. */
+  public sealed interface Progress {}
+
+  public record SignedOn(String idToken) implements Progress {}
+
+  public record Pending(boolean slowDown) implements Progress {}
+
+  private final OidcProvider provider;
+  private final OidcTokens tokens;
+  private final String issuer;
+  private final ClientID id;
+  private final Scope scope;
+  private final @Nullable ClientAuthentication secret;
+
+  /** Throws an {@link IllegalArgumentException} that names a setting which is wrong. */
+  public static Optional<OidcClient> of(@Nullable OidcConfig config) {
+    return Optional.ofNullable(config).map(given -> new OidcClient(given, System.getenv()));
+  }
+
+  private OidcClient(OidcConfig config, Map<String, String> environment) {
+    issuer = config.issuer();
+    provider = new OidcProvider(issuer);
+    tokens = new OidcTokens(config, provider);
+    if (config.clientId().isBlank()) {
+      throw new IllegalArgumentException("oidc.clientId is empty");
+    }
+    id = new ClientID(config.clientId());
+    scope = Scope.parse(requireNonNullElse(config.scopes(), List.of("profile", "email")));
+    scope.add("openid");
+    String variable = config.clientSecretEnv();
+    String value = variable == null ? null : environment.getOrDefault(variable, "").strip();
+    if (value != null && value.isEmpty()) {
+      throw new IllegalArgumentException("oidc needs the environment variable " + variable);
+    }
+    secret = value == null ? null : new ClientSecretBasic(id, new Secret(value));
+  }
+
+  /** Begins to fetch the provider's keys, and returns at once. */
+  public ExternalTokens start() {
+    provider.start();
+    return tokens;
+  }
+
+  public String issuer() {
+    return issuer;
+  }
+
+  public Optional<String> trouble() {
+    return Optional.ofNullable(provider.failure())
+        .map(why -> "it cannot fetch the keys of " + issuer + ": " + why);
+  }
+
+  public SignOn.Started startInBrowser(URI redirect) {
+    var verifier = new CodeVerifier();
+    var state = new State();
+    URI url =
+        new AuthenticationRequest.Builder(ResponseType.CODE, scope, id, redirect)
+            .endpointURI(offered(provider.metadata().getAuthorizationEndpointURI(), "sign-on"))
+            .state(state)
+            .codeChallenge(verifier, CodeChallengeMethod.S256)
+            .build()
+            .toURI();
+    return new SignOn.Started(url.toString(), verifier.getValue(), state.getValue(), null, 0);
+  }
+
+  public SignOn.Started startInTerminal() {
+    var request =
+        secret == null
+            ? new DeviceAuthorizationRequest.Builder(id)
+            : new DeviceAuthorizationRequest.Builder(secret);
+    URI endpoint =
+        offered(provider.metadata().getDeviceAuthorizationEndpointURI(), "the device grant");
+    DeviceAuthorizationResponse response =
+        send(
+            request.scope(scope).endpointURI(endpoint).build(), DeviceAuthorizationResponse::parse);
+    if (!response.indicatesSuccess()) {
+      throw refusal(response.toErrorResponse().getErrorObject());
+    }
+    DeviceAuthorizationSuccessResponse started = response.toSuccessResponse();
+    return new SignOn.Started(
+        requireNonNullElse(started.getVerificationURIComplete(), started.getVerificationURI())
+            .toString(),
+        started.getDeviceCode().getValue(),
+        null,
+        started.getUserCode().getValue(),
+        Math.max(1, started.getInterval()));
+  }
+
+  public Progress finish(SignOn.Finish finish) {
+    URI endpoint = offered(provider.metadata().getTokenEndpointURI(), "sign-on");
+    var request =
+        secret == null
+            ? new TokenRequest.Builder(endpoint, id, grant(finish))
+            : new TokenRequest.Builder(endpoint, secret, grant(finish));
+    TokenResponse response = send(request.build(), OIDCTokenResponseParser::parse);
+    if (response.indicatesSuccess()) {
+      String token = response.toSuccessResponse().getTokens().toOIDCTokens().getIDTokenString();
+      return new SignedOn(offered(token, "ID tokens"));
+    }
+    ErrorObject error = response.toErrorResponse().getErrorObject();
+    boolean slowDown = DeviceAuthorizationGrantError.SLOW_DOWN.equals(error);
+    if (slowDown || DeviceAuthorizationGrantError.AUTHORIZATION_PENDING.equals(error)) {
+      return new Pending(slowDown);
+    }
+    throw refusal(error);
+  }
+
+  private static AuthorizationGrant grant(SignOn.Finish finish) {
+    if (finish.code() == null) {
+      return new DeviceCodeGrant(new DeviceCode(finish.secret()));
+    } else if (finish.redirectUri() == null) {
+      throw new IllegalArgumentException("code needs redirectUri");
+    }
+    return new AuthorizationCodeGrant(
+        new AuthorizationCode(finish.code()),
+        URI.create(finish.redirectUri()),
+        new CodeVerifier(finish.secret()));
+  }
+
+  private interface Parser<T> {
+    T parse(HTTPResponse response) throws ParseException;
+  }
+
+  private <T> T send(Request request, Parser<T> parser) {
+    HTTPRequest http = request.toHTTPRequest();
+    http.setConnectTimeout(OidcProvider.TIMEOUT_MILLIS);
+    http.setReadTimeout(OidcProvider.TIMEOUT_MILLIS);
+    try {
+      return parser.parse(http.send());
+    } catch (IOException | ParseException e) {
+      throw new RefusedException(Problem.UNAVAILABLE, issuer + " gave no usable answer: " + e);
+    }
+  }
+
+  private <T> T offered(@Nullable T part, String what) {
+    if (part == null) {
+      throw new RefusedException(Problem.NOT_FOUND, issuer + " does not offer " + what);
+    }
+    return part;
+  }
+
+  private RefusedException refusal(ErrorObject error) {
+    return new RefusedException(
+        error.getHTTPStatusCode() >= 500 ? Problem.UNAVAILABLE : Problem.UNAUTHENTICATED,
+        "%s refused the sign-on: %s (%s)"
+            .formatted(
+                issuer,
+                requireNonNullElse(error.getDescription(), "it gave no reason"),
+                requireNonNullElse(error.getCode(), "HTTP " + error.getHTTPStatusCode())));
+  }
+
+  @Override
+  public void close() {
+    provider.close();
+  }
+}

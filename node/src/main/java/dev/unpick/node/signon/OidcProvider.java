@@ -1,0 +1,135 @@
+package dev.unpick.node.signon;
+
+import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.oauth2.sdk.GeneralException;
+import com.nimbusds.oauth2.sdk.id.Issuer;
+import com.nimbusds.openid.connect.sdk.op.OIDCProviderMetadata;
+import dev.unpick.client.RefusedException;
+import dev.unpick.model.api.Problem;
+import java.io.IOException;
+import java.text.ParseException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What the provider publishes: its endpoints and its keys. A thread of its own fetches them, so no
+ * request waits for the provider, and the last copy serves while it is down. Thread-safe.
+ */
+final class OidcProvider implements AutoCloseable {
+  static final int TIMEOUT_MILLIS = 10_000;
+
+  private static final Logger LOG = LoggerFactory.getLogger(OidcProvider.class);
+  private static final Duration REFRESH = Duration.ofMinutes(1);
+  private static final int MAX_KEY_BYTES = 1 << 20;
+  private static final int MAX_UNKNOWN_KEYS = 256;
+  private static final Pattern SAFE_ISSUER =
+      Pattern.compile("https://\\S+|http://(localhost|127\\.0\\.0\\.1|\\[::1])(:\\d+)?(/\\S*)?");
+
+  /**
+   * @param absent the ids of keys that were asked for before a fetch which did not bring them
+   */
+  private record Published(OIDCProviderMetadata metadata, JWKSet keys, Set<String> absent) {}
+
+  private final Issuer issuer;
+  private final Set<String> wanted = ConcurrentHashMap.newKeySet();
+  private final ScheduledExecutorService fetcher =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("oidc").daemon().factory());
+  private volatile @Nullable Published published;
+  private volatile @Nullable String failure;
+  private long nextFetch = System.nanoTime();
+
+  OidcProvider(String issuer) {
+    if (!SAFE_ISSUER.matcher(issuer).matches()) {
+      throw new IllegalArgumentException(
+          "oidc.issuer must start with https://, unless it is on loopback");
+    }
+    this.issuer = new Issuer(issuer);
+  }
+
+  void start() {
+    var _ = fetcher.scheduleWithFixedDelay(this::fetchIfDue, 0, 1, TimeUnit.SECONDS);
+  }
+
+  OIDCProviderMetadata metadata() {
+    return published().metadata;
+  }
+
+  /** Refuses for now if they lack a key that the provider may have added since. */
+  JWKSet keys(@Nullable String needed) {
+    Published known = published();
+    if (needed == null || known.keys.getKeyByKeyId(needed) != null) {
+      return known.keys;
+    }
+    if (wanted.size() < MAX_UNKNOWN_KEYS) {
+      wanted.add(needed);
+    }
+    if (!known.absent.contains(needed)) {
+      throw unavailable();
+    }
+    return known.keys;
+  }
+
+  /** Why the last fetch failed, or null. */
+  @Nullable String failure() {
+    return failure;
+  }
+
+  private Published published() {
+    Published known = published;
+    if (known == null) {
+      throw unavailable();
+    }
+    return known;
+  }
+
+  private RefusedException unavailable() {
+    String why = failure;
+    return new RefusedException(
+        Problem.UNAVAILABLE,
+        why == null
+            ? "This node is fetching the keys of " + issuer
+            : "This node cannot fetch the keys of " + issuer + ": " + why);
+  }
+
+  private void fetchIfDue() {
+    if (wanted.isEmpty() && System.nanoTime() - nextFetch < 0) {
+      return;
+    }
+    var asked = new HashSet<>(wanted);
+    Published last = published;
+    if (last != null && last.absent.size() < MAX_UNKNOWN_KEYS) {
+      asked.addAll(last.absent);
+    }
+    try {
+      var metadata = OIDCProviderMetadata.resolve(issuer, TIMEOUT_MILLIS, TIMEOUT_MILLIS);
+      var keys =
+          JWKSet.load(
+              metadata.getJWKSetURI().toURL(), TIMEOUT_MILLIS, TIMEOUT_MILLIS, MAX_KEY_BYTES);
+      published =
+          new Published(metadata, last != null && last.keys.equals(keys) ? last.keys : keys, asked);
+      wanted.removeAll(asked);
+      nextFetch = System.nanoTime() + REFRESH.toNanos();
+      failure = null;
+    } catch (GeneralException | IOException | ParseException | RuntimeException e) {
+      if (failure == null) {
+        LOG.warn("Cannot fetch the keys of {}: {}", issuer, e.toString());
+      }
+      failure = e.toString();
+    }
+  }
+
+  @Override
+  public void close() {
+    fetcher.shutdownNow();
+  }
+}
