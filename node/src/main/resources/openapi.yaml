@@ -918,7 +918,9 @@ paths:
     post:
       operationId: choose
       summary: Keep the history that one node has of a forked group
-      description: The replicas of any other history keep their folders under new names, and start again empty.
+      description: >-
+        The replicas of any other history keep their folders under new names, and start again empty.
+        First send it to every forked group with `haltOnly`, which only stops those replicas. Otherwise one group's winner takes orders over from another's losers.
       x-roles: [operator]
       parameters:
         - $ref: "#/components/parameters/group"

@@ -58,6 +58,9 @@ public final class ReplicaCommand {
       }
     }
 
+    /** It is done for all groups before any is visited. */
+    void prepare(Connection connection, ClusterStatus.Group group) {}
+
     /** Returns nothing for a group that it has no business with. */
     abstract Optional<Replicas> visit(
         Terminal terminal, Connection connection, ClusterStatus.Group group)
@@ -75,11 +78,11 @@ public final class ReplicaCommand {
         }
       }
       var visited = new LinkedHashMap<String, Replicas>();
-      for (ClusterStatus.Group group : all) {
-        if (names.isEmpty() || names.contains(group.name())) {
+      List<ClusterStatus.Group> chosen = all.stream().filter(group -> names.isEmpty() || isNamed(group)).toList();
+      chosen.forEach(group -> prepare(connection, group));
+      for (ClusterStatus.Group group : chosen) {
           visit(terminal, connection, group)
               .ifPresent(replicas -> visited.put(group.name(), replicas));
-        }
       }
       terminal.say(visited.isEmpty() ? "No group needs that." : Replicas.table(visited));
       return new Groups(visited);
@@ -207,12 +210,21 @@ public final class ReplicaCommand {
     @Mixin private ReasonOption reason = new ReasonOption();
 
     @Override
+    void prepare(Connection connection, ClusterStatus.Group group) {
+      var _ = choose(connection, group, true);
+    }
+
+    @Override
     Optional<Replicas> visit(Terminal terminal, Connection connection, ClusterStatus.Group group) {
+      return choose(connection, group, false);
+    }
+
+    private Optional<Replicas> choose(Connection connection, ClusterStatus.Group group, boolean haltOnly) {
       if (!isNamed(group)
           && group.troubles().stream().noneMatch(it -> it.contains(ClusterStatus.FORKED))) {
         return Optional.empty();
       }
-      var order = new Orders.Choose(winner, reason.text());
+      var order = new Orders.Choose(winner, reason.text(), haltOnly);
       return outcome(
           Replicas.order(connection, group, "choose", order),
           "No history of " + group.name() + " was chosen");

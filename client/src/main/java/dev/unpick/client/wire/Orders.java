@@ -106,8 +106,8 @@ public final class Orders {
     }
   }
 
-  /** Keeps the history that one node has of a forked group, and sets the others aside. */
-  public record Choose(String winner, String reason) {}
+  /** Keeps the history that one node has of a forked group, and sets the others aside. With {@code haltOnly} those only stop serving. */
+  public record Choose(String winner, String reason, @Nullable Boolean haltOnly) {}
 
   /** Puts on record a token, or a list of tokens, made with the cluster's keys. */
   public record NoteToken(@Nullable String token, @Nullable List<String> tokens, String reason) {}

@@ -90,8 +90,14 @@ final class AdminRoutes {
     GroupSpec group = group(exchange);
     Orders.Choose order = exchange.body(Orders.Choose.class);
     Admission.checkLength("winner", order.winner().length(), MAX_NAMES_CHARS);
-    audit.admit(exchange, order.reason(), "choose", group.name() + " as on " + order.winner());
-    await(groups.chooseHistory(group.number(), order.winner()));
+    String choice = group.name() + " as on " + order.winner();
+    if (Boolean.TRUE.equals(order.haltOnly())) {
+      audit.admit(exchange, order.reason(), "choose", choice + ": halt the others");
+      await(groups.haltLosers(group.number(), order.winner()));
+    } else {
+      audit.admit(exchange, order.reason(), "choose", choice);
+      await(groups.chooseHistory(group.number(), order.winner()));
+    }
     return survey(group);
   }
 

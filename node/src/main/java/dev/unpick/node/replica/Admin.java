@@ -136,6 +136,10 @@ final class Admin implements Links.Service {
     return CompletableFuture.runAsync(() -> resume(group, gone, startEmpty), workers);
   }
 
+  CompletableFuture<?> haltLosers(int group, String winner) {
+    return CompletableFuture.runAsync(() -> tell(surveyEverybody(group).losersTo(winner), new Order(group, Verb.HALT)), workers);
+  }
+
   CompletableFuture<?> chooseHistory(int group, String winner) {
     return CompletableFuture.runAsync(() -> choose(group, winner), workers);
   }

@@ -85,6 +85,11 @@ public interface Groups extends AutoCloseable {
   CompletableFuture<?> resumeWithout(int group, Set<String> gone, boolean startEmpty);
 
   /**
+   * Stops the replicas that would lose to that node. Do so in every forked group before choosing in any: a winner takes what other groups' losers tell it for work that it has lost.
+   */
+  CompletableFuture<?> haltLosers(int group, String winner);
+
+  /**
    * Has a forked group go on in one node's history. The replicas of any other that answer keep
    * their folders under new names, and start again empty.
    */

@@ -202,6 +202,11 @@ final class HostedGroups implements Groups {
   }
 
   @Override
+  public CompletableFuture<?> haltLosers(int group, String winner) {
+    return admin.haltLosers(group, winner);
+  }
+
+  @Override
   public CompletableFuture<?> chooseHistory(int group, String winner) {
     return admin.chooseHistory(group, winner);
   }
