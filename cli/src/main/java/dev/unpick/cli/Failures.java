@@ -1,8 +1,8 @@
 package dev.unpick.cli;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
-import dev.unpick.client.RefusedException;
 import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.Refusal;
 import dev.unpick.node.local.LocalFailure;
 import dev.unpick.terminal.CommandFailure;
 import dev.unpick.terminal.Terminal;
@@ -47,7 +47,7 @@ final class Failures {
         switch (cause) {
           case NoSuchFileException missing -> "There is no file " + missing.getFile();
           case AccessDeniedException denied -> "Permission was denied for " + denied.getFile();
-          case RefusedException refused ->
+          case Refusal refused ->
               refused.getMessage() + " (" + name(refused.problem()) + ")";
           case JsonProcessingException json ->
               "That is not valid JSON: " + json.getOriginalMessage();

@@ -111,6 +111,7 @@ class CommandsTest {
     assertThat(run("repair", "watch", id, "--settled").exitCode()).isEqualTo(3);
     assertThat(ok("decision", "list").out()).contains(question + " (1 counter, 1 likely)");
 
+    assertThat(run("decision", "show", question + "x").err()).contains("(not-found)");
     Ran shown = ok("decision", "show", question, "--json");
     assertThat(shown.err()).contains("by mender", "It added 30 to pat");
     String fix = shown.json().at("/items/0/action").asText();

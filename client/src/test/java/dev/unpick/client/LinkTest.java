@@ -87,6 +87,13 @@ class LinkTest {
   }
 
   @Test
+  void aProbeThatFallsDueAsTheClientClosesFailsWithoutThrowing() {
+    vertx.close().await();
+
+    assertThat(link.probe(node, "/", 1000).failed()).isTrue();
+  }
+
+  @Test
   void aDroppedBodyDoesNotWaitForAFrozenNode() throws IOException {
     int moreThanSocketsHold = 48 << 20;
     HttpClientRequest request = link.open(node, HttpMethod.POST, "/", 0).await();
