@@ -32,8 +32,14 @@ Rank decides only who stops. A stopped replica is emptied unasked only if the se
 - Treating `--gone` as the choice. The forgotten resume carries that word too.
 - Sending only the reigns that the asker lacks. It is worth doing if groups reach tens of thousands of elections.
 
+## Losers stop first
+
+`replica choose` at first settled one group after another, the coordinator first. That winner then heard partitions of the losing side, found them ahead, and took their revocations over as orders that it had lost.
+On three real nodes this happened in all four runs in which the losing side had given an order. In one, its reinstatement brought a revoked agent's price back and unblocked the agent.
+The command now stops the losers of every group before it resumes any winner, and that run ends in the winner's state. Having each group's choice stop the others would need no second order, but would survey every group for each.
+
 ## What remains
 
 - A gone majority serves until it meets a survivor. The runbook says what to do.
 - A folder that has never run under 0.4.0 has no reigns, so within one lineage it passes for an old one of the same history.
-- Groups are chosen one by one. One whose stopped side has nothing of its own follows the serving side, even if the operator then chooses the other side for the rest.
+- A group whose stopped side has nothing of its own follows the serving side, even if the operator then chooses the other side for the rest. The winners then take its orders over. It is a known issue.

@@ -47,8 +47,7 @@ final class Failures {
         switch (cause) {
           case NoSuchFileException missing -> "There is no file " + missing.getFile();
           case AccessDeniedException denied -> "Permission was denied for " + denied.getFile();
-          case Refusal refused ->
-              refused.getMessage() + " (" + name(refused.problem()) + ")";
+          case Refusal refused -> refused.getMessage() + " (" + name(refused.problem()) + ")";
           case JsonProcessingException json ->
               "That is not valid JSON: " + json.getOriginalMessage();
           case CommandFailure _, LocalFailure _, IllegalArgumentException _, IOException _ ->

@@ -63,7 +63,8 @@ final class Link {
   /** Vert.x's own limit on silence ends with an answer's headers, so the whole is timed here. */
   Future<Answer> probe(URI node, String path, long millis) {
     // A client that has just been closed throws, which Vert.x would print.
-    return Future.succeededFuture().compose(_ -> open(node, HttpMethod.GET, path, millis))
+    return Future.succeededFuture()
+        .compose(_ -> open(node, HttpMethod.GET, path, millis))
         .compose(
             request ->
                 exchange(request, null)

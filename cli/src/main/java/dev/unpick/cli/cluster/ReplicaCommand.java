@@ -78,11 +78,12 @@ public final class ReplicaCommand {
         }
       }
       var visited = new LinkedHashMap<String, Replicas>();
-      List<ClusterStatus.Group> chosen = all.stream().filter(group -> names.isEmpty() || isNamed(group)).toList();
+      List<ClusterStatus.Group> chosen =
+          all.stream().filter(group -> names.isEmpty() || isNamed(group)).toList();
       chosen.forEach(group -> prepare(connection, group));
       for (ClusterStatus.Group group : chosen) {
-          visit(terminal, connection, group)
-              .ifPresent(replicas -> visited.put(group.name(), replicas));
+        visit(terminal, connection, group)
+            .ifPresent(replicas -> visited.put(group.name(), replicas));
       }
       terminal.say(visited.isEmpty() ? "No group needs that." : Replicas.table(visited));
       return new Groups(visited);
@@ -219,7 +220,8 @@ public final class ReplicaCommand {
       return choose(connection, group, false);
     }
 
-    private Optional<Replicas> choose(Connection connection, ClusterStatus.Group group, boolean haltOnly) {
+    private Optional<Replicas> choose(
+        Connection connection, ClusterStatus.Group group, boolean haltOnly) {
       if (!isNamed(group)
           && group.troubles().stream().noneMatch(it -> it.contains(ClusterStatus.FORKED))) {
         return Optional.empty();

@@ -106,7 +106,10 @@ public final class Orders {
     }
   }
 
-  /** Keeps the history that one node has of a forked group, and sets the others aside. With {@code haltOnly} those only stop serving. */
+  /**
+   * Keeps the history that one node has of a forked group, and sets the others aside. With {@code
+   * haltOnly} those only stop serving.
+   */
   public record Choose(String winner, String reason, @Nullable Boolean haltOnly) {}
 
   /** Puts on record a token, or a list of tokens, made with the cluster's keys. */

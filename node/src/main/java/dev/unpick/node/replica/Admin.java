@@ -137,7 +137,8 @@ final class Admin implements Links.Service {
   }
 
   CompletableFuture<?> haltLosers(int group, String winner) {
-    return CompletableFuture.runAsync(() -> tell(surveyEverybody(group).losersTo(winner), new Order(group, Verb.HALT)), workers);
+    return CompletableFuture.runAsync(
+        () -> tell(surveyEverybody(group).losersTo(winner), new Order(group, Verb.HALT)), workers);
   }
 
   CompletableFuture<?> chooseHistory(int group, String winner) {

@@ -85,7 +85,8 @@ public interface Groups extends AutoCloseable {
   CompletableFuture<?> resumeWithout(int group, Set<String> gone, boolean startEmpty);
 
   /**
-   * Stops the replicas that would lose to that node. Do so in every forked group before choosing in any: a winner takes what other groups' losers tell it for work that it has lost.
+   * Stops the replicas that would lose to that node. Do so in every forked group before choosing in
+   * any: a winner takes what other groups' losers tell it for work that it has lost.
    */
   CompletableFuture<?> haltLosers(int group, String winner);
 

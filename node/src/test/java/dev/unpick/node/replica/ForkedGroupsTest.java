@@ -46,10 +46,16 @@ class ForkedGroupsTest {
       fork(cluster);
       Path kept = cluster.data("a").resolve("group-1.kept-1");
 
-      await("a has judged it", () -> Files.exists(kept) || cluster.node("a").localStatus().stream().allMatch(it -> it.state() == State.FORKED));
+      await(
+          "a has judged it",
+          () ->
+              Files.exists(kept)
+                  || cluster.node("a").localStatus().stream()
+                      .allMatch(it -> it.state() == State.FORKED));
 
       // An election in that group gives them an entry of their own.
-      assumeThat("" + cluster.node("a").localStatus().getLast().problem()).doesNotContainPattern("never resumed. has [1-9]");
+      assumeThat("" + cluster.node("a").localStatus().getLast().problem())
+          .doesNotContainPattern("never resumed. has [1-9]");
       KnownBug.stillBreaks(() -> assertThat(kept).doesNotExist());
     }
   }
@@ -59,13 +65,21 @@ class ForkedGroupsTest {
     cluster.add(BUSY);
     cluster.add(IDLE);
     cluster.awaitCaughtUp("c");
-    await("c has all of the idle group", () -> cluster.node("out").status(IDLE).join().stream().map(ReplicaStatus::appliedIndex).distinct().count() == 1);
+    await(
+        "c has all of the idle group",
+        () ->
+            cluster.node("out").status(IDLE).join().stream()
+                    .map(ReplicaStatus::appliedIndex)
+                    .distinct()
+                    .count()
+                == 1);
     cluster.kill("c");
     cluster.add(BUSY);
     long saved = cluster.add(BUSY);
     GONE.forEach(cluster::kill);
     cluster.start("c");
-    await("c runs", () -> cluster.node("c").localStatus().stream().allMatch(ReplicaStatus::running));
+    await(
+        "c runs", () -> cluster.node("c").localStatus().stream().allMatch(ReplicaStatus::running));
     for (int group : List.of(BUSY, IDLE)) {
       cluster.node("out").resumeWithout(group, GONE, false).join();
       cluster.add(group);
@@ -77,6 +91,8 @@ class ForkedGroupsTest {
   }
 
   private static long count(CounterCluster cluster, State state) {
-    return cluster.node("out").status(BUSY).join().stream().filter(it -> it.state() == state).count();
+    return cluster.node("out").status(BUSY).join().stream()
+        .filter(it -> it.state() == state)
+        .count();
   }
 }
