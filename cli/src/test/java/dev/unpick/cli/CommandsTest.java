@@ -518,6 +518,10 @@ class CommandsTest {
   }
 
   private static Ran run(String... arguments) {
+    return run(clusterFile, arguments);
+  }
+
+  static Ran run(Path clusterFile, String... arguments) {
     var out = new StringWriter();
     var err = new StringWriter();
     int exitCode =

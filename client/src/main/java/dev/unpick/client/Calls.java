@@ -31,9 +31,13 @@ final class Calls {
   private volatile List<URI> nodes;
   private int current;
 
-  /** The idempotency key is the same for every attempt. */
+  /**
+   * The idempotency key is the same for every attempt.
+   *
+   * @param takesPartial whether a refusal that has a partial listing ends the attempts
+   */
   record Call(
-      String token, HttpMethod method, String path, @Nullable String body, String idempotencyKey) {}
+      String token, HttpMethod method, String path, @Nullable String body, String idempotencyKey, boolean takesPartial) {}
 
   Calls(Link link, List<URI> nodes) {
     this.link = link;
@@ -75,6 +79,7 @@ final class Calls {
                           node + " did not answer: " + describe(outcome.cause()));
               int left = outcome.succeeded() ? 0 : untried - 1;
               if (!refusal.problem().retryable()
+                  || (refusal.partial() != null && call.takesPartial())
                   || (left <= 0 && System.nanoTime() - deadline > 0)) {
                 result.completeExceptionally(failure(refusal, mayHaveRun));
                 return;

@@ -1,5 +1,7 @@
 package dev.unpick.client;
 
+import java.util.function.Consumer;
+import dev.unpick.model.api.Partial;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import dev.unpick.client.wire.Batches;
 import dev.unpick.client.wire.Grants;
@@ -187,6 +189,26 @@ public final class UnpickClient implements AutoCloseable {
         (method, path, body) -> await(send(token, method, path, body, deadline)));
   }
 
+  /**
+   * The same, but a listing does not wait for groups that are down. It gives what the others have,
+   * and first hands the names of the silent ones to {@code onMissing}.
+   */
+  public Inspector inspect(String token, Consumer<List<String>> onMissing) {
+    return new HttpInspector(
+        (method, path, body) -> {
+          try {
+            return await(send(token, method, path, body, deadline, true));
+          } catch (RefusedException e) {
+            Partial partial = e.refusal().partial();
+            if (partial == null) {
+              throw e;
+            }
+            onMissing.accept(partial.missing());
+            return Json.write(partial.known());
+          }
+        });
+  }
+
   public Inspector inspect() {
     return inspect(ownToken);
   }
@@ -200,6 +222,11 @@ public final class UnpickClient implements AutoCloseable {
 
   private CompletableFuture<String> send(
       String token, String method, String path, @Nullable String body, Duration patience) {
+    return send(token, method, path, body, patience, false);
+  }
+
+  private CompletableFuture<String> send(
+      String token, String method, String path, @Nullable String body, Duration patience, boolean takesPartial) {
     checkOpen();
     if (!token.chars().allMatch(unit -> unit > ' ' && unit < 0x7F)) {
       return CompletableFuture.failedFuture(
@@ -208,7 +235,7 @@ public final class UnpickClient implements AutoCloseable {
               "The token has a space, a line break or another stray character"));
     }
     return calls.send(
-        new Calls.Call(token, HttpMethod.valueOf(method), path, body, newKey()), patience);
+        new Calls.Call(token, HttpMethod.valueOf(method), path, body, newKey(), takesPartial), patience);
   }
 
   private <T> CompletableFuture<T> submit(String token, Request request, Class<T> type) {

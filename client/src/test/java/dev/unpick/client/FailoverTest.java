@@ -347,7 +347,7 @@ class FailoverTest {
       Thread.ofVirtual().start(() -> hangUpOnAll(broken));
       var nodes = List.of(URI.create("https://127.0.0.1:" + broken.getLocalPort()), second.url());
       Vertx vertx = Vertx.vertx(HttpClients.vertxOptions(1));
-      var order = new Calls.Call("token", HttpMethod.POST, "/order", "{}", "key");
+      var order = new Calls.Call("token", HttpMethod.POST, "/order", "{}", "key", false);
 
       assertThatThrownBy(
               () ->

@@ -1,5 +1,7 @@
 // Calls the node that served the page. The token stays in this tab.
 
+import { noteMissing } from "./missing.js";
+
 const TOKEN = "unpick-token";
 const TRIES = 4;
 
@@ -66,7 +68,7 @@ async function exchange(target, options) {
 /** The keys of the orders that have had no answer, and may have been carried out. */
 const doubted = new Set();
 
-async function send(target, options) {
+async function send(target, options, takesPartial) {
   const key = options.headers?.["Idempotency-Key"];
   // A header cannot carry such a character, and the request would fail as if the node were down.
   const [stray] = session.token?.match(/[^!-~]/u) ?? [];
@@ -77,7 +79,11 @@ async function send(target, options) {
   const headers = { ...options.headers, Authorization: `Bearer ${session.token}` };
   for (let attempt = 1; ; attempt++) {
     const answer = await exchange(target, { ...options, headers });
-    if (answer?.ok) return answer.body;
+    const partial = takesPartial && answer?.status === 503 && answer.body.partial;
+    if (answer?.ok || partial) {
+      noteMissing(target, partial?.missing);
+      return partial ? partial.known : answer.body;
+    }
     const { detail, retryable, type } = answer?.body.detail
       ? answer.body
       : {
@@ -97,7 +103,10 @@ async function send(target, options) {
   }
 }
 
-export const get = (path, parameters) => send(withQuery(path, parameters), {});
+/** A listing comes without the groups that are silent, and a banner names them. */
+export const get = (path, parameters) => send(withQuery(path, parameters), {}, true);
+
+export const getWhole = (path, parameters) => send(withQuery(path, parameters), {});
 
 export const read = (row) => send("get", { method: "POST", body: JSON.stringify(row) });
 

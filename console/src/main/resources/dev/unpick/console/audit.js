@@ -1,6 +1,6 @@
 // Who decided what about a repair's actions, and its audit report as a file.
 
-import { get } from "./api.js";
+import { get, getWhole } from "./api.js";
 import { card, form, h, pager, table } from "./dom.js";
 import { link, time } from "./format.js";
 import { value } from "./values.js";
@@ -9,7 +9,7 @@ async function all(path, parameters) {
   const items = [];
   let cursor;
   do {
-    const page = await get(path, { ...parameters, cursor, limit: 5000 });
+    const page = await getWhole(path, { ...parameters, cursor, limit: 5000 });
     items.push(...page.items);
     cursor = page.next;
   } while (cursor);

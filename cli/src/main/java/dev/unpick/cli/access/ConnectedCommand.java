@@ -55,7 +55,8 @@ public abstract class ConnectedCommand extends TerminalCommand {
   @Override
   protected final Object run(Terminal terminal) throws Exception {
     try (Connection connection = connect()) {
-      return run(terminal, connection);
+      Object result = run(terminal, connection);
+      return Incomplete.ifMissing(connection.missing(), result, terminal);
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.unpick.cli.access;
 
+import java.util.Set;
+import java.util.LinkedHashSet;
 import static dev.unpick.client.UnpickClient.await;
 
 import dev.unpick.client.Operator;
@@ -24,8 +26,12 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** A client and the token that a command acts with. */
-public record Connection(UnpickClient client, String token) implements AutoCloseable {
+/**
+ * A client and the token that a command acts with.
+ *
+ * @param missing the groups without which the command has shown something
+ */
+public record Connection(UnpickClient client, String token, Set<String> missing) implements AutoCloseable {
   /** Long enough for a large import or a long watch. It never leaves this process's requests. */
   private static final Duration OWN_TOKEN_LIFETIME = Duration.ofHours(24);
 
@@ -46,7 +52,7 @@ public record Connection(UnpickClient client, String token) implements AutoClose
     var builder = UnpickClient.builder(urls, token);
     try {
       return new Connection(
-          (authority == null ? builder : builder.trust(authority)).connect(), token);
+          (authority == null ? builder : builder.trust(authority)).connect(), token, new LinkedHashSet<>());
     } catch (RefusedException refused) {
       if (refused.problem() != Problem.UNAVAILABLE) {
         throw refused;
@@ -69,6 +75,11 @@ public record Connection(UnpickClient client, String token) implements AutoClose
 
   public Inspector inspector() {
     return client.inspect();
+  }
+
+  /** For what is only shown. It does not wait for silent groups, and the command names them. */
+  public Inspector listings() {
+    return client.inspect(token, missing::addAll);
   }
 
   public RepairView repair(long id) {

@@ -48,7 +48,7 @@ public final class ActivityCommand extends ConnectedCommand {
 
   @Override
   protected Object run(Terminal terminal, Connection connection) {
-    Inspector inspector = connection.inspector();
+    Inspector inspector = connection.listings();
     String name = principal;
     if (name == null) {
       return busiest(terminal, inspector.principals(matching, range.range()));

@@ -19,7 +19,7 @@ public final class HistoryCommand extends ConnectedCommand {
 
   @Override
   protected Object run(Terminal terminal, Connection connection) {
-    Inspector inspector = connection.inspector();
+    Inspector inspector = connection.listings();
     return subject.<Object>ask(
         action -> {
           ActionRecord record = inspector.action(action);

@@ -37,7 +37,7 @@ public final class WhyCommand extends ConnectedCommand {
 
   @Override
   protected Object run(Terminal terminal, Connection connection) {
-    Inspector inspector = connection.inspector();
+    Inspector inspector = connection.listings();
     if (wantsSources && repair != null) {
       throw new CommandFailure("--sources shows history as it stands, so it takes no --repair");
     }

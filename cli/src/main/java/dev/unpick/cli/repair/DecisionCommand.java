@@ -84,7 +84,7 @@ public final class DecisionCommand {
     @Override
     protected Object run(Terminal terminal, Connection connection) {
       var filter = new DecisionFilter(plan, group, principal);
-      Inspector inspector = connection.inspector();
+      Inspector inspector = connection.listings();
       if (group != null) {
         return page.show(
             terminal, paging -> inspector.decisions(filter, paging), DecisionText::decision);
@@ -160,7 +160,7 @@ public final class DecisionCommand {
               ? new Page<>(List.of(), null)
               : page.show(
                   terminal,
-                  paging -> connection.inspector().questionItems(id, paging),
+                  paging -> connection.listings().questionItems(id, paging),
                   QuestionText::item);
       var next = new ArrayList<String>();
       if (shown.items().stream().anyMatch(item -> item.label() != null && !item.undone())) {

@@ -51,8 +51,15 @@ public record Following(Terminal terminal, Connection connection, long id) {
     return report(false);
   }
 
+  /** For a command that only reports, and so is incomplete without every affected partition. */
+  Outcome show(boolean toTheEnd) {
+    Outcome outcome = report(toTheEnd);
+    connection.missing().addAll(outcome.summary.withoutExamples());
+    return outcome;
+  }
+
   /** With {@code toTheEnd}, an open question or outside effect needs attention too. */
-  Outcome report(boolean toTheEnd) {
+  private Outcome report(boolean toTheEnd) {
     RepairSummary summary = connection.inspector().summary(id);
     List<OutsideCount> statuses = statuses(summary);
     terminal.say(RepairText.summary(summary, statuses));
@@ -81,7 +88,7 @@ public record Following(Terminal terminal, Connection connection, long id) {
   /** Empty until the repair is published, and while a partition does not answer. */
   private List<OutsideCount> statuses(RepairSummary summary) {
     return summary.repair().doneMicros() > 0 && summary.withoutExamples().isEmpty()
-        ? connection.inspector().outsideCounts(id)
+        ? connection.listings().outsideCounts(id)
         : List.of();
   }
 

@@ -80,7 +80,7 @@ public final class RepairCommand {
   static final class Show extends OneRepair {
     @Override
     protected Object run(Terminal terminal, Connection connection) {
-      return new Following(terminal, connection, id).report();
+      return new Following(terminal, connection, id).show(false);
     }
   }
 
@@ -120,7 +120,7 @@ public final class RepairCommand {
     @Override
     protected Object run(Terminal terminal, Connection connection) {
       var filter = new EffectFilter(service, handler, status, null, true, wouldSucceed);
-      Inspector inspector = connection.inspector();
+      Inspector inspector = connection.listings();
       return outside
           ? page.show(
               terminal, paging -> inspector.outside(id, filter, paging), ChangeText::outside)
@@ -191,7 +191,7 @@ public final class RepairCommand {
               (settled && repair.state() == RepairView.State.DONE)
                   ? repair.settled()
                   : RepairWatch.isAtRest(repair));
-      return following.report(settled);
+      return following.show(settled);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.unpick.client.wire;
 
+import dev.unpick.model.api.Partial;
 import static java.util.stream.Collectors.toMap;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * A refusal as RFC 9457 has it.
  *
  * @param action set if the refusal was recorded
+ * @param partial set if a listing lacks only the groups that are silent
  */
 @JsonIgnoreProperties(ignoreUnknown = true)
 public record ProblemDetails(
@@ -23,7 +25,8 @@ public record ProblemDetails(
     int status,
     String detail,
     boolean retryable,
-    @Nullable ActionId action) {
+    @Nullable ActionId action,
+    @Nullable Partial partial) {
   public static final String MEDIA_TYPE = "application/problem+json";
 
   private static final Map<String, Problem> BY_TYPE =
@@ -38,14 +41,15 @@ public record ProblemDetails(
         problem.httpStatus(),
         refusal.detail(),
         problem.retryable(),
-        refusal.action());
+        refusal.action(),
+        refusal.partial());
   }
 
   /** A type from a later release is known only by whether it may be retried. */
   public Reply.Refused toRefusal() {
     Problem problem =
         BY_TYPE.getOrDefault(type, retryable ? Problem.UNAVAILABLE : Problem.BAD_REQUEST);
-    return new Reply.Refused(problem, detail, action);
+    return new Reply.Refused(problem, detail, action, partial);
   }
 
   public static String slug(Problem problem) {

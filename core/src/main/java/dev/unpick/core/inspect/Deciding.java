@@ -161,7 +161,7 @@ final class Deciding {
   private SortedMap<Integer, List<Query.Open>> members(Query.Selection selection) {
     var members = new TreeMap<Integer, List<Query.Open>>();
     partitions.readAll(
-        inbox.holders(order.group()),
+        inbox.holders(order.group(), cascades() ? null : order.seen()),
         Integer.MAX_VALUE,
         cursor -> new Query.ListOpen(selection, new Paging(cursor, Paging.MAX_LIMIT)),
         Query.Opens.class,
@@ -337,7 +337,7 @@ final class Deciding {
     Set<Integer> done = Set.of();
     if (order.group() != null && !author.idempotencyKey().isEmpty()) {
       // Every holder notes the order, so that a retry takes none that have joined the group since.
-      List<Integer> holders = inbox.holders(order.group());
+      List<Integer> holders = inbox.holders(order.group(), order.seen());
       holders.forEach(holder -> shares.putIfAbsent(holder, List.of()));
       done = whereSaved(holders);
       shares.keySet().removeAll(done);

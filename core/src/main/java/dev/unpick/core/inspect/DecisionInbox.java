@@ -13,7 +13,6 @@ import dev.unpick.model.view.Page;
 import dev.unpick.model.view.Paging;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -35,7 +34,8 @@ final class DecisionInbox {
   List<DecisionGroup> groups(DecisionFilter filter) {
     Query.Selection selection = select(filter);
     var counts = new TreeMap<String, TreeMap<Integer, Query.GroupCount>>();
-    partitions.readAll(
+    var gathering = new Gathering(partitions);
+    gathering.readAll(
         holders(filter.group()),
         Integer.MAX_VALUE,
         cursor -> new Query.CountDecisions(selection, cursor),
@@ -49,13 +49,13 @@ final class DecisionInbox {
       List<String> first = List.of(parts.firstEntry().getValue().first());
       asks.add(new Leaders.Ask(parts.firstKey(), new Query.ShowDecisions(selection, first)));
     }
-    Iterator<Query.Decisions> examples = partitions.askAll(asks, Query.Decisions.class).iterator();
+    var examples = gathering.askAll(asks, Query.Decisions.class).iterator();
     var groups = new ArrayList<DecisionGroup>();
     counts.forEach(
         (id, parts) ->
             groups.add(group(GroupKey.parse(id), parts, withAnswers(selection, examples.next()))));
     groups.sort(Comparator.comparingLong(group -> -group.count()));
-    return groups;
+    return gathering.wholeOrThrow(groups);
   }
 
   private DecisionGroup group(
@@ -94,7 +94,10 @@ final class DecisionInbox {
         });
   }
 
-  private List<Decision> withAnswers(Query.Selection selection, Query.Decisions shown) {
+  private List<Decision> withAnswers(Query.Selection selection, Query.@Nullable Decisions shown) {
+    if (shown == null) {
+      return List.of();
+    }
     var finder = new AnswerFinder(partitions, selection.plan(), shown.items());
     var redaction = new Redaction(partitions.catalog, viewer.readable());
     return shown.items().stream()
@@ -113,6 +116,12 @@ final class DecisionInbox {
     return partitions.of(group == null ? null : GroupKey.parse(group).service()).stream()
         .filter(this::reaches)
         .toList();
+  }
+
+  /** With a group's {@code seen}, only those whose members were shown. The rest may be down. */
+  List<Integer> holders(@Nullable String group, @Nullable String seen) {
+    List<Integer> all = holders(group);
+    return seen == null ? all : all.stream().filter(Shown.parse(seen).shares()::containsKey).toList();
   }
 
   boolean reaches(int partition) {

@@ -126,16 +126,16 @@ public final class Inspection implements Inspector {
             .map(RepairView.Share::partition)
             .toList();
     var totals = new LinkedHashMap<String, OutsideCount>();
-    for (var answer :
-        partitions.askEach(
-            senders, _ -> new Query.CountOutside(repair), Query.OutsideCounts.class)) {
+    var gathering = new Gathering(partitions);
+    var query = new Query.CountOutside(repair);
+    for (var answer : gathering.askEach(senders, query, Query.OutsideCounts.class).values()) {
       answer
           .items()
           .forEach(
               count ->
                   totals.merge(count.service() + "." + count.kind(), count, OutsideCount::plus));
     }
-    return List.copyOf(totals.values());
+    return gathering.wholeOrThrow(List.copyOf(totals.values()));
   }
 
   @Override

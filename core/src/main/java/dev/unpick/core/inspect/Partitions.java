@@ -80,22 +80,37 @@ final class Partitions {
     return askAll(List.of(new Leaders.Ask(group, command)), answer).getFirst();
   }
 
-  /** Fails if any group refuses: a partial answer would hide something. */
+  /** Fails if any group refuses. A {@link Gathering} goes on without the silent ones. */
   <A> List<A> askAll(List<Leaders.Ask> asks, Class<A> answer) {
     List<Reply> replies = tryAll(asks);
-    for (int i = 0; i < asks.size(); i++) {
-      if (replies.get(i) instanceof Reply.Refused refused) {
-        throw refusal(asks.get(i), refused);
-      }
+    return IntStream.range(0, asks.size())
+        .mapToObj(i -> answerOrThrow(asks.get(i), replies.get(i), answer))
+        .toList();
+  }
+
+  <A> A answerOrThrow(Leaders.Ask ask, Reply reply, Class<A> answer) {
+    if (reply instanceof Reply.Refused refused) {
+      throw refusal(ask, refused);
     }
-    return replies.stream().map(answer::cast).toList();
+    return answer.cast(reply);
   }
 
   Refusal refusal(Leaders.Ask ask, Reply.Refused refused) {
-    String who = catalog.groupName(ask.group()) + " did not answer: ";
-    return new Refusal(
-        refused.problem(),
-        (refused.problem() == Problem.UNAVAILABLE ? who : "") + refused.detail());
+    return refused.problem() == Problem.UNAVAILABLE
+        ? new Silent(catalog.groupName(ask.group()), refused.detail())
+        : new Refusal(refused.problem(), refused.detail());
+  }
+
+  /** A group did not answer. */
+  static final class Silent extends Refusal {
+    private static final long serialVersionUID = 1;
+
+    final String group;
+
+    private Silent(String group, String detail) {
+      super(Problem.UNAVAILABLE, group + " did not answer: " + detail);
+      this.group = group;
+    }
   }
 
   <A> List<A> askEach(List<Integer> partitions, IntFunction<Command> command, Class<A> answer) {
@@ -122,33 +137,17 @@ final class Partitions {
     return partitions.stream().map(each -> new Leaders.Ask(each, command.apply(each))).toList();
   }
 
-  /**
-   * Reads every partition's listing, side by side.
-   *
-   * @param rounds the most queries to put to each
-   * @return whether every listing came to its end
-   */
+  /** Like {@link Gathering#readAll}, for what cannot go on without every partition. */
   <T> boolean readAll(
       List<Integer> partitions,
       int rounds,
       Function<@Nullable String, Query> queryAfter,
       Class<? extends Listing<T>> answer,
       BiConsumer<Integer, T> visitor) {
-    List<Leaders.Ask> asks = asks(partitions, _ -> queryAfter.apply(null));
-    for (int round = 0; round < rounds && !asks.isEmpty(); round++) {
-      var answers = askAll(asks, answer);
-      var following = new ArrayList<Leaders.Ask>();
-      for (int i = 0; i < asks.size(); i++) {
-        int partition = asks.get(i).group();
-        Listing<T> listing = answers.get(i);
-        listing.items().forEach(item -> visitor.accept(partition, item));
-        if (listing.next() != null) {
-          following.add(new Leaders.Ask(partition, queryAfter.apply(listing.next())));
-        }
-      }
-      asks = following;
-    }
-    return asks.isEmpty();
+    var gathering = new Gathering(this);
+    boolean ended = gathering.readAll(partitions, rounds, queryAfter, answer, visitor);
+    gathering.requireAll();
+    return ended;
   }
 
   /**
@@ -169,19 +168,23 @@ final class Partitions {
     }
     var items = new ArrayList<T>();
     var quota = new Quota(QUERIES_PER_PAGE, Quota.PAGE_BYTES);
+    var gathering = new Gathering(this);
     while (index < partitions.size()) {
       if (items.size() >= paging.limit() || quota.isSpent()) {
-        return new Page<>(
-            items, partitions.get(index) + "~" + (cursor == null ? "" : toUrlSafe(cursor)));
+        String next = partitions.get(index) + "~" + (cursor == null ? "" : toUrlSafe(cursor));
+        return gathering.wholeOrThrow(new Page<>(items, next));
       }
-      Listing<T> part =
-          listing.apply(partitions.get(index), new Paging(cursor, paging.limit() - items.size()));
-      items.addAll(part.items());
-      quota.spend(Json.write(part.items()).length());
-      cursor = part.next();
+      int partition = partitions.get(index);
+      var rest = new Paging(cursor, paging.limit() - items.size());
+      Listing<T> part = gathering.unlessSilent(() -> listing.apply(partition, rest));
+      if (part != null) {
+        items.addAll(part.items());
+        quota.spend(Json.write(part.items()).length());
+      }
+      cursor = part == null ? null : part.next();
       index += cursor == null ? 1 : 0;
     }
-    return new Page<>(items, null);
+    return gathering.wholeOrThrow(new Page<>(items, null));
   }
 
   /** A cursor may hold a key, and a URL cannot carry half of a surrogate pair. */

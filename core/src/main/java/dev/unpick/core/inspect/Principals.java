@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** Who did how much, and when. */
+/** Who did how much, and when. Each answers one question. */
 final class Principals {
   private static final int MOST_PRINCIPALS = 25;
   private static final int SAMPLING_ROUNDS = 6;
@@ -27,16 +27,18 @@ final class Principals {
   private static final int LEAST_SHARE_OF_PAGE = 32;
 
   private final Partitions partitions;
+  private final Gathering gathering;
 
   Principals(Partitions partitions) {
     this.partitions = partitions;
+    gathering = new Gathering(partitions);
   }
 
   List<PrincipalShare> busiest(String nameContains, TimeRange range) {
     var samples = new ArrayList<Query.Sample>();
     for (int round = 0; round < SAMPLING_ROUNDS; round++) {
       var query = new Query.SampleRequests(nameContains, range, round);
-      samples.addAll(partitions.askEach(partitions.all(), _ -> query, Query.Sample.class));
+      samples.addAll(gathering.askEach(partitions.all(), query, Query.Sample.class).values());
     }
     double requests =
         samples.stream().mapToDouble(each -> each.requestShare() * each.actions()).sum();
@@ -47,12 +49,12 @@ final class Principals {
         byName.merge(seen.principal(), seen.times(weight), PrincipalShare::plus);
       }
     }
-    return byName.values().stream()
+    return gathering.wholeOrThrow(byName.values().stream()
         .sorted(
             Comparator.comparing((PrincipalShare each) -> !each.principal().equals(nameContains))
                 .thenComparingDouble(each -> -each.share()))
         .limit(MOST_PRINCIPALS)
-        .toList();
+        .toList());
   }
 
   Activity activity(String principal, TimeRange range, int buckets) {
@@ -61,7 +63,7 @@ final class Principals {
     }
     Map<Integer, TimeRange> spans = spans(principal, range);
     if (spans.isEmpty()) {
-      return new Activity(principal, range.sinceMicros(), 1, Map.of(), true);
+      return gathering.wholeOrThrow(new Activity(principal, range.sinceMicros(), 1, Map.of(), true));
     }
     long first = spans.values().stream().mapToLong(TimeRange::sinceMicros).min().orElseThrow();
     long last = spans.values().stream().mapToLong(TimeRange::untilMicros).max().orElseThrow();
@@ -72,7 +74,7 @@ final class Principals {
     long bucketMicros = Math.ceilDiv(shown.untilMicros() - shown.sinceMicros(), buckets);
     var counts = new TreeMap<String, List<Long>>();
     boolean complete =
-        partitions.readAll(
+        gathering.readAll(
             List.copyOf(spans.keySet()),
             COUNTING_ROUNDS,
             cursor -> new Query.CountRequests(principal, shown, bucketMicros, cursor),
@@ -84,18 +86,16 @@ final class Principals {
                       _ -> new ArrayList<>(Collections.nCopies(buckets, 0L)));
               series.set(bucket.index(), series.get(bucket.index()) + bucket.count());
             });
-    return new Activity(principal, shown.sinceMicros(), bucketMicros, counts, complete);
+    return gathering.wholeOrThrow(new Activity(principal, shown.sinceMicros(), bucketMicros, counts, complete));
   }
 
   private Map<Integer, TimeRange> spans(String principal, TimeRange range) {
-    List<Integer> all = partitions.all();
-    List<Query.Span> answers =
-        partitions.askEach(all, _ -> new Query.FindSpan(principal, range), Query.Span.class);
+    var query = new Query.FindSpan(principal, range);
     var spans = new TreeMap<Integer, TimeRange>();
-    for (int i = 0; i < all.size(); i++) {
-      TimeRange span = answers.get(i).range();
+    for (var answer : gathering.askEach(partitions.all(), query, Query.Span.class).entrySet()) {
+      TimeRange span = answer.getValue().range();
       if (span != null) {
-        spans.put(all.get(i), span);
+        spans.put(answer.getKey(), span);
       }
     }
     return spans;
@@ -107,8 +107,7 @@ final class Principals {
     var query =
         new Query.ListActions(
             principal, range, new Paging(paging.cursor(), Math.min(share, paging.limit())));
-    List<Query.Records> parts =
-        partitions.askEach(partitions.all(), _ -> query, Query.Records.class);
+    var parts = gathering.askEach(partitions.all(), query, Query.Records.class).values();
     Position readUpTo =
         parts.stream()
             .map(part -> part.next() == null ? Position.END : Position.parse(part.next()))
@@ -121,9 +120,9 @@ final class Principals {
             .toList();
     if (merged.size() > paging.limit()) {
       List<ActionRecord> items = merged.subList(0, paging.limit());
-      return new Page<>(items, position(items.getLast()).toString());
+      return gathering.wholeOrThrow(new Page<>(items, position(items.getLast()).toString()));
     }
-    return new Page<>(merged, readUpTo.equals(Position.END) ? null : readUpTo.toString());
+    return gathering.wholeOrThrow(new Page<>(merged, readUpTo.equals(Position.END) ? null : readUpTo.toString()));
   }
 
   private static Position position(ActionRecord record) {

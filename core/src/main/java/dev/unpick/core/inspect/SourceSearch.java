@@ -46,29 +46,32 @@ final class SourceSearch {
 
   static Sources from(Partitions partitions, Query.Clue start, String subject) {
     var search = new SourceSearch();
+    var gathering = new Gathering(partitions);
     search.open.add(new Open(null, new Query.Lead(Sources.Link.ASKED, start)));
     for (int asked = 0;
         !search.open.isEmpty() && search.steps.size() < MOST_STEPS && asked < MOST_QUERIES; ) {
-      asked += search.askSome(partitions);
+      asked += search.askSome(gathering);
     }
     if (search.steps.isEmpty() && search.complete) {
       throw new Refusal(Problem.NOT_FOUND, "Retained history has nothing about " + subject);
     }
-    return new Sources(
+    return gathering.wholeOrThrow(new Sources(
         search.steps,
         search.requests.entrySet().stream()
             .map(each -> new Sources.Principal(each.getKey(), each.getValue()))
             .toList(),
-        search.complete && search.open.isEmpty());
+        search.complete && search.open.isEmpty()));
   }
 
-  private int askSome(Partitions partitions) {
+  private int askSome(Gathering gathering) {
     List<Open> some = open.stream().limit(QUERIES_AT_ONCE).toList();
     for (Query.Writers answer :
-        partitions.askAll(some.stream().map(Open::ask).toList(), Query.Writers.class)) {
+        gathering.askAll(some.stream().map(Open::ask).toList(), Query.Writers.class)) {
       Open asked = open.removeFirst();
-      complete &= answer.complete();
-      answer.items().forEach(writer -> take(asked, writer));
+      complete &= answer != null && answer.complete();
+      if (answer != null) {
+        answer.items().forEach(writer -> take(asked, writer));
+      }
     }
     return some.size();
   }

@@ -33,11 +33,15 @@ final class Tracing {
 
   Why from(Query.Clue start, String subject) {
     Query.Clue clue = start;
+    var gathering = new Gathering(partitions);
     for (int queries = 0; queries < MOST_QUERIES && steps.size() < MOST_STEPS; queries++) {
       Query.Repair name =
           repair == null ? Query.Repair.LATEST : new Query.Repair(repair.id(), true);
-      Query.Trail trail =
-          partitions.ask(clue.partition(), new Query.Trace(name, clue), Query.Trail.class);
+      var ask = new Leaders.Ask(clue.partition(), new Query.Trace(name, clue));
+      Query.Trail trail = gathering.askAll(List.of(ask), Query.Trail.class).getFirst();
+      if (trail == null) {
+        return gathering.wholeOrThrow(end("The path leads into a partition that is silent.", null));
+      }
       steps.addAll(trail.steps());
       if (trail.repair() != name.id()) {
         repair = trail.repair() == 0 ? null : partitions.repair(trail.repair());

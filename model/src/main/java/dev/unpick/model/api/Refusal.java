@@ -15,6 +15,10 @@ public class Refusal extends RuntimeException {
     this(Reply.refuse(problem, detail), false);
   }
 
+  public Refusal(Reply.Refused refusal) {
+    this(refusal, false);
+  }
+
   protected Refusal(Reply.Refused refusal, boolean withStackTrace) {
     super(refusal.detail(), null, false, withStackTrace);
     this.refusal = refusal;

@@ -39,14 +39,13 @@ public final class InspectRoutes {
   private final Catalog catalog;
   private final Groups groups;
   private final Credentials credentials;
-  private final Silence silence;
+  private final Silence silence = new Silence();
 
   private InspectRoutes(Routes routes, Catalog catalog, Groups groups, Credentials credentials) {
     this.credentials = credentials;
     this.routes = routes;
     this.catalog = catalog;
     this.groups = groups;
-    silence = new Silence(groups);
   }
 
   public static void mount(Routes routes, Catalog catalog, Groups groups, Credentials credentials) {
@@ -67,21 +66,18 @@ public final class InspectRoutes {
         catalog,
         credentials,
         identity,
-        ask -> Vouched.ask(groups, ask.group(), identity, ask.command()));
+        new PromptLeaders(groups, catalog.partitionCount(), identity));
   }
 
   private static Inspection inspection(
       Catalog catalog,
       Credentials credentials,
       Identity identity,
-      Function<Leaders.Ask, CompletableFuture<Reply>> leaders) {
+      Leaders leaders) {
     boolean seesAll = identity.may(INSPECT);
     return new Inspection(
         catalog,
-        asks -> {
-          var answers = asks.stream().map(leaders).toList();
-          return answers.stream().map(CompletableFuture::join).toList();
-        },
+        leaders,
         new Viewer(
             identity.caller(),
             !seesAll,
@@ -281,17 +277,9 @@ public final class InspectRoutes {
     return exchange -> {
       var in = new Parameters(exchange);
       Identity identity = exchange.identity();
-      Map<Integer, Reply> down = routes.awaitGroup(() -> silence.among(needs.apply(in), identity));
-      Inspection cluster =
-          inspection(
-              catalog,
-              credentials,
-              identity,
-              ask ->
-                  down.containsKey(ask.group())
-                      ? CompletableFuture.completedFuture(down.get(ask.group()))
-                      : Vouched.ask(groups, ask.group(), identity, ask.command())
-                          .thenApply(reply -> silence.note(ask.group(), reply)));
+      var prompt = new PromptLeaders(groups, catalog.partitionCount(), identity);
+      Leaders leaders = routes.awaitGroup(() -> silence.checked(prompt, needs.apply(in)));
+      Inspection cluster = inspection(catalog, credentials, identity, leaders);
       return routes.large(_ -> answer.apply(cluster, in)).answer(exchange);
     };
   }

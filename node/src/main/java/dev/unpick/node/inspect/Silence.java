@@ -1,15 +1,10 @@
 package dev.unpick.node.inspect;
 
-import dev.unpick.model.api.Command;
-import dev.unpick.model.api.Problem;
+import dev.unpick.core.inspect.Leaders;
 import dev.unpick.model.api.Reply;
-import dev.unpick.node.auth.Identity;
-import dev.unpick.node.replica.Groups;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -19,39 +14,30 @@ import java.util.concurrent.ConcurrentHashMap;
 final class Silence {
   private static final long FRESH_NANOS = Duration.ofSeconds(2).toNanos();
 
-  private final Groups groups;
   private final Map<Integer, Long> answeredAt = new ConcurrentHashMap<>();
 
-  Silence(Groups groups) {
-    this.groups = groups;
+  /** The same leaders, once they have probed the needed groups that have not answered lately. */
+  Leaders checked(PromptLeaders leaders, List<Integer> needed) {
+    leaders.probeNow(needed.stream().filter(this::isStale).toList()).forEach(this::note);
+    return asks -> {
+      List<Reply> replies = leaders.ask(asks);
+      for (int index = 0; index < asks.size(); index++) {
+        note(asks.get(index).group(), replies.get(index));
+      }
+      return replies;
+    };
   }
 
-  /** Returns the reply. */
-  Reply note(int group, Reply reply) {
-    if (isSilence(reply)) {
+  private boolean isStale(int group) {
+    Long at = answeredAt.get(group);
+    return at == null || System.nanoTime() - at > FRESH_NANOS;
+  }
+
+  private void note(int group, Reply reply) {
+    if (PromptLeaders.isSilence(reply)) {
       answeredAt.remove(group);
     } else if (!(reply instanceof Reply.Refused)) {
       answeredAt.put(group, System.nanoTime());
     }
-    return reply;
-  }
-
-  /** The refusal of each that is down. It asks those that have not answered lately, and blocks. */
-  Map<Integer, Reply> among(List<Integer> needed, Identity asker) {
-    var asked = new HashMap<Integer, CompletableFuture<List<Reply>>>();
-    for (int group : needed) {
-      Long at = answeredAt.get(group);
-      if (at == null || System.nanoTime() - at > FRESH_NANOS) {
-        asked.put(group, groups.execute(group, List.of(new Command.Vouch(asker.caller()))));
-      }
-    }
-    var silent = new HashMap<Integer, Reply>();
-    asked.forEach((group, replies) -> silent.put(group, note(group, replies.join().getFirst())));
-    silent.values().removeIf(reply -> !isSilence(reply));
-    return silent;
-  }
-
-  private static boolean isSilence(Reply reply) {
-    return reply instanceof Reply.Refused refusal && refusal.problem() == Problem.UNAVAILABLE;
   }
 }

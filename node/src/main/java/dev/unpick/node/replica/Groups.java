@@ -55,6 +55,9 @@ public interface Groups extends AutoCloseable {
   /** The best guess at the group's leader, or null while it is known to have none. */
   @Nullable String leader(int group);
 
+  /** Whether that leader is this node, or one that it has just heard from. */
+  boolean hearsLeader(int group);
+
   /** The replicas on this node. */
   List<ReplicaStatus> localStatus();
 

@@ -159,6 +159,12 @@ final class HostedGroups implements Groups {
   }
 
   @Override
+  public boolean hearsLeader(int group) {
+    String leader = leader(group);
+    return leader != null && (leader.equals(links.self()) || heardLately().contains(leader));
+  }
+
+  @Override
   public List<String> heardLately() {
     return links.heardLately();
   }

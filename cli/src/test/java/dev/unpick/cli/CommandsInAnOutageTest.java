@@ -1,0 +1,111 @@
+package dev.unpick.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.unpick.cli.CommandsTest.Ran;
+import dev.unpick.model.Catalog;
+import dev.unpick.node.Node;
+import dev.unpick.node.auth.KeyRing;
+import dev.unpick.node.config.Cluster;
+import dev.unpick.node.config.ClusterFile;
+import dev.unpick.ports.Ports;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The commands while one of two partitions is down. */
+@Timeout(180)
+@SuppressWarnings("NullAway.Init") // JUnit sets the folder.
+class CommandsInAnOutageTest {
+  private static final String HERE = keyIn(0);
+  private static final String GONE = keyIn(1);
+
+  @TempDir Path folder;
+  private Cluster cluster;
+  private String home;
+
+  private static String keyIn(int shard) {
+    return Stream.iterate("k", key -> key + "k")
+        .filter(key -> Catalog.shard(key, 2) == shard)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  @BeforeEach
+  void writeTheClusterFile() throws IOException {
+    home = System.setProperty("user.home", folder.toString());
+    String file =
+        """
+        name: cafe
+        replicas: 1
+        services: [{name: cafe, partitions: 2, placement: [[n1], [n2]]}]
+        coordinator: {placement: [n1]}
+        nodes:
+          - {name: n1, port: %s, peerPort: %s}
+          - {name: n2, port: %s, peerPort: %s}
+        """
+            .formatted(Ports.reserve(), Ports.reserve(), Ports.reserve(), Ports.reserve());
+    cluster = ClusterFile.read(Files.writeString(folder.resolve("cluster.yaml"), file));
+    KeyRing.createIfMissing(cluster.secrets());
+  }
+
+  @AfterEach
+  void goHome() {
+    System.setProperty("user.home", home);
+  }
+
+  @Test
+  void listingsNameWhatTheyLack() throws IOException {
+    try (var _ = start("n1")) {
+      try (var _ = start("n2")) {
+        for (String key : List.of(HERE, GONE)) {
+          exits(0, "edit", "cafe.tab", key, "note=hello", "--insert", "--as=bot");
+        }
+        exits(0, "call", "cafe.tip", "{\"jar\":\"" + GONE + "\",\"cents\":9}", "--as=tipper");
+        exits(0, "revoke", "tipper", "--apply", "--reason=Wrong");
+        assertThat(exits(3, "repair", "watch", "1", "--settled").has("missing")).isFalse();
+      }
+
+      assertThat(incomplete("activity", "bot", "--requests").get("items"))
+          .extracting(item -> item.at("/action/key").asText())
+          .containsExactly(HERE);
+      assertThat(incomplete("activity", "bot").at("/counts/cafe").valueStream().mapToInt(JsonNode::asInt).sum())
+          .isEqualTo(1);
+      assertThat(incomplete("activity").at("/principals/0/principal").asText()).isEqualTo("bot");
+      assertThat(incomplete("decision", "list").get("groups")).isEmpty();
+      incomplete("repair", "watch", "1", "--settled");
+      incomplete("repair", "show", "1");
+      incomplete("repair", "effects", "1");
+      incomplete("history", "cafe.tab", GONE);
+      incomplete("why", "cafe.tab", GONE, "note");
+      incomplete("why", "cafe.tab", GONE, "note", "--sources");
+      exits(0, "history", "cafe.tab", HERE);
+    }
+  }
+
+  private Node start(String name) throws IOException {
+    return Node.start(cluster, name, new Cafe().services(Map.of()), () -> {});
+  }
+
+  private JsonNode incomplete(String... arguments) {
+    JsonNode result = exits(3, arguments);
+    assertThat(result.get("missing")).hasToString("[\"cafe/1\"]");
+    return result;
+  }
+
+  private JsonNode exits(int code, String... arguments) {
+    var all = Stream.concat(Stream.of(arguments), Stream.of("--json"));
+    Ran ran = CommandsTest.run(cluster.file(), all.toArray(String[]::new));
+    assertThat(ran.exitCode()).as("%s: %s", List.of(arguments), ran).isEqualTo(code);
+    return ran.json();
+  }
+}
