@@ -778,6 +778,21 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/FeedPage"}}}
         default: {$ref: "#/components/responses/Refused"}
+  /v1/declarations:
+    get:
+      operationId: declarations
+      summary: What handlers have written and called, summed over one stretch of history a page
+      x-roles: [operator, auditor]
+      parameters:
+        - {name: service, in: query, schema: {type: string}}
+        - $ref: "#/components/parameters/sinceMicros"
+        - $ref: "#/components/parameters/untilMicros"
+        - $ref: "#/components/parameters/cursor"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/HandlerOutputsPage"}}}
+        default: {$ref: "#/components/responses/Refused"}
   /v1/export/history:
     get:
       operationId: exportHistory
@@ -1183,6 +1198,13 @@ components:
       required: [items]
       properties:
         items: {type: array, items: {$ref: "#/components/schemas/ActionRecord"}}
+        next: {type: string}
+    HandlerOutputs: {x-record: dev.unpick.model.view.HandlerOutputs}
+    HandlerOutputsPage:
+      type: object
+      required: [items]
+      properties:
+        items: {type: array, items: {$ref: "#/components/schemas/HandlerOutputs"}}
         next: {type: string}
     FeedRequest:
       type: object

@@ -15,6 +15,7 @@ import dev.unpick.cli.cluster.TokenCommand;
 import dev.unpick.cli.cluster.UpCommand;
 import dev.unpick.cli.data.ActivityCommand;
 import dev.unpick.cli.data.CallCommand;
+import dev.unpick.cli.data.DeclarationsCommand;
 import dev.unpick.cli.data.EditCommand;
 import dev.unpick.cli.data.GetCommand;
 import dev.unpick.cli.data.HistoryCommand;
@@ -68,6 +69,7 @@ import picocli.CommandLine.TypeConversionException;
       HistoryCommand.class,
       ActivityCommand.class,
       SchemaCommand.class,
+      DeclarationsCommand.class,
       CallCommand.class,
       GetCommand.class,
       EditCommand.class,

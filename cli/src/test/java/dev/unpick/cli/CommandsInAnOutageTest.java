@@ -78,7 +78,12 @@ class CommandsInAnOutageTest {
       assertThat(incomplete("activity", "bot", "--requests").get("items"))
           .extracting(item -> item.at("/action/key").asText())
           .containsExactly(HERE);
-      assertThat(incomplete("activity", "bot").at("/counts/cafe").valueStream().mapToInt(JsonNode::asInt).sum())
+      assertThat(
+              incomplete("activity", "bot")
+                  .at("/counts/cafe")
+                  .valueStream()
+                  .mapToInt(JsonNode::asInt)
+                  .sum())
           .isEqualTo(1);
       assertThat(incomplete("activity").at("/principals/0/principal").asText()).isEqualTo("bot");
       assertThat(incomplete("decision", "list").get("groups")).isEmpty();

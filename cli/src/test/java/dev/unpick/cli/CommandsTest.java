@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.unpick.model.Json;
+import dev.unpick.node.config.ClusterFile;
+import dev.unpick.node.config.Declarations;
 import dev.unpick.node.local.LocalCluster;
 import dev.unpick.node.local.LocalNode;
 import dev.unpick.ports.Ports;
+import dev.unpick.sdk.Declaration;
 import dev.unpick.terminal.TerminalCommand;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -80,6 +83,19 @@ class CommandsTest {
   }
 
   @Test
+  void historySuggestsDeclarationsThatTheClusterFileTakes() throws IOException {
+    ok("edit", "cafe.menu", "pikelet", "price=30", "--insert");
+    ok("call", "cafe.order", "{\"customer\":\"dee\",\"item\":\"pikelet\"}");
+
+    String suggested = ok("declarations").out();
+
+    String rest = "name: cafe\njars: [{path: cafe.jar}]\nnodes: [{name: n, count: 3, port: 1}]\n";
+    Path file = Files.writeString(folder.resolve("declared.yaml"), rest + suggested);
+    assertThat(Declarations.ofRelease(ClusterFile.read(file).jars()).byName())
+        .containsEntry("cafe.order", new Declaration(List.of("tab"), List.of()));
+  }
+
+  @Test
   void aRefusedReversalIsNotShownAsCompensated() {
     ok("call", "cafe.tip", "{\"jar\":\"bar\",\"cents\":900}", "--as=tipper");
     String id =
@@ -90,7 +106,7 @@ class CommandsTest {
 
     Ran watched = run("repair", "watch", id, "--settled");
 
-    assertThat(watched.out()).containsPattern("compensated +to decide\\s+cafe.tip( +0){4} +1");
+    assertThat(watched.out()).containsPattern("compensated +to decide\\s+cafe.tip( +0){5} +1");
     assertThat(watched.exitCode()).isEqualTo(3);
     ok("decision", "resolve", "--group=refused:cafe:tip", "--outcome=leave", "--reason=A gift");
     ok("repair", "watch", id, "--settled");

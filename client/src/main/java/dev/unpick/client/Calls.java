@@ -37,7 +37,12 @@ final class Calls {
    * @param takesPartial whether a refusal that has a partial listing ends the attempts
    */
   record Call(
-      String token, HttpMethod method, String path, @Nullable String body, String idempotencyKey, boolean takesPartial) {}
+      String token,
+      HttpMethod method,
+      String path,
+      @Nullable String body,
+      String idempotencyKey,
+      boolean takesPartial) {}
 
   Calls(Link link, List<URI> nodes) {
     this.link = link;

@@ -22,6 +22,7 @@ import dev.unpick.model.view.DecisionOrder;
 import dev.unpick.model.view.DecisionRecord;
 import dev.unpick.model.view.EffectFilter;
 import dev.unpick.model.view.FeedPage;
+import dev.unpick.model.view.HandlerOutputs;
 import dev.unpick.model.view.Inspector;
 import dev.unpick.model.view.OutsideCount;
 import dev.unpick.model.view.OutsideEffect;
@@ -198,6 +199,16 @@ public final class HttpInspector implements Inspector {
   }
 
   @Override
+  public Page<HandlerOutputs> outputs(
+      @Nullable String service, TimeRange range, @Nullable String cursor) {
+    return new Get("declarations")
+        .with("service", service)
+        .with(range)
+        .with("cursor", cursor)
+        .page(HandlerOutputs.class);
+  }
+
+  @Override
   public Backlogs backlogs() {
     return new Get("backlogs").as(Backlogs.class);
   }
@@ -247,7 +258,11 @@ public final class HttpInspector implements Inspector {
     }
 
     <T> Page<T> page(Paging paging, Class<T> item) {
-      String body = exchange.send("GET", with(paging).target.toString(), null);
+      return with(paging).page(item);
+    }
+
+    <T> Page<T> page(Class<T> item) {
+      String body = exchange.send("GET", target.toString(), null);
       try {
         return Json.MAPPER.readValue(
             body, Json.MAPPER.getTypeFactory().constructParametricType(Page.class, item));

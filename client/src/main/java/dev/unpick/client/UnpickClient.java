@@ -1,7 +1,5 @@
 package dev.unpick.client;
 
-import java.util.function.Consumer;
-import dev.unpick.model.api.Partial;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import dev.unpick.client.wire.Batches;
 import dev.unpick.client.wire.Grants;
@@ -11,6 +9,7 @@ import dev.unpick.client.wire.Topology;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.DatedKeys;
+import dev.unpick.model.api.Partial;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.view.Inspector;
@@ -32,6 +31,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -226,7 +226,12 @@ public final class UnpickClient implements AutoCloseable {
   }
 
   private CompletableFuture<String> send(
-      String token, String method, String path, @Nullable String body, Duration patience, boolean takesPartial) {
+      String token,
+      String method,
+      String path,
+      @Nullable String body,
+      Duration patience,
+      boolean takesPartial) {
     checkOpen();
     if (!token.chars().allMatch(unit -> unit > ' ' && unit < 0x7F)) {
       return CompletableFuture.failedFuture(
@@ -235,7 +240,8 @@ public final class UnpickClient implements AutoCloseable {
               "The token has a space, a line break or another stray character"));
     }
     return calls.send(
-        new Calls.Call(token, HttpMethod.valueOf(method), path, body, newKey(), takesPartial), patience);
+        new Calls.Call(token, HttpMethod.valueOf(method), path, body, newKey(), takesPartial),
+        patience);
   }
 
   private <T> CompletableFuture<T> submit(String token, Request request, Class<T> type) {

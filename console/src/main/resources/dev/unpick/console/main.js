@@ -7,6 +7,7 @@ import { get, session } from "./api.js";
 import { auditPage } from "./audit.js";
 import { clusterPage } from "./cluster.js";
 import { decisionsPage } from "./decisions.js";
+import { declarationsPage } from "./declarations.js";
 import { card, empty, field, form, h, problem, put } from "./dom.js";
 import { zone } from "./format.js";
 import { patchPage } from "./patch.js";
@@ -26,6 +27,7 @@ const PAGES = new Map([
   ["repair", [repairPage, "repairs"]],
   ["amend", [amendPage, "repairs"]],
   ["patch", [patchPage, "repairs"]],
+  ["declarations", [declarationsPage, "repairs"]],
   ["sources", [sourcesPage, "rows"]],
   ["audit", [auditPage, "repairs"]],
   ["why", [whyPage, "repairs"]],

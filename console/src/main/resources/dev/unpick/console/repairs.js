@@ -38,6 +38,7 @@ export function repairsPage() {
   const others = [
     h("a", { href: link("amend") }, "Amend chosen actions"),
     h("a", { href: link("patch") }, "Patch a handler"),
+    h("a", { href: link("declarations") }, "Declarations"),
   ];
   return [
     h("div.spread", {}, h("h1", {}, "Repairs"), h("div.buttons", {}, others)),

@@ -100,8 +100,14 @@ class ListingsInAnOutageTest {
         """;
     var answer =
         shop.send(
-            shop.token("ann", Role.AGENT), "POST", "/mcp", call,
-            "MCP-Protocol-Version", "2025-11-25", "Content-Type", "application/json");
+            shop.token("ann", Role.AGENT),
+            "POST",
+            "/mcp",
+            call,
+            "MCP-Protocol-Version",
+            "2025-11-25",
+            "Content-Type",
+            "application/json");
 
     JsonNode result = Json.read(answer.body(), JsonNode.class).path("result");
     assertThat(result.path("isError").asBoolean()).as(answer.body()).isTrue();
@@ -113,7 +119,8 @@ class ListingsInAnOutageTest {
     var missing = new ArrayList<String>();
     Inspector inspector = client.inspect(olga, missing::addAll);
 
-    DecisionGroup group = inspector.decisionGroups(new DecisionFilter(null, null, "ben")).getFirst();
+    DecisionGroup group =
+        inspector.decisionGroups(new DecisionFilter(null, null, "ben")).getFirst();
     var order = DecisionOrder.ofGroup("keep", "Fine", group.id()).asSeen(group.seen());
 
     assertThat(missing).containsExactly("shop/0", "sales/0");
@@ -128,6 +135,8 @@ class ListingsInAnOutageTest {
       browser.click("Sign in");
 
       browser.sees("This page is incomplete: shop/0, sales/0 did not answer.", "bot");
+      browser.run("location.hash = '#/declarations'");
+      browser.sees("shop.sell", "items.sold", "This page is incomplete");
     }
   }
 }

@@ -3,10 +3,13 @@ package dev.unpick.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.unpick.core.inspect.Viewer;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Cells;
 import dev.unpick.model.DeclaredOutputs;
 import dev.unpick.model.history.Doubt;
+import dev.unpick.model.view.HandlerOutputs;
+import dev.unpick.model.view.TimeRange;
 import dev.unpick.sdk.Context;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Field;
@@ -127,6 +130,20 @@ final class DeclaredOutputsTest {
     assertThat(unpick.get(tips, "1")).isEqualTo(1);
     assertThat(unpick.decisions()).isEmpty();
     assertThatThrownBy(() -> callOrder(unpick)).hasMessageContaining("writes cafe.tabs.tips");
+  }
+
+  @Test
+  void historyShowsWhatHandlersDidLiveAndInRepairs() {
+    TestCluster unpick = hiding(undeclared, "call");
+    unpick.revoke("bot");
+
+    var inspector = unpick.cluster().inspector(Viewer.operator("olga"));
+
+    assertThat(inspector.outputs("cafe", TimeRange.ALL, null).items())
+        .containsExactly(
+            new HandlerOutputs(
+                "cafe", "order", 1, undeclared.writes(owed).calls(tip).declaration(), null),
+            new HandlerOutputs("cafe", "tip", 1, undeclared.writes(tips).declaration(), null));
   }
 
   @Test

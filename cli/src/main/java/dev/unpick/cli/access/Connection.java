@@ -1,7 +1,5 @@
 package dev.unpick.cli.access;
 
-import java.util.Set;
-import java.util.LinkedHashSet;
 import static dev.unpick.client.UnpickClient.await;
 
 import dev.unpick.client.Operator;
@@ -21,7 +19,9 @@ import dev.unpick.terminal.Words;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param missing the groups without which the command has shown something
  */
-public record Connection(UnpickClient client, String token, Set<String> missing) implements AutoCloseable {
+public record Connection(UnpickClient client, String token, Set<String> missing)
+    implements AutoCloseable {
   /** Long enough for a large import or a long watch. It never leaves this process's requests. */
   private static final Duration OWN_TOKEN_LIFETIME = Duration.ofHours(24);
 
@@ -52,7 +53,9 @@ public record Connection(UnpickClient client, String token, Set<String> missing)
     var builder = UnpickClient.builder(urls, token);
     try {
       return new Connection(
-          (authority == null ? builder : builder.trust(authority)).connect(), token, new LinkedHashSet<>());
+          (authority == null ? builder : builder.trust(authority)).connect(),
+          token,
+          new LinkedHashSet<>());
     } catch (RefusedException refused) {
       if (refused.problem() != Problem.UNAVAILABLE) {
         throw refused;

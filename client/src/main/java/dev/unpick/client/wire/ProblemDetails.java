@@ -1,10 +1,10 @@
 package dev.unpick.client.wire;
 
-import dev.unpick.model.api.Partial;
 import static java.util.stream.Collectors.toMap;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import dev.unpick.model.ActionId;
+import dev.unpick.model.api.Partial;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
 import java.util.Arrays;

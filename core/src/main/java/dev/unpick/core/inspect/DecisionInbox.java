@@ -121,7 +121,9 @@ final class DecisionInbox {
   /** With a group's {@code seen}, only those whose members were shown. The rest may be down. */
   List<Integer> holders(@Nullable String group, @Nullable String seen) {
     List<Integer> all = holders(group);
-    return seen == null ? all : all.stream().filter(Shown.parse(seen).shares()::containsKey).toList();
+    return seen == null
+        ? all
+        : all.stream().filter(Shown.parse(seen).shares()::containsKey).toList();
   }
 
   boolean reaches(int partition) {

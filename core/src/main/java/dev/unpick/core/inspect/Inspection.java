@@ -30,6 +30,7 @@ import dev.unpick.model.view.DecisionOrder;
 import dev.unpick.model.view.DecisionRecord;
 import dev.unpick.model.view.EffectFilter;
 import dev.unpick.model.view.FeedPage;
+import dev.unpick.model.view.HandlerOutputs;
 import dev.unpick.model.view.Inspector;
 import dev.unpick.model.view.OutsideCount;
 import dev.unpick.model.view.OutsideEffect;
@@ -329,6 +330,19 @@ public final class Inspection implements Inspector {
         paging,
         (partition, part) ->
             partitions.ask(partition, new Query.ListRows(table, part), Query.Rows.class));
+  }
+
+  @Override
+  public Page<HandlerOutputs> outputs(
+      @Nullable String service, TimeRange range, @Nullable String cursor) {
+    Page<HandlerOutputs> parts =
+        partitions.page(
+            partitions.of(service),
+            new Paging(cursor, Paging.MAX_LIMIT),
+            (partition, part) ->
+                partitions.ask(
+                    partition, new Query.SumOutputs(range, part.cursor()), Query.Outputs.class));
+    return new Page<>(HandlerOutputs.merged(parts.items().stream()), parts.next());
   }
 
   @Override

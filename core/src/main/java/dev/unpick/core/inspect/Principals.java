@@ -49,12 +49,14 @@ final class Principals {
         byName.merge(seen.principal(), seen.times(weight), PrincipalShare::plus);
       }
     }
-    return gathering.wholeOrThrow(byName.values().stream()
-        .sorted(
-            Comparator.comparing((PrincipalShare each) -> !each.principal().equals(nameContains))
-                .thenComparingDouble(each -> -each.share()))
-        .limit(MOST_PRINCIPALS)
-        .toList());
+    return gathering.wholeOrThrow(
+        byName.values().stream()
+            .sorted(
+                Comparator.comparing(
+                        (PrincipalShare each) -> !each.principal().equals(nameContains))
+                    .thenComparingDouble(each -> -each.share()))
+            .limit(MOST_PRINCIPALS)
+            .toList());
   }
 
   Activity activity(String principal, TimeRange range, int buckets) {
@@ -63,7 +65,8 @@ final class Principals {
     }
     Map<Integer, TimeRange> spans = spans(principal, range);
     if (spans.isEmpty()) {
-      return gathering.wholeOrThrow(new Activity(principal, range.sinceMicros(), 1, Map.of(), true));
+      return gathering.wholeOrThrow(
+          new Activity(principal, range.sinceMicros(), 1, Map.of(), true));
     }
     long first = spans.values().stream().mapToLong(TimeRange::sinceMicros).min().orElseThrow();
     long last = spans.values().stream().mapToLong(TimeRange::untilMicros).max().orElseThrow();
@@ -86,7 +89,8 @@ final class Principals {
                       _ -> new ArrayList<>(Collections.nCopies(buckets, 0L)));
               series.set(bucket.index(), series.get(bucket.index()) + bucket.count());
             });
-    return gathering.wholeOrThrow(new Activity(principal, shown.sinceMicros(), bucketMicros, counts, complete));
+    return gathering.wholeOrThrow(
+        new Activity(principal, shown.sinceMicros(), bucketMicros, counts, complete));
   }
 
   private Map<Integer, TimeRange> spans(String principal, TimeRange range) {
@@ -122,7 +126,8 @@ final class Principals {
       List<ActionRecord> items = merged.subList(0, paging.limit());
       return gathering.wholeOrThrow(new Page<>(items, position(items.getLast()).toString()));
     }
-    return gathering.wholeOrThrow(new Page<>(merged, readUpTo.equals(Position.END) ? null : readUpTo.toString()));
+    return gathering.wholeOrThrow(
+        new Page<>(merged, readUpTo.equals(Position.END) ? null : readUpTo.toString()));
   }
 
   private static Position position(ActionRecord record) {

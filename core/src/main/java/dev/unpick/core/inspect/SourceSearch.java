@@ -55,12 +55,13 @@ final class SourceSearch {
     if (search.steps.isEmpty() && search.complete) {
       throw new Refusal(Problem.NOT_FOUND, "Retained history has nothing about " + subject);
     }
-    return gathering.wholeOrThrow(new Sources(
-        search.steps,
-        search.requests.entrySet().stream()
-            .map(each -> new Sources.Principal(each.getKey(), each.getValue()))
-            .toList(),
-        search.complete && search.open.isEmpty()));
+    return gathering.wholeOrThrow(
+        new Sources(
+            search.steps,
+            search.requests.entrySet().stream()
+                .map(each -> new Sources.Principal(each.getKey(), each.getValue()))
+                .toList(),
+            search.complete && search.open.isEmpty()));
   }
 
   private int askSome(Gathering gathering) {

@@ -28,6 +28,7 @@ import dev.unpick.model.store.Archive;
 import dev.unpick.model.store.Store;
 import dev.unpick.model.view.ActionRecord;
 import dev.unpick.model.view.Change;
+import dev.unpick.model.view.Paging;
 import dev.unpick.model.view.TimeRange;
 import dev.unpick.model.view.Version;
 import dev.unpick.sdk.Table;
@@ -35,6 +36,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -143,31 +145,42 @@ final class Provenance {
   }
 
   Query.Records actions(Query.ListActions query) {
+    var records = new ArrayList<ActionRecord>();
+    String next = walk(query, records, action -> records.add(record(action)));
+    return new Query.Records(records, next);
+  }
+
+  Query.Outputs outputs(Query.SumOutputs query) {
+    var sums = new ObservedOutputs(parts.service());
+    var all = new Query.ListActions(null, query.range(), new Paging(query.cursor(), 1));
+    String next = walk(all, List.of(), sums::add);
+    return new Query.Outputs(sums.all(), next);
+  }
+
+  /** Returns the next cursor, once the visitor has made enough items or the budget is spent. */
+  private @Nullable String walk(Query.ListActions query, List<?> items, Consumer<Revised> visitor) {
     String principal = query.principal();
     TimeRange range = query.range();
     var log = new ArrayDeque<Position>();
-    var records = new ArrayList<ActionRecord>();
-    String next =
-        evidence.budget.walk(
-            Budget.position(query.paging().cursor(), Position.before(range.sinceMicros())),
-            at -> {
-              Position found =
-                  principal == null
-                      ? nextOfAll(at, log)
-                      : parts.history().next(Terms.principal(principal), Terms.PRESENT, at);
-              return found == null || Senders.isPast(parts, found, range) ? null : found;
-            },
-            records,
-            query.paging().limit(),
-            at -> {
-              Revised action = parts.history().get(at);
-              if (action != null
-                  && range.contains(action.action().wallMicros())
-                  && (principal == null || Senders.isBy(action.action(), principal))) {
-                records.add(record(action));
-              }
-            });
-    return new Query.Records(records, next);
+    return evidence.budget.walk(
+        Budget.position(query.paging().cursor(), Position.before(range.sinceMicros())),
+        at -> {
+          Position found =
+              principal == null
+                  ? nextOfAll(at, log)
+                  : parts.history().next(Terms.principal(principal), Terms.PRESENT, at);
+          return found == null || Senders.isPast(parts, found, range) ? null : found;
+        },
+        items,
+        query.paging().limit(),
+        at -> {
+          Revised action = parts.history().get(at);
+          if (action != null
+              && range.contains(action.action().wallMicros())
+              && (principal == null || Senders.isBy(action.action(), principal))) {
+            visitor.accept(action);
+          }
+        });
   }
 
   /**

@@ -70,6 +70,7 @@ public final class Queries {
       case Query.ShowAction show -> new Provenance(evidence).action(show.position());
       case Query.ListAnswers list -> CitedAnswers.list(evidence, list);
       case Query.ListActions list -> new Provenance(evidence).actions(list);
+      case Query.SumOutputs sum -> new Provenance(evidence).outputs(sum);
       case Query.FindSpan find -> new Senders(parts).span(find.principal(), find.range());
       case Query.CountRequests count -> new Senders(parts).histogram(count);
       case Query.SampleRequests sample -> new Senders(parts).sample(sample, evidence.now);

@@ -18,6 +18,7 @@ import dev.unpick.model.view.CellName;
 import dev.unpick.model.view.Change;
 import dev.unpick.model.view.Decision;
 import dev.unpick.model.view.EffectFilter;
+import dev.unpick.model.view.HandlerOutputs;
 import dev.unpick.model.view.OutsideCount;
 import dev.unpick.model.view.OutsideEffect;
 import dev.unpick.model.view.Paging;
@@ -154,6 +155,9 @@ public sealed interface Query extends Command {
 
   /** Answered with {@link Records}. A cursor is a position, so that partitions can share one. */
   record ListActions(@Nullable String principal, TimeRange range, Paging paging) implements Query {}
+
+  /** Answered with {@link Outputs}, for a stretch of the range. */
+  record SumOutputs(TimeRange range, @Nullable String cursor) implements Query {}
 
   /** When a principal's requests in a range begin and end. Answered with a {@link Span}. */
   record FindSpan(String principal, TimeRange range) implements Query {}
@@ -370,6 +374,9 @@ public sealed interface Query extends Command {
 
   /** Null if there are none. */
   record Span(@Nullable TimeRange range) implements Answer {}
+
+  record Outputs(List<HandlerOutputs> items, @Nullable String next)
+      implements Answer, Listing<HandlerOutputs> {}
 
   record Histogram(List<Bucket> items, @Nullable String next) implements Answer, Listing<Bucket> {}
 

@@ -39,7 +39,9 @@ public sealed interface Reply
   }
 
   /** The action is set if the refusal was recorded. */
-  record Refused(Problem problem, String detail, @Nullable ActionId action, @Nullable Partial partial) implements Reply {
+  record Refused(
+      Problem problem, String detail, @Nullable ActionId action, @Nullable Partial partial)
+      implements Reply {
     public Refused(Problem problem, String detail, @Nullable ActionId action) {
       this(problem, detail, action, null);
     }

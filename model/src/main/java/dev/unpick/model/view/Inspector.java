@@ -148,4 +148,11 @@ public interface Inspector {
                 }));
     Page.forEach(paging -> outside(repair, EffectFilter.ALL, paging), sink);
   }
+
+  /**
+   * What handlers have written and called. Each page has sums for another stretch of history.
+   *
+   * @param service null for all
+   */
+  Page<HandlerOutputs> outputs(@Nullable String service, TimeRange range, @Nullable String cursor);
 }

@@ -12,7 +12,6 @@ import dev.unpick.core.inspect.Leaders;
 import dev.unpick.core.inspect.Viewer;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Deployment;
-import dev.unpick.model.api.Reply;
 import dev.unpick.model.view.AmendmentOrder;
 import dev.unpick.model.view.CellName;
 import dev.unpick.model.view.PatchOrder;
@@ -22,13 +21,10 @@ import dev.unpick.node.auth.Credentials;
 import dev.unpick.node.auth.Identity;
 import dev.unpick.node.auth.Permission;
 import dev.unpick.node.http.Routes;
-import dev.unpick.node.http.Vouched;
 import dev.unpick.node.replica.Groups;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -70,10 +66,7 @@ public final class InspectRoutes {
   }
 
   private static Inspection inspection(
-      Catalog catalog,
-      Credentials credentials,
-      Identity identity,
-      Leaders leaders) {
+      Catalog catalog, Credentials credentials, Identity identity, Leaders leaders) {
     boolean seesAll = identity.may(INSPECT);
     return new Inspection(
         catalog,
@@ -235,6 +228,11 @@ public final class InspectRoutes {
         INSPECT,
         in -> List.of(in.action().partition()),
         (cluster, in) -> cluster.action(in.action()));
+    get(
+        "/v1/declarations",
+        INSPECT,
+        (cluster, in) ->
+            cluster.outputs(in.optional("service"), in.range(), in.optional("cursor")));
     get(
         "/v1/principals",
         INSPECT,

@@ -49,7 +49,8 @@ final class PromptLeaders implements Leaders {
             .completeOnTimeout(true, LATE_MILLIS, MILLISECONDS)
             .join();
     if (late && asks.stream().allMatch(ask -> ask.command() instanceof Query)) {
-      IntStream.rangeClosed(0, lastGroup).forEach(group -> probes.computeIfAbsent(group, this::probe));
+      IntStream.rangeClosed(0, lastGroup)
+          .forEach(group -> probes.computeIfAbsent(group, this::probe));
       for (int index = 0; index < asks.size(); index++) {
         giveUpIfSilent(asks.get(index).group(), answers.get(index));
       }
@@ -67,7 +68,10 @@ final class PromptLeaders implements Leaders {
 
   private CompletableFuture<Reply> send(Ask ask) {
     CompletableFuture<Reply> probe = probes.get(ask.group());
-    return probe != null && probe.isDone() && isSilence(probe.join()) && ask.command() instanceof Query
+    return probe != null
+            && probe.isDone()
+            && isSilence(probe.join())
+            && ask.command() instanceof Query
         ? probe
         : Vouched.ask(groups, ask.group(), asker, ask.command());
   }
@@ -94,7 +98,8 @@ final class PromptLeaders implements Leaders {
                 watch(group, probe, RECHECK_MILLIS);
               } else {
                 probe.complete(
-                    Reply.refuse(Problem.UNAVAILABLE, "It has no leader that this node can reach."));
+                    Reply.refuse(
+                        Problem.UNAVAILABLE, "It has no leader that this node can reach."));
               }
             });
   }
