@@ -85,6 +85,7 @@ their day. The current ones are in [performance](../docs/performance.md).
 |---|---|
 | [The oracle](oracle.md) | One serial replay that judges any number of repairs |
 | [Checks without excuses](checks-without-excuses.md) | An oracle that works kept runs out, three laws, losses in the simulator, and what they found |
+| [The rare seeds](rare-seeds.md) | Every failure of tens of thousands of simulator seeds, sorted by root |
 | [The simulator](simulator.md) | The bugs that it found, its own bugs, and the planted faults |
 | [Fault checks](fault-checks.md) | Each promise, the check that holds it, every run, and the bugs found |
 | [Dependable tests](dependable-tests.md) | The tests that failed now and then, and why |

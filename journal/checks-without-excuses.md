@@ -78,3 +78,5 @@ At 8316009c, 3 of 2,000 fresh seeds failed. All three lose history, and none is 
 | 77100197 | A lost and redone repair asks `read-lost`, and the same orders without the loss do not |
 | 77100831 | After a resume, with expiry, a revoked agent's rejected request is never revised |
 | 77101172 | After a resume, a payment stands that should not |
+
+All of these were [traced later](rare-seeds.md).

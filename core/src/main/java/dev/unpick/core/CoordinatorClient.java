@@ -220,6 +220,7 @@ final class CoordinatorClient {
     if (standing.horizon() != before.horizon()) {
       parts.history().expireBefore(expiredBefore());
       SentPostings.expireBefore(parts.staging(), standing.horizon());
+
       outbox.expire(standing.horizon());
       parts.questions().expireBefore(standing.horizon());
     }
@@ -241,6 +242,7 @@ final class CoordinatorClient {
     Position undecided =
         Objects.requireNonNullElse(parts.listings().nextUndecided(Position.START), Position.END);
     Position pin = Position.min(undecided, Position.min(outbox.pin(), earlierFailures.pin()));
+    pin = Position.min(pin, recovery.pin(now));
     return Math.min(pin.clock(), Math.max(parts.clock().read(), now));
   }
 

@@ -33,6 +33,7 @@ import dev.unpick.sdk.Table;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.Test;
@@ -174,6 +175,22 @@ final class CallOrderTest {
         .filteredOn(each -> each.action().key().equals("paper-b"))
         .singleElement()
         .matches(each -> each.standing().repair() != second.id());
+  }
+
+  @Test
+  void anOrderThatIsTakenBackLeavesNoCallLaterThanItWouldHaveRun() {
+    closeWith("a", "", "b", "b", "", "");
+    ActionId last = clerk.set(bidders, "vase/2", "").action();
+    clerk.call(close, new Item("vase", ""));
+    RepairView mistake =
+        unpick.decide(Ruling.Verdict.amend(last, "{\"fields\":{\"bidders\":\"a\"}}"));
+    unpick.finish(unpick.order(new Control.Reopen(unpick.author(), mistake.id())));
+
+    unpick.revoke("bot0");
+
+    assertThat(unpick.get(claims, "vase")).isEqualTo("abab");
+    assertThat(unpick.revised().values())
+        .noneMatch(it -> it.action().position().isLive() && it.offered() == null);
   }
 
   @Test
@@ -337,6 +354,46 @@ final class CallOrderTest {
 
     assertThat(unpick.get(claims, "vase")).isEqualTo("a");
     assertThat(stamps("ab")).isEqualTo(issued);
+  }
+
+  @Test
+  void aNewCallDoesNotOvertakeOneThatIsHeldSinceItsCallerWentBack() {
+    Group hall = unpick.cluster().partitionOf("hall", "vase");
+    Group office = unpick.cluster().partitionOf("office", "vase");
+    clerk.insert(desk, "vase", Map.of("claims", "", "barred", ""));
+    clerk.insert(lot, "vase/0", Map.of("bidders", "a"));
+    clerk.insert(lot, "vase/1", Map.of("bidders", "b"));
+    unpick.as("bot").set(bidders, "vase/1", "");
+    Group.Point point = hall.point();
+    unpick.revoke("bot");
+    for (int lost = 0; lost < 3; lost++) {
+      clerk.call(both, new Item("vase", ""));
+    }
+    office.stop(0);
+    hall.resumeFrom(point);
+    hall.start();
+    clerk.call(close, new Item("vase", ""));
+    clerk.set(bidders, "vase/0", "");
+    clerk.call(close, new Item("vase", ""));
+
+    unpick.cluster().timeline().runFor(Duration.ofSeconds(2));
+
+    var answers = new AtomicInteger();
+    Network.Hold allButTheFirst =
+        unpick
+            .cluster()
+            .network()
+            .hold(
+                (from, to) ->
+                    from == office.number()
+                        && to == hall.number()
+                        && answers.getAndIncrement() > 0);
+    office.start();
+    unpick.cluster().timeline().runFor(Duration.ofSeconds(2));
+    allButTheFirst.release();
+    unpick.advance(Duration.ofSeconds(4));
+
+    assertThat(unpick.get(claims, "vase")).isEqualTo("abb");
   }
 
   @Test

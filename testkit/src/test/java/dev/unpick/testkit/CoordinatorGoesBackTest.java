@@ -3,12 +3,18 @@ package dev.unpick.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import dev.unpick.core.Settings;
 import dev.unpick.model.ActionId;
+import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Archive;
+import dev.unpick.sdk.Endpoint;
+import dev.unpick.sdk.Handler;
+import dev.unpick.sdk.Service;
+import dev.unpick.sdk.Table;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -57,6 +63,60 @@ final class CoordinatorGoesBackTest {
     assertBothHold("ab");
     assertBlocked("first", "second");
     assertThat(commands()).containsExactly("revoke", "lost", "redo");
+  }
+
+  @Test
+  void aWaitingCallThatALostRepairHadWithdrawnRunsAfterAll() {
+    var catalog = new Catalog();
+    var items = Table.of("depot", "items");
+    var order = new Endpoint<>("shop", "order", TillAndLedger.Sale.class, "customer");
+    var pack = new Endpoint<>("depot", "pack", TillAndLedger.Sale.class, "customer");
+    Service caller =
+        Service.named("shop")
+            .handler(Handler.of(order, 1, (it, in) -> it.call("pack", pack, in)))
+            .build();
+    Service.Builder depot = Service.named("depot").tables(items);
+    var test =
+        TestCluster.of(catalog.add(caller, 1).add(depot.build(), 1), Settings.defaults("test"));
+    MemoryCluster cluster = test.cluster();
+    ActionId sale = test.as("ann").call(order, new TillAndLedger.Sale("ann", "x")).action();
+    Group.Point orders = cluster.coordinator().point();
+    Group.Point sales = cluster.group(1).point();
+    test.decide(Ruling.Verdict.cancel(sale));
+
+    cluster.coordinator().resumeFrom(orders);
+    cluster.group(1).resumeFrom(sales);
+    cluster.groups().forEach(Group::start);
+    test.advance(Duration.ofSeconds(5));
+    test.deploy(
+        caller,
+        depot.handler(Handler.of(pack, 1, (it, _) -> it.row(items, "ann").insert())).build());
+    test.advance(Duration.ofSeconds(5));
+
+    assertThat(test.status(sale)).isEmpty();
+    assertThat(test.exists(items, "ann")).isTrue();
+  }
+
+  @Test
+  void aFollowUpThatItHadOnlyTakenIsAskedForAgain() {
+    Group.Point sales = shop.till.point();
+    shop.sell("clerk", "c");
+    shop.till.goBackTo(sales);
+    shop.till.start();
+    var timeline = unpick.cluster().timeline();
+    while (unpick.repairs().stream().noneMatch(it -> it.state() == RepairView.State.DONE)) {
+      timeline.runFor(Duration.ofMillis(20));
+    }
+    shop.ledger.holdRepair(true);
+    point = shop.coordinator.point();
+    timeline.runFor(Duration.ofSeconds(2));
+    assertThat(commands()).containsExactly("redo", "follow-up");
+
+    resume();
+    timeline.runFor(Duration.ofSeconds(2));
+    shop.ledger.holdRepair(false);
+
+    assertBothHold("a12b");
   }
 
   @Test

@@ -5,8 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.unpick.core.Settings;
 import dev.unpick.core.inspect.Viewer;
+import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
+import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Doubt;
+import dev.unpick.model.history.Ruling;
+import dev.unpick.model.store.Archive;
 import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.DecisionGroup;
 import dev.unpick.model.view.DecisionOrder;
@@ -394,5 +400,21 @@ final class DeploymentTest {
     unpick.cluster().timeline().runFor(Duration.ofSeconds(5));
 
     assertOwed(unpick, 1160);
+  }
+
+  @Test
+  void aFailedCallThatIsBroughtBackAsItWasNeedsNoCode() {
+    var unpick = startWithAFailingCharge();
+    Catalog first = unpick.cluster().catalog();
+    Action call = new Archive(unpick.cluster().group(BILLING).store()).actions(0, 1).getFirst();
+    var undoing = unpick.decide(Ruling.Verdict.cancel(new ActionId(BILLING, call.position())));
+    unpick.deploy(orders(placing(1, this::callBilling)), billing(chargeWithTax));
+    unpick.cluster().loseCode(first);
+
+    unpick.finish(unpick.order(new Control.Reopen(unpick.author(), undoing.id())));
+
+    assertThat(unpick.decisions())
+        .map(it -> it.doubt().cause())
+        .containsExactly(Doubt.Cause.CALL_FAILED);
   }
 }

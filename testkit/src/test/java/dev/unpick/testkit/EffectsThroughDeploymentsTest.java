@@ -158,6 +158,23 @@ final class EffectsThroughDeploymentsTest {
   }
 
   @Test
+  void aPaymentThatOnlyAMissingReleaseCanReadWaitsForThat() {
+    var unpick = start(shopInCurrencies("first"));
+    Catalog first = unpick.cluster().catalog();
+    unpick.cluster().setReceiver(_ -> Outcome.notSent("Busy", 0));
+    sell(unpick, "ann");
+    unpick.deploy(shop(pay("second", "pay")), ledger);
+
+    unpick.cluster().loseCode(first);
+    unpick.cluster().setReceiver(unpick.receivers());
+    unpick.advance(Duration.ofMinutes(1));
+    unpick.cluster().keepCode(first);
+    unpick.advance(Duration.ofMinutes(1));
+
+    assertThat(heard(unpick)).containsExactly("first 100");
+  }
+
+  @Test
   void aReversalGoesToTheProviderThatHasThePayment() {
     var unpick = start(shop(pay("first", "pay")));
     sell(unpick, "ann");

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.core.Settings;
 import dev.unpick.core.inspect.Viewer;
 import dev.unpick.core.state.Staging;
+import dev.unpick.knownbugs.KnownBug;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Json;
@@ -146,6 +147,60 @@ final class LostRepairTest {
     shop.ledger.start();
 
     assertBothHold("aPb");
+  }
+
+  @Test
+  void whatItHasJustChangedDoesNotExpireBeforeItIsRedone() {
+    loseARepairOfOldHistory(Duration.ofMinutes(10));
+
+    assertBothHold("ab");
+  }
+
+  @Test
+  void theQuestionSaysIfThatHasExpiredAfterAll() {
+    assertThat(loseARepairOfOldHistory(Duration.ofHours(2)))
+        .anyMatch(it -> it.startsWith("till/0 has lost repair 1") && it.contains("expired"));
+  }
+
+  private List<String> loseARepairOfOldHistory(Duration later) {
+    RepairView plan = unpick.plan("bot");
+    unpick.advance(Duration.ofDays(31));
+    Group.Point point = shop.till.point();
+    unpick.apply(plan);
+    unpick.advance(later);
+    resume(shop.till, point);
+    return unpick.listed(unpick.questions().getFirst()).stream().map(QuestionItem::note).toList();
+  }
+
+  @Test
+  void aLookUpInItsOwnPartitionHasSeenNoLostWrite() {
+    shop.setSpecial("clerk", "s");
+    shop.setSpecial("bot", "w");
+    unpick.settleAfterEachWrite(false);
+    shop.sell("clerk", "c*");
+    Group.Point point = shop.till.point();
+    unpick.revoke("bot");
+
+    resume(shop.till, point);
+
+    assertBothHold("abcs");
+  }
+
+  @Test
+  void norHasAnotherPartitionsIfOnlyTheRepairWasLost() {
+    shop.setSpecial("clerk", "s");
+    shop.setSpecial("bot", "w");
+    Group.Point point = shop.till.point();
+    shop.postSpecial("clerk");
+    Group.Point reader = shop.ledger.point();
+    unpick.revoke("bot");
+
+    shop.ledger.goBackTo(reader);
+    resume(shop.till, point);
+    shop.ledger.start();
+    unpick.advance(Duration.ofSeconds(2));
+
+    KnownBug.stillBreaks(() -> assertThat(causes()).noneMatch(it -> it.startsWith("read-lost")));
   }
 
   @Test

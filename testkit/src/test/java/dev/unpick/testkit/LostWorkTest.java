@@ -1,6 +1,7 @@
 package dev.unpick.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.unpick.core.Settings;
 import dev.unpick.core.inspect.Viewer;
@@ -216,6 +217,18 @@ final class LostWorkTest {
   }
 
   @Test
+  void alsoIfTheLedgersClockIsBehind() {
+    shop.skew(Duration.ofMinutes(1));
+    setPrice("clerk", 6);
+    Group.Point point = shop.point();
+    call("bot", SELL, 1000);
+
+    resume(shop, point);
+
+    assertThat(balance()).isEqualTo(100);
+  }
+
+  @Test
   void aPartitionThatStartsEmptyTakesNothingElseWithIt() {
     call("clerk", SELL, 1);
     call("clerk", BILL, 2);
@@ -317,6 +330,21 @@ final class LostWorkTest {
     shop.start();
 
     assertThat(causes()).singleElement().asString().startsWith("read-lost");
+  }
+
+  @Test
+  void aReceiptForALostWriteIsNotTakenOnTrustOnceTheRedoHasPassed() {
+    Actor teller = unpick.as("teller");
+    teller.read(PRICE, "tea");
+    teller.set(BALANCE, "ann", 5L);
+    Group.Point point = shop.point();
+    setPrice("bot", 1000);
+    teller.read(PRICE, "tea");
+    Network.Hold cut = unpick.cluster().network().hold((from, to) -> from == 1 && to == 2);
+    resume(shop, point);
+    unpick.cluster().timeline().after(500_000, cut::release);
+
+    assertThatThrownBy(() -> teller.set(BALANCE, "ann", 1000L)).hasMessageContaining("receipt");
   }
 
   @Test

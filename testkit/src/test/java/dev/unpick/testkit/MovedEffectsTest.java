@@ -7,9 +7,12 @@ import dev.unpick.core.outbox.Outbox;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Attempt;
+import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Outcome;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Tally;
+import dev.unpick.model.history.Ruling;
+import dev.unpick.model.store.Spaces;
 import dev.unpick.sdk.Context;
 import dev.unpick.sdk.EffectKind;
 import dev.unpick.sdk.Endpoint;
@@ -18,6 +21,7 @@ import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -184,6 +188,71 @@ final class MovedEffectsTest {
     ann.call(REQUEST, new Request("first", 10, "C", 3));
     ann.call(REQUEST, new Request(desk(Twin.OTHER_PARTITION), 7, "C", 3));
     assertThat(unpick.revoke("other").settled()).isTrue();
+    assertThat(seen()).containsExactly("SEND 2", "SEND 3");
+  }
+
+  @Test
+  void aTakerWhoseNewBookingIsInDoubtLosesItsOldResultOnceItsRepairIsApproved() {
+    var first = ann.call(REQUEST, new Request("first", 10, "A", 2)).action();
+    unpick
+        .cluster()
+        .setReceiver(
+            it -> it.number() == 1 ? Outcome.unknown("No answer") : Outcome.refused("Key used"));
+    var second = ann.call(REQUEST, new Request("first", 10, "B", 2)).action();
+    unpick.advance(Duration.ofSeconds(5));
+    unpick.cluster().setReceiver(unpick.receivers());
+    var swap =
+        List.of(Ruling.Verdict.amend(first, "{\"slot\":\"B\"}"), Ruling.Verdict.cancel(second));
+    Network.Hold silence = unpick.cluster().network().hold((_, _) -> true);
+    RepairView repair = unpick.order(new Control.Amend(unpick.author(), null, swap, false));
+    unpick.order(new Control.Apply(unpick.author(), repair.id(), 0L));
+    silence.release();
+    unpick.cluster().timeline().runFor(Duration.ofSeconds(3));
+
+    unpick.apply(repair);
+    unpick.advance(Duration.ofSeconds(3));
+
+    assertThat(seen()).containsExactly("SEND 2", "VOID 2");
+    assertThat(questions()).isOne();
+    assertThat(unpick.get(TICKET, "first")).isNull();
+  }
+
+  @Test
+  void laterMovesAlsoWorkIfTheCoordinatorLosesTheEndOfARepairThatOnlyOnePeerHadHeard() {
+    mislead(Twin.OTHER_PARTITION, 2, 2);
+    MemoryCluster cluster = unpick.cluster();
+    Group deaf = cluster.partitionOf("travel", "first");
+    RepairView repair = unpick.startRevoking("agent");
+    var points = new ArrayList<>(List.of(cluster.coordinator().point()));
+    cluster.onCommit(
+        (group, batch) -> {
+          boolean done =
+              batch.puts().stream()
+                  .anyMatch(put -> put.space() == Spaces.CONTROL && put.key()[0] == 'D');
+          if (group == Catalog.COORDINATOR && done && points.size() == 1) {
+            Group.Point now = cluster.coordinator().point();
+            points.add(new Group.Point(now.batches() - 1, now.term()));
+            deaf.stop(0);
+          }
+        });
+    cluster.timeline().runFor(Duration.ofSeconds(2));
+    cluster.coordinator().resumeFrom(points.getLast());
+    cluster.coordinator().start();
+    cluster.timeline().runFor(Duration.ofSeconds(2));
+    deaf.start();
+    unpick.finish(repair);
+
+    unpick.as("other").set(X, "x", 7L);
+    ann.call(REQUEST, new Request("first", 10, "C", 3));
+    ann.call(REQUEST, new Request(desk(Twin.OTHER_PARTITION), 7, "C", 3));
+
+    unpick.revoke("other");
+    unpick.advance(Duration.ofSeconds(5));
+
+    assertThat(cluster.partitions())
+        .flatMap(
+            group -> Outbox.reading(group.store(), cluster.catalog(), group.number()).onTheirWay())
+        .isEmpty();
     assertThat(seen()).containsExactly("SEND 2", "SEND 3");
   }
 

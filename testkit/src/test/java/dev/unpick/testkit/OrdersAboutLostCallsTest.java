@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.core.Settings;
 import dev.unpick.core.inspect.Viewer;
-import dev.unpick.knownbugs.KnownBug;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Question;
@@ -144,25 +143,28 @@ final class OrdersAboutLostCallsTest {
 
     unpick.advance(Duration.ofSeconds(2));
     assertThat(booked("a")).isEqualTo("-x");
-    assertThat(unpick.questions())
-        .filteredOn(
-            question -> question.kind() == Question.Kind.MISSED_ORDER && question.holdsEffects())
-        .flatExtracting(unpick::listed)
-        .extracting(QuestionItem::action)
-        .containsExactly(lost);
+    assertMissed(lost);
   }
 
   @Test
   void alsoIfTheLostCallerIsFarAboveIt() {
     Group.Point point = b.point();
     send("x", "b" + "c".repeat(70));
-    unpick.decide(Ruling.Verdict.amend(last(c), "{\"item\":\"y\"}"));
+    ActionId amended = last(c);
+    unpick.decide(Ruling.Verdict.amend(amended, "{\"item\":\"y\"}"));
 
     resume(b, point);
 
-    boolean asked =
-        !questions().isEmpty() || unpick.questions().stream().anyMatch(Question::holdsEffects);
-    KnownBug.stillBreaks(() -> assertThat(asked || booked("c").endsWith("y")).isTrue());
+    assertMissed(amended);
+  }
+
+  private void assertMissed(ActionId lost) {
+    assertThat(unpick.questions())
+        .filteredOn(
+            question -> question.kind() == Question.Kind.MISSED_ORDER && question.holdsEffects())
+        .flatExtracting(unpick::listed)
+        .extracting(QuestionItem::action)
+        .containsExactly(lost);
   }
 
   private void send(String item, String route) {

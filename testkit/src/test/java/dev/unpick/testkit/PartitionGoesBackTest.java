@@ -3,6 +3,7 @@ package dev.unpick.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.core.inspect.Viewer;
+import dev.unpick.model.api.Outcome;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.store.Archive;
@@ -159,6 +160,26 @@ final class PartitionGoesBackTest {
   }
 
   @Test
+  void soDoesOneThatOnlyALaterRepairGivesThatCall() {
+    Group.Point point = shop.ledger.point();
+    shop.sell("bot", "C");
+    unpick
+        .receivers()
+        .behave(
+            TillAndLedger.PAYMENT,
+            it -> it.amends().isEmpty() ? Outcome.done("") : Outcome.refused("Too late"));
+    unpick.revoke("bot");
+    shop.ledger.goBackTo(point);
+    shop.ledger.start();
+    assertBothHold("ab");
+
+    unpick.reinstate("bot");
+
+    assertBothHold("abC");
+    assertThat(unpick.receivers().standing(TillAndLedger.PAYMENT)).hasSize(1);
+  }
+
+  @Test
   void aPlanIsDraftedAgainIfItsCalleeHasLostItsDraft() {
     shop.sell("bot", "!");
     Group.Point point = shop.ledger.point();
@@ -223,6 +244,22 @@ final class PartitionGoesBackTest {
 
     Action last = new Archive(shop.till.store()).actions(0, 100).getLast();
     assertThat(last.position().clock() - shop.till.wallClock()).isLessThan(2_000_000);
+  }
+
+  @Test
+  void electionsAmongClocksThatAreTwoSecondsApartPutPositionsNoFurtherAhead() {
+    shop.till.skew(Duration.ofSeconds(2));
+    shop.sell("clerk", "c");
+    shop.till.skew(Duration.ZERO);
+    unpick.settleAfterEachWrite(false);
+
+    for (int election = 0; election < 10; election++) {
+      shop.till.restart();
+      shop.sell("clerk", "d");
+    }
+
+    Action last = new Archive(shop.till.store()).actions(0, 100).getLast();
+    assertThat(last.position().clock() - shop.till.wallClock()).isLessThan(2_500_000);
   }
 
   @Test

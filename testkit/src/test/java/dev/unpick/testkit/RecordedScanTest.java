@@ -7,6 +7,7 @@ import dev.unpick.sdk.Context;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Handler;
+import dev.unpick.sdk.Rejection;
 import dev.unpick.sdk.Row;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
@@ -43,6 +44,33 @@ final class RecordedScanTest {
   @Test
   void alsoIfItsOwnRowTookPartInTheScan() {
     assertAPatchedFactKeepsWhatItFound();
+  }
+
+  @Test
+  void alsoInATrialThatHasAllTheOtherValuesOfTheRejectedReplay() {
+    Table fees = Table.of("depot", "fees");
+    Field<Long> fee = fees.integer("fee");
+    Handler<Arrival> handler =
+        Handler.of(
+            arrive,
+            1,
+            (context, in) -> {
+              long due = context.row(fees, in.key()).get(fee);
+              if (!context.scan(parcel, "dock/", 1).getFirst().key().equals("dock/1")) {
+                throw new Rejection("Not its turn");
+              }
+              context.row(fees, "dock/paid").insert().set(fee, due);
+            });
+    var test = TestCluster.of(Service.named("depot").tables(fees, parcel).handler(handler).build());
+    test.as("ann").insert(fees, "dock", Map.of("fee", 5));
+    test.as("ann").insert(parcel, "dock/2", Map.of());
+    test.as("bot").insert(parcel, "dock/1", Map.of());
+    test.as("bot").set(fee, "dock", 999L);
+    test.as("ann").call(arrive, new Arrival("dock"));
+
+    test.revoke("bot");
+
+    assertThat(test.get(fee, "dock/paid")).isEqualTo(5);
   }
 
   @Test

@@ -28,7 +28,11 @@ final class CoordinatorState {
   /** The follow-ups that were made meanwhile. Those results may change their effects too. */
   List<Long> followUpsMeanwhile = new ArrayList<>();
 
+  /** By partition, how many of the verdicts that it has asked for it may forget. */
   TreeMap<Integer, Long> followUpsTaken = new TreeMap<>();
+
+  /** The same once the open follow-up is done. A resume of the coordinator could lose that. */
+  TreeMap<Integer, Long> followUpsUnderWay = new TreeMap<>();
 
   /** See {@link Directive#changedEffects}. An epoch is kept until every partition knows it done. */
   TreeMap<Long, List<Integer>> changedEffects = new TreeMap<>();

@@ -1,5 +1,6 @@
 package dev.unpick.core.coordinator;
 
+import dev.unpick.core.control.Directive;
 import dev.unpick.core.control.HistoryLost;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Question;
@@ -15,9 +16,9 @@ record LossQuestions(RepairStore repairStore, Catalog catalog) {
   }
 
   /**
-   * @param lastDone the partition may lack any part of the epochs after this one
+   * @param left the partition may lack any part of the epochs that are not done there
    */
-  void ask(Repair redo, int partition, HistoryLost lost, long lastDone, long now) {
+  void ask(Repair redo, int partition, HistoryLost lost, Directive.Standing left, long now) {
     Consumer<String> list =
         note ->
             repairStore
@@ -33,12 +34,21 @@ record LossQuestions(RepairStore repairStore, Catalog catalog) {
     }
     for (long id : Objects.requireNonNull(redo.redo).repairs()) {
       Repair repair = repairStore.findOrThrow(id);
+      if (repair.epoch() <= left.lastDone()) {
+        continue;
+      }
+      long horizon = repairStore.coordinatorState().horizon;
+      if (horizon > left.horizon()) {
+        list.accept(
+            " has lost repair %d. It is not done again before %s, since that history has expired"
+                .formatted(id, time(horizon)));
+      }
       long effects =
           repair.shares.stream()
               .filter(share -> share.partition() == partition)
               .mapToLong(share -> share.tally().outsideCount())
               .sum();
-      if (effects > 0 && repair.epoch() > lastDone) {
+      if (effects > 0) {
         list.accept(
             " has lost repair %d, which had changed %d of its outside effects"
                 .formatted(id, effects));

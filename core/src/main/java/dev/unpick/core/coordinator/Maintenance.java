@@ -87,7 +87,13 @@ final class Maintenance {
           applying.kind == Repair.Kind.FOLLOW_UP && applying.redo == null ? now : lastFollowUp;
       return;
     }
-    if (Math.abs(now - lastApplied) >= FOLLOW_UP_MICROS
+    if (!coordinatorState.followUpsUnderWay.isEmpty()
+        && repairStore.approved().stream().noneMatch(it -> it.kind == Repair.Kind.FOLLOW_UP)) {
+      repairStore.amend().followUpsTaken.putAll(coordinatorState.followUpsUnderWay);
+      coordinatorState.followUpsUnderWay.clear();
+    }
+    if (coordinatorState.followUpsUnderWay.isEmpty()
+        && Math.abs(now - lastApplied) >= FOLLOW_UP_MICROS
         && (repairStore.open().isEmpty()
             || Math.abs(now - lastFollowUp) >= FOLLOW_UP_BESIDE_PLANS_MICROS)
         && followUp(now)) {
@@ -196,7 +202,7 @@ final class Maintenance {
                 .subList((int) (taken - report.firstFollowUp()), report.followUps().size()));
         repairStore
             .amend()
-            .followUpsTaken
+            .followUpsUnderWay
             .put(partition, report.firstFollowUp() + report.followUps().size());
       }
     }

@@ -1,6 +1,5 @@
 package dev.unpick.core.coordinator;
 
-import dev.unpick.core.control.HistoryLost;
 import dev.unpick.core.control.Lineage;
 import dev.unpick.core.control.Report;
 import dev.unpick.core.link.Frame;
@@ -105,7 +104,7 @@ final class ReportValidator {
     if (!isAhead(footing) && lostRevocations.knows(footing.digest())) {
       vetted.put(partition, footing.obeyed());
       if (footing.lossFoundAt() > heededOf(partition).foundAt) {
-        long redo = heedLoss(partition, report, footing.lost(), now);
+        long redo = heedLoss(partition, report, footing, now);
         heeded.put(partition, new Heeded(footing.lossFoundAt(), redo));
       }
       return true;
@@ -121,24 +120,32 @@ final class ReportValidator {
   }
 
   /** No leader of the partition has obeyed a directive since it went back. Returns the redo. */
-  private long heedLoss(int partition, Report report, HistoryLost lost, long now) {
+  private long heedLoss(int partition, Report report, Lineage.Footing footing, long now) {
     CoordinatorState coordinatorState = repairStore.amend();
     Report last = reports.of(partition);
     if (last == null || last.version().tenure() != report.version().tenure()) {
       coordinatorState.followUpsTaken.put(
           partition, report.firstFollowUp()); // Later numbers are used again.
+      coordinatorState.followUpsUnderWay.remove(partition);
     }
-    if (partition <= catalog.partitionCount()
-        && (report.lastDone() < coordinatorState.lastDone || report.unanswered() > 0)) {
-      var service = catalog.ofPartition(partition);
-      for (int index = 0; index < service.partitions() && service.partitions() > 1; index++) {
-        coordinatorState.nettingLostThrough.put(
-            service.firstPartition() + index, coordinatorState.lastDone);
+    if (report.lastDone() < coordinatorState.lastDone || report.unanswered() > 0) {
+      abandonNetting(partition);
+    }
+    Repair redo = redos.partitionWentBack(partition, footing.lost(), report.lastDone(), now);
+    new LossQuestions(repairStore, catalog)
+        .ask(redo, partition, footing.lost(), footing.standing(), now);
+    return redo.id;
+  }
+
+  /** Its service's partitions may no longer agree on the rounds of the epochs that are done. */
+  private void abandonNetting(int partition) {
+    var service = partition <= catalog.partitionCount() ? catalog.ofPartition(partition) : null;
+    if (service != null && service.partitions() > 1) {
+      CoordinatorState state = repairStore.amend();
+      for (int index = 0; index < service.partitions(); index++) {
+        state.nettingLostThrough.put(service.firstPartition() + index, state.lastDone);
       }
     }
-    Repair redo = redos.partitionWentBack(partition, lost, report.lastDone(), now);
-    new LossQuestions(repairStore, catalog).ask(redo, partition, lost, report.lastDone(), now);
-    return redo.id;
   }
 
   /** The numbers count too, since a store of value format 2 has no stamp. */
@@ -172,6 +179,7 @@ final class ReportValidator {
     if (isAhead(survey.footing)) {
       published = lost.takeOverNumbers(partition, tenures.shared(survey.footing.obeyed()));
       tenures.adopt(survey.footing.obeyed());
+      catalog.services().forEach(service -> abandonNetting(service.firstPartition()));
     }
     Revocations before = repairStore.revocations().current();
     List<PrincipalState> changed = survey.log.merge(survey.footing.digest());

@@ -240,13 +240,8 @@ public final class Code {
   }
 
   private Program mended(Ruling.Patch patch, String input) {
-    Activation activation =
-        releases.activations().reversed().stream()
-            .filter(each -> each.fingerprint() == patch.release())
-            .findFirst()
-            .orElse(null);
-    // Only a leader that has been replaced has missed the activation.
-    Catalog release = activation == null ? null : catalog.copyOf(activation);
+    // A resume may have lost its activation here.
+    Catalog release = catalog.release(patch.release());
     return release == null
         ? notKept(patch.release())
         : executor.load(release, patch.handler(), patch.to(), input);

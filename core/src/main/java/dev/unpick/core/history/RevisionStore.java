@@ -132,6 +132,16 @@ public final class RevisionStore {
         .toList();
   }
 
+  /** Those that have closed from one clock value until another. */
+  public List<Long> closedBetween(long clock, long end) {
+    byte[] from = Staging.tagged(KEPT_TAG, new Kept(clock, 0).key());
+    return kept
+        .scan(from, Staging.tagged(KEPT_TAG, new Kept(end, 0).key()), Integer.MAX_VALUE)
+        .stream()
+        .map(StateTable.Found::value)
+        .toList();
+  }
+
   void expireBefore(long clock) {
     byte[] end = Staging.tagged(KEPT_TAG, new Kept(clock, 0).key());
     for (StateTable.Found<Long> found : kept.scan(new byte[] {KEPT_TAG}, end, Integer.MAX_VALUE)) {

@@ -239,7 +239,10 @@ final class Deciding {
     int most = Math.clamp(MOST_INPUT_CHARS / Math.max(1, changes().length()), 1, MOST_VERDICTS);
     List<Query.Open> taken = chosen.subList(0, Math.min(chosen.size(), most));
     if (patch != null) {
-      taken = fitting(find(selection, taken.stream().map(Query.Open::id).toList(), patch));
+      List<Query.Open> stillOpen =
+          find(selection, taken.stream().map(Query.Open::id).toList(), patch);
+      taken =
+          order.ids() != null && stillOpen.size() < taken.size() ? List.of() : fitting(stillOpen);
     }
     taken.forEach(open -> GroupKey.parse(open.group()).require(order.choice(), open.id()));
     if (List.of("undo", "replace").contains(order.choice())) {

@@ -56,6 +56,14 @@ public final class Outputs {
     }
   }
 
+  /** Takes the frames of a kind out of the open message to a group. */
+  public void drop(int to, Predicate<Frame> kind) {
+    List<Frame> message = frames.get(to);
+    if (message != null) {
+      message.removeIf(kind);
+    }
+  }
+
   /** Any reply may show state, if only by a refusal, so each counts as a read. */
   public void respond(long ticket, Reply reply) {
     outputs.add(new Output.Respond(ticket, reply));

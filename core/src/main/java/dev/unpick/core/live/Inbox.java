@@ -4,6 +4,7 @@ import dev.unpick.core.exec.Program;
 import dev.unpick.core.link.Delivery;
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.outbox.Outbox;
+import dev.unpick.core.partition.CorrectedCalls;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.partition.WaitingCalls;
 import dev.unpick.core.recovery.CallRecovery;
@@ -363,6 +364,9 @@ public final class Inbox {
       }
       if (action.failsUnseen(action.run())) {
         parts.listings().setUndecided(action.position(), true);
+      }
+      if (corrected) {
+        CorrectedCalls.add(parts.staging(), delivery);
       }
       repairs.callRan(delivery, action, corrected);
       if (delivery.origin() instanceof Origin.Result result) {

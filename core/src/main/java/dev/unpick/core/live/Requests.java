@@ -112,6 +112,10 @@ public final class Requests {
       return;
     }
     write.receipts().forEach(receipt -> parts.clock().advance(receipt.clock()));
+    ActionId sender = origin.sender();
+    if (sender != null) {
+      parts.clock().advance(sender.position().clock());
+    }
     attempt(new Pending(client, now, origin, arrival, again ? task.onceMore() : task), now);
   }
 

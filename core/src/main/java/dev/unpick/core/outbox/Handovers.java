@@ -47,7 +47,6 @@ final class Handovers {
     return round.repair != 0
         && parked.epoch < round.epoch
         && !parked.listings.isEmpty()
-        && !parked.isUnsure()
         && parked.question != Cause.FAILED_LATER;
   }
 
@@ -58,8 +57,7 @@ final class Handovers {
     boolean isOnlyAsked = entry.question != null && !reconciler.family.isUnderWay(entry);
     if ((!byPayload && entry.linkedTo != null && isOnlyAsked)
         || entry.question == Cause.MAYBE_FAILED
-        || !entry.detours.isEmpty()
-        || (entry.linkedTo != null && entry.isUnsure())
+        || mayHaveGoneOn(entry)
         || reconciler.family.isWithdrawn(entry)
         || reconciler.family.isOneMessage(reconciler.family.originOf(entry), entry)) {
       return null;
@@ -84,10 +82,15 @@ final class Handovers {
         entry.linkedTo != null && (entry.held != null || entry.question == Cause.TAKEN_BACK_TWICE);
     return entry.left
             || takesNoTwin
-            || !entry.detours.isEmpty()
+            || mayHaveGoneOn(entry)
             || fits(had(entry, byPayload), wanted, byPayload)
         ? null
         : wanted;
+  }
+
+  /** Whether a lost history may have taken its next steps. A twin would take it at its word. */
+  private static boolean mayHaveGoneOn(Entry entry) {
+    return entry.question == Cause.MAYBE_SENT || entry.isUnsure() || !entry.detours.isEmpty();
   }
 
   /** A later epoch may have changed it again, and is not done yet. */
@@ -308,6 +311,7 @@ final class Handovers {
       spare.question = Cause.MAYBE_SENT;
     }
     spare.unsureSinceMicros = origin.unsureSinceMicros;
+
     reconciler.reconcile(spare, now);
   }
 

@@ -132,6 +132,12 @@ final class Kinds {
       return null;
     }
     Declared newest = newest(action, effect, own, _ -> true);
+    Activation author = since(action).getFirst();
+    if (author.namesItsCode()
+        && catalog.copyOf(author) == null
+        && firstReader(Stream.of(newest), effect.payload()).isEmpty()) {
+      return null;
+    }
     boolean dropsResult =
         own.kind.resultHandler().isPresent() && newest.kind.resultHandler().isEmpty();
     return dropsResult && haveOneReceiver(own, newest) ? own : newest;
@@ -308,10 +314,12 @@ final class Kinds {
     String payload = effect.payload();
     // A member may be missing because it was null, and not because it had yet to be added.
     return firstThat(candidates.get(), payload, type -> Json.fits(payload, type))
-        .or(
-            () ->
-                firstThat(candidates.get(), payload, type -> Json.readBack(payload, type) != null))
+        .or(() -> firstReader(candidates.get(), payload))
         .orElse(oldest);
+  }
+
+  private Optional<Declared> firstReader(Stream<Declared> candidates, String payload) {
+    return firstThat(candidates, payload, type -> Json.readBack(payload, type) != null);
   }
 
   /** Call it before a kind's own code. */

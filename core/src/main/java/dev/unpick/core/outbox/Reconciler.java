@@ -268,7 +268,10 @@ final class Reconciler {
     if (mayWait && mayHaveTwin && rounds.isOpen(entry.epoch)) {
       return Stage.AWAITING_TWINS;
     }
-    if (mayWait && (holdsItsResult(entry) || mayBeRightOnlyForNow(entry))) {
+    // Nothing looks at one that is with a person when its repair is let go.
+    boolean isParked = operation != null && operation.cause != null;
+    if (((mayWait || isParked) && holdsItsResult(entry))
+        || (mayWait && mayBeRightOnlyForNow(entry))) {
       return Stage.WITHHELD;
     }
     if (operation == null && !entry.left && entry.isRight() && results.awaitsCode(entry)) {

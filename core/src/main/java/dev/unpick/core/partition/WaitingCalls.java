@@ -37,6 +37,7 @@ public final class WaitingCalls {
           (out, it) -> out.number(it.lastNumber).number(it.calls).number(it.lanes),
           in -> new Counts(in.number(), in.number(), in.number()));
 
+  private final Staging staging;
   private final StateTable<Long, Delivery> calls;
   private final StateTable<Long, Long> following;
   private final StateTable<Delivery.Lane, Ends> lanes;
@@ -50,6 +51,7 @@ public final class WaitingCalls {
   private record Counts(long lastNumber, long calls, long lanes) {}
 
   WaitingCalls(Staging staging) {
+    this.staging = staging;
     calls = staging.shelf(Spaces.INBOX, number -> Keys.of(number.longValue()), Delivery.CODEC);
     following =
         staging.shelf(Spaces.INBOX, 'n', number -> Keys.of(number.longValue()), Codec.NUMBER);
@@ -116,6 +118,7 @@ public final class WaitingCalls {
   /** Gives a call another input, or with null withdraws it. */
   public void correct(Waiting call, @Nullable String input) {
     Delivery sent = call.delivery;
+    CorrectedCalls.add(staging, sent);
     calls.put(
         call.number,
         new Delivery(

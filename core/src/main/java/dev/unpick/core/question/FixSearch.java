@@ -4,6 +4,7 @@ import dev.unpick.core.history.Add;
 import dev.unpick.core.history.Fix;
 import dev.unpick.core.history.HistoryView;
 import dev.unpick.core.history.Terms;
+import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.history.Revised;
@@ -111,8 +112,8 @@ public final class FixSearch {
   }
 
   /**
-   * An add that only gets its recorded amount back was missed from when a repair took it away. But
-   * it may itself have been a fix of what another repair has mended since.
+   * An add that only gets its recorded amount back was missed from when a repair or a set took it
+   * away. But it may itself have been a fix of what another repair has mended since.
    */
   private Position wrongFrom(Position position, long more) {
     Revised action = movedBefore ? repaired.apply(position) : null;
@@ -135,7 +136,12 @@ public final class FixSearch {
     return move == null
             || earlier.values().stream().anyMatch(each -> each.wasWrongBefore(position, first))
         ? position
-        : Position.max(position, Position.before(move.switchedClock()));
+        : Position.max(position, takenAwayAt(position, move));
+  }
+
+  private Position takenAwayAt(Position add, MovedCounter move) {
+    Position set = history.ceiling(Terms.row(row), Terms.sets(Cells.bit(cell)), add.successor());
+    return Position.min(Position.before(move.switchedClock()), set == null ? Position.END : set);
   }
 
   private long amountOf(Run run) {

@@ -11,6 +11,7 @@ import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.store.Spaces;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -97,6 +98,11 @@ final class Alignment {
     unconfirmed.set(unconfirmed.get());
     links.holdAfter(peer, at.lastPacket);
     askedAt = 0;
+  }
+
+  /** The peers whose numbers may still differ from this partition's. */
+  Set<Integer> unconfirmed() {
+    return unconfirmed.get().keySet();
   }
 
   /** Asks the peers that have not answered, if it is time. */

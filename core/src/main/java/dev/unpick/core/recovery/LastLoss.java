@@ -27,15 +27,23 @@ public final class LastLoss {
   /** It covers all the losses since that one. */
   private final Register<HistoryLost> lost;
 
+  /** The clock value of the last action that may have run before, in what is lost. */
+  private final Register<Long> lastRerun;
+
   public LastLoss(Staging staging) {
     foundAt = staging.register(Spaces.PACKETS, 'S', Codec.NUMBER, 0L);
     closed = staging.register(Spaces.PACKETS, 'D', Codec.NUMBER, 0L);
     lost = staging.register(Spaces.PACKETS, 'B', HistoryLost.CODEC, HistoryLost.NONE);
+    lastRerun = staging.register(Spaces.PACKETS, 'r', Codec.NUMBER, 0L);
   }
 
   void add(HistoryLost found, long now) {
     lost.set(isOpen() ? found.plus(lost.get()) : found);
     foundAt.set(Math.max(foundAt.get() + 1, now));
+  }
+
+  void ranAgain(long clock) {
+    lastRerun.set(clock);
   }
 
   public long foundAt() {
@@ -57,9 +65,9 @@ public final class LastLoss {
     return closed.get() < foundAt.get();
   }
 
-  /** A lost order may have changed the effects of the actions up to this clock value, or 0. */
+  /** Whatever a repair wants for the actions up to this clock value may have left already. Or 0. */
   public long inQuestionThrough() {
-    return isOpen() ? lost.get().untilClock() : 0;
+    return isOpen() ? Math.max(lost.get().untilClock(), lastRerun.get()) : 0;
   }
 
   /** Whether a client's request may be the repeat of one that ran in what is lost. */

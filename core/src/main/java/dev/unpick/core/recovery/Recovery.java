@@ -8,11 +8,13 @@ import dev.unpick.core.link.Links;
 import dev.unpick.core.link.Outputs;
 import dev.unpick.core.link.RelayMessage;
 import dev.unpick.core.outbox.Outbox;
+import dev.unpick.core.partition.CorrectedCalls;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.repair.Repairs;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.Catalog;
+import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.store.Spaces;
@@ -39,12 +41,15 @@ public final class Recovery implements HistoryCheck.Listener {
   private final Alignment calls;
   private final Alignment outbox;
   private final Relay relay;
+  private final RedoWindow window;
   private final Register<Long> lineage;
+  private long horizon;
 
   public Recovery(
       Parts parts, CallRecovery recovery, Links<?> outboxLinks, Repairs repairs, long now) {
     this.parts = parts;
     this.repairs = repairs;
+    horizon = repairs.standing().horizon();
     Staging staging = parts.staging();
     Outputs post = parts.post();
     var issued = new LeaderTerms.Issued(0, 0, parts.clock().beforeLease());
@@ -57,6 +62,7 @@ public final class Recovery implements HistoryCheck.Listener {
     Alignment.Losses passOver = (peer, theirs) -> outboxLinks.passOver(peer, theirs.acknowledged());
     outbox = new Alignment(staging, 'O', outboxLinks, post, check::lossSeenBy, passOver);
     relay = new Relay(parts.id(), post, check, tenures.own(), parts.calls(), repairs::links);
+    window = new RedoWindow(parts.history().revisions(), parts.listings());
     lineage = staging.register(Spaces.PACKETS, 'N', Codec.NUMBER, 0L);
     if (tenures.followsUnstamped()) {
       for (int peer = 1; peer <= parts.catalog().partitionCount(); peer++) {
@@ -76,7 +82,7 @@ public final class Recovery implements HistoryCheck.Listener {
       return false;
     }
     // A clock that was a little ahead has only counted, from where this one would go on.
-    parts.clock().advance(now + UNSTAMPED_MICROS);
+    parts.clock().skipPast(now + UNSTAMPED_MICROS);
     raise(tenures.lostBefore(now), now);
     return true;
   }
@@ -141,6 +147,11 @@ public final class Recovery implements HistoryCheck.Listener {
         : relay.receive(message, now);
   }
 
+  /** The oldest action that a redo may soon need, or {@link Position#END}. */
+  public Position pin(long now) {
+    return window.pin(repairs.standing().lastDone(), now);
+  }
+
   /** Tells this leader from all others. */
   public long tenure() {
     return tenures.own();
@@ -155,6 +166,10 @@ public final class Recovery implements HistoryCheck.Listener {
 
   /** Call it before the links are flushed. */
   public void flush(long now) {
+    if (horizon != repairs.standing().horizon()) {
+      horizon = repairs.standing().horizon();
+      CorrectedCalls.expireBefore(parts.staging(), horizon);
+    }
     calls.flush(now);
     outbox.flush(now);
     idleLinkProbe.flush(now);
@@ -162,7 +177,16 @@ public final class Recovery implements HistoryCheck.Listener {
 
   /** Call it last before a seal. */
   public void stampMessages() {
-    relay.flush();
+    // A replay's new call names the packet of calls that it must follow. Its link repeats it.
+    for (int peer : calls.unconfirmed()) {
+      parts
+          .post()
+          .drop(
+              peer,
+              frame ->
+                  frame instanceof Frame.Packet it && it.epoch() != 0 && it.epoch() != Outbox.LINK);
+    }
+    relay.flush(calls.unconfirmed());
     check.stampMessages();
   }
 }

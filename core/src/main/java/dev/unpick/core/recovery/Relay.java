@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /**
@@ -84,13 +85,15 @@ final class Relay {
     return Optional.of(parcel);
   }
 
-  /** Call it last before a seal, when the links have been flushed. */
-  void flush() {
+  /** Call it last before a seal, when the links have been flushed. Some peers get nothing. */
+  void flush(Set<Integer> held) {
     if (wanted.isEmpty()) {
       return;
     }
     List<Integer> peers =
-        wanted.keySet().stream().filter(peer -> !repairsWith(peer).isEmpty()).toList();
+        wanted.keySet().stream()
+            .filter(peer -> !held.contains(peer) && !repairsWith(peer).isEmpty())
+            .toList();
     for (int peer : peers) {
       pack(peer, peers.size());
     }

@@ -21,6 +21,7 @@ public final class Reruns {
 
   /** An action has run that may have run before. */
   public static void note(Parts parts, Action action) {
+    parts.loss().ranAgain(action.position().clock());
     if (parts.loss().foundAt() != 0
         && (action.isPosting() || !(action.origin() instanceof Origin.Request))) {
       parts.history().index(action.position(), new long[] {Terms.RERUNS, Terms.PRESENT});

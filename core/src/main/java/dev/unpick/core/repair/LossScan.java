@@ -6,11 +6,13 @@ import dev.unpick.core.link.Posting;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.partition.SentPostings;
 import dev.unpick.core.replay.Message;
+import dev.unpick.core.replay.OrderedCall;
 import dev.unpick.core.replay.Visit;
 import dev.unpick.core.state.Register;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Position;
 import dev.unpick.model.Quota;
+import dev.unpick.model.api.Question;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.HistoryCodec;
 import dev.unpick.model.history.Action;
@@ -67,6 +69,8 @@ final class LossScan {
       HistoryLost all = rulings.losses().values().stream().reduce(HistoryLost::plus).orElseThrow();
       actions.set(Position.before(Math.max(horizon, all.afterClock())));
       postings.set(actions.get());
+      // This partition may have yet to hear from their new leaders, and would trust a lost receipt.
+      rulings.losses().keySet().forEach(parts.coverage()::forget);
       lastClock.set(parts.clock().read());
       notBefore = parts.staging().openBatch();
     }
@@ -139,6 +143,24 @@ final class LossScan {
       host.requestVerdict(Ruling.Verdict.orphaned(orphan, isEmptied(from)));
     } else if (parts.history().live(message.sender()) == null) {
       messenger.send(from, new Message.Sender(message.position(), message.sender(), true));
+    }
+  }
+
+  /** Whether an action, or one that led to it, may be lost. */
+  boolean beginBefore(Position action) {
+    return rulings.losses().keySet().stream().anyMatch(partition -> mayBeLost(partition, action));
+  }
+
+  /** This partition lacks the caller of a call that has led to an undo or an amendment. */
+  void listIfItsCallerIsLost(OrderedCall call) {
+    if (call.parent().isLive() && mayBeLost(parts.id(), call.parent())) {
+      parts
+          .questions()
+          .add(
+              new Question.Key(rulings.repair(), Question.Kind.MISSED_ORDER, ""),
+              call.named(),
+              "Repair %d had an order about it, and %s, which had led to it, is lost"
+                  .formatted(call.repair(), new ActionId(parts.id(), call.parent())));
     }
   }
 

@@ -18,7 +18,10 @@ import java.util.Arrays;
  * revisions, so that a redo can tell a callee which has lost such a call.
  */
 final class OrderTrail {
-  /** Each takes a round trip, and a chain of live calls can have any length. */
+  /**
+   * Each takes a round trip, and a chain of live calls can have any length. A redo goes on as far
+   * as its losses reach.
+   */
   private static final int MOST_CALLERS = 64;
 
   private static final char TAG = 'o';
@@ -47,16 +50,20 @@ final class OrderTrail {
   }
 
   /** A call that runs again makes its own calls anew, so the note goes on to the next caller. */
-  void receive(Message.Ordered message) {
+  void receive(Message.Ordered message, LossScan losses) {
     OrderedCall call = message.call();
     var key = new CallKey(call.parent(), call.index());
     Action parent = drafts.action(call.parent());
+    if (parent == null) {
+      losses.listIfItsCallerIsLost(call);
+    }
     if (parent == null || notes.get(key) != null) {
       return;
     }
     notes.put(key, call);
     hasNotes.set(true);
-    if (parent.origin() instanceof Origin.Called origin && message.callers() < MOST_CALLERS) {
+    if (parent.origin() instanceof Origin.Called origin
+        && (message.callers() < MOST_CALLERS || losses.beginBefore(origin.parent()))) {
       var above = OrderedCall.of(parent, origin, call.named(), call.repair());
       messenger.send(
           origin.source(), new Message.Ordered(message.position(), above, message.callers() + 1));

@@ -1,6 +1,7 @@
 package dev.unpick.core.repair;
 
 import dev.unpick.core.control.Directive;
+import dev.unpick.core.partition.CorrectedCalls;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.replay.Finding;
 import dev.unpick.core.replay.Message;
@@ -16,7 +17,6 @@ import dev.unpick.model.history.Call;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Run;
-import dev.unpick.model.history.VerdictLog;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -30,6 +30,7 @@ import java.util.function.Predicate;
  * are asked for again, and its outputs told again.
  */
 final class Recheck {
+  private static final long ALL = Long.MAX_VALUE;
   private static final int MOST_REMEMBERED_ROWS = 16_384;
 
   private final Parts parts;
@@ -46,6 +47,9 @@ final class Recheck {
   private final Register<List<Long>> epochs;
 
   private final Register<Position> reached;
+
+  /** The clock value up to which the {@link CorrectedCalls} have been asked for, or all. */
+  private final Register<Long> corrected;
 
   /** From where each row's readers have been told, since one notice covers all later changes. */
   private final Map<RowRef, Position> told = new HashMap<>();
@@ -75,16 +79,18 @@ final class Recheck {
     this.horizon = horizon;
     epochs = parts.staging().register(space, '[', Codec.NUMBERS, List.of());
     reached = parts.staging().register(space, ']', Codec.POSITION, Position.START);
+    corrected = parts.staging().register(space, '`', Codec.NUMBER, ALL);
   }
 
   void begin(long fromEpoch) {
     epochs.set(parts.history().revisions().keptFrom(fromEpoch));
+    corrected.set(Math.max(0, horizon.get() - 1));
     notBefore = parts.staging().openBatch();
   }
 
   /** It asks about parents, which may be of any age. */
   Position lowMark() {
-    return epochs.get().isEmpty() ? Position.END : Position.START;
+    return isDone() ? Position.END : Position.START;
   }
 
   /**
@@ -92,15 +98,22 @@ final class Recheck {
    * redo then goes on though the queue is full, which live traffic could keep so for ever.
    */
   boolean isBehindTheQueue(Position afterwards) {
-    return (epochs.get().isEmpty() ? afterwards : reached.get()).isBefore(queue.lowMark());
+    return (isDone() ? afterwards : reached.get()).isBefore(queue.lowMark());
   }
 
   /** Does a slice, and returns whether there was one. */
   boolean work() {
-    if (epochs.get().isEmpty() || parts.staging().committedBatch() < notBefore) {
+    if (isDone() || parts.staging().committedBatch() < notBefore) {
       return false;
     }
     var quota = Quota.page(parts.settings().sliceSteps());
+    if (corrected.get() != ALL) {
+      List<CorrectedCalls.Entry> page =
+          CorrectedCalls.after(parts.staging(), corrected.get(), quota);
+      page.forEach(
+          call -> messenger.send(call.source(), new Message.Resend(call.parent(), call.index())));
+      corrected.set(page.isEmpty() ? ALL : page.getLast().parent().clock());
+    }
     while (!epochs.get().isEmpty() && !quota.isSpent()) {
       Position after = Position.max(reached.get(), Position.before(horizon.get()));
       Position next = parts.listings().nextOfEpoch(epochs.get().getFirst(), after, Cells.ALL);
@@ -116,6 +129,10 @@ final class Recheck {
     return true;
   }
 
+  private boolean isDone() {
+    return epochs.get().isEmpty() && corrected.get() == ALL;
+  }
+
   /** Returns about how much it has read. */
   private long recheck(Revised revised) {
     Action action = revised.action();
@@ -124,9 +141,8 @@ final class Recheck {
       // It counts as withdrawn, unless its parent offers it again.
       guesses.amend(action, new Visit.Offer(null, position.isLive() ? null : action));
       messenger.send(call.source(), new Message.Resend(call.parent(), call.index()));
-      for (VerdictLog.Entry order : revised.verdicts().inForce()) {
-        messenger.send(call.source(), Message.Ordered.of(action, call, order));
-      }
+      Message.Ordered.of(action, call, revised.verdicts().inForce().stream())
+          .forEach(order -> messenger.send(call.source(), order));
     }
     // A source that has lost the repair behind a value sees no change in it, and sends no notice.
     revised.current().reads().remotes().forEach(notices::doubt);

@@ -26,7 +26,7 @@ record Redoing(Recheck recheck, LossScan losses, OrderTrail trail, OrphanedOrder
   void receive(int from, Message.AboutLoss message) {
     switch (message) {
       case Message.Resend question -> recheck.receive(from, question);
-      case Message.Ordered ordered -> trail.receive(ordered);
+      case Message.Ordered ordered -> trail.receive(ordered, losses);
       case Message.Reminder reminder -> orphans.remindedOf(reminder.call());
       case Message.Sender sender -> losses.receive(from, sender);
       case Message.Repost repost -> losses.receive(repost);

@@ -13,10 +13,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * The places that one action's calls have had, and those that a new run's calls get.
  *
- * <p>The calls to one key must run in the order in which the run makes them. Within that rule a
- * call takes the first place that it has ever had, so it stays the same action, and one that a
- * repair has moved goes back if that repair is taken back. A call that has no such place gets a new
- * one, with room on both sides for later repairs.
+ * <p>The calls to one key must run in the order in which the run makes them, each new one right
+ * after the live call before it. Within that rule a call takes the first place that it has ever
+ * had, so it stays the same action, and one that a repair has moved goes back if that repair is
+ * taken back. A call that has no such place gets a new one, with room on both sides for later
+ * repairs.
  */
 public final class CallPlaces {
   private static final int GAP = 16;
@@ -85,7 +86,7 @@ public final class CallPlaces {
   /** Puts calls after a rank, and before another call if there is room. */
   private void placeAnew(
       List<Call> calls, List<Integer> homeless, long last, @Nullable Call before) {
-    int after = (int) (last >>> Integer.SIZE) - 1;
+    int after = liveCallOf(last);
     int least = (int) last;
     long room = before != null && before.after() == after ? before.index() - least : 0;
     int index = least - 1;
@@ -102,11 +103,16 @@ public final class CallPlaces {
 
   private @Nullable Call placeAfter(Call call, long last) {
     for (Call known : places.getOrDefault(call.identity(), List.of())) {
-      if (rank(known) > last) {
+      if (rank(known) > last && (known.wasSentLive() || known.after() == liveCallOf(last))) {
         return known;
       }
     }
     return null;
+  }
+
+  /** The index of the live call that a rank is, or follows. */
+  private static int liveCallOf(long rank) {
+    return (int) (rank >>> Integer.SIZE) - 1;
   }
 
   /** Orders the places in one lane: each live call, and then those that follow it. */

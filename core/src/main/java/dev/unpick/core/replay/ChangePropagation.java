@@ -222,10 +222,7 @@ final class ChangePropagation {
   /** Tells a call's caller that a draft is under a new order. */
   void orders(Revised stored, @Nullable Revision draft) {
     if (draft != null && stored.action().origin() instanceof Origin.Called call) {
-      draft
-          .verdicts()
-          .beyond(stored.verdicts())
-          .map(order -> Message.Ordered.of(stored.action(), call, order))
+      Message.Ordered.of(stored.action(), call, draft.verdicts().beyond(stored.verdicts()))
           .forEach(message -> findings.add(new Finding.Send(call.source(), message)));
     }
   }

@@ -49,12 +49,9 @@ final class Doubts {
   }
 
   /** The write may have been sound, and may even be back, at a later position. */
-  Revision askAboutLostWrite() {
+  Revision askAboutLostWrite(Trigger.@Nullable Read lost) {
     Doubt earlier = replayContext.published.doubt();
-    String subject =
-        replayContext.trigger instanceof Trigger.Ruled && earlier != null
-            ? earlier.subject()
-            : nameOf(replayContext.trigger);
+    String subject = lost == null && earlier != null ? earlier.subject() : nameOf(lost);
     return revision(
         Doubt.Cause.READ_LOST,
         subject,

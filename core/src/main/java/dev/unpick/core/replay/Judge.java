@@ -97,7 +97,10 @@ final class Judge {
     if (change != null && orders.isNone()) {
       replayContext.trigger = change;
     }
-    return change == null && !replayContext.isRecoded() && !hasItsCodeBack() && !isDeepNoMore();
+    return change == null
+        && !replayContext.isRecoded()
+        && !hasItsCodeBack()
+        && !hasCrossedTheDepthLimit();
   }
 
   private boolean holds(Revision drafted) {
@@ -117,12 +120,10 @@ final class Judge {
         && !(replayContext.load(published.run().input()) instanceof Program.Missing);
   }
 
-  /** A call that moves may come to have fewer replay-only calls above it. */
-  private boolean isDeepNoMore() {
+  /** A call that moves may come to have more or fewer replay-only calls above it. */
+  private boolean hasCrossedTheDepthLimit() {
     Doubt doubt = published.doubt();
-    return doubt != null
-        && !doubt.kept()
-        && doubt.cause() == Doubt.Cause.TOO_DEEP
-        && !replayContext.isTooDeep();
+    boolean wasTooDeep = doubt != null && doubt.cause() == Doubt.Cause.TOO_DEEP;
+    return wasTooDeep != (replayContext.isTooDeep() && !new Rerun(replayContext).isAsRecorded());
   }
 }

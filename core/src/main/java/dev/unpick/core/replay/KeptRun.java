@@ -238,7 +238,9 @@ final class KeptRun {
   private Run execute(Trial trial, DraftSource now) {
     String input = input(trial);
     Source data = valuesOf(trial).over(present.apply(now), trial.updated);
+    // What a scan finds in the record depends on how far it goes, so only a run can tell.
     if (refused != null
+        && refused.reads().scans().isEmpty()
         && trial.recoded == mayBeRecoded()
         && input.equals(refused.input())
         && valuesOf(refused).holdIn(data)) {

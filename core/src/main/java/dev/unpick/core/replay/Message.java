@@ -13,7 +13,9 @@ import dev.unpick.model.codec.RunCodec;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Call;
 import dev.unpick.model.history.Origin;
+import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.VerdictLog;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A repair message. It can cause redrafting at its position or later, and never earlier. */
@@ -83,9 +85,15 @@ public sealed interface Message {
    * @param callers how many have been told, this one included
    */
   record Ordered(Position position, OrderedCall call, int callers) implements AboutLoss {
-    public static Ordered of(Action action, Origin.Called call, VerdictLog.Entry order) {
-      var ordered = OrderedCall.of(action, call, order.verdict().action(), order.repair());
-      return new Ordered(action.position(), ordered, 1);
+    /**
+     * One for each undo and amendment. A call that escapes another decision is asked about again.
+     */
+    public static Stream<Ordered> of(
+        Action action, Origin.Called call, Stream<VerdictLog.Entry> orders) {
+      return orders
+          .filter(it -> it.verdict().choice() == Ruling.Choice.UNDO || it.verdict().edits())
+          .map(it -> OrderedCall.of(action, call, it.verdict().action(), it.repair()))
+          .map(ordered -> new Ordered(action.position(), ordered, 1));
     }
   }
 

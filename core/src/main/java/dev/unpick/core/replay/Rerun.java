@@ -83,10 +83,12 @@ final class Rerun {
     }
     Program program = replayContext.load(input);
     if (program instanceof Program.Missing(String reason)) {
-      return doubts.ask(HANDLER_MISSING, reason);
+      return failsAsRecorded()
+          ? doubts.ask(CALL_FAILED, recorded.answer())
+          : doubts.ask(HANDLER_MISSING, reason);
     }
     if (restsOnALostWrite() && !program.isReadOnly()) {
-      return doubts.askAboutLostWrite();
+      return doubts.askAboutLostWrite(lostRead());
     }
     Revision question = program.isFact() ? askAboutFact(program) : null;
     if (question != null) {
@@ -103,7 +105,7 @@ final class Rerun {
     return replay(program);
   }
 
-  private boolean isAsRecorded() {
+  boolean isAsRecorded() {
     boolean knownChanged =
         replayContext.trigger instanceof Trigger.Read && replayContext.stored.revisions().isEmpty();
     return !knownChanged
@@ -116,6 +118,16 @@ final class Rerun {
         && !action.failsUnseen(recorded)
         && (ruled.isReplaced() ? recorded.isDone() : !recorded.isCancelled())
         && recorded.input().equals(input);
+  }
+
+  /** A failed call needs no code to be asked about as it was when it ran. */
+  private boolean failsAsRecorded() {
+    return action.failsUnseen(recorded)
+        && action.version() != 0
+        && !replayContext.isPatched()
+        && !ruled.letsRun()
+        && recorded.input().equals(input)
+        && source.firstChange(recorded.reads()) == null;
   }
 
   /** Null if the fact may run. */
@@ -286,16 +298,22 @@ final class Rerun {
     for (Revision revision : replayContext.stored.revisions().reversed()) {
       if (revision.doubt() != null && revision.doubt().cause() == Doubt.Cause.READ_LOST) {
         Ruled then = revision.verdicts().sum();
-        return hasLostARead()
+        return lostRead() != null
             || (then.edits().containsAll(ruled.edits()) && Objects.equals(then.run(), ruled.run()));
       }
     }
-    return hasLostARead();
+    return lostRead() != null;
   }
 
-  private boolean hasLostARead() {
-    List<Reads.Remote> lookUps = replayContext.stored.current().reads().remotes();
-    return !setting.rulings().losses().isEmpty()
-        && source.firstChange(lookUps.stream().filter(setting.rulings()::isLost).toList()) != null;
+  /** An action that is left has all the earlier writes of its own partition. */
+  private Trigger.@Nullable Read lostRead() {
+    if (setting.rulings().losses().isEmpty()) {
+      return null;
+    }
+    return source.firstChange(
+        replayContext.stored.current().reads().remotes().stream()
+            .filter(
+                read -> read.partition() != setting.partition() && setting.rulings().isLost(read))
+            .toList());
   }
 }

@@ -13,7 +13,7 @@ public final class Clock {
   private static final long HEADROOM_MICROS = 5_000;
 
   /** A resume or a restore takes longer, so a clock that is less ahead has passed what it lost. */
-  private static final long AHEAD_MICROS = 1_000_000;
+  private static final long AHEAD_MICROS = 4_000_000;
 
   private static final long SCATTER_MICROS = 2_000_000;
 
@@ -39,12 +39,18 @@ public final class Clock {
 
   /**
    * For a new leader. While the clock is ahead of the wall clock it only counts, and a history that
-   * is lost may have counted on from the same ceiling. So each starts elsewhere.
+   * is lost may have counted on from the same ceiling. So each starts elsewhere. That puts it
+   * further ahead, so it is left out where time does the job.
    */
   public void skipLost(long now) {
     if (value - now > AHEAD_MICROS) {
-      value += Math.floorMod(now, SCATTER_MICROS) / 2;
+      skipPast(now);
     }
+  }
+
+  /** Goes on from a time, or from somewhere else than a lost history if it is past that. */
+  public void skipPast(long micros) {
+    value = value < micros ? micros : value + Math.floorMod(micros, SCATTER_MICROS) / 2;
   }
 
   public long advance(long atLeast) {
@@ -61,6 +67,7 @@ public final class Clock {
   /** Raises the ceiling if it must be, or if that is due and free. Call it before each seal. */
   public void secure(long now) {
     if (value > ceiling.get() || (staging.hasChanges() && ceiling.get() < now + LEASE_MICROS / 2)) {
+      advance(now - 1); // Even if the next reading is earlier: see beforeLease.
       ceiling.set(Math.max(value + HEADROOM_MICROS, now + LEASE_MICROS));
     }
   }

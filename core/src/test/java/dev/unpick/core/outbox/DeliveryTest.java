@@ -477,4 +477,17 @@ class DeliveryTest {
     assertThat(rig.resultInputs).singleElement().asString().contains("T0");
     assertThat(rig.parked()).isEmpty();
   }
+
+  @Test
+  void aRefundInDoubtIsNotCalledImpossibleJustAsItsCodeComesBack() {
+    rig.repair(rig.delivered(effect(CHARGE, "ann", "9")), null);
+    Attempt refund = rig.next();
+    rig.keepsFirstRelease = false;
+    rig.deploy(Rig.catalog(MAIL));
+    rig.answer(refund, LOST);
+
+    rig.keepsFirstRelease = true;
+
+    assertThat(rig.parked()).extracting(EffectView::cause).containsExactly(Cause.KIND_MISSING);
+  }
 }

@@ -213,6 +213,33 @@ class ResumedOutboxTest {
     assertVoidsOnceItIsGiven(rebooking.key());
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"9", "5"})
+  void aChargeThatMayHaveBeenRefundedPassesToNoOtherAction(String amount) {
+    EffectId first = rig.delivered(effect(CHARGE, "ann", "9"));
+    rig.outbox.mayHaveLeft(1);
+    rig.repair(first, null);
+    rig.soon();
+
+    rig.repair(rig.request(null), effect(CHARGE, "ann", amount));
+
+    assertThat(text(rig.next().payload())).isEqualTo(amount);
+    assertThat(rig.parked()).extracting(EffectView::id).containsExactly(first);
+  }
+
+  @Test
+  void andOneThatMayHaveBeenMadeTakesOverNoOther() {
+    EffectId first = rig.request(null);
+    rig.outbox.mayHaveLeft(1);
+    rig.repair(first, effect(CHARGE, "ann", "9"));
+    rig.soon();
+
+    rig.repair(rig.delivered(effect(CHARGE, "ann", "9")), null);
+
+    assertThat(text(rig.next().payload())).isEqualTo("-9");
+    assertThat(rig.parked()).extracting(EffectView::id).containsExactly(first);
+  }
+
   @Test
   void aKeyThatNoEffectCouldHaveIsRefused() {
     rig.outbox.mayHaveLeft(1);

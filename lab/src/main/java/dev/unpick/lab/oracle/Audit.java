@@ -113,10 +113,15 @@ final class Audit {
       return true;
     }
     Reads replayed = right.run().reads();
-    // A run that does not succeed also depends on whatever could give it a kept run.
+    // A run that does not succeed also depends on whatever could give it a kept run. One that a
+    // decision gave other code depends on what could make it as recorded.
+    boolean mayDependOnMore =
+        !right.executed()
+            || !right.run().isDone()
+            || rulings.verdicts.about(subject.id()).codeClock() != 0;
     boolean seesTheReplay =
         (right.executed() && Runs.sameReads(held.reads(), replayed))
-            || (!(right.executed() && right.run().isDone())
+            || (mayDependOnMore
                 && (!right.executed() || Runs.atoms(held.reads()).containsAll(Runs.atoms(replayed)))
                 && world.stillShows(subject.partition(), held.reads()));
     return seesTheReplay

@@ -59,10 +59,19 @@ final class Calls {
   private final PriorityQueue<Created> created =
       new PriorityQueue<>(Comparator.comparing((Created call) -> call.action.position()));
 
+  /** A replay's call follows these like any other that was sent before it. */
+  private final PriorityQueue<Action> orphans =
+      new PriorityQueue<>(
+          Comparator.comparing((Action call) -> originOf(call).parent())
+              .thenComparingInt(call -> originOf(call).index()));
+
   Calls(Catalog catalog, Findings findings, @Nullable LostHistory lost) {
     this.lost = lost;
     this.catalog = catalog;
     this.findings = findings;
+    if (lost != null) {
+      orphans.addAll(lost.orphans());
+    }
   }
 
   /** The earliest replay-only call that is yet to run. */
@@ -81,6 +90,7 @@ final class Calls {
    */
   void send(int partition, Revised stored, List<Call> calls) {
     Action parent = stored.action();
+    sendOrphansBefore(parent.position());
     List<Call> recorded = parent.run().calls();
     if (calls.equals(recorded)) {
       for (Call call : recorded) {
@@ -126,6 +136,29 @@ final class Calls {
       }
     }
     live.values().forEach(sent -> enqueue(partition, sent));
+  }
+
+  private void sendOrphansBefore(Position position) {
+    while (!orphans.isEmpty() && originOf(orphans.element()).parent().isBefore(position)) {
+      Action orphan = orphans.remove();
+      Origin.Called origin = originOf(orphan);
+      String service = catalog.ofPartition(orphan.position().partition()).name();
+      var call =
+          new Call(
+              origin.name(),
+              service,
+              orphan.handler(),
+              orphan.key(),
+              "",
+              origin.index(),
+              Call.LIVE,
+              null);
+      enqueue(origin.source(), new Sent(origin.parent(), call));
+    }
+  }
+
+  private static Origin.Called originOf(Action call) {
+    return (Origin.Called) call.origin();
   }
 
   /** Whether the calls that two runs both make come in the same order. */
@@ -181,14 +214,14 @@ final class Calls {
 
   /** The input that a recorded call's parent now gives it, or null if it gives none. */
   @Nullable String arrive(int partition, Action action, Origin.Called origin) {
+    sendOrphansBefore(action.position());
     Deployment service = catalog.ofPartition(partition);
     var lane = new Lane(origin.source(), service.name(), action.key());
     ArrayDeque<Sent> waiting = lanes.get(lane);
     Sent sent = waiting == null ? null : find(waiting, action, origin);
     if (waiting == null || sent == null) {
-      boolean isOrphan = lost != null && lost.has(origin.parent());
-      findings.add(
-          BROKEN_CALL, isOrphan ? 0 : 1, () -> "ran twice, unsent or before its parent: " + action);
+
+      findings.add(BROKEN_CALL, 1, () -> "ran twice, unsent or before its parent: " + action);
       return null;
     }
     Sent first = waiting.getFirst();

@@ -29,6 +29,11 @@ record Code(
         : this;
   }
 
+  /** The same, as it was while the nodes had it, or had not. */
+  Code once(Oracle.Presence then) {
+    return handler == null ? this : new Code(world, deployed, subject, handler, then, byNumber);
+  }
+
   /** Runs it on what some reads tell, and otherwise on the world as it is. */
   Run run(String input, List<Reads> earlier) {
     return execution(earlier).run(handler, input, null);

@@ -1,7 +1,9 @@
 package dev.unpick.lab.oracle;
 
 import dev.unpick.model.Position;
+import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Reads;
+import java.util.List;
 
 /** What resumes and restores have lost, as only a simulator knows it. */
 public interface LostHistory {
@@ -10,4 +12,7 @@ public interface LostHistory {
 
   /** Whether a read's partition has gone back. */
   boolean mayHaveShown(Reads.Remote read);
+
+  /** The live calls that are left, and whose callers are lost. */
+  List<Action> orphans();
 }

@@ -16,6 +16,8 @@ import dev.unpick.model.history.Snapshot;
 import dev.unpick.sdk.Handler;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether one action that is not cancelled stands, runs again or is in doubt. */
@@ -123,8 +125,13 @@ final class Trial {
             && code(input).presence() == Presence.LOADED)) {
       return null;
     }
-    Judgement doubt = doubt(claimed.cause());
-    return doubt.kept() ? doubt : null;
+    return Stream.of(
+            doubt(claimed.cause()),
+            doubt(claimed.cause(), code -> code.once(Presence.LOADED)),
+            doubt(claimed.cause(), code -> code.once(Presence.MISSING)))
+        .filter(Judgement::kept)
+        .findFirst()
+        .orElse(null);
   }
 
   private @Nullable Cause causeWithoutRunning() {
@@ -140,12 +147,13 @@ final class Trial {
     if (unordered && deployed.wasGivenUp(subject) && !deployed.wasRevisedBeforeUpgrade(subject)) {
       return Cause.CALL_FAILED;
     }
-    Revision standing = subject.recorded().standing();
-    Doubt claimed = standing.doubt();
+    Doubt claimed = subject.recorded().standing().doubt();
     if (claimed != null
         && claimed.cause() == Cause.READ_LOST
         && rulings.lost != null
-        && standing.run().reads().remotes().stream().anyMatch(rulings.lost::mayHaveShown)) {
+        && subject.recorded().revisions().stream()
+            .flatMap(each -> each.run().reads().remotes().stream())
+            .anyMatch(rulings.lost::mayHaveShown)) {
       return Cause.READ_LOST;
     }
     boolean missing =
@@ -154,7 +162,17 @@ final class Trial {
           case MISSING -> true;
           case EITHER -> claimed != null && claimed.cause() == Cause.HANDLER_MISSING;
         };
-    return missing ? Cause.HANDLER_MISSING : null;
+    if (!missing) {
+      return null;
+    }
+    // Orders that were taken back leave the question that it had without them.
+    boolean failsAsRecorded =
+        unordered
+            && !patches.anyStands()
+            && isCall()
+            && first.status() == Run.Status.FAILED
+            && holdsToday(first);
+    return failsAsRecorded ? asRecorded(first).cause() : Cause.HANDLER_MISSING;
   }
 
   private static boolean needsLeave(int depth) {
@@ -206,14 +224,14 @@ final class Trial {
 
   /** Where code came or went during the repair, its kept run may have been made without that. */
   private Judgement doubt(Cause cause) {
-    Judgement withCode = doubt(cause, Presence.LOADED);
+    Judgement withCode = doubt(cause, code -> code.assuming(Presence.LOADED));
     return Runs.sameResults(withCode.run(), subject.recorded().current())
         ? withCode
-        : doubt(cause, Presence.MISSING);
+        : doubt(cause, code -> code.assuming(Presence.MISSING));
   }
 
-  private Judgement doubt(Cause cause, Presence either) {
-    KeptRun kept = keptRun(either);
+  private Judgement doubt(Cause cause, UnaryOperator<Code> copies) {
+    KeptRun kept = keptRun(copies);
     if ((cause == Cause.NOW_REJECTED || cause == Cause.NOW_THROWS) && !code(input).isFact()) {
       kept.approachToday();
     }
@@ -227,19 +245,19 @@ final class Trial {
   }
 
   private Run keptRun() {
-    return keptRun(Presence.LOADED).run();
+    return keptRun(code -> code.assuming(Presence.LOADED)).run();
   }
 
-  private KeptRun keptRun(Presence either) {
+  private KeptRun keptRun(UnaryOperator<Code> copies) {
     return new KeptRun(
         world,
         subject,
         orders,
         this::seenBy,
-        hasOrderedCode() ? given -> code(given).assuming(either) : null,
+        hasOrderedCode() ? given -> copies.apply(code(given)) : null,
         given ->
-            code(deployed.choose(subject, 0, given), deployed.goesByNumber(subject, 0))
-                .assuming(either));
+            copies.apply(
+                code(deployed.choose(subject, 0, given), deployed.goesByNumber(subject, 0))));
   }
 
   private @Nullable Snapshot seenBy(Orders.Standing some) {
@@ -292,13 +310,19 @@ final class Trial {
             deployed.goesByNumber(subject, orders.codeClock()));
   }
 
-  /** Which copies there were is known only for a repair that left a revision. */
+  /**
+   * Which copies there were is known only for a repair that left a revision. A call that only moves
+   * needs none.
+   */
   private Code code(Deployed.Choice choice, boolean byNumber) {
     Revision latest = subject.recorded().latest();
     boolean unknown =
         choice.handler() != null
             && latest != null
-            && patches.lastOrder() > rulings.order(latest.repair());
+            && (patches.lastOrder() > rulings.order(latest.repair())
+                || ((choice.presence() == Presence.MISSING
+                        || subject.earlier().standing().awaitsCode())
+                    && rulings.moves.original(subject.id()) != null));
     return new Code(
         world,
         deployed,

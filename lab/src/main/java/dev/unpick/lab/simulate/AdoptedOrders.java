@@ -3,14 +3,18 @@ package dev.unpick.lab.simulate;
 import dev.unpick.core.revocation.RevocationLog;
 import dev.unpick.core.state.Staging;
 import dev.unpick.lab.oracle.GivenOrder;
+import dev.unpick.model.Position;
 import dev.unpick.model.api.RepairView;
+import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Ruling;
-import dev.unpick.model.history.VerdictLog;
 import dev.unpick.model.store.Archive;
 import dev.unpick.model.store.MemoryStore;
 import dev.unpick.testkit.MemoryCluster;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.function.BinaryOperator;
 import java.util.stream.LongStream;
 
 /**
@@ -32,19 +36,21 @@ record AdoptedOrders(MemoryCluster cluster, Replicas replicas, Repairs repairs) 
   }
 
   List<GivenOrder> verdicts(RepairView repair) {
-    var orders = new ArrayList<GivenOrder>();
+    // A call that has moved has left its older logs where it was.
+    var byHome = new LinkedHashMap<Position, Revised>();
+    var latest =
+        Comparator.comparing((Revised it) -> it.offered() != null)
+            .thenComparingInt(it -> it.verdicts().entries().size());
     for (MemoryStore store :
         repair.id() > repairs.all().size() ? replicas.stores() : List.<MemoryStore>of()) {
       new Archive(store)
           .forEachRevised(
-              action -> {
-                for (VerdictLog.Entry entry : action.verdicts().inForce()) {
-                  orders.add(
-                      new GivenOrder(entry.verdict(), !entry.verdict().answers(), List.of(), 0, 0));
-                }
-              });
+              it -> byHome.merge(it.action().home().position(), it, BinaryOperator.maxBy(latest)));
     }
-    return orders;
+    return byHome.values().stream()
+        .flatMap(action -> action.verdicts().inForce().stream())
+        .map(it -> new GivenOrder(it.verdict(), !it.verdict().answers(), List.of(), 0, 0))
+        .toList();
   }
 
   private static RepairView done(long id, List<Ruling> rulings) {

@@ -59,6 +59,10 @@ final class EffectsHappenOnce implements Checker, Consumer<Oracle.Effect> {
    */
   void allowForLosses() {
 
+    losses
+        .revisions
+        .told(cluster, replicas, repairs.views(), losses.include(Catalog.COORDINATOR))
+        .forEach(change -> audit.lost(change.id(), change.before(), change.after()));
     var wanted = new HashSet<List<Object>>();
     losses
         .effects()
@@ -77,7 +81,7 @@ final class EffectsHappenOnce implements Checker, Consumer<Oracle.Effect> {
               Position action = id.action().position();
               for (Run.Effect form : forms) {
                 if (losses.has(action) && !wanted.contains(List.of(losses.lineage(action), form))) {
-                  audit.lost(id, form);
+                  audit.lost(id, null, form);
                 }
               }
             });

@@ -24,8 +24,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /**
  * What {@link EffectsHappenOnce} cannot see when releases change kinds. An effect is taken back at
@@ -81,13 +83,16 @@ record EffectsOutliveDeployments(
   private boolean isNeeded(EffectView asked, List<EffectView> all, int partition) {
     return switch (asked.cause()) {
       case LATE, OUTCOME_UNKNOWN -> true;
-      // A person's word moves with its effect, under the same reference.
+      // A person's word moves with its effect, under a reference that the taker wanted.
       case LEFT_BEFORE ->
           left.stream()
               .anyMatch(
                   it ->
                       it.id().equals(asked.id().toString())
-                          || isInAccount(it, partition, asked.kind(), asked.reference()));
+                          || formsOf(asked)
+                              .anyMatch(
+                                  form ->
+                                      isInAccount(it, partition, form.kind(), form.reference())));
       // The operator rules as earlier releases let it, on postings too.
       case REFUSED ->
           replicas.stores().stream()
@@ -110,6 +115,20 @@ record EffectsOutliveDeployments(
                   > 1;
       case null, default -> false;
     };
+  }
+
+  private Stream<Run.Effect> formsOf(EffectView asked) {
+    EffectId id = Objects.requireNonNullElse(asked.linkedTo(), asked.id());
+    Revised action =
+        new Archive(replicas.stores().get(id.action().partition() - 1))
+            .revised(id.action().position());
+    Stream<Run.Effect> wanted =
+        Optional.ofNullable(action).stream()
+            .flatMap(it -> it.revisions().stream())
+            .flatMap(it -> it.run().effects().stream())
+            .filter(it -> it.name().equals(id.name()));
+    return Stream.concat(
+        wanted, Stream.of(new Run.Effect("", asked.kind(), asked.reference(), "")));
   }
 
   private String serviceOf(int partition) {

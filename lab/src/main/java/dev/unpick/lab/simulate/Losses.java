@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
@@ -30,6 +31,7 @@ final class Losses implements Checker, LostHistory {
   private final NavigableSet<Position> justLost = new TreeSet<>();
   private final Map<EffectId, Set<Run.Effect>> everRight = new LinkedHashMap<>();
   private final Set<Integer> resumed = new HashSet<>();
+  final LostRevisions revisions = new LostRevisions();
 
   @Override
   public void committed(int partition, Batch batch) {
@@ -50,6 +52,7 @@ final class Losses implements Checker, LostHistory {
   private void note(int partition, Revised action) {
     var id = new ActionId(partition, action.action().position());
     everRecorded.put(id.position(), action.action());
+    revisions.note(id, action);
     for (Run.Effect effect : action.current().effects()) {
       everRight
           .computeIfAbsent(new EffectId(id, effect.name()), _ -> new LinkedHashSet<>())
@@ -69,6 +72,10 @@ final class Losses implements Checker, LostHistory {
     lost.addAll(justLost);
   }
 
+  boolean include(int group) {
+    return resumed.contains(group);
+  }
+
   boolean any() {
     return !resumed.isEmpty();
   }
@@ -82,6 +89,18 @@ final class Losses implements Checker, LostHistory {
   public boolean has(Position action) {
     Action made = action.isLive() ? null : everRecorded.get(action);
     return made == null ? lost.contains(action) : has(((Origin.Called) made.origin()).parent());
+  }
+
+  @Override
+  public List<Action> orphans() {
+    return everRecorded.values().stream()
+        .filter(
+            it ->
+                it.position().isLive()
+                    && !has(it.position())
+                    && it.origin() instanceof Origin.Called call
+                    && has(call.parent()))
+        .toList();
   }
 
   boolean hasActions() {

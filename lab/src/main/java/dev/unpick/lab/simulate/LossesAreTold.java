@@ -1,6 +1,8 @@
 package dev.unpick.lab.simulate;
 
 import dev.unpick.model.ActionId;
+import dev.unpick.model.Cells;
+import dev.unpick.model.RowRef;
 import dev.unpick.model.api.Question;
 import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Revised;
@@ -8,6 +10,7 @@ import dev.unpick.model.history.Run;
 import dev.unpick.model.store.Archive;
 import dev.unpick.model.store.Batch;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 
 /**
@@ -48,11 +51,18 @@ final class LossesAreTold implements Checker {
               new LookUp(
                   new ActionId(partition, reader.action().position()),
                   read,
-                  losses.cellsBehind(read)));
+                  losses.cellsBehind(read) & nowDifferent(read)));
         }
       }
     }
     lookUps.removeIf(each -> each.lostCells == 0);
+  }
+
+  /** A lost write that set a cell to the value that it had has changed nothing. */
+  private long nowDifferent(Reads.Remote read) {
+    var rows = new HashMap<RowRef, Cells>();
+    new Archive(replicas.stores().get(read.partition() - 1)).forEachRow(rows::put);
+    return rows.getOrDefault(read.row(), Cells.EMPTY).differences(read.values());
   }
 
   @Override

@@ -78,6 +78,14 @@ final class StateFollowsOrders {
     clients.stop();
     await(() -> clients.waiting() == 0 && !rollout.isUnderway());
     comeToRest();
+    // Without a later commit, a partition that goes back to here cannot tell that it has every
+    // write
+    // which was looked up, and asks about their readers.
+    cluster.timeline().runFor(Setbacks.HALT);
+    apply(
+        send(
+            new Control.Revoke(
+                author(), List.of(new Ruling.Revoke("nobody", 0, Long.MAX_VALUE)), false)));
     pasts = new Pasts(cluster);
   }
 

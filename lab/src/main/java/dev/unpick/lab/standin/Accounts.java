@@ -32,6 +32,10 @@ final class Accounts {
     final String payload;
     long sendsLeft;
     long takeBacksLeft;
+
+    /** How often it has been wanted again after it was to be taken back. */
+    long returns;
+
     long wanted;
     long held;
 
@@ -155,6 +159,7 @@ final class Accounts {
       stage.forEach(
           (item, change) -> {
             item.wanted += change;
+            item.returns = Math.min(item.takeBacksLeft, item.returns + Math.max(0, change));
             item.sendsLeft += Math.max(0, change);
             item.takeBacksLeft += Math.max(0, -change);
           });

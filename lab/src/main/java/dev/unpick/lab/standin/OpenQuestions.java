@@ -3,12 +3,13 @@ package dev.unpick.lab.standin;
 import dev.unpick.core.outbox.Cause;
 import dev.unpick.core.outbox.EffectView;
 import dev.unpick.model.api.EffectId;
-import dev.unpick.sdk.Compensation;
+import dev.unpick.model.history.Run;
 import dev.unpick.sdk.EffectKind;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +21,9 @@ final class OpenQuestions {
 
   private final Map<String, List<EffectView>> asked;
   private final Map<String, Long> settled;
-  private final Map<String, List<String>> lost = new HashMap<>();
+  private final Map<String, List<LostChange>> lost = new HashMap<>();
+
+  record LostChange(Run.@Nullable Effect before, Run.@Nullable Effect after) {}
 
   /** A person has answered for each settled effect, and may have done anything at its receiver. */
   OpenQuestions(List<EffectView> asked, Set<EffectId> settled) {
@@ -45,29 +48,41 @@ final class OpenQuestions {
     return settled.getOrDefault(token, 0L);
   }
 
-  /**
-   * Only the question about a whole loss covers these payloads, since nothing is left of their
-   * actions.
-   */
-  OpenQuestions withLost(Map<String, List<String>> byToken) {
+  /** Only the question about a whole loss covers these, since nothing is left of them. */
+  OpenQuestions withLost(Map<String, List<LostChange>> byToken) {
     lost.putAll(byToken);
     return this;
   }
 
-  boolean isLost(String token, EffectKind<?> kind, String payload) {
-    return lost.getOrDefault(token, List.of()).stream().anyMatch(it -> is(kind, it, payload));
+  /** How many of some effects have a payload on one side of a lost change. */
+  long lost(
+      List<String> tokens,
+      Function<LostChange, Run.@Nullable Effect> side,
+      EffectKind<?> kind,
+      String payload) {
+    return tokens.stream()
+        .filter(
+            token ->
+                lost.getOrDefault(token, List.of()).stream()
+                    .map(side)
+                    .anyMatch(it -> it != null && is(kind, it.payload(), payload)))
+        .count();
+  }
+
+  /** Whether a question warns that its receiver holds this payload, or may. */
+  static boolean warnsOf(EffectView question, EffectKind<?> kind, String payload) {
+    return question.cause() == Cause.MAYBE_SENT || shows(question, kind, payload);
   }
 
   /**
-   * Whether a question warns that its receiver holds this payload, or may. One about a correction
-   * in doubt shows the message from before it, and what is right by now. The correction may have
-   * said something in between.
+   * Whether a question is about the one correction that a message has had since it said this. That
+   * may have said something else than what is right by now.
    */
-  static boolean warnsOf(EffectView question, EffectKind<?> kind, String payload) {
-    boolean mayBeCorrected =
-        question.cause() == Cause.OUTCOME_UNKNOWN
-            && kind.compensation() instanceof Compensation.Correction;
-    return question.cause() == Cause.MAYBE_SENT || mayBeCorrected || shows(question, kind, payload);
+  static boolean doubtsCorrectionOf(
+      EffectView question, EffectKind<?> kind, @Nullable String corrected) {
+    return corrected != null
+        && question.cause() == Cause.OUTCOME_UNKNOWN
+        && shows(question, kind, corrected);
   }
 
   static boolean shows(EffectView question, EffectKind<?> kind, String payload) {

@@ -58,7 +58,7 @@ public final class OutsideAudit implements Consumer<Oracle.Effect> {
   private final OutsideHistory history = new OutsideHistory();
   private final Set<EffectId> changed = new LinkedHashSet<>();
   private final Set<EffectId> resolved = new HashSet<>();
-  private final Map<String, List<String>> lost = new HashMap<>();
+  private final Map<String, List<OpenQuestions.LostChange>> lost = new HashMap<>();
 
   @Override
   public void accept(Oracle.Effect effect) {
@@ -89,9 +89,10 @@ public final class OutsideAudit implements Consumer<Oracle.Effect> {
     history.wasOnceRight(id, effect);
   }
 
-  /** Notes one of those that may stand, though no record is left of it. */
-  public void lost(EffectId id, Run.Effect effect) {
-    lost.computeIfAbsent(id.token(), _ -> new ArrayList<>()).add(effect.payload());
+  /** Notes a change that may have reached its receiver, though no record is left of it. */
+  public void lost(EffectId id, Run.@Nullable Effect before, Run.@Nullable Effect after) {
+    lost.computeIfAbsent(id.token(), _ -> new ArrayList<>())
+        .add(new OpenQuestions.LostChange(before, after));
   }
 
   /** Notes that a person has settled an effect, so that its receiver may differ from history. */

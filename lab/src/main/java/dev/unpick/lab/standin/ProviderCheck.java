@@ -3,6 +3,7 @@ package dev.unpick.lab.standin;
 import dev.unpick.core.outbox.EffectView;
 import dev.unpick.lab.standin.Accounts.Account;
 import dev.unpick.lab.standin.Accounts.Item;
+import dev.unpick.lab.standin.OpenQuestions.LostChange;
 import dev.unpick.lab.standin.OutsideHistory.Course;
 import dev.unpick.lab.standin.OutsideHistory.State;
 import dev.unpick.model.api.Attempt;
@@ -33,6 +34,13 @@ final class ProviderCheck {
   private final Map<String, Item> standing = new HashMap<>();
   private final Map<Account, Map<Object, Item>> opposites = new HashMap<>();
   private final Set<Account> amended = new HashSet<>();
+  private final List<Early> early = new ArrayList<>();
+
+  /** A send after which more stood than ever should at once. */
+  private record Early(Account account, Received request, long tooMany) {}
+
+  /** By what a message's last correction says and its key, what it said before. */
+  private final Map<Item, Map<String, Item>> corrected = new HashMap<>();
 
   ProviderCheck(Accounts accounts, OpenQuestions questions, boolean endsOnly, Findings findings) {
     this.endsOnly = endsOnly;
@@ -51,7 +59,7 @@ final class ProviderCheck {
       // A recipient's messages do not replace each other.
       boolean replaces = !(account.kind.compensation() instanceof Compensation.Correction);
       if (replaces && !endsOnly && account.room < 0 && allowance(account) == 0) {
-        findings.wrong("Sent before the one that it replaces was taken back", request);
+        early.add(new Early(account, request, -account.room));
       }
     } else if (!request.amends().stream().allMatch(standing::containsKey)) {
       findings.duplicate("Taken back, and did not stand", request);
@@ -135,11 +143,13 @@ final class ProviderCheck {
     for (int index = 0; index < told.size(); index++) {
       String key = request.amends().get(index);
       standing.remove(key);
+      correctedTo(told.get(index)).remove(key);
       takeBack(account, told.get(index), request);
       String payload = right.get(index);
       if (payload != null) {
         Item item = account.item(payload);
         standing.put(key, item);
+        correctedTo(item).put(key, told.get(index));
         send(account, item, request);
         isOvertaken |= item.wanted == 0;
       }
@@ -191,6 +201,11 @@ final class ProviderCheck {
    * that a person has settled, whatever they are.
    */
   void compare() {
+    early.stream()
+        .filter(it -> it.tooMany > spared(it.account))
+        .forEach(
+            it ->
+                findings.wrong("Sent before the one that it replaces was taken back", it.request));
     for (Account account : accounts.all()) {
       List<String> tokens = account.courses.stream().map(course -> course.id.token()).toList();
       var warnings = new ArrayList<EffectView>();
@@ -198,18 +213,16 @@ final class ProviderCheck {
       var wishes = new ArrayList<>(warnings);
       long spareTooMany = tokens.stream().mapToLong(questions::settled).sum();
       long spareTooFew = spareTooMany;
-      var unshown = new ArrayList<String>();
+      var unshown = new ArrayList<Item>();
       for (Item item : account.items.values()) {
-        long forgotten =
-            tokens.stream()
-                .filter(token -> questions.isLost(token, account.kind, item.payload))
-                .count();
+        long forgotten = questions.lost(tokens, LostChange::after, account.kind, item.payload);
+        long takenBack = questions.lost(tokens, LostChange::before, account.kind, item.payload);
         for (long n = item.wanted + forgotten; n < item.held; n++) {
           if (!use(warnings, it -> OpenQuestions.shows(it, account.kind, item.payload))) {
-            unshown.add(item.payload);
+            unshown.add(item);
           }
         }
-        for (long n = item.held; n < item.wanted; n++) {
+        for (long n = item.held + takenBack; n < item.wanted; n++) {
           if (!use(wishes, it -> OpenQuestions.wants(it, account.kind, item.payload))
               && spareTooFew-- <= 0) {
             findings.missing(
@@ -217,16 +230,44 @@ final class ProviderCheck {
           }
         }
       }
-      for (String payload : unshown) {
-        if (!use(warnings, it -> OpenQuestions.warnsOf(it, account.kind, payload))
-            && spareTooMany-- <= 0) {
-          findings.wrong("An effect stands and should not", account.name + " " + payload);
+      for (Item item : unshown) {
+        if (!use(warnings, it -> mayHide(it, account, item)) && spareTooMany-- <= 0) {
+          findings.wrong("An effect stands and should not", account.name + " " + item.payload);
         }
       }
       if (amended.contains(account)) {
         account.courses.forEach(this::claimReplaced);
       }
     }
+  }
+
+  /** How often a payload was wrong, and right again before it had been taken back. */
+  private static long spared(Account account) {
+    return account.items.values().stream()
+        .mapToLong(it -> Math.max(0, Math.min(it.returns, it.takeBacksLeft)))
+        .sum();
+  }
+
+  private boolean mayHide(EffectView question, Account account, Item item) {
+    return OpenQuestions.warnsOf(question, account.kind, item.payload)
+        || leadsTo(question, account, item)
+        || correctedTo(item).values().stream()
+            .anyMatch(
+                before -> OpenQuestions.doubtsCorrectionOf(question, account.kind, before.payload));
+  }
+
+  /** The steps that a lost history may have taken are asked about one at a time. */
+  private boolean leadsTo(EffectView question, Account account, Item item) {
+    Course course = accounts.course(question.id().token());
+    return course != null
+        && question.note().endsWith("It may have left in what a resume or a restore has lost")
+        && course.from(0).stream()
+            .map(State::effect)
+            .anyMatch(it -> it != null && Payloads.same(account.kind, it.payload(), item.payload));
+  }
+
+  private Map<String, Item> correctedTo(Item item) {
+    return corrected.computeIfAbsent(item, _ -> new HashMap<>());
   }
 
   private static boolean use(List<EffectView> unused, Predicate<EffectView> explains) {

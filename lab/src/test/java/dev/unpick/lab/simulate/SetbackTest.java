@@ -48,16 +48,6 @@ final class SetbackTest {
           Feature.UPSERTS_AND_QUERIES,
           Feature.REORDERED_CALLS);
 
-  /** What an action in question keeps depends on which repairs were published apart. */
-  private static final Set<Feature> ASKING =
-      EnumSet.of(
-          Feature.COUNTERS,
-          Feature.REJECTIONS,
-          Feature.FAILURES,
-          Feature.FACTS,
-          Feature.RECEIPTS,
-          Feature.DELETES);
-
   static LongStream seeds() {
     long first = Long.getLong("first", 0);
     return LongStream.range(first, first + Long.getLong("seeds", 30));
@@ -68,7 +58,7 @@ final class SetbackTest {
   @ValueSource(longs = 1159) // An action has kept only the first of one repair's two amendments.
   void rowsAndStatusesEndAsWithoutTheLoss(long seed) {
     boolean manyRepairs = seed % 2 == 1;
-    assertLossLeavesNoTrace(seed, manyRepairs, manyRepairs ? allowedBut(ASKING) : ALLOWED);
+    assertLossLeavesNoTrace(seed, manyRepairs, ALLOWED);
   }
 
   @Test
@@ -83,8 +73,7 @@ final class SetbackTest {
   @MethodSource("seeds")
   @ValueSource(longs = {32, 47, 73, 80, 181}) // Few seeds take over a lagging partition first.
   void alsoIfTheCoordinatorGoesBackToo(long seed) {
-    Set<Feature> features = allowedBut(ASKING);
-    features.removeAll(Set.of(Feature.DECISIONS, Feature.AMENDMENTS));
+    Set<Feature> features = allowedBut(Set.of(Feature.DECISIONS, Feature.AMENDMENTS));
     var lossless = new Story(seed, true, features);
     var lossy = new Story(seed, true, features);
 

@@ -269,6 +269,24 @@ class EffectCheckTest {
   }
 
   @Test
+  void oneAboutACorrectionInDoubtExplainsOnlyThatCorrection() {
+    OutsideHistory history = history("mail", "12", "11", "10");
+    Received first = sent("mail", 0, "12");
+
+    assertThat(
+            errors(
+                history,
+                asking(ID, Cause.OUTCOME_UNKNOWN, "12", "10"),
+                first,
+                corrected(1, "12", "11")))
+        .containsExactly(0L, 0L, 0L);
+    assertThat(errors(history, asking(ID, Cause.OUTCOME_UNKNOWN, "11", "10"), first))
+        .containsExactly(0L, 0L, 1L);
+    assertThat(errors(moved("mail", "10"), asking(TWIN, Cause.OUTCOME_UNKNOWN, "11", "10"), first))
+        .containsExactly(0L, 0L, 1L);
+  }
+
+  @Test
   void aQuestionExcusesNoStepThatWasNeverRight() {
     OpenQuestions asked = asking(ID, Cause.REFUSED, "7", "10");
     assertThat(errors(history("label", "12", "10"), asked, sent("label", 0, "7")))

@@ -44,6 +44,9 @@ public final class Spaces {
   /** Ordered. The requests that {@code into} effects have made, by where they ran. */
   public static final int SENT_POSTINGS = 15;
 
+  /** Ordered. The calls that repairs have changed or withdrawn before they ran. */
+  public static final int CORRECTED_CALLS = 28;
+
   /** How far an attached database has been recorded, and what it holds. */
   public static final int ATTACHED = 27;
 

@@ -9,11 +9,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.unpick.core.inspect.Inspection;
+import dev.unpick.core.inspect.Leaders;
 import dev.unpick.core.inspect.Viewer;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Control;
+import dev.unpick.model.api.Query;
+import dev.unpick.model.api.Refusal;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Status;
 import dev.unpick.model.view.AffectedAction;
@@ -26,6 +30,7 @@ import dev.unpick.model.view.EffectFilter;
 import dev.unpick.model.view.Inspector;
 import dev.unpick.model.view.OutsideEffect;
 import dev.unpick.model.view.Page;
+import dev.unpick.testkit.MemoryCluster;
 import dev.unpick.testkit.TestCluster;
 import java.math.BigDecimal;
 import java.time.Duration;
@@ -105,6 +110,28 @@ class DecisionsTest {
         each -> statuses.put(each.action().id(), each.status()));
     assertThat(ids.stream().map(statuses::get))
         .containsExactly(Status.UNDONE, Status.RE_EXECUTED, Status.RE_EXECUTED, Status.RE_EXECUTED);
+  }
+
+  @Test
+  void anOrderIsRefusedWholeIfAColleagueAnswersOneOfItsIdsMeanwhile() {
+    List<String> ids = remarks(2).stream().map(ActionId::toString).toList();
+    test.revoke("pricer");
+    MemoryCluster cluster = test.cluster();
+    Leaders overtaken =
+        asks -> {
+          if (asks.getFirst().command() instanceof Query.FindOpen find && find.patch() != null) {
+            decide(inspector, DecisionOrder.of("keep", "fine", ids.subList(0, 1)));
+          }
+          return asks.stream()
+              .map(ask -> cluster.call(cluster.group(ask.group()), ask.command()))
+              .toList();
+        };
+    var slow = new Inspection(cluster.catalog(), overtaken, Viewer.operator("otto"));
+    var order =
+        DecisionOrder.of("replace", "fix", ids).withInput(json("{\"fields\":{\"note\":\"x\"}}"));
+
+    assertThatThrownBy(() -> slow.decide(order)).isInstanceOf(Refusal.class);
+    assertThat(test.decisions()).hasSize(1);
   }
 
   @Test

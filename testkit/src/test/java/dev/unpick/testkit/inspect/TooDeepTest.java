@@ -31,23 +31,34 @@ final class TooDeepTest {
   private final Table gate = Table.of("relay", "gate");
   private final Field<Long> open = gate.integer("open");
   private final Field<Long> stamp = gate.integer("stamp");
+  private final Field<Long> lead = gate.integer("lead");
   private final Table post = Table.of("relay", "post");
   private final Field<Long> mark = post.integer("mark");
+  private final Endpoint<Baton> heats = new Endpoint<>("relay", "heats", Baton.class, "post");
   private final Endpoint<Baton> start = new Endpoint<>("relay", "start", Baton.class, "post");
   private final Endpoint<Baton> pass = new Endpoint<>("relay", "pass", Baton.class, "post");
   private final TestCluster test =
       TestCluster.of(
           Service.named("relay")
               .tables(gate, post)
+              .handler(Handler.of(heats, 1, this::heats))
               .handler(Handler.of(start, 1, this::start))
               .handler(Handler.of(pass, 1, this::pass))
               .build());
   private final Inspector inspector = Teashop.inspect(test);
   private final Actor ann = test.as("ann");
 
+  /** Starts an empty relay too, before or after the real one. */
+  private void heats(Context context, Baton in) {
+    List<Integer> lengths = List.of(0, in.last());
+    for (int last : context.row(gate, in.post()).get(lead) == 0 ? lengths : lengths.reversed()) {
+      context.call("heat" + last, start, new Baton(in.post(), 0, last));
+    }
+  }
+
   private void start(Context context, Baton in) {
     var row = context.row(gate, in.post());
-    if (row.get(open) == 1) {
+    if (row.get(open) == 1 && in.last() > 0) {
       context.call("on", pass, new Baton("1", row.get(stamp), in.last()));
     }
   }
@@ -109,6 +120,23 @@ final class TooDeepTest {
     test.reinstate("bot");
     assertThat(marks()).isEmpty();
     assertThat(test.decisions()).isEmpty();
+  }
+
+  @Test
+  void aChainThatMovesPastTheLimitIsAskedAbout_andRunsOnIfItMovesBack() {
+    ann.insert(gate, "g", Map.of("open", 1, "stamp", 7, "lead", 0));
+    test.as("bot").set(open, "g", 0L);
+    test.as("swapper").set(lead, "g", 1L);
+    ann.call(heats, new Baton("g", 0, 32));
+    test.revoke("bot");
+    assertThat(marks()).hasSize(32);
+
+    test.revoke("swapper");
+
+    assertThat(marks()).hasSize(31);
+    test.decide(test.decisions().getFirst().keep());
+    test.reinstate("swapper");
+    assertThat(marks()).hasSize(32);
   }
 
   @Test

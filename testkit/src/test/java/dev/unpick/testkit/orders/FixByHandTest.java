@@ -100,6 +100,28 @@ final class FixByHandTest {
   }
 
   @Test
+  void aFactIsListedOnlyIfItsAmountMatches() {
+    depot.charge("bot", 30);
+    unpick.as("bank").call(Depot.RECEIVE, new Depot.Payment("ann", 7));
+    ActionId match = unpick.as("bank").call(Depot.RECEIVE, new Depot.Payment("ann", 30)).action();
+
+    RepairView repair = unpick.revoke("bot");
+
+    assertLists(repair, match);
+    assertMatches(repair, match);
+  }
+
+  @Test
+  void anAddThatComesBackWasMissedFromWhenARevokedSetWipedIt() {
+    depot.charge("till", 30);
+    unpick.as("bot").set(Depot.OWED, "ann", 0L);
+    ActionId again = depot.charge("clerk", 30);
+    unpick.revoke("till", "bot");
+
+    assertThat(items(unpick.reinstate("till"))).extracting(QuestionItem::action).contains(again);
+  }
+
+  @Test
   void eachRepairThatBringsAFixBackListsIt() {
     ActionId fix = spoilAndFix();
     unpick.revoke("bot");

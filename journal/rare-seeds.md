@@ -1,0 +1,77 @@
+# The rare seeds
+
+At 46880615, 29 of 12,000 fresh simulator seeds failed. Each was traced, with a log of every action, revision, outbox entry and request to a receiver.
+After the first fixes, 26 of 20,000 others failed, and 11 of 6,000 runs that all had losses, mostly for new reasons. So there was no one root, but a long tail.
+A seed repeats only at its commit. Those from 62000000 on ran on work in progress, so the tests are what is left of them.
+
+## What a loss leaves unknown was treated as known
+
+| Seeds | Wrong | Rule |
+|---|---|---|
+| 95000547, 61003403 | A hold that was `maybe-sent` passed to another action, which voided it again, or counted on it | What is in doubt after a loss is nobody's twin. This replaced three narrower conditions |
+| 64003365 | A call ran again as withdrawn, so nobody was asked. A reinstatement then paid a second time | The doubt reaches to the last action that may be a repeat |
+| 63004468 | A waiting call was withdrawn by a repair that its caller and the coordinator lost. It never ran | The callee notes each call that it corrects, and a redo asks for it again |
+| 62002659, 63003260 | The coordinator forgot who had to net an epoch, or that netting was abandoned. Effects waited for ever | Taking over from a partition abandons the open rounds |
+| 65008448 | The coordinator lost a follow-up that it had taken, so a call whose caller was lost stood | A partition keeps its requests until their repair is done |
+| 63007799 | A new call named the packet that it must follow by a number from before the renumbering, and overtook it | No repair packet leaves until the calls' numbers agree |
+| 62002295 | A reader that had not heard from the new leader took a lost receipt, after the redo had passed | A redo forgets what was covered |
+| 77100831 | History expired just after a repair, which was then lost | What a repair changed stays for an hour. Past that, the question says so |
+| 62004338 | A patch's release counted as missing, since the partition had lost its activation | The node's copy is enough |
+| none | An order was lost if its lost caller was over 64 calls above | A redo climbs as far as its losses reach, and lists the order where it finds a caller gone |
+
+Pairing effects in doubt only with each other would have kept moves in a redo silent. It was not built: a redo joins several repairs, so it would pair
+a void of one with a send of the next, and go on with a key that the receiver has voided.
+
+## Clocks
+
+| Seeds | Wrong | Rule |
+|---|---|---|
+| 61005228, 61009689, 61011482 | Each election scattered a clock that was a second ahead by up to another second. With clocks two seconds apart that fed on itself: 6 s ahead after 0.6 s, and so past the outage | An election scatters only from 4 s on. A resume does if it is ahead at all |
+| 95000719 | A replaced leader spread its skips | Mended before this work |
+| 62004364, 63011701 | The time stepped back after a lease was taken, so a lost action lay before the loss | Taking a lease moves the clock |
+| 61003011 | A posting sorted before its sender, outside the stretch that a redo reads | A posting moves the clock, as a call does |
+
+**A limit.** Take two restores of one backup, with positions a day ahead of the clocks. Both see the same store, and the time bounds nothing. Whatever rule the first follows,
+it can have counted any distance, and the second cannot know how far. Only a bound on the rate of positions would tell, and that means refusing writes for the day.
+
+## With no loss
+
+| Seeds | Wrong | Rule |
+|---|---|---|
+| 62000146, 63007612 | A kept run kept a revoked value. A trial was skipped as equal to the rejected replay, though its scan would have come from the record | Only runs without scans are skipped |
+| 63011883, 63019059 | A new call went back to a later place that an earlier repair had given it, and pushed live calls after it. Rows then depended on the sequence of orders | A new call runs right after the live call before it, whatever places it has had |
+| 5100298, 61001676, 61004892 | A call that moved to depth 33 kept its run | Crossing the limit either way judges it afresh |
+| 5100790 | A failed call that came back as it was needed its code | It is asked about as it was |
+| 63003608, 63010473 | An add that came back counted as missed only from the repair that took it away, though a set had wiped it earlier | From the first of the two |
+| 63007733, 63008506 | A result outlived its booking, if its effect was with a person while its repair was withheld | Such an effect waits as withheld |
+| 94000697, 63007134 | An order that names ids was carried out for some, if a colleague answered one between its two reads | All or none |
+| 61005008 | While its release was missing, a payment went to a later one that could not read it | It waits |
+| 95000648, and 9 of the 29 | Just after its code came back, a step in doubt was shown as `no-compensation` | It is `kind-missing` until it goes on |
+
+## The checks were wrong
+
+| Seeds | The promise |
+|---|---|
+| 77101172, 61000122, 62003058 | A lost repair had sent or voided something, and no redo changes that effect. See below |
+| 95000240, 61001929, 64006392 | A keep holds whether code comes or goes |
+| 62002155 | A call that only moves needs no code |
+| 61005723, 61007446 | A new call follows the previous call in its lane, also one whose caller was lost |
+| 61005887 | A revision has every read that it depends on. After a `run`, that includes the recorded ones |
+| 61006355 | `read-lost` can rest on a replay's look-up |
+| 62004004 | A lost write that changed nothing needs no question |
+| 62004297 | A call that has moved has its orders where it is now |
+| 63002817 | The steps of a lost history are asked about one at a time |
+| 63002516 | A payload that is right again before its void need not go first |
+| 63000660 | A person's word moves under the reference that its taker wanted |
+
+**A limit.** A replica that is resumed before a repair has the same bytes whether or not that repair's payment left. If the redo wants the same change, a person is asked.
+If it does not, since another write or the order was lost too, nothing names the effect. A copy of each send in a second group would help a resume, at a commit for every effect, and no restore.
+So the question names the repair, and the checker demands that.
+
+## Open
+
+- **A needless `read-lost`** (77100197, 61007392). A reader cannot tell a value that a redo changes from one whose write was lost. That is mended where it looked up its own partition.
+  Across partitions each look-up would have to record its writer. The third law now loses only repairs, with a commit between them and the traffic.
+- **The order among one action's new calls to different keys** goes by the run that first made each, so it can depend on the sequence of orders. Each result is a serial replay.
+- **`WorkIsLinear`** (61002227, 63005674, 63014124): the known square of a deep chain's positions.
+- Seeds 1019, 1168 and 1271 pass at cd759d96, the commit that noted them. They had failed on uncommitted code. What they showed fits 61006355, 62000146 and 63007799.
