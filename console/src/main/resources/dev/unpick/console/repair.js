@@ -174,6 +174,16 @@ function commands(state, approved, principals, verdicts, held, latest) {
   ];
 }
 
+const lacksOnlyTheAbsent = ({ state, outage }) => state === "drafting" && outage?.restDrafted;
+
+function outageNote({ state, outage: { absent, heldFields } }) {
+  const away = `${absent.join(", ")} ${absent.length === 1 ? "is" : "are"} silent, so the counts may grow.`;
+  if (["drafting", "planned"].includes(state)) return `${away} You can apply the plan meanwhile.`;
+  if (!heldFields) return `${away} Nothing is being published meanwhile.`;
+  const held = heldFields.length > 0 ? `, and perhaps ${heldFields.join(", ")}` : "";
+  return `${away} Their own rows wait, as do outside effects${held}. All else is published meanwhile.`;
+}
+
 function story({ repair, actions, outsideCount }) {
   // A later one has only approved its outside effects.
   const approves = ({ command, atMicros }) => command === "apply" && atMicros <= repair.doneMicros;
@@ -221,6 +231,7 @@ function warnings({ repair, relapses, services }) {
       banner(
         `Not yet blocked in ${repair.notBlocked.join(", ")}. Whatever slips in there is repaired with the rest.`,
       ),
+    repair.outage && banner(outageNote(repair)),
     relapses > 0 &&
       !["discarded", "stopping", "stopped"].includes(repair.state) &&
       banner(
@@ -438,7 +449,8 @@ function overview(page, latest, open) {
     state.show(repair.state);
     const approved =
       repair.rulings.every((ruling) => ruling["@type"] === "TakeBack") || isApproved(repair);
-    buttons.show(repair.state, approved, principals, summary.verdicts, isHeld(repair));
+    const stage = lacksOnlyTheAbsent(repair) ? "planned" : repair.state;
+    buttons.show(stage, approved, principals, summary.verdicts, isHeld(repair));
     put(lead, story(summary));
     put(warned, warnings(summary));
     asked.show(repair.questions);

@@ -67,6 +67,11 @@ final class CoordinatorClient {
   private final Register<Long> followUpsTaken;
   private final Register<List<Long>> withheld;
   private long reports;
+
+  /** The digest of the callees that the coordinator has stored, or 0. */
+  private long storedCallees;
+
+  private long furthestClock;
   private long reportedAt;
   private boolean news = true;
   private boolean busy;
@@ -108,6 +113,22 @@ final class CoordinatorClient {
   /** Whether this leader knows well enough who is revoked to take commands. */
   boolean mayServe(long now) {
     return gossip.isInformed(now) && isEnlisted();
+  }
+
+  /**
+   * Others publish on what the coordinator knows of this partition's callees, up to their own
+   * clocks. So code that calls more waits until it knows, and then runs only above those.
+   */
+  boolean mayActivate() {
+    if (!parts.flows().wouldCallMore()) {
+      return true;
+    }
+    parts.clock().advance(furthestClock);
+    return areCalleesStored();
+  }
+
+  private boolean areCalleesStored() {
+    return storedCallees == parts.flows().callees().digest();
   }
 
   boolean isBlocked(String principal) {
@@ -179,6 +200,8 @@ final class CoordinatorClient {
     }
     stamp.setLazily(mandate.stamp());
     gossip.directed(now);
+    storedCallees = directive.callees();
+    furthestClock = directive.furthestClock();
     parts.loss().follow(mandate);
     outbox.mayHaveLeftThrough(parts.loss().inQuestionThrough());
     earlierFailures.directed();
@@ -223,6 +246,7 @@ final class CoordinatorClient {
 
       outbox.expire(standing.horizon());
       parts.questions().expireBefore(standing.horizon());
+      parts.flows().expireBefore(standing.horizon());
     }
     news |= !standing.equals(before);
   }
@@ -288,7 +312,9 @@ final class CoordinatorClient {
             repairs.fences(),
             outbox.repairsAwaitingResults(),
             parts.questions().unreported(),
-            reviews.status());
+            reviews.status(),
+            areCalleesStored() ? null : parts.flows().callees(),
+            repairs.survey(peers -> recovery.unconfirmed(peers, now), now));
     var footing =
         new Lineage.Footing(
             stamp.get(),

@@ -105,7 +105,10 @@ public interface Machine {
     return false;
   }
 
-  /** Says that every replica of the group has this leader's {@link Catalog#identity}. */
+  /**
+   * Says that every replica of the group has this leader's {@link Catalog#identity}. Say it again
+   * while it {@link #awaitsActivation}: the coordinator may have to hear of the release first.
+   */
   default void activate(long now) {}
 
   /** Takes everything that has happened since the last drain. */

@@ -337,6 +337,9 @@ final class Partition implements Machine, Outbox.Host, Repairs.Host {
 
   @Override
   public void activate(long now) {
+    if (!coordinatorClient.mayActivate()) {
+      return;
+    }
     parts.deployments().activate(now);
     inbox.activated();
     codeWatch.activated();

@@ -39,6 +39,7 @@ public final class RepairText {
         && repair.rulings().stream().noneMatch(Ruling.Unblock.class::isInstance)) {
       parts.add("It affects no action. Check the names and the range of time.");
     }
+    parts.add(OutageText.of(summary));
     parts.add(String.join("\n", cautions(summary)));
     repair.questions().forEach(question -> parts.add(QuestionText.question(question)));
     parts.removeIf(String::isEmpty);

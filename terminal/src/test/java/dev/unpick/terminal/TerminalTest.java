@@ -62,7 +62,8 @@ class TerminalTest {
             List.of(),
             List.of(),
             null,
-            List.of());
+            List.of(),
+            null);
     assertThat(RepairText.progress(repair))
         .isEqualTo("applying; waits for billing/0, billing/1: no report");
   }

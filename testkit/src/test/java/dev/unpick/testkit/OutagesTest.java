@@ -12,6 +12,7 @@ import dev.unpick.model.api.Receipt;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.history.EditInput;
+import dev.unpick.sdk.Declaration;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Handler;
@@ -59,11 +60,11 @@ final class OutagesTest {
               1,
               (context, in) -> {
                 Row row = context.row(tab, in.key());
-                if (in.key().equals("checked") && !in.billed()) {
+                boolean checked = in.key().equals("checked") && !in.billed();
+                if (checked) {
                   context.lookUp(partner.get().tab, "a").exists();
-                  row.set(price, in.price());
                 }
-                row.set(total, row.get(total) + row.get(price));
+                row.set(total, row.get(total) + (checked ? in.price() : row.get(price)));
                 if (in.billed() && row.get(price) > 1) {
                   context.call(
                       "it",
@@ -74,7 +75,13 @@ final class OutagesTest {
       note = new Endpoint<>(name, "note", Sale.class, "key");
       Handler<Sale> fact =
           Handler.of(note, 1, (context, _) -> context.lookUp(partner.get().tab, "a").exists());
-      service = Service.named(name).tables(tab).handler(handler).handler(fact.fact()).build();
+      var partners = new Declaration(List.of(), List.of(partnersName));
+      service =
+          Service.named(name)
+              .tables(tab)
+              .handler(handler.writes(total).declaring(partners))
+              .handler(fact.fact().writes())
+              .build();
     }
   }
 
@@ -183,8 +190,7 @@ final class OutagesTest {
     RepairView repair = unpick.startRevoking("bot");
     unpick.cluster().timeline().runFor(Duration.ofSeconds(30));
 
-    Long price = unpick.get(east.price, "a");
-    KnownBug.stillBreaks(() -> assertThat(price).isEqualTo(1));
+    assertThat(unpick.get(east.price, "a")).isEqualTo(1);
     groups.get(1).start();
     unpick.finish(repair);
   }

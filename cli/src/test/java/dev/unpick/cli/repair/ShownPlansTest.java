@@ -32,7 +32,8 @@ class ShownPlansTest {
         List.of(),
         List.of(),
         null,
-        List.of());
+        List.of(),
+        null);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.unpick.core.control;
 
 import dev.unpick.core.question.ListSize;
+import dev.unpick.core.reach.Callees;
 import dev.unpick.core.revocation.RevocationLog;
 import dev.unpick.model.api.Tally;
 import dev.unpick.model.codec.Codec;
@@ -47,6 +48,8 @@ public final class ControlCodec {
         .number(0)
         .list(report.questions(), ListSize.CODEC.writer());
     ReviewStatus.CODEC.writer().accept(out, report.reviews());
+    out.optional(report.callees(), Callees.CODEC.writer())
+        .optional(report.survey(), Outage.Survey.CODEC.writer());
   }
 
   private static Report readReport(Decoder in) {
@@ -68,7 +71,9 @@ public final class ControlCodec {
         in.hasMore() ? in.number() : 0,
         in.hasMore() ? in.list(Decoder::number) : List.of(),
         readQuestions(in),
-        in.hasMore() ? ReviewStatus.CODEC.reader().apply(in) : ReviewStatus.UNKNOWN);
+        in.hasMore() ? ReviewStatus.CODEC.reader().apply(in) : ReviewStatus.UNKNOWN,
+        in.hasMore() ? in.optional(Callees.CODEC.reader()) : null,
+        in.hasMore() ? in.optional(Outage.Survey.CODEC.reader()) : null);
   }
 
   private static List<ListSize> readQuestions(Decoder in) {
@@ -163,7 +168,8 @@ public final class ControlCodec {
         .list(directive.withheld(), Encoder::number)
         .list(directive.awaitingResults(), Encoder::number)
         .list(directive.drafts(), ControlCodec::writeDrive)
-        .list(directive.questions(), ListSize.CODEC.writer());
+        .list(directive.questions(), ListSize.CODEC.writer())
+        .number(directive.callees());
   }
 
   private static Directive readDirective(Decoder in) {
@@ -179,7 +185,8 @@ public final class ControlCodec {
         in.list(Decoder::number),
         in.list(Decoder::number),
         in.list(ControlCodec::readDrive),
-        in.list(ListSize.CODEC.reader()));
+        in.list(ListSize.CODEC.reader()),
+        in.number());
   }
 
   private static void writeStanding(Encoder out, Directive.Standing standing) {
@@ -204,7 +211,9 @@ public final class ControlCodec {
         .position(drive.drafted())
         .number(drive.clock())
         .flag(drive.wideFence())
-        .map(drive.reported(), Encoder::count, Encoder::number);
+        .map(drive.reported(), Encoder::count, Encoder::number)
+        .optional(drive.outage(), Outage.CODEC.writer())
+        .flag(drive.mayGuess());
   }
 
   private static Directive.Drive readDrive(Decoder in) {
@@ -216,6 +225,8 @@ public final class ControlCodec {
         in.position(),
         in.number(),
         in.flag(),
-        in.map(Decoder::count, Decoder::number));
+        in.map(Decoder::count, Decoder::number),
+        in.optional(Outage.CODEC.reader()),
+        in.flag());
   }
 }

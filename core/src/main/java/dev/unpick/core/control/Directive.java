@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param awaitingResults the repairs whose corrections must wait, though their epochs are released
  * @param drafts the open epochs
  * @param questions those of the partition's latest report, which are stored
+ * @param callees the digest of the partition's that are stored
  */
 public record Directive(
     Version version,
@@ -38,7 +39,8 @@ public record Directive(
     List<Long> withheld,
     List<Long> awaitingResults,
     List<Drive> drafts,
-    List<ListSize> questions) {
+    List<ListSize> questions,
+    long callees) {
   public boolean closes(long epoch) {
     return epoch <= standing.lastEpoch && drafts.stream().noneMatch(drive -> drive.epoch == epoch);
   }
@@ -72,6 +74,8 @@ public record Directive(
    * @param clock the furthest clock among the partitions at work, so that none waits for its own
    * @param wideFence fences are to cover all cells in which damage circulates
    * @param reported by peer, the last of this partition's packets that the peer has reported
+   * @param mayGuess whether scouts may be followed. A wrong guess can change what is out of an
+   *     absent partition's reach
    */
   public record Drive(
       long epoch,
@@ -81,7 +85,9 @@ public record Directive(
       Position drafted,
       long clock,
       boolean wideFence,
-      Map<Integer, Long> reported) {}
+      Map<Integer, Long> reported,
+      @Nullable Outage outage,
+      boolean mayGuess) {}
 
   /**
    * Some of a repair's rulings, as far as one partition needs them.

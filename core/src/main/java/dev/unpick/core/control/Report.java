@@ -1,6 +1,7 @@
 package dev.unpick.core.control;
 
 import dev.unpick.core.question.ListSize;
+import dev.unpick.core.reach.Callees;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.Tally;
 import dev.unpick.model.history.Ruling;
@@ -23,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param awaitingResults the repairs with a result here that is slow to come, but may come soon
  * @param fences how often the epoch that is being applied has fenced a key here
  * @param questions the sizes of its lists that the coordinator has not confirmed
+ * @param callees what its handlers may call, until the coordinator has stored that
+ * @param survey its answer to an outage
  */
 public record Report(
     Version version,
@@ -41,7 +44,9 @@ public record Report(
     long fences,
     List<Long> awaitingResults,
     List<ListSize> questions,
-    ReviewStatus reviews) {
+    ReviewStatus reviews,
+    @Nullable Callees callees,
+    Outage.@Nullable Survey survey) {
 
   /**
    * Where one epoch stands.
@@ -62,12 +67,7 @@ public record Report(
 
     /** With what it has sent to some peers counted as not received, whatever they report. */
     public Progress awaiting(Set<Integer> peers) {
-      Position mark =
-          peers.stream()
-              .filter(sent::containsKey)
-              .flatMap(peer -> Objects.requireNonNull(sent.get(peer)).spans().stream())
-              .map(Span::least)
-              .reduce(lowMark, Position::min);
+      Position mark = Position.min(lowMark, Sent.least(sent, peers));
       return new Progress(epoch, rulings, applying, mark, sent, received, tally);
     }
 
@@ -77,7 +77,16 @@ public record Report(
   }
 
   /** The packets to one peer after the {@code forgotten} ones, which the peer has reported. */
-  public record Sent(long forgotten, List<Span> spans) {}
+  public record Sent(long forgotten, List<Span> spans) {
+    /** The least position in those to some peers, or the end. */
+    public static Position least(Map<Integer, Sent> sent, Set<Integer> peers) {
+      return peers.stream()
+          .filter(sent::containsKey)
+          .flatMap(peer -> Objects.requireNonNull(sent.get(peer)).spans().stream())
+          .map(Span::least)
+          .reduce(Position.END, Position::min);
+    }
+  }
 
   /** The packets up to a number, and the least position of their messages. */
   public record Span(long through, Position least) {}

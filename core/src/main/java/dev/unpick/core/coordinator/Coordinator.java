@@ -169,6 +169,11 @@ public final class Coordinator implements Machine {
     return repair.attempt == null ? null : courses.get(repair.epoch());
   }
 
+  private boolean isReadable(Repair plan) {
+    RepairProgress course = courseOf(plan);
+    return course != null && course.isReadable();
+  }
+
   /** What operators are told of a phase. */
   private RepairView.State shown(Repair repair) {
     RepairProgress course = courseOf(repair);
@@ -220,7 +225,8 @@ public final class Coordinator implements Machine {
         sharesOf(repair),
         repairStore.questions().of(repair),
         course != null && shown(repair) == RepairView.State.PLANNED ? course.draft() : null,
-        reversals.of(repair));
+        reversals.of(repair),
+        course == null ? null : course.outage());
   }
 
   private boolean isSettled(Repair repair) {
@@ -338,7 +344,7 @@ public final class Coordinator implements Machine {
     }
     redos.release();
     settleResumed();
-    scheduler.timePlans(plan -> shown(plan) == RepairView.State.PLANNED, now);
+    scheduler.timePlans(this::isReadable, now);
     maintenance.run(now);
     schedule();
     reports.save(now);

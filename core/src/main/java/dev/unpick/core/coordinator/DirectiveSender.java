@@ -67,7 +67,8 @@ final class DirectiveSender {
               withheld(withheld, report, redoing),
               List.copyOf(coordinatorState.awaitingResults),
               courses.stream().map(course -> course.drive(partition)).toList(),
-              report == null ? List.of() : report.questions());
+              report == null ? List.of() : report.questions(),
+              reports.callees(partition).digest());
       Last last = sent.get(partition);
       if (last == null
           || mandate.isNewsAfter(last.mandate)
@@ -90,6 +91,10 @@ final class DirectiveSender {
         : own;
   }
 
+  private static long round(Directive.Drive drive) {
+    return drive.outage() == null ? 0 : drive.outage().round();
+  }
+
   private static long lastChange(Directive directive) {
     return directive.revocations().isEmpty() ? 0 : directive.revocations().getLast().version();
   }
@@ -99,6 +104,7 @@ final class DirectiveSender {
         || !directive.withheld().equals(last.withheld())
         || !directive.awaitingResults().equals(last.awaitingResults())
         || directive.leader() != last.leader()
+        || directive.callees() != last.callees()
         || lastChange(directive) > lastChange(last)
         || directive.drafts().size() != last.drafts().size()) {
       return true;
@@ -110,6 +116,8 @@ final class DirectiveSender {
       boolean idle = progress != null && progress.isIdle();
       if (drive.applying() != before.applying()
           || drive.wideFence() != before.wideFence()
+          || drive.mayGuess() != before.mayGuess()
+          || round(drive) != round(before)
           || (drive.brief() != null
               && (before.brief() == null
                   || before.brief().first() != drive.brief().first()

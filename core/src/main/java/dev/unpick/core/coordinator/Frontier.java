@@ -3,7 +3,9 @@ package dev.unpick.core.coordinator;
 import dev.unpick.core.control.Report;
 import dev.unpick.model.Position;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 
 /**
  * The least of all low marks, and of all messages that their receivers have not reported. Nothing
@@ -14,8 +16,21 @@ import java.util.TreeMap;
  */
 record Frontier(Position position, Map<Integer, String> holders) {
   static Frontier of(Reports reports, Repair repair, boolean applying) {
+    return without(Set.of(), reports, repair, applying, (_, progress) -> progress.lowMark());
+  }
+
+  /** Leaves some partitions out, with all that they have sent and that is sent to them. */
+  static Frontier without(
+      Set<Integer> absent,
+      Reports reports,
+      Repair repair,
+      boolean applying,
+      BiFunction<Integer, Report.Progress, Position> lowMark) {
     var least = new Least();
     for (int partition : reports.partitions()) {
+      if (absent.contains(partition)) {
+        continue;
+      }
       Report.Progress progress = reports.of(partition, repair.epoch());
       if (progress == null
           || progress.rulings() < repair.briefed()
@@ -23,11 +38,14 @@ record Frontier(Position position, Map<Integer, String> holders) {
         least.offer(Position.START, partition, "has not confirmed the repair");
         continue;
       }
-      least.offer(progress.lowMark(), partition, "is drafting");
+      least.offer(lowMark.apply(partition, progress), partition, "is drafting");
       progress
           .sent()
           .forEach(
               (to, sent) -> {
+                if (absent.contains(to)) {
+                  return;
+                }
                 Report.Progress receiver = reports.of(to, repair.epoch());
                 long received =
                     receiver == null ? 0 : receiver.received().getOrDefault(partition, 0L);

@@ -12,12 +12,16 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What this leader knows of one open epoch. Only whether it loses to live traffic is stored:
  * reports bring the rest back.
  */
 final class RepairProgress {
+  /** A silent partition can also hold the frontier through another's low mark. */
+  private static final long STUCK_MICROS = 1_000_000;
+
   private final Repair repair;
 
   private final CoordinatorState coordinatorState;
@@ -27,16 +31,18 @@ final class RepairProgress {
   private final RulingSender briefs;
   private Frontier computed = new Frontier(Position.START, Map.of());
   private Position issued = Position.START;
+  private final OutageRounds rounds;
+
+  /** The silent partitions, if they hold the frontier, and the frontier of the others. */
+  private Set<Integer> absent = Set.of();
+
+  private Position rest = Position.START;
+  private boolean mayGuess;
   private boolean needsApproval;
   private long movedAt;
 
-  /**
-   * A plan has caught up once it is drafted past the moment when every partition had its rulings.
-   */
-  private long catchUpClock;
-
-  private int plannedRulings;
-  private int caughtUpRulings;
+  private final CatchUp everywhere = new CatchUp();
+  private final CatchUp wherePresent = new CatchUp();
 
   RepairProgress(
       Repair repair, RepairStore repairStore, Reports reports, Register<Long> losingEpoch) {
@@ -46,6 +52,12 @@ final class RepairProgress {
     coordinatorState = repairStore.coordinatorState();
     briefs = new RulingSender(repair, repairStore);
     this.reports = reports;
+    rounds =
+        new OutageRounds(
+            reports.catalog(),
+            reports,
+            repair,
+            () -> repairStore.earliestClock(repair, reports.partitions()));
   }
 
   private boolean isApplying() {
@@ -60,12 +72,10 @@ final class RepairProgress {
     if (movedAt == 0 || !position.equals(before) || state() == RepairView.State.PLANNED) {
       movedAt = now;
     }
+    findAbsent(now);
+    wherePresent.observe(rest, repair.rulings.size(), reports.furthestClock());
     if (!isApplying()) {
-      if (!position.equals(Position.START) && plannedRulings != repair.rulings.size()) {
-        plannedRulings = repair.rulings.size();
-        catchUpClock = reports.furthestClock();
-      }
-      caughtUpRulings = position.clock() > catchUpClock ? plannedRulings : caughtUpRulings;
+      everywhere.observe(position, repair.rulings.size(), reports.furthestClock());
       return false;
     }
     // Every draft below the frontier is in these same reports, so the directive that lets an effect
@@ -76,16 +86,39 @@ final class RepairProgress {
       return true;
     }
     issued = Position.max(issued, position);
+    rounds.advance(absent, issued, now);
+    mayGuess = haveRoundsEnded();
 
     boolean futile =
-        computed.holders().keySet().stream()
-            .anyMatch(partition -> reports.isSilent(partition, now));
+        position.isBefore(rest)
+            || computed.holders().keySet().stream()
+                .anyMatch(partition -> reports.isSilent(partition, now));
     boolean old = position.clock() < repair.createdMicros;
     fenceWidth.observe(issued.clock(), futile, old, now);
     if (fenceWidth.isLosing() != (losingEpoch.get() == repair.epoch())) {
       losingEpoch.set(fenceWidth.isLosing() ? repair.epoch() : 0);
     }
     return false;
+  }
+
+  private void findAbsent(long now) {
+    Set<Integer> silent = reports.absent(now);
+    rest =
+        silent.isEmpty()
+            ? computed.position()
+            : Frontier.without(silent, reports, repair, isApplying(), (_, it) -> it.lowMark())
+                .position();
+    boolean held = computed.position().isBefore(rest) || Math.abs(now - movedAt) > STUCK_MICROS;
+    absent = held ? silent : Set.of();
+  }
+
+  /** Whether no partition can publish under a clearance any more. */
+  private boolean haveRoundsEnded() {
+    return rounds.outage() == null
+        && reports.partitions().stream()
+            .map(reports::of)
+            .noneMatch(
+                it -> it != null && it.survey() != null && it.progress(repair.epoch()) != null);
   }
 
   private long fences() {
@@ -104,7 +137,28 @@ final class RepairProgress {
   }
 
   boolean hasCaughtUp() {
-    return caughtUpRulings == repair.rulings.size();
+    return everywhere.covers(repair.rulings.size());
+  }
+
+  /** Whether a plan is drafted as far as it can be. */
+  boolean isReadable() {
+    return state() == RepairView.State.PLANNED || (!absent.isEmpty() && isRestDrafted());
+  }
+
+  private boolean isRestDrafted() {
+    return wherePresent.covers(repair.rulings.size())
+        && repair.cascades.isEmpty()
+        && !repair.incomplete;
+  }
+
+  /** Null unless silent partitions hold it up. */
+  RepairView.@Nullable Outage outage() {
+    return absent.isEmpty()
+        ? null
+        : new RepairView.Outage(
+            absent.stream().map(reports.catalog()::groupName).toList(),
+            isRestDrafted(),
+            rounds.heldFields());
   }
 
   boolean redoes() {
@@ -117,7 +171,7 @@ final class RepairProgress {
   }
 
   boolean hasIssuedFrontier() {
-    return !issued.equals(Position.START);
+    return !issued.equals(Position.START) || rounds.hasCleared();
   }
 
   /**
@@ -195,9 +249,11 @@ final class RepairProgress {
         briefed ? null : briefs.after(partition, progress == null ? 0 : progress.rulings()),
         isApplying(),
         issued,
-        computed.position(),
+        rounds.outage() == null ? rest : rounds.frontier(),
         isApplying() ? reports.furthestClock() : 0,
         fenceWidth.isWide(),
-        reported);
+        reported,
+        absent.contains(partition) ? null : rounds.outage(),
+        mayGuess || !isApplying());
   }
 }

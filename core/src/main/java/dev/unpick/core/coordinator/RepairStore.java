@@ -94,6 +94,18 @@ final class RepairStore {
     return new RevocationDelta(repair, repair.isWithheld(), revocations.current(), reinstated);
   }
 
+  /** A repair changes nothing before this clock value, in any of some partitions. */
+  long earliestClock(Repair repair, List<Integer> partitions) {
+    long earliest =
+        repair.rulings.stream().allMatch(Ruling.Revoke.class::isInstance)
+            ? deltaOf(repair).changed().stream()
+                .flatMap(each -> partitions.stream().map(each::earliestClock))
+                .reduce(Math::min)
+                .orElse(0L)
+            : 0;
+    return Math.max(earliest, coordinatorState().horizon);
+  }
+
   PrincipalState stateOf(String principal) {
     return revocations.current().of(principal);
   }

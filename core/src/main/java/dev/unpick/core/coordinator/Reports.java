@@ -2,6 +2,7 @@ package dev.unpick.core.coordinator;
 
 import dev.unpick.core.control.ControlCodec;
 import dev.unpick.core.control.Report;
+import dev.unpick.core.reach.Callees;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.StateTable;
@@ -27,6 +28,7 @@ final class Reports {
 
   private final Catalog catalog;
   private final StateTable<Integer, Report> stored;
+  private final StateTable<Integer, Callees> callees;
   private final Register<Long> enlisted;
   private final Map<Integer, Report> latest = new HashMap<>();
   private final Map<Integer, Long> heardAt = new HashMap<>();
@@ -35,12 +37,16 @@ final class Reports {
   private @Nullable Long furthestClock;
   private int lastSpeaker;
   private long savedAt;
+  private long firstHeardAt;
 
   Reports(Staging staging, Catalog catalog) {
     this.catalog = catalog;
     stored =
         staging.shelf(
             Spaces.CONTROL, 'r', partition -> Keys.of(partition.longValue()), ControlCodec.REPORT);
+    callees =
+        staging.shelf(
+            Spaces.CONTROL, '@', partition -> Keys.of(partition.longValue()), Callees.CODEC);
     enlisted = staging.register(Spaces.CONTROL, 'n', Codec.NUMBER, 0L);
     for (int partition : partitions()) {
       Report report = stored.get(partition);
@@ -69,6 +75,10 @@ final class Reports {
     if (count > enlisted.get()) {
       enlisted.set(count);
     }
+  }
+
+  Catalog catalog() {
+    return catalog;
   }
 
   @Nullable Report of(int partition) {
@@ -111,6 +121,18 @@ final class Reports {
     return now - heardAt.getOrDefault(partition, 0L) > SILENT_MICROS;
   }
 
+  /** The silent partitions, once this leader has listened for long enough to tell. */
+  Set<Integer> absent(long now) {
+    return firstHeardAt == 0 || Math.abs(now - firstHeardAt) <= SILENT_MICROS
+        ? Set.of()
+        : new TreeSet<>(partitions().stream().filter(it -> isSilent(it, now)).toList());
+  }
+
+  /** What a partition's handlers may call. */
+  Callees callees(int partition) {
+    return Objects.requireNonNullElse(callees.get(partition), Callees.ANY);
+  }
+
   void take(int partition, Report report, long now) {
     Report last = latest.get(partition);
     if (last == null || report.version().replaces(last.version())) {
@@ -118,6 +140,10 @@ final class Reports {
       lastSpeaker = Math.max(lastSpeaker, partition);
       furthestClock = null;
       heardAt.put(partition, now);
+      firstHeardAt = firstHeardAt == 0 ? now : firstHeardAt;
+      if (report.callees() != null && !report.callees().equals(callees(partition))) {
+        callees.put(partition, report.callees());
+      }
       if (report.drafts().stream().anyMatch(draft -> draft.applying() && draft.isIdle())) {
         unsaved.add(partition);
       }

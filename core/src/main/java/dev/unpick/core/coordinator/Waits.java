@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Query;
 import dev.unpick.model.api.Question;
+import dev.unpick.model.api.RepairView;
 import dev.unpick.model.view.Backlogs.OfRepair;
 import dev.unpick.model.view.Backlogs.Wait;
 import java.util.ArrayList;
@@ -30,6 +31,11 @@ record Waits(
                 .map(holder -> catalog.groupName(holder.getKey()) + " " + holder.getValue())
                 .collect(joining("; "));
         waits.add(new OfRepair(repair.id, Wait.PROGRESS, seconds(course.movedAt(), now), holders));
+        RepairView.Outage outage = course.outage();
+        if (outage != null) {
+          String absent = outage.absent().stream().limit(HOLDERS_NAMED).collect(joining(", "));
+          waits.add(new OfRepair(repair.id, Wait.OUTAGE, seconds(course.movedAt(), now), absent));
+        }
       }
       if (repair.phase() == Phase.PLAN) {
         waits.add(new OfRepair(repair.id, Wait.APPROVAL, age(repair, now), ""));

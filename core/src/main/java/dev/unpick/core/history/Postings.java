@@ -54,6 +54,7 @@ public final class Postings {
   /** The rows are as they were before the action. */
   static Postings of(Action action, boolean isFact, Rows rows) {
     Postings postings = of(action.run(), action.position());
+    postings.addKey(action, action.run());
     for (Reads.Guard guard : action.run().reads().guards()) {
       postings.add(guard, rows.get(guard.row()).get(guard.cell()));
     }
@@ -151,8 +152,23 @@ public final class Postings {
     }
     if (!action.position().isLive()) {
       added.add(Terms.moved(action.position().name()), Terms.PRESENT);
+      added.addKey(action, replay);
     }
     return added.toPairs();
+  }
+
+  /** Most runs touch the row that has the action's own key, and are found through that. */
+  private void addKey(Action action, Run run) {
+    boolean found = action.handler().equals(Action.EDIT) || !run.reads().scans().isEmpty();
+    for (int i = 0; !found && i < run.reads().rows().size(); i++) {
+      found = run.reads().rows().get(i).row().key().equals(action.key());
+    }
+    for (int i = 0; !found && i < run.writes().size(); i++) {
+      found = run.writes().get(i).row().key().equals(action.key());
+    }
+    if (!found) {
+      add(Terms.key(action.key()), Terms.PRESENT);
+    }
   }
 
   private void add(Reads.Guard guard, Value counter) {

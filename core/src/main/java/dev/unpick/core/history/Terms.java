@@ -3,6 +3,8 @@ package dev.unpick.core.history;
 import dev.unpick.model.Hashes;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * What the history's index is keyed by. Terms are hashes and masks are folded, so a hit is only a
@@ -10,6 +12,7 @@ import dev.unpick.model.RowRef;
  */
 public final class Terms {
   private static final int PRINCIPALS = 0xFFFE;
+  private static final int KEYS = 0xFFFD;
   static final int FOLD = 21;
 
   /** The mask of terms that are not about cells. */
@@ -36,6 +39,23 @@ public final class Terms {
 
   public static boolean isRange(RowRef row) {
     return row.key().startsWith("/");
+  }
+
+  /** The actions of a key that no row's term is sure to find. See {@link #ofKey}. */
+  static long key(String key) {
+    return Hashes.of(KEYS, key);
+  }
+
+  /** The terms that between them find all of a key's actions, but for its direct edits. */
+  public static List<Long> ofKey(String key, Schema schema) {
+    var terms = new ArrayList<>(List.of(key(key)));
+    for (int table = 0; table < schema.tableCount(); table++) {
+      terms.add(row(new RowRef(table, key)));
+      if (schema.isScannable(table)) {
+        terms.add(row(range(table, key)));
+      }
+    }
+    return terms;
   }
 
   /** The requests by or through a principal. */

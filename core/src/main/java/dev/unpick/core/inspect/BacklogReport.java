@@ -108,6 +108,7 @@ public final class BacklogReport {
     long seconds = repair.seconds();
     switch (repair.waitsFor()) {
       case PROGRESS -> note(seconds, STALLED, name + " has not moved", repair.detail());
+      case OUTAGE -> {} // It has not moved either.
       case APPROVAL ->
           note(
               seconds,

@@ -20,6 +20,7 @@ import dev.unpick.model.api.Refusal;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.history.Revised;
 import dev.unpick.sdk.Table;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Serves reads of this partition's rows, to clients and to other partitions. */
@@ -147,12 +148,10 @@ public final class Reading {
     }
     values = values.only(~withheld);
     long covered = fetch.readClock() == 0 ? Cells.ALL : fetch.mask();
-    parts
-        .post()
-        .send(
-            reader,
-            new Frame.Fetched(
-                fetch.id(), clock, values, withheld, repairs.suspicions(row, covered, point)));
+    List<Frame.Suspicion> suspicions = repairs.suspicions(row, covered, point);
+    repairs.warned(
+        reader, row, suspicions, fetch.readClock() == 0 ? fetch.watched() : fetch.mask());
+    parts.post().send(reader, new Frame.Fetched(fetch.id(), clock, values, withheld, suspicions));
     return values.chars();
   }
 

@@ -170,6 +170,10 @@ public final class Runner {
     if (run.isDone() && live.wasLarge() && !parts.settings().largeTurn().getAsBoolean()) {
       return NO_TURN;
     }
+    if (task.program instanceof Program.Handled<?> it
+        && !it.release().equals(parts.code().active())) {
+      parts.flows().runsCodeOf(it.release(), position.clock());
+    }
     Action action = commit(header, run, task);
     admission.committed(action);
     // An effect that the outbox has never heard of counts as sent.
@@ -227,6 +231,7 @@ public final class Runner {
     Action action = header.with(run.withWrites(writes));
     parts.history().append(action, task.program != null && task.program.isFact());
     writes.forEach(parts.rows()::apply);
+    parts.flows().ran(action);
     if (task.again) {
       Reruns.note(parts, action);
     }

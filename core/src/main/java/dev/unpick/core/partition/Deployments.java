@@ -28,6 +28,7 @@ public final class Deployments {
   private final Schema schema;
   private final Register<Releases> releases;
   private final Register<Patches> patches;
+  private final FlowStore flows;
   private final boolean knowsEveryPartition;
   private Code code;
   private boolean pending;
@@ -45,6 +46,7 @@ public final class Deployments {
     this.executor = executor;
     this.clock = clock;
     releases = staging.register(Spaces.META, Releases.TAG, Releases.CODEC, Releases.NONE);
+    flows = new FlowStore(staging, catalog, partition, !releases.get().activations().isEmpty());
     if (releases.get().activations().isEmpty()) {
       releases.set(releases.get().plus(loadedAt(clock.read())));
     }
@@ -54,6 +56,7 @@ public final class Deployments {
     pending = !active.equals(loadedAt(active.clock()));
     if (!pending) {
       schema.activated();
+      flows.activated(clock.read());
     }
 
     Register<Long> mostPartitions = staging.register(Spaces.META, 'N', Codec.NUMBER, 0L);
@@ -61,6 +64,10 @@ public final class Deployments {
       mostPartitions.setLazily((long) catalog.partitionCount());
     }
     knowsEveryPartition = mostPartitions.get() == catalog.partitionCount();
+  }
+
+  FlowStore flows() {
+    return flows;
   }
 
   private Activation loadedAt(long clockValue) {
@@ -119,6 +126,7 @@ public final class Deployments {
       code = new Code(releases.get(), catalog, partition, executor).with(patches.get());
       pending = false;
       schema.activated();
+      flows.activated(clock.read());
     }
   }
 

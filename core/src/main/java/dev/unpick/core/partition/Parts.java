@@ -90,6 +90,10 @@ public record Parts(
         workers);
   }
 
+  public FlowStore flows() {
+    return deployments.flows();
+  }
+
   public Code code() {
     return deployments.code();
   }

@@ -167,8 +167,9 @@ final class Amendments {
   }
 
   /** The others wait for a call that is yet to run, so they will land above the clock. */
-  Position lowMark() {
+  Position lowMark(Set<Integer> exceptFrom) {
     return lagging.stream()
+        .filter(kept -> !exceptFrom.contains(kept.source))
         .map(kept -> kept.amendment.position())
         .reduce(Position.END, Position::min);
   }

@@ -120,6 +120,7 @@ final class Drafter {
       JobResources done = Objects.requireNonNull(bench);
       done.writer().finish((bytes, block) -> parts.history().revisions().put(epoch, block, bytes));
       findings.take(done.visits(), done.executions());
+      parts.flows().replayed(done.reads());
       for (int index = 0, from = 0; index < taken.size(); index++) {
         merge(taken.get(index), outcomes.get(index), done.findings(), from, now);
         from = outcomes.get(index).findingsEnd;

@@ -43,6 +43,11 @@ final class JobContexts {
     return lastJob.get();
   }
 
+  /** See {@link Setting#trustsReads}. */
+  boolean trustsReads() {
+    return !inherited && !rulings.redoes();
+  }
+
   Setting forJob(long through) {
     return new Setting(
         parts.id(),
@@ -62,6 +67,6 @@ final class JobContexts {
         phase.get().publishes(),
         phase.get() == AttemptPhase.ENDING_ALONE,
         inherited,
-        !inherited && !rulings.redoes());
+        trustsReads());
   }
 }

@@ -91,6 +91,11 @@ final class Messenger {
             });
   }
 
+  /** The least position of the messages that some peers may not have taken, or the end. */
+  Position leastTo(Set<Integer> peers) {
+    return Report.Sent.least(sent(), peers);
+  }
+
   Map<Integer, Report.Sent> sent() {
     var sent = new TreeMap<Integer, Report.Sent>();
     logs.get().forEach((to, log) -> sent.put(to, log.toSent()));

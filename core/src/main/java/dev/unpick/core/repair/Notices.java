@@ -16,6 +16,8 @@ import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Write;
 import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * Tells other partitions of changes to cells that they may have read, and hears the same from them.
@@ -34,6 +36,8 @@ final class Notices {
 
   /** Those that are kept only because a read may still be on its way, oldest first. */
   private final ArrayDeque<PendingLog.Entry<RemoteValues.Assignment>> unread = new ArrayDeque<>();
+
+  private final Map<Integer, Position> woken = new HashMap<>();
 
   Notices(
       Parts parts,
@@ -72,6 +76,16 @@ final class Notices {
   void tellUnknown(RowRef row, long cells, Position from, long through) {
     for (long rest = cells; rest != 0; rest &= rest - 1) {
       tell(new Message.Notice(from, row, Cells.first(rest), Position.END, null), through);
+    }
+  }
+
+  /** Keeps a reader active until the frontier has passed the present. */
+  void wake(int reader, RowRef row, int cell, Position frontier) {
+    Position last = woken.get(reader);
+    if (last == null || last.isBefore(frontier)) {
+      Position present = Position.before(parts.clock().read() + 1);
+      woken.put(reader, present);
+      messenger.send(reader, new Message.Notice(present, row, cell, present, null));
     }
   }
 

@@ -28,6 +28,9 @@ final class OpenKey {
   /** Its place among the keys that wait for the frontier, if it is there. */
   @Nullable Position dueAt;
 
+  /** Null unless it has been looked at during an outage. */
+  @Nullable PartialProgress partial;
+
   /** A job has it. */
   boolean busy;
 

@@ -157,8 +157,21 @@ final class OpenKeys {
 
   /** Some of the stored keys that the frontier has passed. */
   List<OpenKey> loadDue(Position frontier, int limit) {
+    return load(stored.due.take(frontier.clock(), limit));
+  }
+
+  /** The same for the present partitions' frontier. Each comes once in a round of an outage. */
+  List<OpenKey> loadCleared(Position frontier, int limit) {
+    return load(stored.cleared.take(frontier.clock(), limit));
+  }
+
+  void beginRound() {
+    stored.cleared.restart();
+  }
+
+  private List<OpenKey> load(List<StoredDrafts.Draft> drafts) {
     var due = new ArrayList<OpenKey>(0);
-    for (StoredDrafts.Draft draft : stored.takeDue(frontier.clock(), limit)) {
+    for (StoredDrafts.Draft draft : drafts) {
       OpenKey key = keys.get(draft.key());
       due.add(key != null ? key : load(draft));
     }
@@ -187,7 +200,7 @@ final class OpenKeys {
   void store(OpenKey key, Position due) {
     var draft = new StoredDrafts.Draft(due.clock(), key.name, key.allSegments());
     releaseSegments(key);
-    stored.add(draft);
+    stored.add(draft, key.partial != null && key.partial.isDone(key.status));
     storedIndexedIn = Math.max(storedIndexedIn, key.indexedIn);
     forget(key);
   }
@@ -396,6 +409,17 @@ final class OpenKeys {
     key.finalRows = step.rest();
     progress.put(key.name, step.progress());
     step.rows().forEach(patch -> marksOf(key).remove(patch.row()));
+  }
+
+  /** Some of a key's cells have switched, and a segment takes them out of its draft. */
+  void switchedPart(OpenKey key, Segment rest) {
+    add(key, rest);
+    key.switchedIn = staging.openBatch();
+  }
+
+  /** Whether some cells of a row are kept free for a part of its key to switch. */
+  boolean isFenced(OpenKey key, RowRef row, long cells) {
+    return key.partial != null && key.partial.fences(row, cells, clock.read());
   }
 
   /** All of a key's draft has become history. */

@@ -7,15 +7,18 @@ import dev.unpick.core.replay.FinalRows;
 import dev.unpick.core.replay.JobResources;
 import dev.unpick.core.replay.JobStore;
 import dev.unpick.core.replay.KeyView;
+import dev.unpick.core.replay.PartialSwitch;
 import dev.unpick.core.replay.Publication;
 import dev.unpick.core.replay.Segment;
 import dev.unpick.core.replay.Setting;
 import dev.unpick.core.state.Register;
+import dev.unpick.core.state.Timelines;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
 import dev.unpick.model.Quota;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.store.Spaces;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -61,6 +64,11 @@ final class Publisher {
   /** Those that earlier leaders left in memory, and that may have to leave it. */
   private final ArrayDeque<OpenKey> inherited;
 
+  private final PartialPublisher partial;
+
+  /** See {@link Unswitched#switched}. */
+  private final Timelines<Boolean, Long> switchedInParts;
+
   private long reviewedIn;
   private long publishedIn;
 
@@ -93,6 +101,9 @@ final class Publisher {
     }
     began = Position.before(opened.get());
     published = parts.staging().register(Spaces.ofEpoch(epoch), 'H', RepairAttempt.FLAG, false);
+    partial = new PartialPublisher(parts, keys, queue, contexts, this);
+    switchedInParts =
+        new Timelines<>(parts.staging(), Spaces.ofEpoch(epoch), '@', Encoder::flag, Codec.NUMBER);
     keys.all().forEach(this::place);
     inherited = new ArrayDeque<>(keys.all());
   }
@@ -117,6 +128,7 @@ final class Publisher {
       unsettled.add(key);
     } else if (keys.shouldStore(key) && !dueAt(key, key.status).isBefore(frontier.get())) {
       unplace(key);
+      partial.review(key);
       keys.store(key, dueAt(key, key.status));
     } else {
       place(key);
@@ -146,7 +158,8 @@ final class Publisher {
     }
   }
 
-  private void place(OpenKey key) {
+  void place(OpenKey key) {
+    partial.review(key);
     if (key.status != null && key.dueAt == null) {
       key.dueAt = dueAt(key, key.status);
       due.add(key.dueAt, key);
@@ -177,13 +190,15 @@ final class Publisher {
   Jobs.@Nullable Job next(long through) {
     reviewWaiting();
     Position frontier = this.frontier.get();
+    // A key that is switching is due at the start, where an outage may hold the frontier.
+    Position bound = Position.max(frontier, Position.START.successor());
     int items = ITEMS_PER_SLICE_STEP * parts.settings().sliceSteps();
     if (!due.hasAnyBefore(frontier)) {
       keys.loadDue(frontier, items / 2).forEach(this::place);
     }
     var leases = new ArrayList<Lease>();
     var steps = new ArrayList<Publication.Progress>();
-    for (int expected = 0; expected < items && due.hasAnyBefore(frontier); ) {
+    for (int expected = 0; expected < items && due.hasAnyBefore(bound); ) {
       OpenKey key = due.removeFirst();
       key.dueAt = null;
       Segment.Status status = Objects.requireNonNull(key.status);
@@ -207,8 +222,40 @@ final class Publisher {
       expected += key.spill != null ? items / 4 : Math.max(2, key.draftSize);
     }
     return leases.isEmpty()
-        ? null
+        ? partial.next(through, frontier)
         : new PublishJob(contexts.forJob(through), frontier, leases, steps, items);
+  }
+
+  PartialPublisher partial() {
+    return partial;
+  }
+
+  /** Null unless history may be ahead of the row. */
+  @Nullable Unswitched unswitched(RowRef row) {
+    var ahead = keys.unswitched(row);
+    return ahead == null
+        ? null
+        : new Unswitched(parts.history(), epoch, ahead.leastAddress(), switchedInParts);
+  }
+
+  /** A key's draft is final though the frontier has not passed it, and it has no visit queued. */
+  void switchNow(OpenKey key) {
+    unplace(key);
+    key.progress = key.progress.withSwitching(true);
+    place(key);
+  }
+
+  void switchPart(OpenKey key, PartialSwitch part, Setting setting, long now) {
+    Segment rest = Objects.requireNonNull(part.segment());
+    for (Publication.Published entry : part.entries()) {
+      publish(entry, setting, now);
+      switchedInParts.put(true, entry.position(), 1, entry.ref().address());
+    }
+    for (Publication.RowPatch patch : part.rows()) {
+      switchRow(patch, Position.after(setting.through()), rest.status().last());
+    }
+    keys.switchedPart(key, rest);
+    publishedIn = parts.staging().coveringBatch();
   }
 
   /** Switches some rows of a key ahead of their turn, as many as fit a page. */
@@ -296,7 +343,7 @@ final class Publisher {
     @Override
     public void merge(long now) {
       for (Publication.Published entry : entries) {
-        publish(entry, now);
+        Publisher.this.publish(entry, setting, now);
       }
       for (int index = 0; index < leases.size(); index++) {
         Lease lease = leases.get(index);
@@ -325,33 +372,34 @@ final class Publisher {
         }
       }
       if (step.switched()) {
+        unplace(key);
         keys.switched(key);
       } else {
         keys.advance(key, step);
       }
     }
+  }
 
-    private void publish(Publication.Published entry, long now) {
-      Position position = entry.position();
-      parts.history().publish(position, entry.ref());
-      if (!published.get()) {
-        published.set(true);
-      }
-      if (entry.ref().revises()) {
-        tallies.countPublished();
-        Reruns.revised(parts, position, setting.rulings().repair());
-      }
-      if (entry.undecided() != null) {
-        parts.listings().setUndecided(position, entry.undecided(), setting.epoch());
-      }
-      if (entry.held()) {
-        forecasts.published(position);
-      }
-      Publication.Effects effects = entry.effects();
-      if (effects != null) {
-        long repair = setting.rulings().repair();
-        outbox.revised(effects.action(), effects.before(), effects.after(), repair, epoch, now);
-      }
+  private void publish(Publication.Published entry, Setting setting, long now) {
+    Position position = entry.position();
+    parts.history().publish(position, entry.ref());
+    if (!published.get()) {
+      published.set(true);
+    }
+    if (entry.ref().revises()) {
+      tallies.countPublished();
+      Reruns.revised(parts, position, setting.rulings().repair());
+    }
+    if (entry.undecided() != null) {
+      parts.listings().setUndecided(position, entry.undecided(), epoch);
+    }
+    if (entry.held()) {
+      forecasts.published(position);
+    }
+    Publication.Effects effects = entry.effects();
+    if (effects != null) {
+      long repair = setting.rulings().repair();
+      outbox.revised(effects.action(), effects.before(), effects.after(), repair, epoch, now);
     }
   }
 }

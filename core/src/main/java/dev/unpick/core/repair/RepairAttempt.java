@@ -1,6 +1,7 @@
 package dev.unpick.core.repair;
 
 import dev.unpick.core.control.Directive;
+import dev.unpick.core.control.Outage;
 import dev.unpick.core.control.Report;
 import dev.unpick.core.exec.Patches;
 import dev.unpick.core.history.Listings;
@@ -27,7 +28,10 @@ import dev.unpick.model.store.Spaces;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -253,6 +257,8 @@ public final class RepairAttempt {
       news = true;
     }
     messenger.forget(drive.reported(), silent);
+    news |= publisher.partial().follow(drive.outage());
+    scouting.allow(drive.mayGuess());
     scouting.safeUpTo(drive.drafted());
     if (drive.applying() && !isApplying()) {
       phase.set(phase.get().to(AttemptPhase.APPLYING));
@@ -264,7 +270,7 @@ public final class RepairAttempt {
       fenceAdmission.frontierMoved(now);
       news |= arrivals.frontierAt(drive.frontier());
     }
-    if (drive.applying() && isActive()) {
+    if (drive.applying() && (isActive() || drive.outage() != null)) {
       parts.clock().advance(drive.clock());
     }
     fence.drive(drive, now);
@@ -402,10 +408,17 @@ public final class RepairAttempt {
     return (wrong | circulating) == 0 ? null : new Frame.Suspicion(number, wrong, circulating);
   }
 
+  /** An idle reader refuses what has read a wrong cell, and in an outage that could take long. */
+  void warned(int reader, RowRef row, long wrong) {
+    Outage outage = publisher.partial().outage();
+    if (wrong != 0 && outage != null && outage.clearance() != null && isActive()) {
+      notices.wake(reader, row, Cells.first(wrong), frontier.get());
+    }
+  }
+
   /** Null unless history may be ahead of the row. */
   @Nullable Unswitched unswitched(RowRef row) {
-    var ahead = keys.unswitched(row);
-    return ahead == null ? null : new Unswitched(parts.history(), number, ahead.leastAddress());
+    return publisher.unswitched(row);
   }
 
   Taint inspect(Run run, Function<Reads.Remote, List<Frame.Suspicion>> told) {
@@ -435,7 +448,10 @@ public final class RepairAttempt {
       scouting.giveUp();
       Position mark = Position.min(lowMark(now), Position.before(parts.clock().read() + 1));
       drive(
-          new Directive.Drive(number, null, true, mark, mark, 0, true, Map.of()), Set.of(), 0, now);
+          new Directive.Drive(number, null, true, mark, mark, 0, true, Map.of(), null, false),
+          Set.of(),
+          0,
+          now);
     } else {
       scouting.tick(now);
     }
@@ -470,11 +486,30 @@ public final class RepairAttempt {
 
   private Position lowMark(long now) {
     Position kept =
-        !isAlone() ? amendments.lowMark() : arrivals.isBusy() ? Position.START : Position.END;
+        !isAlone()
+            ? amendments.lowMark(Set.of())
+            : arrivals.isBusy() ? Position.START : Position.END;
     Position lowMark = Position.min(queuedFrom(), Position.min(kept, scouting.lowMark()));
     return isApplying() && isActive()
         ? Position.min(lowMark, Position.before(parts.clock().advance(now) + 1))
         : lowMark;
+  }
+
+  Outage.@Nullable Survey survey(UnaryOperator<Set<Integer>> unconfirmed, long now) {
+    Outage outage = publisher.partial().outage();
+    if (outage == null) {
+      return null;
+    }
+    Set<Integer> peers = new TreeSet<>(messenger.sent().keySet());
+    peers.removeAll(outage.absent());
+    Position mark =
+        Stream.of(
+                queuedFrom(),
+                scouting.lowMark(),
+                amendments.lowMark(outage.absent()),
+                messenger.leastTo(unconfirmed.apply(peers)))
+            .reduce(Position.before(parts.clock().advance(now) + 1), Position::min);
+    return new Outage.Survey(outage.round(), mark, parts.flows().since(outage.since()));
   }
 
   Report.Progress progress(long now) {

@@ -2,6 +2,7 @@ package dev.unpick.core.repair;
 
 import dev.unpick.core.control.ControlCodec;
 import dev.unpick.core.control.Directive;
+import dev.unpick.core.control.Outage;
 import dev.unpick.core.control.Report;
 import dev.unpick.core.exec.Source;
 import dev.unpick.core.history.PastValues;
@@ -30,6 +31,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A partition's open epochs, and what they mean for live traffic. */
@@ -214,6 +216,19 @@ public final class Repairs {
     return open.values().stream().map(each -> each.progress(now)).toList();
   }
 
+  /**
+   * Null unless the coordinator has told of an outage.
+   *
+   * @param unconfirmed those of some peers whose counts of packets cannot be trusted yet
+   */
+  public Outage.@Nullable Survey survey(UnaryOperator<Set<Integer>> unconfirmed, long now) {
+    return open.values().stream()
+        .map(each -> each.survey(unconfirmed, now))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
+  }
+
   /** See {@link Fence#count}. Only the epoch that is being applied has any. */
   public long fences() {
     return open.values().stream().mapToLong(each -> each.fence().count()).sum();
@@ -243,6 +258,14 @@ public final class Repairs {
             .map(each -> each.suspicion(row, cells, point))
             .filter(Objects::nonNull)
             .toList();
+  }
+
+  /** Another partition, which reads some cells of a row, is being told of suspicions. */
+  public void warned(int reader, RowRef row, List<Frame.Suspicion> suspicions, long cells) {
+    for (Frame.Suspicion suspicion : suspicions) {
+      Objects.requireNonNull(open.get(suspicion.epoch()))
+          .warned(reader, row, suspicion.wrong() & cells);
+    }
   }
 
   /** The history that goes with a row's live values. */

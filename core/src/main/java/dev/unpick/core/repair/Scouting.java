@@ -39,6 +39,7 @@ final class Scouting {
   private Position hold = Position.END;
   private Position safe = Position.START;
   private long heardAt;
+  private boolean allowed;
 
   Scouting(
       Parts parts,
@@ -141,7 +142,7 @@ final class Scouting {
 
   /** Returns whether this partition now follows a scout. */
   private boolean heed(Position scout, long now) {
-    if (!dismissed.isBefore(scout) || (followed != null && scout.isBefore(followed))) {
+    if (!allowed || !dismissed.isBefore(scout) || (followed != null && scout.isBefore(followed))) {
       return false;
     }
     if (!scout.equals(followed)) {
@@ -180,6 +181,15 @@ final class Scouting {
     followed = null;
     own = null;
     hold = Position.END;
+  }
+
+  /** No scout is sent or followed unless the coordinator allows it. */
+  void allow(boolean allows) {
+    if (allowed && !allows) {
+      withdrawPredictions();
+      dismiss();
+    }
+    allowed = allows;
   }
 
   /** Follows no scout from now on, and sends none. */

@@ -26,11 +26,10 @@ final class StoredDrafts {
   private final StateTable<String, Long> dueByKey;
   private final Register<Long> count;
 
-  /** Those before this have been handed out by {@link #takeDue}. A new leader starts again. */
-  private byte[] next = {TAG};
+  /** For the frontier of all partitions, and for that of those which are present in an outage. */
+  final Pass due = new Pass();
 
-  /** None from there on is due before this clock value. */
-  private long nextDue;
+  final Pass cleared = new Pass();
 
   /** A key's segments, and the clock value that the frontier must pass for its next step. */
   record Draft(long due, String key, List<byte[]> segments) {}
@@ -58,15 +57,17 @@ final class StoredDrafts {
         : new Draft(due, key, Objects.requireNonNull(byPlace.read(new Place(due, key))));
   }
 
-  /** The key must have none. */
-  void add(Draft draft) {
+  /** The key must have none. One that is all held needs no second look in the same outage. */
+  void add(Draft draft, boolean held) {
     var place = new Place(draft.due, draft.key);
     byPlace.put(place, draft.segments);
     dueByKey.put(draft.key, draft.due);
     count.set(count.get() + 1);
     byte[] bytes = Staging.tagged(TAG, place.bytes());
-    next = Arrays.compareUnsigned(bytes, next) < 0 ? bytes : next;
-    nextDue = Math.min(nextDue, draft.due);
+    due.rewind(bytes, draft.due);
+    if (!held) {
+      cleared.rewind(bytes, draft.due);
+    }
   }
 
   void remove(Draft draft) {
@@ -75,29 +76,47 @@ final class StoredDrafts {
     count.set(count.get() - 1);
   }
 
-  /** The next of those that are due before a clock value. Each is handed out once. */
-  List<Draft> takeDue(long before, int limit) {
-    var due = new ArrayList<Draft>();
-    if (isEmpty() || nextDue >= before) {
-      return due;
+  /** Goes through them in order. */
+  final class Pass {
+    /** Those before this have been handed out. A new leader starts again. */
+    private byte[] next = {TAG};
+
+    /** None from there on is due before this clock value. */
+    private long nextDue;
+
+    void restart() {
+      rewind(new byte[] {TAG}, 0);
     }
-    nextDue = Long.MAX_VALUE;
-    var quota = Quota.page(limit);
-    byPlace.visit(
-        next,
-        new byte[] {TAG + 1},
-        limit + 1,
-        found -> {
-          var place = new Decoder(Staging.untagged(found.key()));
-          var draft = new Draft(place.fixed(), place.text(), found.value());
-          if (draft.due >= before || quota.isSpent()) {
-            nextDue = draft.due;
-            return false;
-          }
-          quota.spend(draft.segments.stream().mapToLong(segment -> segment.length).sum());
-          next = Arrays.copyOf(found.key(), found.key().length + 1);
-          return due.add(draft);
-        });
-    return due;
+
+    private void rewind(byte[] place, long clock) {
+      next = Arrays.compareUnsigned(place, next) < 0 ? place : next;
+      nextDue = Math.min(nextDue, clock);
+    }
+
+    /** The next of those that are due before a clock value. Each is handed out once. */
+    List<Draft> take(long before, int limit) {
+      var taken = new ArrayList<Draft>();
+      if (isEmpty() || nextDue >= before) {
+        return taken;
+      }
+      nextDue = Long.MAX_VALUE;
+      var quota = Quota.page(limit);
+      byPlace.visit(
+          next,
+          new byte[] {TAG + 1},
+          limit + 1,
+          found -> {
+            var place = new Decoder(Staging.untagged(found.key()));
+            var draft = new Draft(place.fixed(), place.text(), found.value());
+            if (draft.due >= before || quota.isSpent()) {
+              nextDue = draft.due;
+              return false;
+            }
+            quota.spend(draft.segments.stream().mapToLong(segment -> segment.length).sum());
+            next = Arrays.copyOf(found.key(), found.key().length + 1);
+            return taken.add(draft);
+          });
+      return taken;
+    }
   }
 }

@@ -35,6 +35,7 @@ final class Taint {
   private boolean misreadHere;
   private boolean misreadElsewhere;
   private boolean circulating;
+  private boolean meetsPart;
   private boolean staleReceipt;
 
   /** The function gives what the source of each remote read said against it. */
@@ -88,7 +89,7 @@ final class Taint {
 
   /** It touches a cell that is about to be given its repaired value. */
   boolean meetsSwitch() {
-    return key != null && key.progress.switching();
+    return meetsPart || (key != null && key.progress.switching());
   }
 
   /** It would keep a key from switching once again. */
@@ -145,6 +146,7 @@ final class Taint {
       return false;
     }
     key = mark.key();
+    meetsPart |= keys.isFenced(key, row, cells);
     if (key.finalRows != null) {
       switchable = switchable == null ? new LinkedHashSet<>() : switchable;
       switchable.add(row);

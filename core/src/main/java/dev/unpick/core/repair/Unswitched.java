@@ -2,6 +2,7 @@ package dev.unpick.core.repair;
 
 import dev.unpick.core.history.HistoryView;
 import dev.unpick.core.history.PastValues;
+import dev.unpick.core.state.Timelines;
 import dev.unpick.model.Position;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.store.RevisionRef;
@@ -15,8 +16,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param leastAddress of those entries. The epoch may have published an earlier draft whole, whose
  *     corrected before-images can lie at any later position
+ * @param switched the addresses of those that have switched with a part of their key
  */
-record Unswitched(HistoryView history, long epoch, long leastAddress) implements PastValues.Basis {
+record Unswitched(
+    HistoryView history, long epoch, long leastAddress, Timelines<Boolean, Long> switched)
+    implements PastValues.Basis {
   @Override
   public @Nullable Revised published(Position position) {
     StoredAction stored = history.stored(position, null);
@@ -24,7 +28,13 @@ record Unswitched(HistoryView history, long epoch, long leastAddress) implements
     boolean ahead =
         !refs.isEmpty()
             && refs.getLast().epoch() == epoch
-            && refs.getLast().address() >= leastAddress;
+            && refs.getLast().address() >= leastAddress
+            && !hasSwitched(position, refs.getLast());
     return (ahead ? stored.before(refs.getLast()) : stored).revised();
+  }
+
+  private boolean hasSwitched(Position position, RevisionRef ref) {
+    var item = switched.get(true, position);
+    return item != null && item.value() == ref.address();
   }
 }

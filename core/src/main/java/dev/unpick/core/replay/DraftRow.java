@@ -50,6 +50,14 @@ final class DraftRow {
     return chain;
   }
 
+  /** A view of some of its changed cells. */
+  DraftRow only(long cells) {
+    var part = new DraftRow(ref, draft);
+    part.chains = chains;
+    part.changed = changed & cells;
+    return part;
+  }
+
   Segment.RowMark mark() {
     long wrong = 0;
     for (long rest = changed; rest != 0; rest &= rest - 1) {

@@ -57,7 +57,7 @@ final class DraftSource implements Source {
     position = action.position();
     run = stored.current();
     published = run.reads();
-    hints = setting.trustsReads() ? published : Reads.NONE;
+    hints = setting.trustsReads() && !view.draft.isRebased(position) ? published : Reads.NONE;
   }
 
   /** For a run that is thrown away, and so takes no serial number. */
@@ -171,6 +171,8 @@ final class DraftSource implements Source {
       pauseIfGuessed();
       var ask = new Message.Ask(position, row, Cells.bit(cell), point);
       view.bench.findings.add(new Finding.Send(partition, ask));
+      var asked = new Reads.Remote(partition, row, point, ask.cells(), Cells.EMPTY, false);
+      view.bench.learned.replayed(action, run, Reads.NONE.citing(List.of(asked)));
       throw new Suspended();
     }
     return value;

@@ -2,6 +2,8 @@ package dev.unpick.core.replay;
 
 import dev.unpick.core.history.CommittedHistory;
 import dev.unpick.core.history.RevisionStore;
+import dev.unpick.core.reach.Flows;
+import dev.unpick.core.reach.LearnedReads;
 import dev.unpick.core.state.QuotaMeter;
 import dev.unpick.model.Position;
 import dev.unpick.model.Quota;
@@ -24,6 +26,7 @@ public final class JobResources {
   final BlockWriter writer;
   final List<Finding> findings = new ArrayList<>();
   final Visits visits = new Visits();
+  final LearnedReads learned;
 
   // Buffers for one key at a time.
   final Encoder changes = new Encoder();
@@ -41,6 +44,7 @@ public final class JobResources {
   public JobResources(Setting setting, JobStore store) {
     this.setting = setting;
     this.store = store;
+    learned = new LearnedReads(setting.catalog(), Flows.NONE);
     writer = new BlockWriter(setting.job());
     stepsLeft = WALK_STEPS_PER_SLICE_STEP * setting.sliceSteps();
     RevisionStore revisions = setting.history().revisions();
@@ -67,6 +71,11 @@ public final class JobResources {
   /** What the partition's thread has to act on, in order. */
   public List<Finding> findings() {
     return findings;
+  }
+
+  /** What its replays have read. */
+  public Flows reads() {
+    return learned.flows();
   }
 
   public Visits visits() {

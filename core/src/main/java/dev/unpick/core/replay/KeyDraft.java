@@ -84,10 +84,17 @@ public final class KeyDraft {
     /** Its revision is still an earlier release's, since it waits for an answer. */
     static final int INHERITED = 128;
 
+    /** A part of the key has switched, so history may not have what its published run has read. */
+    static final int REBASED = 256;
+
     static final Codec<Entry> CODEC =
         new Codec<>(
             (out, e) -> out.signed(e.address).number(e.flags).list(e.steps, Step.CODEC.writer()),
             in -> new Entry(in.signed(), in.count(), in.list(Step.CODEC.reader())));
+
+    boolean isEmpty() {
+      return address == NO_ADDRESS && steps.isEmpty();
+    }
 
     boolean is(int anyFlag) {
       return (flags & anyFlag) != 0;
@@ -272,6 +279,12 @@ public final class KeyDraft {
 
   @Nullable Entry entry(Position position) {
     return entry(position, true);
+  }
+
+  /** See {@link Entry#REBASED}. */
+  boolean isRebased(Position position) {
+    Entry entry = entry(position, false);
+    return entry != null && entry.is(Entry.REBASED);
   }
 
   @Nullable RevisionRef ref(Position position, long epoch) {

@@ -155,10 +155,19 @@ public final class KeyReplay {
     var source = new DraftSource(view, lineage, kind, serials(visit, reusable, kind));
     Revision revision;
     RevisionEntry.Waiting waiting = null;
+    // During an outage an action can be published before the frontier has passed it.
+    boolean early =
+        history.refs().stream().anyMatch(it -> it.revises() && it.epoch() == setting.epoch());
     try {
+      boolean stands =
+          early
+              && Objects.equals(offered, stored.offered())
+              && source.firstChange(stored.current().reads()) == null;
       revision =
-          new Judge(new ReplayContext(view, lineage.past(), offered, source)).judge(reusable);
-      if (lineage.comesFromElsewhere()) {
+          stands
+              ? null
+              : new Judge(new ReplayContext(view, lineage.past(), offered, source)).judge(reusable);
+      if (!stands && lineage.comesFromElsewhere()) {
         revision =
             Objects.requireNonNullElse(revision, lineage.past().standing())
                 .movedBy(setting.rulings().repair());
@@ -199,7 +208,10 @@ public final class KeyReplay {
           entry == null
               ? KeyDraft.Entry.NO_ADDRESS
               : bench.writer.add(out -> entry.write(out, action));
-      report(stored, old, was, entry, address, postings, previews);
+      if (!early || revision != null || was != null) {
+        report(stored, old, was, entry, address, postings, previews);
+      }
+      bench.learned.replayed(action, run, run.reads());
       if (!before.calls().isEmpty() || !run.calls().isEmpty()) {
         int calls = before.calls().size() + run.calls().size();
         bench.spend(before.outputChars() + run.outputChars() + (long) CALL_BYTES * calls);
@@ -207,12 +219,14 @@ public final class KeyReplay {
       spread.calls(action, before, run);
       spread.orders(stored, revision);
     }
+    int rebased = old == null ? 0 : old.flags() & KeyDraft.Entry.REBASED;
     var next =
-        address == KeyDraft.Entry.NO_ADDRESS && footprint.steps.isEmpty()
+        address == KeyDraft.Entry.NO_ADDRESS && footprint.steps.isEmpty() && rebased == 0
             ? null
             : new KeyDraft.Entry(
                 address,
                 flags(stored, entry)
+                    | rebased
                     | (previews ? KeyDraft.Entry.PREVIEWS : 0)
                     | (inherited && waiting != null ? KeyDraft.Entry.INHERITED : 0),
                 footprint.steps);

@@ -166,7 +166,7 @@ public record Publication(
   }
 
   /** Returns about how many bytes it holds. */
-  private static long publish(
+  static long publish(
       KeyView view, Position position, KeyDraft.Entry entry, RevisionRef ref, List<Published> to) {
     if (entry.is(KeyDraft.Entry.WAITS) && !view.setting.alone()) {
       throw new IllegalStateException(position + " is published while it waits for an answer");

@@ -73,6 +73,7 @@ record AdoptedOrders(MemoryCluster cluster, Replicas replicas, Repairs repairs) 
         List.of(),
         List.of(),
         null,
-        List.of());
+        List.of(),
+        null);
   }
 }

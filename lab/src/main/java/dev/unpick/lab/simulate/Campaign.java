@@ -87,7 +87,7 @@ final class Campaign {
     var outages = new Dice(seed, "long outages");
     Set<Feature> withOutages = Feature.withLongOutages(runs.getFirst(), outages);
     if (onlyOutages) {
-      withOutages.add(Feature.EARLY_PUBLISHING);
+
       return List.of(withOutages);
     }
     if (runs.size() == 1 && new Dice(seed, "kinds").percent(30)) {
@@ -143,7 +143,8 @@ final class Campaign {
       taken.set(count);
     }
     if (failed.size() < FAILURES_KEPT) {
-      String repeat = "./unpick lab simulate --seeds 1 --seed " + seed;
+      String repeat =
+          "./unpick lab simulate --seeds 1 --seed " + seed + (onlyOutages ? " --outages" : "");
       failed.put(seed, new Failure(seed, checker, detail + "\n  features: " + features, repeat));
     }
   }

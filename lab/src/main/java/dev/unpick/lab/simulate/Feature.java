@@ -83,8 +83,6 @@ enum Feature {
   NARROW_DECLARATIONS(0),
   /** Whole services are away for seconds, in a loosely knit application. See {@link Outages}. */
   LONG_OUTAGES(0),
-  /** What they cannot reach must be published meanwhile. */
-  EARLY_PUBLISHING(0),
   /** Agents change between labels, which are revoked too. One order lets several names back in. */
   LABELS(0);
 

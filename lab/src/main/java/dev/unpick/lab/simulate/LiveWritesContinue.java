@@ -51,10 +51,9 @@ final class LiveWritesContinue implements Checker {
     };
   }
 
-  /** No draft is final, and so no receipt wrong for good, until every partition has confirmed. */
+  /** No draft is final, and so no receipt wrong for good, until its repair is applied. */
   private boolean isAnythingFinal() {
-    return repairs.all().stream()
-        .anyMatch(repair -> repair.appliedAt != Repairs.NEVER && repair.blockedAt != Repairs.NEVER);
+    return repairs.all().stream().anyMatch(repair -> repair.appliedAt != Repairs.NEVER);
   }
 
   private boolean wasApplyingSince(long time) {

@@ -405,7 +405,7 @@ final class Simulation {
     await(calm);
     Runnable stretch = () -> cluster.timeline().runFor(OutagesHoldUpLittle.PATIENCE);
     // Nobody knows what a release declared once its copies are lost.
-    if (features.contains(Feature.EARLY_PUBLISHING) && !rollout.hasEverLostARelease()) {
+    if (!rollout.hasEverLostARelease()) {
       promptness.watch(outages.absent(), stretch);
     } else {
       stretch.run();

@@ -2,7 +2,6 @@ package dev.unpick.lab.simulate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.unpick.knownbugs.KnownBug;
 import java.util.EnumSet;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -26,11 +25,8 @@ final class SimulationTest {
             .onlyOutages()
             .run(Runtime.getRuntime().availableProcessors(), _ -> {});
 
-    KnownBug.stillBreaks(
-        () -> {
-          assertThat(result.failed()).isEmpty();
-          assertThat(result.covered().publishedInOutages()).isGreaterThan(20);
-        });
+    assertThat(result.failed()).isEmpty();
+    assertThat(result.covered().publishedInOutages()).isGreaterThan(20);
   }
 
   /** In this seed a call that was too deep moves to a lesser depth. */

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param questions all that it has asked, open or closed
  * @param draft how much it would change, while it is planned
  * @param reversals the later repairs that have ended or restored some of its rulings, oldest first
+ * @param outage null unless silent partitions hold it up
  */
 public record RepairView(
     long id,
@@ -41,7 +42,8 @@ public record RepairView(
     List<Share> partitions,
     List<Question> questions,
     @Nullable Draft draft,
-    List<Reversal> reversals) {
+    List<Reversal> reversals,
+    @Nullable Outage outage) {
 
   /** Whether its outside effects wait for an answer. */
   public boolean waitsForAnswer() {
@@ -55,6 +57,11 @@ public record RepairView(
   /** Whether it is a plan again, because it outgrew its approval while it waited for its turn. */
   public boolean hasLapsed() {
     return orders.getLast().command().equals("lapse");
+  }
+
+  /** Whether it is a plan that can be drafted no further until some partitions return. */
+  public boolean lacksOnlyTheAbsent() {
+    return state == State.DRAFTING && outage != null && outage.restDrafted;
   }
 
   /** How many amendments it has. */
@@ -95,7 +102,8 @@ public record RepairView(
         partitions,
         questions,
         draft,
-        reversals);
+        reversals,
+        outage);
   }
 
   /** A repair's stage. */
@@ -148,6 +156,16 @@ public record RepairView(
   public record Reversal(long repair, String what, Order order) {}
 
   public record Holdup(String partition, String why) {}
+
+  /**
+   * How far a repair gets without some partitions. Its counts leave out what they have yet to find.
+   *
+   * @param restDrafted whether the others have drafted all that they can
+   * @param heldFields the tables and fields of the others that may wait for them. All else is
+   *     published meanwhile. It is null while nothing is
+   */
+  public record Outage(
+      List<String> absent, boolean restDrafted, @Nullable List<String> heldFields) {}
 
   /**
    * One partition's part, as of its last report.

@@ -57,6 +57,8 @@ public record Backlogs(
   public enum Wait {
     /** Its frontier to move. */
     PROGRESS,
+    /** Silent partitions to return. */
+    OUTAGE,
     /** An operator to apply or discard it. */
     APPROVAL,
     /** An operator to raise its limit on outside effects, or to stop it. */

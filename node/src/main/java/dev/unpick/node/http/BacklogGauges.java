@@ -34,6 +34,7 @@ final class BacklogGauges {
         "Since its database was last fully recorded",
         OfPartition::unreportedSeconds);
     repair("repair.stalled.seconds", "Since its frontier moved", Wait.PROGRESS);
+    repair("repair.outage.seconds", "How long silent partitions have held it up", Wait.OUTAGE);
     repair("repair.unapproved.seconds", "Since an open plan's last order", Wait.APPROVAL);
     repair("repair.withheld.seconds", "How long it has needed approval", Wait.LIMIT);
     repair("repair.question.seconds", "How long a question of it has been open", Wait.ANSWER);

@@ -166,8 +166,7 @@ final class Leadership {
     }
 
     void activate() {
-      if (driver != null && awaitsActivation) {
-        driver.activate();
+      if (driver != null && awaitsActivation && driver.activate()) {
         awaitsActivation = false;
         LOG.info(
             "{}: every replica has release {}, which is now active",

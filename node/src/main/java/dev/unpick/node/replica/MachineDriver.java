@@ -168,9 +168,11 @@ final class MachineDriver {
     return System.nanoTime() - busySinceNanos > OVERTIME_NANOS;
   }
 
-  void activate() {
+  /** Returns whether the release is active now. */
+  boolean activate() {
     machine.activate(clock.micros());
     count(1, 0);
+    return !machine.awaitsActivation();
   }
 
   void jobFinished() {

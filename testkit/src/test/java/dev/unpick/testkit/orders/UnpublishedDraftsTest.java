@@ -29,6 +29,8 @@ final class UnpublishedDraftsTest {
   private static final Field<Long> LAST = PARCELS.integer("last");
   private static final Endpoint<Count> SHIP = new Endpoint<>("shop", "ship", Count.class, "key");
   private static final Endpoint<Count> PACK = new Endpoint<>("shop", "pack", Count.class, "key");
+  private static final Endpoint<Count> UNDECLARED =
+      new Endpoint<>("other", "any", Count.class, "key");
   private static final int BYSTANDER = 2;
 
   record Count(String key, long count) {}
@@ -43,7 +45,9 @@ final class UnpublishedDraftsTest {
                       .handler(Handler.of(PACK, 1, UnpublishedDraftsTest::pack))
                       .build(),
                   1)
-              .add(Service.named("other").tables(Table.of("other", "rows")).build(), 1),
+              .add(
+                  Service.named("other").handler(Handler.of(UNDECLARED, 1, (_, _) -> {})).build(),
+                  1),
           Settings.defaults("test"));
 
   private static void ship(Context context, Count input) {
