@@ -23,6 +23,7 @@ final class Flight {
   private int awaited;
   private @Nullable OpenStream stream;
   private @Nullable HttpClientRequest request;
+  private boolean served;
   private boolean over;
 
   Flight(Lane lane, URI node, List<Pending<?>> requests, long now) {
@@ -36,6 +37,10 @@ final class Flight {
 
   int size() {
     return unanswered.length;
+  }
+
+  boolean isStreamed() {
+    return stream != null;
   }
 
   private void noteLeft(boolean left) {
@@ -109,6 +114,10 @@ final class Flight {
     Pending<?> pending = unanswered[index];
     if (pending != null) {
       unanswered[index] = null;
+      if (!served && !(outcome instanceof Reply.Refused)) {
+        served = true;
+        lane.served(this);
+      }
       lane.answered(pending, outcome);
       if (--awaited == 0 && stream != null && !over) {
         over = true;

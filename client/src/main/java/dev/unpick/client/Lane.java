@@ -7,8 +7,10 @@ import io.vertx.core.buffer.Buffer;
 import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -19,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * One partition's requests. Each partition has its own queue and its own batches, so a dead one
  * stalls no other. A request goes at once if nothing is in flight. Otherwise it waits a little for
  * company, and the longer the more is in flight. Only {@link #add} may be called from any thread.
+ *
+ * <p>A request that the leader has passed over waits for another partition, which may be down. It
+ * says nothing of this one, so it neither holds later requests back nor starts a search.
  */
 final class Lane {
   private static final int MAX_OPEN = 200_000;
@@ -58,7 +63,12 @@ final class Lane {
   private final AtomicBoolean flushIsDue = new AtomicBoolean();
   private final Retries retries = new Retries(System.nanoTime());
   private final Queue<Pending<?>> again = new ArrayDeque<>();
-  private final List<Flight> flights = new ArrayList<>();
+  private final Set<Flight> flights = new LinkedHashSet<>();
+
+  /** The flights that the leader has yet to come to, or that take up a connection. Oldest first. */
+  private final List<Flight> window = new ArrayList<>();
+
+  private long servedAt = System.nanoTime();
   private @Nullable OpenStream stream;
 
   private int batchesAlone;
@@ -93,11 +103,11 @@ final class Lane {
   private void flush() {
     while (hasWaiting()) {
       URI target = finder.target();
-      if (target == null || flights.size() >= MAX_FLIGHTS) {
+      if (target == null || window.size() >= MAX_FLIGHTS) {
         break;
       }
       long now = System.nanoTime();
-      long wait = flights.isEmpty() ? 0 : lastSent + gap() - now;
+      long wait = window.isEmpty() ? 0 : lastSent + gap() - now;
       if (wait > 0) {
         pace(wait);
         break;
@@ -112,7 +122,7 @@ final class Lane {
     if (lastSize >= LARGE_BATCH) {
       return GAP_PER_FLIGHT;
     }
-    long gap = Math.min(LONGEST_GAP, flights.size() * GAP_PER_FLIGHT);
+    long gap = Math.min(LONGEST_GAP, window.size() * GAP_PER_FLIGHT);
     return lastSize < SMALL_BATCH ? SMALL_BATCH_PATIENCE * gap : gap;
   }
 
@@ -156,6 +166,7 @@ final class Lane {
     lastSize = batch.size();
     var flight = new Flight(this, target, batch, now);
     flights.add(flight);
+    window.add(flight);
     OpenStream carrier = streamTo(target, now);
     if (carrier == null) {
       flight.send(link, body);
@@ -168,8 +179,9 @@ final class Lane {
   /** Null until one is ready. */
   private @Nullable OpenStream streamTo(URI target, long now) {
     if (stream != null && stream.isSpent(target, now)) {
+      // A new leader is cold, and each batch that goes alone costs it a connection.
+      batchesAlone = stream.node.equals(target) ? 0 : batchesAlone;
       stream = null;
-      batchesAlone = 0;
     }
     if (stream == null && ++batchesAlone > BATCHES_BEFORE_STREAM) {
       stream = link.to(target).nextStream(now);
@@ -200,7 +212,9 @@ final class Lane {
         flight.abandon("did not answer in time");
       } else if (age > SUSPICIOUS) {
         flight.doubt(now - STUCK);
-        finder.search();
+        if (now - servedAt > SUSPICIOUS) {
+          finder.search();
+        }
       }
     }
     if (target == null) {
@@ -251,8 +265,22 @@ final class Lane {
     client.retrying(pending.request, refusal);
   }
 
+  /** The first of a flight's requests has succeeded. */
+  void served(Flight flight) {
+    servedAt = System.nanoTime();
+    if (window.removeIf(other -> other.isStreamed() && other.sentAt - flight.sentAt <= 0)) {
+      flushSoon();
+    }
+  }
+
   void landed(Flight flight) {
     flights.remove(flight);
+    if (window.remove(flight)) {
+      flushSoon();
+    }
+  }
+
+  private void flushSoon() {
     // Not at once: a connection can fail inside the flush that opens it.
     if (!fresh.isEmpty()) {
       link.run(this::flush);

@@ -24,7 +24,7 @@ final class OpenStream {
 
   final long openedAt = System.nanoTime();
 
-  private final URI node;
+  final URI node;
   private final ResultReader results = new ResultReader(this::answer);
 
   /** In the order of sending. */
@@ -100,7 +100,7 @@ final class OpenStream {
   /** A result for a flight that was abandoned is dropped. */
   private void answer(Lines.Result result) {
 
-    for (int at = 0; at < flights.size(); at++) {
+    for (int at = flights.size() - 1; at >= 0; at--) {
       Carried carried = flights.get(at);
       long slot = result.index() - carried.firstIndex;
       if (slot >= 0 && slot < carried.flight.size()) {

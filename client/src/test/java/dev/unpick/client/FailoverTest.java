@@ -224,6 +224,19 @@ class FailoverTest {
   }
 
   @Test
+  void requestsThatWaitForAnotherPartitionHoldUpNoLaterBatch() {
+    writeUntilStreaming();
+    first.answer =
+        request -> request.path("key").asText().equals("slow") ? FakeNode.SILENCE : FakeNode.SAVED;
+    for (int round = 0; round < 100; round++) {
+      var _ = write("both", "slow");
+      await(write("both", "quick"));
+    }
+    // Had they been held up, it would have been until the first were given up and sent again.
+    assertThat(first.received).doesNotHaveDuplicates();
+  }
+
+  @Test
   void retriesWhatIsRetryableAndNothingElse() {
     List<Problem> problems =
         List.of(Problem.UNDER_REPAIR, Problem.OVERLOADED, Problem.UNAVAILABLE, Problem.REJECTED);
