@@ -130,6 +130,9 @@ public final class NodeCommandLine {
     var flags =
         new ArrayList<>(List.of("-Xms" + heapMegabytes + "m", "-XX:MaxTenuringThreshold=1"));
     flags.addAll(hugePages());
+    // Otherwise a full collection follows the first 7 MB of compiled code, which is about when a
+    // new leader starts work, or a repair does.
+    flags.addAll(List.of("-XX:ReservedCodeCacheSize=240m", "-XX:SweeperThreshold=50"));
     if (heapMegabytes <= SMALL_HEAP_MEGABYTES) {
       flags.addAll(List.of("-XX:+UseSerialGC", "-Xmn" + heapMegabytes / 5 + "m"));
     } else if (heapMegabytes <= MEDIUM_HEAP_MEGABYTES && replicas == 1) {
