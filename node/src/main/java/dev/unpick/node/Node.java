@@ -17,6 +17,7 @@ import dev.unpick.node.config.TlsFiles;
 import dev.unpick.node.config.TopologyCache;
 import dev.unpick.node.drill.DrillThread;
 import dev.unpick.node.http.HttpApi;
+import dev.unpick.node.http.RequestWarmUp;
 import dev.unpick.node.http.Routes;
 import dev.unpick.node.inspect.InspectRoutes;
 import dev.unpick.node.mcp.McpRoutes;
@@ -165,12 +166,13 @@ public final class Node implements AutoCloseable {
     return node;
   }
 
-  /** Has this process practise a repair once it leads. One node of a process is enough. */
+  /** Has this process practise leading and repairing. One node of a process is enough. */
   void startDrill(Runnable beforeHandler) {
     drill =
         new DrillThread(
             settings(topology.file(), beforeHandler),
             self.data().resolve("drill"),
+            () -> RequestWarmUp.run(credentials),
             () ->
                 groups.localStatus().stream()
                     .anyMatch(replica -> replica.state() == ReplicaStatus.State.LEADER),

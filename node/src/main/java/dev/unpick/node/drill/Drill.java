@@ -24,14 +24,16 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 
-/** Rounds in which a bot spoils a {@link Shop}'s prices, trade goes on, and the bot is revoked. */
+/** Rounds in which a bot spoils a {@link Shop}'s prices, trade goes on, and the bot is revoked. The leaders change in the middle of each repair. */
 public final class Drill implements AutoCloseable {
   private static final int ORDERS = 300;
   private static final int LINES = 4;
   private static final int QUOTES = 3000;
   private static final int CUSTOMERS = 200;
   private static final int REQUESTS_PER_STEP = 50;
+  private static final int STEPS_BEFORE_FAILOVER = 12;
   private static final int PAGE = 100;
   private static final BigDecimal RIGHT_PRICE = new BigDecimal("1.50");
   private static final BigDecimal WRONG_PRICE = new BigDecimal("45.00");
@@ -64,6 +66,8 @@ public final class Drill implements AutoCloseable {
     var revocation = new Ruling.Revoke(bot, since, Long.MAX_VALUE);
     RepairView repair = order(new Control.Revoke(author, List.of(revocation), atOnce));
     long id = repair.id();
+    IntStream.range(0, STEPS_BEFORE_FAILOVER).forEach(_ -> stage.step());
+    stage.changeLeaders();
     stage.runUntil(
         () -> {
           repeat(REQUESTS_PER_STEP / 5, this::quote);

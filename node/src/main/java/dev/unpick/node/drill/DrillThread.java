@@ -15,8 +15,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs a {@link Drill} once in a node's life, after it has begun to lead. Repairs are rare, so
- * without it each would run on code that is still being loaded and compiled. It stands still while
+ * Runs a {@link Drill} once in a node's life. Repairs and failovers are rare, so
+ * without it each would run on code that is still being loaded and compiled. A node that only follows does the first round, and the rest once it leads. It stands still while
  * the machine is busy, or a real repair runs.
  */
 public final class DrillThread implements AutoCloseable {
@@ -24,7 +24,10 @@ public final class DrillThread implements AutoCloseable {
   private static final Duration LEADER_POLL = Duration.ofSeconds(2);
   private static final Duration LOAD_POLL = Duration.ofMillis(250);
   private static final Duration CLOSE_PATIENCE = Duration.ofSeconds(1);
-  private static final double BUSY_LOAD = 0.9;
+  private static final double BUSY_LOAD = 0.8;
+
+  /** A repair has long pauses between its jobs while other nodes are down. */
+  private static final Duration AFTER_REPAIR = Duration.ofSeconds(10);
 
   /** The first rounds gain most. The rest are not worth slowing live writes, so they need room. */
   private static final int FIRST_ROUNDS = 8;
@@ -34,10 +37,9 @@ public final class DrillThread implements AutoCloseable {
   /** The optimising compiler takes a method only after it has run many thousand times. */
   private static final int OPTIMISING_ROUNDS = 40;
 
-  private static final int QUICK_ROUNDS = 1;
-
   private final Settings settings;
   private final Path folder;
+  private final Runnable warmUp;
   private final BooleanSupplier leads;
   private final BooleanSupplier repairs;
   private final CountDownLatch closing = new CountDownLatch(1);
@@ -46,11 +48,12 @@ public final class DrillThread implements AutoCloseable {
   private double mostLoad = BUSY_LOAD;
   private long loadSeenNanos = System.nanoTime();
 
-  /** The folder is the drill's alone, and is deleted. */
+  /** The folder is the drill's alone, and is deleted. The warm-up comes before the first round. */
   public DrillThread(
-      Settings settings, Path folder, BooleanSupplier leads, BooleanSupplier repairs) {
+      Settings settings, Path folder, Runnable warmUp, BooleanSupplier leads, BooleanSupplier repairs) {
     this.settings = settings;
     this.folder = folder;
+    this.warmUp = warmUp;
     this.leads = leads;
     this.repairs = repairs;
     thread = Thread.ofPlatform().name("drill").daemon().start(this::run);
@@ -74,29 +77,42 @@ public final class DrillThread implements AutoCloseable {
   private void run() {
     try {
       Folders.delete(folder);
-      do {
-        pause(LEADER_POLL);
-      } while (!leads.getAsBoolean());
+      var _ = loadSinceLastAsked();
+      pause(LEADER_POLL);
       running = true;
+      giveWay();
+      warmUp.run();
+      practise(0, 1);
+      while (!leads.getAsBoolean()) {
+        running = false;
+        pause(LEADER_POLL);
+      }
+      running = true;
+      giveWay();
       if (option("UseTransparentHugePages").equals("true")) {
         HeapPages.populate(this::giveWay);
       }
-      int rounds = option("TieredStopAtLevel").equals("1") ? QUICK_ROUNDS : OPTIMISING_ROUNDS;
-      try (var drill = new Drill(settings, folder, this::giveWay)) {
-        for (int round = 0; round < rounds; round++) {
-          mostLoad = round < FIRST_ROUNDS ? BUSY_LOAD : ROOMY_LOAD;
-          drill.round();
-        }
-        LOG.info("The drill is done, so a first repair will run on compiled code");
-      } finally {
-        Folders.delete(folder);
+      if (!option("TieredStopAtLevel").equals("1")) {
+        practise(1, OPTIMISING_ROUNDS);
       }
+      LOG.info("The drill is done, so a first repair will run on compiled code");
     } catch (CancellationException _) {
       // The node is stopping.
     } catch (RuntimeException | AssertionError | VirtualMachineError | LinkageError e) {
       LOG.warn("The drill failed, so this node's first repair will be slower", e);
     } finally {
       running = false;
+    }
+  }
+
+  private void practise(int firstRound, int endRound) {
+    try (var drill = new Drill(settings, folder, this::giveWay)) {
+      for (int round = firstRound; round < endRound; round++) {
+        mostLoad = round < FIRST_ROUNDS ? BUSY_LOAD : ROOMY_LOAD;
+        drill.round();
+      }
+    } finally {
+      Folders.delete(folder);
     }
   }
 
@@ -109,12 +125,15 @@ public final class DrillThread implements AutoCloseable {
   private void giveWay() {
     pause(Duration.ZERO);
     if (System.nanoTime() - loadSeenNanos > LOAD_POLL.toNanos()) {
-      var system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
-      while (system.getCpuLoad() > mostLoad || repairs.getAsBoolean()) {
-        pause(LOAD_POLL);
+      while (repairs.getAsBoolean() || loadSinceLastAsked() > mostLoad) {
+        pause(repairs.getAsBoolean() ? AFTER_REPAIR : LOAD_POLL);
       }
       loadSeenNanos = System.nanoTime();
     }
+  }
+
+  private static double loadSinceLastAsked() {
+    return ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getCpuLoad();
   }
 
   private void pause(Duration time) {

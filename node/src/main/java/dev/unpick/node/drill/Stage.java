@@ -39,26 +39,42 @@ final class Stage implements AutoCloseable {
   private final List<DiskStore> stores = new ArrayList<>();
   private final List<Machine> machines = new ArrayList<>();
   private final Map<Long, Consumer<Reply>> tickets = new HashMap<>();
+  private final Catalog catalog;
+  private final Settings settings;
   private final Runnable afterStep;
 
   /** By group, what was drained in the last step. It commits in the next, as if it took a while. */
   private final @Nullable Ready[] proposed;
 
   private long lastTicket;
+  private long term;
   private long now = Duration.ofDays(365).toNanos() / 1000;
 
   Stage(Catalog catalog, Settings settings, Path folder, Runnable afterStep) {
+    this.catalog = catalog;
+    this.settings = settings;
     this.afterStep = afterStep;
     proposed = new Ready[catalog.partitionCount() + 1];
     try {
       for (int group = 0; group < proposed.length; group++) {
         stores.add(
             DiskStore.open(folder.resolve("group-" + group), StoreOptions.ofMemory(STORE_BYTES)));
-        machines.add(Machine.open(group, catalog, settings, stores.getLast(), 1, now));
       }
+      changeLeaders();
     } catch (RuntimeException e) {
       close();
       throw e;
+    }
+  }
+
+  /** Opens new machines on the stores. What has not committed is lost, and is never answered. */
+  void changeLeaders() {
+    term++;
+    tickets.clear();
+    machines.clear();
+    for (int group = 0; group < proposed.length; group++) {
+      proposed[group] = null;
+      machines.add(Machine.open(group, catalog, settings, stores.get(group), term, now));
     }
   }
 

@@ -42,8 +42,9 @@ class DrillTest {
         new DrillThread(
             SETTINGS,
             folder.resolve("drill"),
-            () -> stuck.complete(true) && freed.join(),
-            () -> false);
+            () -> {},
+            () -> false,
+            () -> stuck.complete(true) && freed.join());
     stuck.join();
 
     try {
@@ -54,7 +55,7 @@ class DrillTest {
   }
 
   @Test
-  void aFollowerOnlyRemovesWhatACrashLeft() throws Exception {
+  void duringARepairItOnlyRemovesWhatACrashLeft() throws Exception {
     Path own = Files.createDirectories(folder.resolve("drill/group-0")).getParent();
     var asked = new CountDownLatch(1);
 
@@ -62,11 +63,12 @@ class DrillTest {
         new DrillThread(
             SETTINGS,
             own,
+            () -> {},
+            () -> true,
             () -> {
               asked.countDown();
-              return false;
-            },
-            () -> false)) {
+              return true;
+            })) {
       asked.await();
     }
 

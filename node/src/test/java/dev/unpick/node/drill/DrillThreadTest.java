@@ -25,7 +25,7 @@ final class DrillThreadTest {
         };
 
     try (var _ =
-        new DrillThread(Settings.defaults("test"), folder.resolve("drill"), unlucky, () -> false)) {
+        new DrillThread(Settings.defaults("test"), folder.resolve("drill"), () -> {}, () -> false, unlucky)) {
       thread.join().join();
     }
 
