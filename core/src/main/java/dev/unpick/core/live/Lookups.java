@@ -30,9 +30,10 @@ public final class Lookups {
   private static final int RESENDS_PER_FLUSH = 1000;
   private static final int ID_BITS = 40;
 
-  /** Large cells are slow to come, and asking again too soon would make them slower. */
-  private static final int LARGE_WAITS = 8;
+  /** A fetch that has been overdue this often is sent again, whatever may have become of it. */
+  private static final int MOST_WAITS = 8;
 
+  /** Large cells are slow to come, and asking again too soon would make them slower. */
   private static final int LARGE_BYTES = 16 << 10;
 
   /** With this many fetches open, an action asks only for the row at which it has stopped. */
@@ -49,6 +50,7 @@ public final class Lookups {
   private final Map<Ask, Pending> unsent = new LinkedHashMap<>();
   private final LinkedHashMap<Long, Pending> sent = new LinkedHashMap<>();
   private final FetchedRoom room = new FetchedRoom();
+  private final FetchLosses losses = new FetchLosses(RESEND_MICROS / 3);
   private int awaitedRows;
   private long lastId;
   private long inUseUntil;
@@ -100,6 +102,7 @@ public final class Lookups {
     long lastDone;
     long watched;
     long sentAt;
+    long queuedAt;
     int waits;
     boolean large;
 
@@ -310,15 +313,15 @@ public final class Lookups {
   public void flush(long now) {
     for (int resent = 0; resent < RESENDS_PER_FLUSH && !sent.isEmpty(); resent++) {
       var oldest = sent.firstEntry();
-      if (Math.abs(now - oldest.getValue().sentAt) < RESEND_MICROS) {
+      if (Math.abs(now - oldest.getValue().queuedAt) < RESEND_MICROS) {
         break;
       }
       sent.pollFirstEntry();
       oldest.getValue().readers.removeIf(reader -> reader.abandoned);
       if (oldest.getValue().readers.isEmpty()) {
         ended(oldest.getValue().address);
-      } else if (oldest.getValue().large && ++oldest.getValue().waits % LARGE_WAITS != 0) {
-        oldest.getValue().sentAt = now;
+      } else if (waitsOn(oldest.getValue(), now)) {
+        oldest.getValue().queuedAt = now;
         sent.put(oldest.getKey(), oldest.getValue());
       } else {
         send(oldest.getKey(), oldest.getValue(), now);
@@ -341,6 +344,11 @@ public final class Lookups {
     unsent.clear();
   }
 
+  private boolean waitsOn(Pending overdue, long now) {
+    return ++overdue.waits % MOST_WAITS != 0
+        && (overdue.large || !losses.shouldResend(overdue.address.partition, overdue.sentAt, now));
+  }
+
   /** Whether a row was asked for lately, so that the next request may well need one too. */
   public boolean isInUse() {
     return inUse;
@@ -349,6 +357,7 @@ public final class Lookups {
   private void send(long id, Pending pending, long now) {
     Address address = pending.address;
     pending.sentAt = now;
+    pending.queuedAt = now;
     sent.put(id, pending);
     parts
         .post()
@@ -374,6 +383,7 @@ public final class Lookups {
     if (pending == null) {
       return;
     }
+    losses.answered(pending.address.partition, pending.sentAt);
     parts.clock().advance(fetched.clock());
     repairs.hear(fetched.suspicions());
     if (pending.address.isCheck()) {
