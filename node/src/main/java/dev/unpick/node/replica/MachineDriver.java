@@ -30,7 +30,14 @@ final class MachineDriver {
   private static final long MAX_INPUT_BYTES_PER_DRAIN = 2 << 20;
 
   /** On cold code a full drain takes a third of a second, in which nobody would be answered. */
-  private static final long MAX_FEED_NANOS = 10_000_000;
+  private static final long FEED_NANOS = 10_000_000;
+
+  /**
+   * A repair's slices and drains are slow on cold code too. Feeding may take this many times as long as they just did, so that a backlog of requests shrinks.
+   */
+  private static final int FEED_SHARE = 3;
+
+  private static final long MAX_FEED_NANOS = 100_000_000;
 
   /**
    * A large request earns the messages as many more turns. Otherwise the answers to its look-ups
@@ -89,6 +96,7 @@ final class MachineDriver {
   private final BatchTimer batchTimer;
   private final Deque<Drain> unsettled = new ArrayDeque<>();
   private long unsettledBytes;
+  private long feedNanos = FEED_NANOS;
   private int messageTurns;
   private int slices;
   private int inputs;
@@ -133,6 +141,7 @@ final class MachineDriver {
     long now = clock.micros();
     busySinceNanos = nowNanos;
     feed(now);
+    long fedNanos = System.nanoTime();
     if (nowNanos - nextTickNanos >= 0) {
       boolean idle = nowNanos - lastBusyNanos > IDLE_AFTER_NANOS && tickets.isEmpty();
       // Idle leaders tick together, so that they share their thread's wake-up.
@@ -160,6 +169,7 @@ final class MachineDriver {
     if (undrained && (isFull() || nanosUntilDrain(System.nanoTime()) <= 0)) {
       drain();
     }
+    feedNanos = Math.clamp(FEED_SHARE * (System.nanoTime() - fedNanos), FEED_NANOS, MAX_FEED_NANOS);
     return sleepNanos();
   }
 
@@ -243,7 +253,7 @@ final class MachineDriver {
   }
 
   private void feed(long now) {
-    long untilNanos = System.nanoTime() + MAX_FEED_NANOS;
+    long untilNanos = System.nanoTime() + feedNanos;
     // Messages and requests take turns, so that a flood of one cannot starve the other.
     while (!isFull() && System.nanoTime() - untilNanos < 0) {
       byte[] message = inbox.pollMessage();
