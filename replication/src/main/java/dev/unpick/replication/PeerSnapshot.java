@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
 
-/** A leader's snapshot, of which a replica fetches as much as it needs. */
+/** A peer's snapshot, of which a replica fetches as much as it needs. */
 public interface PeerSnapshot {
   /** Judges a file that has arrived. */
   interface Check {
@@ -15,10 +15,16 @@ public interface PeerSnapshot {
   Map<String, String> files();
 
   /**
+   * A folder that the listener may make, for what would also serve a fetch from another replica. It
+   * stays until a fetch has ended.
+   */
+  Path kept();
+
+  /**
    * Puts a file, durably, into the folder of the snapshot that is being built. What an interrupted
    * fetch got of it is not fetched again.
    *
-   * @param check if it throws a {@link CorruptionException}, the file is dropped and the leader is
+   * @param check if it throws a {@link CorruptionException}, the file is dropped and the peer is
    *     told to check its own
    */
   void fetch(String name, Check check) throws IOException;

@@ -4,6 +4,7 @@ import dev.unpick.storage.error.CorruptStoreException;
 import dev.unpick.storage.file.Folders;
 import dev.unpick.storage.history.Graft;
 import dev.unpick.storage.history.HistoryState;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -18,6 +19,9 @@ public final class CheckpointCopy {
   /** The other replica's checkpoint. */
   public interface Source {
     Set<String> names();
+
+    /** A folder, perhaps not there yet, that a failed copy leaves to the next, from any replica. */
+    Path kept();
 
     /** Puts a file into the target folder, durably. The check throws if its bytes are wrong. */
     void fetch(String name, Consumer<Path> check);
@@ -46,8 +50,7 @@ public final class CheckpointCopy {
     Manifest theirs = fetchManifest();
     theirs.files().forEach(file -> described.put(file.name(), file));
     HistoryState history = history(theirs.history(), own);
-    var files = new ArrayList<Checkpoint.File>();
-    history.fileNames().forEach(name -> files.add(describe(name)));
+    var files = new ArrayList<>(describe(history));
     Set<String> theirHistory = Set.copyOf(theirs.history().fileNames());
     for (Checkpoint.File file : theirs.files()) {
       if (!theirHistory.contains(file.name())) {
@@ -70,20 +73,50 @@ public final class CheckpointCopy {
   }
 
   private HistoryState history(HistoryState wanted, @Nullable Path own) {
-    Manifest held = own == null ? Manifest.EMPTY : Manifest.read(Manifest.locate(own));
-    if (own == null || !Graft.fits(held.history(), wanted)) {
-      wanted.fileNames().forEach(this::fetch);
-      return wanted;
+    Path kept = source.kept().resolve("history");
+    HistoryState held = Files.exists(kept) ? take(kept, wanted) : HistoryState.EMPTY;
+    if (held.segments().isEmpty() && own != null) {
+      held = take(own, wanted);
     }
-    Set<String> names = Set.copyOf(held.history().fileNames());
+    var graft = new Graft(target, held, wanted);
+    try {
+      return graft.join(this::fetch);
+    } finally {
+      if (!graft.soFar().fileNames().equals(held.fileNames())) {
+        keep(graft.soFar(), kept);
+      }
+    }
+  }
+
+  /** Links into the target as much of a folder's history as the wanted one goes on from. */
+  private HistoryState take(Path folder, HistoryState wanted) {
+    Manifest held = Manifest.read(Manifest.locate(folder));
+    HistoryState usable = Graft.usable(held.history(), wanted);
+    Set<String> names = Set.copyOf(usable.fileNames());
     for (Checkpoint.File file : held.files()) {
       if (names.contains(file.name())) {
-        file.checkSize(own);
-        Folders.link(own.resolve(file.name()), target.resolve(file.name()));
+        file.checkSize(folder);
+        Folders.link(folder.resolve(file.name()), target.resolve(file.name()));
         described.put(file.name(), file);
       }
     }
-    return Graft.join(target, held.history(), wanted, this::fetch);
+    return usable;
+  }
+
+  private void keep(HistoryState history, Path kept) {
+    Path draft = kept.resolveSibling("draft");
+    Path earlier = kept.resolveSibling("earlier");
+    Folders.delete(draft);
+    Folders.delete(earlier);
+    Folders.create(draft);
+    history.fileNames().forEach(name -> Folders.link(target.resolve(name), draft.resolve(name)));
+    new Manifest(0, 0, history, describe(history)).write(draft);
+    Folders.sync(draft);
+    if (Files.exists(kept)) {
+      Folders.run(kept, () -> Files.move(kept, earlier));
+    }
+    Folders.run(kept, () -> Files.move(draft, kept));
+    Folders.delete(earlier);
   }
 
   private void fetch(String name) {
@@ -94,8 +127,9 @@ public final class CheckpointCopy {
     source.fetch(name, file::verifyAt);
   }
 
-  private Checkpoint.File describe(String name) {
-    Checkpoint.File known = described.get(name);
-    return known == null ? Checkpoint.File.ofNew(target.resolve(name)) : known;
+  private List<Checkpoint.File> describe(HistoryState history) {
+    return history.fileNames().stream()
+        .map(name -> described.computeIfAbsent(name, _ -> Checkpoint.File.ofNew(target.resolve(name))))
+        .toList();
   }
 }

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -23,6 +24,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 class CheckpointCopyTest {
   @TempDir Path root;
   private final List<String> fetched = new ArrayList<>();
+
+  private int filesUntilCut = Integer.MAX_VALUE;
 
   static LongStream seeds() {
     return LongStream.range(0, Long.getLong("seeds", 6));
@@ -73,6 +76,54 @@ class CheckpointCopyTest {
     assertThat(offered.files()).filteredOn(file -> file.name().endsWith(".records")).hasSize(4);
   }
 
+  /** Two replicas take turns, and the one with the shorter history is read last. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aCopyThatWasCutShortAgainAndAgainAnswersAsItsLastSourceDoes(long seed) {
+    var work = new RandomWork(seed);
+    var random = new SplittableRandom(seed);
+    var sources = new ArrayList<Checkpoint>();
+    for (long end : List.of(40L, 50L)) {
+      try (var store = DiskStore.open(root.resolve("source-" + end), RandomWork.SMALL)) {
+        for (long index = 0; index < end; ) {
+          index = Math.min(end, index + random.nextInt(8, 16));
+          work.play(store, index);
+          store.settle();
+        }
+        sources.add(store.checkpoint(end).join());
+      }
+    }
+    for (int attempt = 0; attempt < 1 + seed % 5; attempt++) {
+      Checkpoint source = sources.get(1 - attempt % 2);
+      String name = "cut-" + attempt;
+      filesUntilCut = random.nextInt(2, 4);
+      assertThatThrownBy(() -> copy(source, null, name)).isInstanceOf(CancellationException.class);
+    }
+
+    Checkpoint copy = copy(sources.getFirst(), null, "copy");
+
+    copy.verify();
+    DiskStore.install(copy, root.resolve("follower"));
+    try (var store = DiskStore.open(root.resolve("follower"), RandomWork.SMALL)) {
+      work.assertSameThroughout(store, work.reference(40));
+      work.play(store, 80);
+      store.settle();
+      work.assertSameThroughout(store, work.reference(80));
+    }
+  }
+
+  @Test
+  void historyThatAnotherReplicaHasSentIsNotFetched() {
+    Checkpoint first = write("first", "record", 8, 40);
+    filesUntilCut = 4;
+    assertThatThrownBy(() -> copy(first, null, "cut")).isInstanceOf(CancellationException.class);
+    fetched.clear();
+
+    copy(write("second", "record", 10, 40), null, "copy");
+
+    assertThat(fetched).filteredOn(name -> name.endsWith(".records")).hasSize(2);
+  }
+
   @Test
   void aHistoryThatHasDivergedIsNotBuiltOn() {
     Checkpoint own = write("follower", "another", 7, 25);
@@ -106,12 +157,22 @@ class CheckpointCopyTest {
           }
 
           @Override
+          public Path kept() {
+            return root.resolve("kept");
+          }
+
+          @Override
           public void fetch(String file, Consumer<Path> check) {
+            if (filesUntilCut-- == 0) {
+              throw new CancellationException();
+            }
             fetched.add(file);
             check.accept(offered.directory().resolve(file));
             Folders.link(offered.directory().resolve(file), target.resolve(file));
           }
         };
-    return CheckpointCopy.make(source, own.directory(), target);
+    Checkpoint copy = CheckpointCopy.make(source, own == null ? null : own.directory(), target);
+    Folders.delete(source.kept());
+    return copy;
   }
 }

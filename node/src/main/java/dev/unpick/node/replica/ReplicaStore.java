@@ -142,6 +142,11 @@ final class ReplicaStore implements AutoCloseable {
       }
 
       @Override
+      public Path kept() {
+        return offered.kept();
+      }
+
+      @Override
       public void fetch(String name, Consumer<Path> check) {
         try {
           offered.fetch(

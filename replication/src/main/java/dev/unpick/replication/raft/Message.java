@@ -76,11 +76,19 @@ sealed interface Message {
       List<CommittedTerm> reigns)
       implements Message {}
 
+  /**
+   * Asks a fellow follower of this leader for a snapshot that reaches an index. The answer is a
+   * {@link HasSnapshot}.
+   */
+  record AskSnapshot(long term, String leader, long index) implements Message {}
+
+  record HasSnapshot(long index) implements Message {}
+
   record ReadFile(long snapshot, String name, long offset) implements Message {}
 
   record Chunk(byte[] bytes) implements Message {}
 
-  /** Tells a leader that its snapshot arrived damaged. */
+  /** Tells a replica that its snapshot arrived damaged. */
   record CheckSnapshot() implements Message {}
 
   record Done() implements Message {}

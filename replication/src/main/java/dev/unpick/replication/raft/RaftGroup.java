@@ -192,6 +192,7 @@ final class RaftGroup implements ReplicatedLog {
             case Message.Heartbeat beat -> answerHeartbeat(peer, beat, response);
             case Message.AskVote ask -> whenDurable(response, elections.vote(peer, ask));
             case Message.AskStatus ask -> answerStatus(peer, ask, response);
+            case Message.AskSnapshot ask -> whenDurable(response, snapshotter.lend(ask));
             case Message.ReadFile read -> snapshotter.serve(read, response::complete);
             case Message.ChangeMembers(List<String> wanted) ->
                 lock.then(
@@ -419,9 +420,7 @@ final class RaftGroup implements ReplicatedLog {
     Message.Appended answer = consensus.append(peer, append);
     if (answer.term() == append.term()) {
       elections.reassure();
-      if (append.offersSnapshot() && !answer.matched()) {
-        snapshotter.offered(peer, append.previous());
-      }
+      answer = snapshotter.hear(peer, append, answer);
     }
     if (append.records().isEmpty()) {
       applier.start(true);

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A group's work on snapshots: saving its own, serving them, and installing a leader's. */
+/** A group's work on snapshots: saving its own, serving them, and installing a peer's. */
 final class Snapshotter {
   private static final Logger LOG = LoggerFactory.getLogger(Snapshotter.class);
 
@@ -31,9 +31,11 @@ final class Snapshotter {
   private final Applier applier;
   private final Snapshots snapshots;
   private final SnapshotFetch fetch;
+  private final RefillSource source;
   private final LogListener listener;
   private volatile @Nullable Downloads downloads;
   private CompletableFuture<Boolean> savedForPeer = CompletableFuture.completedFuture(true);
+  private boolean refilling;
   private boolean tidying;
   private boolean verifying;
 
@@ -55,10 +57,12 @@ final class Snapshotter {
     this.applier = applier;
     this.snapshots = snapshots;
     this.fetch = fetch;
+    source = new RefillSource(fetch.lastSource());
     this.listener = listener;
   }
 
   void tick() {
+    source.tick();
     if (!tidying && snapshots.hasUnused()) {
       tidying = true;
       lock.inBackground(
@@ -106,22 +110,44 @@ final class Snapshotter {
         >= Math.min(consensus.firstIndex(), consensus.state().log().snapshotIndex())) {
       return covered;
     }
-    if (savedForPeer.isDone()) {
-      savedForPeer = new CompletableFuture<>();
-      save(savedForPeer);
-    }
+    saveForPeer();
     return null;
   }
 
-  /** Starts fetching a leader's snapshot, unless a fetch is under way. */
-  void offered(String leader, Position snapshot) {
-    if (downloads == null) {
-      var started =
-          new Downloads(
-              (name, offset) -> ask(leader, new Message.ReadFile(snapshot.index(), name, offset)));
-      downloads = started;
-      lock.inBackground(() -> fetchFrom(leader, snapshot, started));
+  /** Takes up a leader's offer of a snapshot. Returns the answer to its append. */
+  Message.Appended hear(String leader, Message.Append append, Message.Appended answer) {
+    long previous = append.previous().index();
+    long committed = consensus.state().commitIndex();
+    if (!append.offersSnapshot()) {
+      if (answer.matched() && previous > 0) {
+        source.forget();
+      }
+    } else if (previous < committed) {
+      // It has installed another replica's snapshot, which was later than the leader's.
+      return new Message.Appended(answer.term(), true, committed);
+    } else if (!answer.matched() && !refilling) {
+      refilling = true;
+      var ask = new Message.AskSnapshot(append.term(), leader, previous);
+      // With its term lost in a crash, it could tell an earlier leader that their logs match.
+      writes.whenDurable(() -> refill(ask));
     }
+    return answer;
+  }
+
+  /** One that follows the same leader has the same history, and knows no later commit than it. */
+  Message lend(Message.AskSnapshot ask) {
+    if (ask.term() != consensus.term()
+        || !ask.leader().equals(consensus.leader())
+        || applier.applied().term() != ask.term()
+        || applier.applied().index() < ask.index()) {
+      return new Message.Refusal("This replica is not in step with that leader");
+    }
+    long covered = snapshots.covered().index();
+    if (covered >= ask.index()) {
+      return new Message.HasSnapshot(covered);
+    }
+    saveForPeer();
+    return new Message.Refusal("This replica is saving a snapshot");
   }
 
   /** Any thread may cancel. */
@@ -200,21 +226,64 @@ final class Snapshotter {
     return false;
   }
 
-  private void fetchFrom(String leader, Position offered, Downloads source) throws IOException {
+  private void saveForPeer() {
+    if (savedForPeer.isDone()) {
+      savedForPeer = new CompletableFuture<>();
+      save(savedForPeer);
+    }
+  }
+
+  private void refill(Message.AskSnapshot ask) {
+    String peer = source.choose(ask.leader());
+    if (peer.equals(ask.leader())) {
+      startFetch(peer, ask, new Message.HasSnapshot(ask.index()));
+    } else {
+      lock.request(peer, ask, answer -> startFetch(peer, ask, answer));
+    }
+  }
+
+  private void startFetch(String peer, Message.AskSnapshot ask, Message answer) {
+    if (answer instanceof Message.HasSnapshot(long index)
+        && ask.term() == consensus.term()
+        && ask.leader().equals(consensus.leader())) {
+      var started =
+          new Downloads((name, offset) -> ask(peer, new Message.ReadFile(index, name, offset)));
+      downloads = started;
+      lock.inBackground(
+          () -> {
+            fetchFrom(peer, index, started);
+            lock.step(() -> endFetch(ask.leader(), started.bytes()));
+          });
+    } else {
+      endFetch(ask.leader(), 0);
+    }
+  }
+
+  private void endFetch(String leader, long bytes) {
+    downloads = null;
+    refilling = false;
+    if (bytes > 0) {
+      source.served();
+    } else {
+      source.failed(leader);
+    }
+  }
+
+  private void fetchFrom(String peer, long index, Downloads files) throws IOException {
     try {
-      if (snapshots.covered().index() < offered.index()) {
-        fetch.run(source);
+      if (snapshots.covered().index() < index) {
+        fetch.run(peer, files);
       }
       Snapshots.Snapshot fetched = requireNonNull(snapshots.borrowLatest());
       lock.step(() -> install(fetched));
     } catch (Downloads.Interrupted e) {
       LOG.info("{}: the fetch of a snapshot was interrupted: {}", group, e.getMessage());
     } catch (CorruptionException e) {
-      LOG.warn("{}: the leader's snapshot arrived damaged: {}", group, e.getMessage());
-      host.request(leader, group, new Message.CheckSnapshot(), _ -> {});
+      LOG.warn("{}: the snapshot of {} arrived damaged: {}", group, peer, e.getMessage());
+      host.request(peer, group, new Message.CheckSnapshot(), _ -> {});
+      lock.step(source::forget);
     }
     // Anything else is a full disk or a later release's format. An operator has to see either.
-    lock.step(() -> downloads = null);
   }
 
   private void install(Snapshots.Snapshot fetched) {
@@ -230,17 +299,17 @@ final class Snapshotter {
     LOG.info("{}: installing a snapshot up to entry {}", group, seal.last().index());
   }
 
-  private CompletableFuture<byte[]> ask(String leader, Message.ReadFile request) {
+  private CompletableFuture<byte[]> ask(String peer, Message.ReadFile request) {
     var chunk = new CompletableFuture<byte[]>();
     host.request(
-        leader,
+        peer,
         group,
         request,
         answer -> {
           var _ =
               answer instanceof Message.Chunk(byte[] bytes)
                   ? chunk.complete(bytes)
-                  : chunk.completeExceptionally(new IOException(leader + ": " + answer));
+                  : chunk.completeExceptionally(new IOException(peer + ": " + answer));
         });
     return chunk;
   }

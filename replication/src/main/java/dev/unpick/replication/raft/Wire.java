@@ -8,6 +8,7 @@ import dev.unpick.replication.Position;
 import dev.unpick.replication.raft.Message.Absent;
 import dev.unpick.replication.raft.Message.Append;
 import dev.unpick.replication.raft.Message.Appended;
+import dev.unpick.replication.raft.Message.AskSnapshot;
 import dev.unpick.replication.raft.Message.AskStatus;
 import dev.unpick.replication.raft.Message.AskVote;
 import dev.unpick.replication.raft.Message.Bundle;
@@ -15,6 +16,7 @@ import dev.unpick.replication.raft.Message.ChangeMembers;
 import dev.unpick.replication.raft.Message.CheckSnapshot;
 import dev.unpick.replication.raft.Message.Chunk;
 import dev.unpick.replication.raft.Message.Done;
+import dev.unpick.replication.raft.Message.HasSnapshot;
 import dev.unpick.replication.raft.Message.Heartbeat;
 import dev.unpick.replication.raft.Message.InLineage;
 import dev.unpick.replication.raft.Message.ReadFile;
@@ -93,6 +95,9 @@ final class Wire {
       }
       case ReadFile(long snapshot, String name, long offset) ->
           text(out.put((byte) 7).putLong(snapshot), name).putLong(offset);
+      case AskSnapshot(long term, String leader, long index) ->
+          text(out.put((byte) 18).putLong(term), leader).putLong(index);
+      case HasSnapshot(long index) -> out.put((byte) 19).putLong(index);
       case Chunk(byte[] bytes) -> out.put((byte) 8).putInt(bytes.length).put(bytes);
       case CheckSnapshot() -> out.put((byte) 9);
       case ChangeMembers(List<String> wanted) -> names(out.put((byte) 12), wanted);
@@ -130,6 +135,8 @@ final class Wire {
       case 15 -> new Absent(flag(in));
       case 16 -> new Heartbeat(in.getLong(), in.getLong());
       case 17 -> new Bundle(Stream.generate(() -> addressed(in)).limit(in.getInt()).toList());
+      case 18 -> new AskSnapshot(in.getLong(), text(in), in.getLong());
+      case 19 -> new HasSnapshot(in.getLong());
       default -> throw new IllegalArgumentException("No message has the tag " + tag);
     };
   }
@@ -157,7 +164,7 @@ final class Wire {
               + SERIAL_BYTES * serials.size()
               + CommittedTerm.encodedBytes(reigns);
       case ChangeMembers change -> TEXT_BYTES * change.wanted().size();
-      case ReadFile _, Refusal _ -> TEXT_BYTES;
+      case AskSnapshot _, ReadFile _, Refusal _ -> TEXT_BYTES;
       default -> 0;
     };
   }

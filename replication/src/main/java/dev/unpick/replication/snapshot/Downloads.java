@@ -18,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the files of the snapshot that a leader has offered, for one thread. */
+/** Reads the files of the snapshot that a peer has offered, for one thread. */
 public final class Downloads {
   public static final int CHUNK_BYTES = 1 << 20;
 
@@ -27,7 +27,7 @@ public final class Downloads {
   /** One large sync at the end would hold up the logs that share the disk. */
   private static final long SYNC_EVERY_BYTES = 16 << 20;
 
-  /** The leader's end. */
+  /** The peer's end. */
   public interface Source {
     /**
      * A chunk is short only at the end of its file. Damage fails it with a {@link
@@ -36,7 +36,7 @@ public final class Downloads {
     CompletableFuture<byte[]> read(String name, long offset);
   }
 
-  /** The leader could not be read for now. Nothing is known to be wrong. */
+  /** The peer could not be read for now. Nothing is known to be wrong. */
   public static final class Interrupted extends IOException {
     private static final long serialVersionUID = 1;
 

@@ -3,6 +3,7 @@ package dev.unpick.replication.snapshot;
 import dev.unpick.replication.CorruptionException;
 import dev.unpick.replication.LogListener;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.locks.ReentrantLock;
@@ -11,7 +12,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Brings a leader's snapshot to this replica. The listener chooses what to fetch, and the replica's
+ * Brings a peer's snapshot to this replica. The listener chooses what to fetch, and the replica's
  * own snapshot is replaced only by one that has been checked.
  */
 public final class SnapshotFetch {
@@ -31,14 +32,24 @@ public final class SnapshotFetch {
     this.staging = staging;
   }
 
+  /** The peer of a fetch that has not ended, unless the note of that cannot be read. */
+  public @Nullable String lastSource() {
+    try {
+      return Files.readString(staging.resolve(StagedSnapshot.SOURCE));
+    } catch (IOException _) {
+      return null;
+    }
+  }
+
   /**
    * Returns once the latest snapshot is at least the one offered.
    *
-   * @throws CorruptionException if the leader's snapshot is damaged
+   * @throws CorruptionException if the peer's snapshot is damaged
    */
-  public void run(Downloads downloads) throws IOException {
+  public void run(String peer, Downloads downloads) throws IOException {
     running.lock();
     try {
+      Files.writeString(Files.createDirectories(staging).resolve(StagedSnapshot.SOURCE), peer);
       fetch(downloads);
     } finally {
       running.unlock();
@@ -57,13 +68,13 @@ public final class SnapshotFetch {
   }
 
   private void fetch(Downloads downloads) throws IOException {
-    Seal offer = Seal.decode("The leader's snapshot", downloads.read(Seal.FILE));
+    Seal offer = Seal.decode("The peer's snapshot", downloads.read(Seal.FILE));
     var staged = new StagedSnapshot(downloads, offer.files(), staging);
     try (Snapshots.Snapshot own = snapshots.borrowLatest()) {
       try {
         build(offer, staged, own);
       } catch (CorruptionException e) {
-        if (own == null || staged.arrivedDamaged()) {
+        if (staged.arrivedDamaged() || (!staged.dropKept() && own == null)) {
           throw e;
         }
         LOG.warn(

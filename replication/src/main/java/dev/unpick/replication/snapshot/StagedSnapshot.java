@@ -5,19 +5,27 @@ import dev.unpick.replication.PeerSnapshot;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The files of a leader's snapshot that have arrived so far, whole or in part. Their folder
+ * The files of a peer's snapshot that have arrived so far, whole or in part. Their folder
  * outlasts a kill, and they serve any later snapshot that lists the same name and checksum.
  */
 final class StagedSnapshot {
+  /** The file with the name of the peer. */
+  static final String SOURCE = "source";
+
+  private static final String KEPT = "kept";
+
+  /** Ends the name of a file that has been synced and checked. */
+  private static final String WHOLE = ".whole";
+
   private final Downloads downloads;
   private final Map<String, String> checksums;
   private final Path staging;
@@ -33,7 +41,10 @@ final class StagedSnapshot {
         throw new CorruptionException("It lists a file outside its folder");
       }
     }
-    Set<Path> wanted = checksums.keySet().stream().map(this::pathOf).collect(Collectors.toSet());
+    var wanted = new HashSet<>(Set.of(staging.resolve(SOURCE), staging.resolve(KEPT)));
+    for (String name : checksums.keySet()) {
+      wanted.addAll(Set.of(pathOf(name, ""), pathOf(name, WHOLE)));
+    }
     deleteIf(staging, file -> !wanted.contains(file));
   }
 
@@ -43,9 +54,16 @@ final class StagedSnapshot {
     }
   }
 
-  /** Whether a file from the leader failed its check, which clears the replica's own of blame. */
+  /** Whether a file from the peer failed its check, which clears the replica's own of blame. */
   boolean arrivedDamaged() {
     return arrivedDamaged;
+  }
+
+  /** Returns whether the listener had kept anything. */
+  boolean dropKept() throws IOException {
+    boolean existed = Files.exists(staging.resolve(KEPT));
+    Snapshots.delete(staging.resolve(KEPT));
+    return existed;
   }
 
   void dropUnlessCulpritIsKnown() throws IOException {
@@ -63,6 +81,11 @@ final class StagedSnapshot {
       }
 
       @Override
+      public Path kept() {
+        return staging.resolve(KEPT);
+      }
+
+      @Override
       public void fetch(String name, Check check) throws IOException {
         Path source =
             own != null
@@ -76,11 +99,15 @@ final class StagedSnapshot {
   }
 
   private Path download(String name, PeerSnapshot.Check check) throws IOException {
-    Path file = pathOf(name);
+    Path whole = pathOf(name, WHOLE);
+    if (Files.exists(whole)) {
+      return whole;
+    }
+    Path file = pathOf(name, "");
     try {
       downloads.complete(name, file);
       check.accept(file);
-      return file;
+      return Files.move(file, whole);
     } catch (CorruptionException e) {
       arrivedDamaged = true;
       Files.deleteIfExists(file);
@@ -88,15 +115,15 @@ final class StagedSnapshot {
     }
   }
 
-  private Path pathOf(String name) {
+  private Path pathOf(String name, String suffix) {
     return staging.resolve(
-        name + "." + Integer.toHexString(checksums.getOrDefault(name, "").hashCode()));
+        name + "." + Integer.toHexString(checksums.getOrDefault(name, "").hashCode()) + suffix);
   }
 
   private static void deleteIf(Path folder, Predicate<Path> unwanted) throws IOException {
     try (Stream<Path> files = Files.list(folder)) {
       for (Path file : files.filter(unwanted).toList()) {
-        Files.delete(file);
+        Snapshots.delete(file);
       }
     }
   }

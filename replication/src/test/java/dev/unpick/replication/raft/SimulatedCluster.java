@@ -204,7 +204,10 @@ final class SimulatedCluster implements AutoCloseable {
     }
 
     CompletableFuture<Boolean> write() {
-      String entry = "entry " + ++entries;
+      return write("entry " + ++entries);
+    }
+
+    CompletableFuture<Boolean> write(String entry) {
       long proposedIn = term;
       return TextEntries.propose(
           log,

@@ -38,6 +38,10 @@ final class SimulatedNetwork {
   /** How many requests of each kind have left. */
   final Map<Class<?>, Integer> sent = new HashMap<>();
 
+  /** The peers whose files each node has asked for, and how many more such requests get through. */
+  final Map<String, Set<String>> readFrom = new HashMap<>();
+
+  final Map<String, Integer> readsLeft = new HashMap<>();
   boolean sharesSyncs;
   int lossPercent;
   int delayMillis = 2;
@@ -129,7 +133,11 @@ final class SimulatedNetwork {
         if (request instanceof Message.ReadFile) {
           // A fetch blocks its thread, and there is only one.
           servingFile = true;
-          deliver(self, peer, request, once::complete);
+          if (readsLeft.getOrDefault(self, 1) > 0) {
+            readsLeft.computeIfPresent(self, (_, left) -> left - 1);
+            readFrom.computeIfAbsent(self, _ -> new HashSet<>()).add(peer);
+            deliver(self, peer, request, once::complete);
+          }
           servingFile = false;
           once.complete(new Message.Refusal("lost"));
           return;

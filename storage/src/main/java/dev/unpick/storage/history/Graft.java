@@ -13,39 +13,59 @@ import java.util.function.Consumer;
  * records, but each seals and merges them into files of its own, so their names never match.
  */
 public final class Graft {
-  private Graft() {}
+  private final Path folder;
+  private final HistoryState longer;
+  private final List<Part> segments;
+  private final List<Part> runs;
 
-  /** Whether the longer history has a file that reaches back to the end of the shorter. */
-  public static boolean fits(HistoryState own, HistoryState longer) {
-    long joint = own.lastClock();
-    return !own.segments().isEmpty()
-        && own.expireBefore() <= longer.expireBefore()
-        && longer.segments().stream()
-            .anyMatch(part -> part.firstClock() <= joint && joint <= part.lastClock());
+  /** The folder holds the files of the own history, which is what {@link #usable} returned. */
+  public Graft(Path folder, HistoryState own, HistoryState longer) {
+    this.folder = folder;
+    this.longer = longer;
+    segments = new ArrayList<>(own.segments());
+    runs = new ArrayList<>(own.runs());
   }
 
   /**
-   * Fills a folder, which already holds the replica's own files, with the rest of the longer
-   * history. The two files that straddle the joint are replaced by their later parts.
+   * The files of one history that the other goes on from. There are none unless the other has a
+   * segment that reaches back to their end. Their runs may end sooner than their segments, or later.
+   */
+  public static HistoryState usable(HistoryState own, HistoryState longer) {
+    HistoryState start =
+        partial(
+            own.expireBefore(),
+            through(own.segments(), longer.lastClock()),
+            through(own.runs(), longer.lastClock()));
+    long joint = start.lastClock();
+    return own.expireBefore() <= longer.expireBefore()
+            && longer.segments().stream()
+                .anyMatch(part -> part.firstClock() <= joint && joint <= part.lastClock())
+        ? start
+        : HistoryState.EMPTY;
+  }
+
+  /**
+   * Fills the folder with the rest of the longer history, oldest first. The two files that straddle
+   * a joint are replaced by their later parts.
    *
    * @param fetch puts one of the longer history's files into the folder
    * @throws CorruptStoreException if the two disagree at the joint
    */
-  public static HistoryState join(
-      Path folder, HistoryState own, HistoryState longer, Consumer<String> fetch) {
-    long joint = own.lastClock();
-    var segments = new ArrayList<>(own.segments());
-    List<Part> laterSegments = after(longer.segments(), joint);
+  public HistoryState join(Consumer<String> fetch) {
+    List<Part> laterSegments = after(longer.segments(), end(segments));
+    // Each replica numbers its own dictionaries, and two that differ must never be merged.
+    long shift =
+        segments.isEmpty() || laterSegments.isEmpty()
+            ? 0
+            : segments.getLast().family() + 1 - laterSegments.getFirst().family();
     for (Part part : laterSegments) {
       fetch.accept(part.name());
-      Part kept = part.firstClock() > joint ? part : trim(folder, part, own.segments().getLast());
-      // Each replica numbers its own dictionaries, and two that differ must never be merged.
-      long family =
-          own.segments().getLast().family() + 1 + part.family() - laterSegments.getFirst().family();
+      Part kept = part.firstClock() > end(segments) ? part : trim(folder, part, segments.getLast());
       segments.add(
-          new Part(kept.name(), kept.bytes(), kept.firstClock(), kept.lastClock(), family));
+          new Part(
+              kept.name(), kept.bytes(), kept.firstClock(), kept.lastClock(), part.family() + shift));
     }
-    var runs = new ArrayList<>(own.runs());
+    long joint = end(runs);
     for (Part part : after(longer.runs(), joint)) {
       fetch.accept(part.name());
       runs.add(
@@ -55,6 +75,23 @@ public final class Graft {
     }
     return new HistoryState(
         longer.recordCount(), longer.lastClock(), longer.expireBefore(), segments, runs);
+  }
+
+  /** What has been joined, also after a failure. No store can open it, but a graft can go on. */
+  public HistoryState soFar() {
+    return partial(longer.expireBefore(), segments, runs);
+  }
+
+  private static HistoryState partial(long expireBefore, List<Part> segments, List<Part> runs) {
+    return new HistoryState(0, end(segments), expireBefore, segments, runs);
+  }
+
+  private static long end(List<Part> parts) {
+    return parts.isEmpty() ? HistoryState.EMPTY.lastClock() : parts.getLast().lastClock();
+  }
+
+  private static List<Part> through(List<Part> parts, long clock) {
+    return parts.stream().filter(part -> part.lastClock() <= clock).toList();
   }
 
   private static List<Part> after(List<Part> parts, long clock) {
