@@ -39,7 +39,7 @@ final class Finder {
     return target;
   }
 
-  boolean isLongLost(long now) {
+  private boolean isLongLost(long now) {
     return target == null && now - lostAt > SETTLE_AFTER;
   }
 

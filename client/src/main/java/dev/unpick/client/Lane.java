@@ -206,21 +206,21 @@ final class Lane {
     expire(again, now);
     expire(fresh, now);
     URI target = finder.target();
+    boolean silent = false;
     for (Flight flight : List.copyOf(flights)) {
       long age = now - flight.sentAt;
       if (age > patience || (age > SUSPICIOUS && target != null && !target.equals(flight.node))) {
         flight.abandon("did not answer in time");
       } else if (age > SUSPICIOUS) {
         flight.doubt(now - STUCK);
-        if (now - servedAt > SUSPICIOUS) {
-          finder.search();
-        }
+        silent = now - servedAt > SUSPICIOUS;
       }
     }
-    if (target == null) {
+    if (target == null || silent) {
       finder.search();
+      // Its replicas may have moved.
       Pending<?> waiting = again.isEmpty() ? fresh.peek() : again.peek();
-      if (waiting != null && finder.isLongLost(now)) {
+      if (waiting != null) {
         client.rediscover(waiting.token);
       }
     }

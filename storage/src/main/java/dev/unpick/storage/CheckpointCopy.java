@@ -129,7 +129,9 @@ public final class CheckpointCopy {
 
   private List<Checkpoint.File> describe(HistoryState history) {
     return history.fileNames().stream()
-        .map(name -> described.computeIfAbsent(name, _ -> Checkpoint.File.ofNew(target.resolve(name))))
+        .map(
+            name ->
+                described.computeIfAbsent(name, _ -> Checkpoint.File.ofNew(target.resolve(name))))
         .toList();
   }
 }

@@ -26,7 +26,10 @@ import java.util.Map;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
-/** Rounds in which a bot spoils a {@link Shop}'s prices, trade goes on, and the bot is revoked. The leaders change in the middle of each repair. */
+/**
+ * Rounds in which a bot spoils a {@link Shop}'s prices, trade goes on, and the bot is revoked. The
+ * leaders change in the middle of each repair.
+ */
 public final class Drill implements AutoCloseable {
   private static final int ORDERS = 300;
   private static final int LINES = 4;

@@ -15,9 +15,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs a {@link Drill} once in a node's life. Repairs and failovers are rare, so
- * without it each would run on code that is still being loaded and compiled. A node that only follows does the first round, and the rest once it leads. It stands still while
- * the machine is busy, or a real repair runs.
+ * Runs a {@link Drill} once in a node's life. Repairs and failovers are rare, so without it each
+ * would run on code that is still being loaded and compiled. A node that only follows does the
+ * first round, and the rest once it leads. It stands still while the machine is busy, or a real
+ * repair runs.
  */
 public final class DrillThread implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DrillThread.class);
@@ -50,7 +51,11 @@ public final class DrillThread implements AutoCloseable {
 
   /** The folder is the drill's alone, and is deleted. The warm-up comes before the first round. */
   public DrillThread(
-      Settings settings, Path folder, Runnable warmUp, BooleanSupplier leads, BooleanSupplier repairs) {
+      Settings settings,
+      Path folder,
+      Runnable warmUp,
+      BooleanSupplier leads,
+      BooleanSupplier repairs) {
     this.settings = settings;
     this.folder = folder;
     this.warmUp = warmUp;

@@ -26,7 +26,8 @@ public final class RequestWarmUp {
   private static final String LINE =
       """
       {"op":"set","service":"s","table":"t","key":"k","fields":{"a":"b","c":1},\
-      "idempotencyKey":"i","receipts":["r"]}""";
+      "idempotencyKey":"i","receipts":["r"]}\
+      """;
 
   private RequestWarmUp() {}
 

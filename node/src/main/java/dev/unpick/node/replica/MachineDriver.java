@@ -33,7 +33,8 @@ final class MachineDriver {
   private static final long FEED_NANOS = 10_000_000;
 
   /**
-   * A repair's slices and drains are slow on cold code too. Feeding may take this many times as long as they just did, so that a backlog of requests shrinks.
+   * A repair's slices and drains are slow on cold code too. Feeding may take this many times as
+   * long as they just did, so that a backlog of requests shrinks.
    */
   private static final int FEED_SHARE = 3;
 

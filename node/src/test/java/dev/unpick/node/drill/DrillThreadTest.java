@@ -25,7 +25,8 @@ final class DrillThreadTest {
         };
 
     try (var _ =
-        new DrillThread(Settings.defaults("test"), folder.resolve("drill"), () -> {}, () -> false, unlucky)) {
+        new DrillThread(
+            Settings.defaults("test"), folder.resolve("drill"), () -> {}, () -> false, unlucky)) {
       thread.join().join();
     }
 

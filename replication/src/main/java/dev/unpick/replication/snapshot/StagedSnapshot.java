@@ -14,8 +14,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The files of a peer's snapshot that have arrived so far, whole or in part. Their folder
- * outlasts a kill, and they serve any later snapshot that lists the same name and checksum.
+ * The files of a peer's snapshot that have arrived so far, whole or in part. Their folder outlasts
+ * a kill, and they serve any later snapshot that lists the same name and checksum.
  */
 final class StagedSnapshot {
   /** The file with the name of the peer. */

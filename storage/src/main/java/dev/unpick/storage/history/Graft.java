@@ -28,7 +28,8 @@ public final class Graft {
 
   /**
    * The files of one history that the other goes on from. There are none unless the other has a
-   * segment that reaches back to their end. Their runs may end sooner than their segments, or later.
+   * segment that reaches back to their end. Their runs may end sooner than their segments, or
+   * later.
    */
   public static HistoryState usable(HistoryState own, HistoryState longer) {
     HistoryState start =
@@ -63,7 +64,11 @@ public final class Graft {
       Part kept = part.firstClock() > end(segments) ? part : trim(folder, part, segments.getLast());
       segments.add(
           new Part(
-              kept.name(), kept.bytes(), kept.firstClock(), kept.lastClock(), part.family() + shift));
+              kept.name(),
+              kept.bytes(),
+              kept.firstClock(),
+              kept.lastClock(),
+              part.family() + shift));
     }
     long joint = end(runs);
     for (Part part : after(longer.runs(), joint)) {
