@@ -60,7 +60,7 @@ class Client:
     def decide(
         self,
         decision: Mapping[str, Any],
-        choice: Literal["keep", "undo", "replace"],
+        choice: Literal["keep", "undo", "replace", "rerun"],
         reason: str,
         input: Mapping[str, Any] | None = None,
     ) -> int | None:

@@ -18,6 +18,7 @@ public record Handler<I extends Record>(
     boolean isFact,
     boolean isInternal,
     boolean isReadOnly,
+    boolean ignoresReceipts,
     String description,
     @Nullable Declaration declaration) {
 
@@ -53,25 +54,58 @@ public record Handler<I extends Record>(
 
   public static <I extends Record> Handler<I> answering(
       Endpoint<I> endpoint, int version, Body<I> body) {
-    return new Handler<>(endpoint, version, body, false, false, false, "", null);
+    return new Handler<>(endpoint, version, body, false, false, false, false, "", null);
   }
 
   /** It records something that happened in the world. If its reads change, a person decides. */
   public Handler<I> fact() {
     return new Handler<>(
-        endpoint, version, body, true, isInternal, isReadOnly, description, declaration);
+        endpoint,
+        version,
+        body,
+        true,
+        isInternal,
+        isReadOnly,
+        ignoresReceipts,
+        description,
+        declaration);
   }
 
   /** Only calls and outside effects reach it, never clients. */
   public Handler<I> internal() {
     return new Handler<>(
-        endpoint, version, body, isFact, true, isReadOnly, description, declaration);
+        endpoint,
+        version,
+        body,
+        isFact,
+        true,
+        isReadOnly,
+        ignoresReceipts,
+        description,
+        declaration);
+  }
+
+  /**
+   * Its input takes nothing from what its caller read, and nor does the choice to call it. So it
+   * cites nothing, and a repair runs it again on the right values without asking anybody.
+   */
+  public Handler<I> ignoringReceipts() {
+    return new Handler<>(
+        endpoint, version, body, isFact, isInternal, isReadOnly, true, description, declaration);
   }
 
   /** Says what it does, for people and for agents that get it as a tool. */
   public Handler<I> described(String text) {
     return new Handler<>(
-        endpoint, version, body, isFact, isInternal, isReadOnly, text, declaration);
+        endpoint,
+        version,
+        body,
+        isFact,
+        isInternal,
+        isReadOnly,
+        ignoresReceipts,
+        text,
+        declaration);
   }
 
   /**
@@ -80,7 +114,7 @@ public record Handler<I extends Record>(
    */
   public Handler<I> readOnly() {
     return new Handler<>(
-            endpoint, version, body, isFact, isInternal, true, description, declaration)
+            endpoint, version, body, isFact, isInternal, true, true, description, declaration)
         .declaring(Declaration.NOTHING);
   }
 
@@ -112,12 +146,21 @@ public record Handler<I extends Record>(
   /** Adds to its {@link #writes writes} and {@link #calls calls} by name. */
   public Handler<I> declaring(Declaration more) {
     Declaration all = declaration == null ? more : declaration.plus(more);
-    return new Handler<>(endpoint, version, body, isFact, isInternal, isReadOnly, description, all);
+    return new Handler<>(
+        endpoint, version, body, isFact, isInternal, isReadOnly, ignoresReceipts, description, all);
   }
 
   /** The same handler around other code. */
   public Handler<I> withBody(Body<I> other) {
     return new Handler<>(
-        endpoint, version, other, isFact, isInternal, isReadOnly, description, declaration);
+        endpoint,
+        version,
+        other,
+        isFact,
+        isInternal,
+        isReadOnly,
+        ignoresReceipts,
+        description,
+        declaration);
   }
 }

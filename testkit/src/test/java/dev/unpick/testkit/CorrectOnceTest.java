@@ -56,7 +56,7 @@ final class CorrectOnceTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"undo, 1000", "keep, 11000"})
+  @CsvSource({"undo, 1000", "keep, 11000", "rerun, 2000"})
   void theDecisionLeadsToOneReversalAndOneCorrection_alsoUnderNewLeaders(
       String choice, long cents) {
     shop.overpay("ann");

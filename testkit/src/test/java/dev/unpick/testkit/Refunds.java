@@ -20,6 +20,7 @@ import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /**
@@ -74,16 +75,20 @@ final class Refunds {
   final Inspection operator;
 
   Refunds() {
-    unpick = TestCluster.of(returnsService(), paymentsService(), notifyService());
+    this(approval -> approval);
+  }
+
+  Refunds(UnaryOperator<Handler<Return>> approval) {
+    unpick = TestCluster.of(returnsService(approval), paymentsService(), notifyService());
     operator = unpick.cluster().inspector(Viewer.operator("olga"));
     unpick.as("owner").insert(policies, "tea", Map.of("price", 1000));
   }
 
-  private Service returnsService() {
+  private Service returnsService(UnaryOperator<Handler<Return>> approval) {
     return Service.named("returns")
         .tables(policies, returns)
         .handler(Handler.of(open, 1, this::open))
-        .handler(Handler.of(approve, 1, this::approve))
+        .handler(approval.apply(Handler.of(approve, 1, this::approve)))
         .handler(Handler.of(close, 1, this::close))
         .handler(
             Handler.of(

@@ -50,6 +50,7 @@ import picocli.CommandLine.Parameters;
       DecisionCommand.Keep.class,
       DecisionCommand.Undo.class,
       DecisionCommand.Replace.class,
+      DecisionCommand.Rerun.class,
       DecisionCommand.Run.class,
       DecisionCommand.Resolve.class,
       DecisionCommand.Close.class,
@@ -347,6 +348,16 @@ public final class DecisionCommand {
     @Override
     protected Object run(Terminal terminal, Connection connection) throws InterruptedException {
       return decide(terminal, connection, "run", null);
+    }
+  }
+
+  @Command(
+      name = "rerun",
+      description = "Run actions again on the right values, with their own input.")
+  static final class Rerun extends Deciding {
+    @Override
+    protected Object run(Terminal terminal, Connection connection) throws InterruptedException {
+      return decide(terminal, connection, "rerun", null);
     }
   }
 

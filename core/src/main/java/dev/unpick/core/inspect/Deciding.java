@@ -43,7 +43,7 @@ final class Deciding {
 
   private static final int MOST_IDS_ON_RECORD = 100;
   private static final int MOST_INPUT_CHARS = 4 * 1024 * 1024;
-  private static final List<String> ON_ACTIONS = List.of("keep", "undo", "replace", "run");
+  private static final List<String> ON_ACTIONS = List.of("keep", "undo", "replace", "rerun", "run");
   private static final List<String> ON_EFFECTS =
       List.of("happened", "send", "leave", "lost", "failed");
 
@@ -235,7 +235,9 @@ final class Deciding {
 
   private Decided rule(Query.Selection selection, List<Query.Open> chosen) {
     ObjectNode patch =
-        order.choice().equals("run") ? Json.MAPPER.createObjectNode() : order.input();
+        List.of("run", "rerun").contains(order.choice())
+            ? Json.MAPPER.createObjectNode()
+            : order.input();
     int most = Math.clamp(MOST_INPUT_CHARS / Math.max(1, changes().length()), 1, MOST_VERDICTS);
     List<Query.Open> taken = chosen.subList(0, Math.min(chosen.size(), most));
     if (patch != null) {
@@ -245,7 +247,7 @@ final class Deciding {
           order.ids() != null && stillOpen.size() < taken.size() ? List.of() : fitting(stillOpen);
     }
     taken.forEach(open -> GroupKey.parse(open.group()).require(order.choice(), open.id()));
-    if (List.of("undo", "replace").contains(order.choice())) {
+    if (List.of("undo", "replace", "rerun").contains(order.choice())) {
       requireNoPosting(taken);
     }
     return submit(taken, chosen.size() - taken.size(), this::notOpen);
@@ -294,6 +296,7 @@ final class Deciding {
     return switch (order.choice()) {
       case "keep" -> new Ruling.Verdict(action, Ruling.Choice.KEEP, "", open.seen());
       case "undo" -> new Ruling.Verdict(action, Ruling.Choice.UNDO, "", 0);
+      case "rerun" -> Ruling.Verdict.rerun(action).having(open.saw());
       case "run" -> Ruling.Verdict.run(action, open.seen()).having(open.saw());
       default ->
           new Ruling.Verdict(

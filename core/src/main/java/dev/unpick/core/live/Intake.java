@@ -169,7 +169,9 @@ final class Intake {
         program.handler().version(),
         invoke.input(),
         program,
-        program.isReadOnly() ? List.of() : invoke.receipts());
+        program instanceof Program.Handled<?> taker && taker.handler().ignoresReceipts()
+            ? List.of()
+            : invoke.receipts());
   }
 
   private Runner.Task prepare(Origin origin, Command.Edit command, String input, Catalog release) {

@@ -71,6 +71,11 @@ public enum DecisionCause {
           "replace",
           "It runs again at its own time with the input that you give, and what depends on it is"
               + " repaired.");
+  private static final Option RERUN =
+      new Option(
+          "rerun",
+          "Its input was sound. It runs again at its own time on the right values, and what depends"
+              + " on it is repaired.");
   private static final Option RUN =
       new Option(
           "run",
@@ -144,8 +149,8 @@ public enum DecisionCause {
 
   public List<Option> options() {
     return switch (this) {
-      case CITED_READ_CHANGED, FACT_CHANGED, NOW_REJECTED, FIXED_BY_HAND, RUN_LOST ->
-          List.of(KEEP, UNDO, REPLACE);
+      case CITED_READ_CHANGED, FACT_CHANGED -> List.of(KEEP, UNDO, REPLACE, RERUN);
+      case NOW_REJECTED, FIXED_BY_HAND, RUN_LOST -> List.of(KEEP, UNDO, REPLACE);
       case NOW_THROWS, CALL_FAILED -> List.of(KEEP, UNDO, REPLACE, RUN_AGAIN);
       case WRONG_ROW -> List.of(KEEP_WRITTEN, UNDO, RECAST);
 

@@ -44,7 +44,10 @@ public record GroupKey(
   /** A posting that was undone here would also be reversed by its sender. */
   public List<DecisionGroup.Option> options() {
     return cause.options().stream()
-        .filter(option -> !postings || !List.of("undo", "replace").contains(option.choice()))
+        .filter(
+            option -> !postings || !List.of("undo", "replace", "rerun").contains(option.choice()))
+        // An edit works nothing out, so it would only write the same again.
+        .filter(option -> !(handler.equals(Action.EDIT) && option.choice().equals("rerun")))
         .toList();
   }
 
@@ -52,7 +55,7 @@ public record GroupKey(
   public void require(String choice, String member) {
     List<String> choices = options().stream().map(DecisionGroup.Option::choice).toList();
     if (!choices.contains(choice)) {
-      throw cause.options().stream().anyMatch(option -> option.choice().equals(choice))
+      throw postings && cause.options().stream().anyMatch(option -> option.choice().equals(choice))
           ? notForPosting(member)
           : new IllegalArgumentException("The choices for " + member + " are " + choices);
     }

@@ -133,10 +133,7 @@ final class OpenDecisions {
     Query.Open open = brief(touch);
     Doubt.Cause cause = doubt(touch).cause();
     boolean onActiveCode =
-        patch.isEmpty()
-            && cause != Doubt.Cause.TOO_DEEP
-            && cause != Doubt.Cause.CODE_UNKEPT
-            && cause != Doubt.Cause.READ_LOST;
+        patch.isEmpty() && (cause == Doubt.Cause.NOW_THROWS || cause == Doubt.Cause.CALL_FAILED);
     long codeClock = onActiveCode ? evidence.parts.code().releases().active().clock() + 1 : 0;
     String changes = patch.isEmpty() ? null : Changes.withListsOf(touch.after().input(), patch);
     String input =

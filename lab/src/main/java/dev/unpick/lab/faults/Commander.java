@@ -244,7 +244,12 @@ final class Commander {
       replacements.put(reason, change);
       return DecisionOrder.of("replace", reason, List.of(first.id())).withInput(change);
     }
-    String choice = group.outside() ? "send" : random.nextBoolean() ? "keep" : "undo";
+    List<String> choices =
+        group.options().stream()
+            .map(DecisionGroup.Option::choice)
+            .filter(List.of("send", "keep", "undo", "rerun")::contains)
+            .toList();
+    String choice = Loops.pick(choices, random);
     String reason = announce(choice + " " + open.size() + " of " + group.id());
     return DecisionOrder.of(choice, reason, open.stream().map(Decision::id).toList());
   }

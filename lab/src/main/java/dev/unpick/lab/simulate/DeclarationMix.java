@@ -75,6 +75,7 @@ record DeclarationMix(Dice dice, Set<Feature> features) {
         it.isFact(),
         it.isInternal(),
         it.isReadOnly(),
+        it.ignoresReceipts(),
         it.description(),
         declared);
   }

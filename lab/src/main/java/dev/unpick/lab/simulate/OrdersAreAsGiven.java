@@ -128,6 +128,7 @@ final class OrdersAreAsGiven implements Checker {
     return switch (words.decision.choice()) {
       case "keep" -> new Ruling.Verdict(action, Choice.KEEP, "", recorded.seen());
       case "undo" -> new Ruling.Verdict(action, Choice.UNDO, "", 0);
+      case "rerun" -> Ruling.Verdict.rerun(action);
       case "run" -> Ruling.Verdict.run(action, recorded.seen());
       default ->
           new Ruling.Verdict(

@@ -288,6 +288,8 @@ public sealed interface Ruling {
       long seen,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Snapshot saw)
       implements Ruling {
+    private static final String NO_CHANGES = "{}";
+
     public Verdict(ActionId action, Choice choice, String input, long seen) {
       this(action, choice, input, seen, null);
     }
@@ -319,6 +321,11 @@ public sealed interface Ruling {
     /** Changes some members of an input, and runs the action again even if it was undone. */
     public static Verdict amend(ActionId action, String changes) {
       return new Verdict(action, Choice.EDIT, changes, 1);
+    }
+
+    /** Answers that an action is to run on the right values, with its input as it is. */
+    public static Verdict rerun(ActionId action) {
+      return new Verdict(action, Choice.EDIT, NO_CHANGES, 0);
     }
 
     public static Verdict ask(ActionId action, String why) {
@@ -368,7 +375,8 @@ public sealed interface Ruling {
       return switch (choice) {
         case KEEP -> seen == 0 ? "reconsider" : "keep";
         case UNDO -> "undo";
-        case REPLACE, EDIT -> runs() ? "run" : "replace";
+        case REPLACE, EDIT ->
+            runs() ? "run" : input.equals(NO_CHANGES) && answers() ? "rerun" : "replace";
         case RETRY -> "retry";
         case ANSWERED -> input.isEmpty() ? "undo" : "replace";
         case TAKE_BACK, RESTORE, REVIEW, OVERRULE, ASK -> "reconsider";

@@ -47,7 +47,7 @@ public record ActionRecord(
   /**
    * A revision.
    *
-   * @param decision keep, undo, replace, run or reconsider, if a decision is in force
+   * @param decision keep, undo, replace, rerun, run or reconsider, if a decision is in force
    */
   public record Repaired(long repair, Status status, @Nullable String decision, Execution run) {}
 }

@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One choice for a whole group, or for some decisions by id. Give exactly one of the two.
  *
- * @param choice one of the group's options: {@code keep}, {@code undo}, {@code replace} or {@code
- *     run} for actions
+ * @param choice one of the group's options: {@code keep}, {@code undo}, {@code replace}, {@code
+ *     rerun} or {@code run} for actions
  * @param plan the unapplied plan to decide on; null to apply the choice in a follow-up repair
  * @param input for {@code replace}: the members to set in each input. Objects are merged
  * @param seen from the group as it was shown, or from each decision, joined by commas. The order

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * What somebody decided about one action.
  *
  * @param repair the one that applies it
- * @param choice keep, undo, replace, run, reconsider (to take a decision back) or retry
+ * @param choice keep, undo, replace, rerun, run, reconsider (to take a decision back) or retry
  * @param input the new input, for a replacement
  * @param order who decided, why and when. Null if release 0.3.0 took several orders for one plan
  */

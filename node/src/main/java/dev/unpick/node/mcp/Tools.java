@@ -156,7 +156,8 @@ final class Tools {
                     "string",
                     "From the same item. The answer is refused if the facts have changed since."))
             .required(
-                "choice", oneOf(List.of("keep", "undo", "replace"), "One of the item's options."))
+                "choice",
+                oneOf(List.of("keep", "undo", "replace", "rerun"), "One of the item's options."))
             .required("reason", typed("string", "Why. It goes on record."))
             .optional(
                 "input",
@@ -164,7 +165,7 @@ final class Tools {
             .keyed();
     return new Tool(
         "decisions_answer",
-        "Keeps, undoes or replaces one action that awaits a decision.",
+        "Keeps, undoes, replaces or reruns one action that awaits a decision.",
         arguments.schema(),
         false,
         identity -> identity.may(Permission.DECIDE_OWN),
