@@ -235,6 +235,10 @@ public final class DependentSearch {
         Stream.of(action.action().run()), action.revisions().stream().map(Revision::run));
   }
 
+  static Stream<Run.Effect> effectsOf(Revised action) {
+    return runsOf(action).flatMap(run -> run.effects().stream());
+  }
+
   private void visitWithParent(Revised action, Source source) {
     visit(action, source);
     if (action.action().origin() instanceof Origin.Called call) {
@@ -268,8 +272,7 @@ public final class DependentSearch {
         .distinct()
         .forEach(this::pass);
     var id = new ActionId(parts.id(), position);
-    runsOf(action)
-        .flatMap(run -> run.effects().stream())
+    effectsOf(action)
         .map(Run.Effect::name)
         .distinct()
         .flatMap(name -> Stream.ofNullable(outbox.resultOf(new EffectId(id, name))))

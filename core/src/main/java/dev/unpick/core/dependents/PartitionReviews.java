@@ -10,6 +10,7 @@ import dev.unpick.model.Position;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.Lead;
 import dev.unpick.model.history.Revised;
+import dev.unpick.model.history.Run;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Map;
@@ -22,7 +23,7 @@ public final class PartitionReviews {
   private final Map<Review.Kind, Open> open = new EnumMap<>(Review.Kind.class);
   private final Map<Review.Kind, Version> ended = new EnumMap<>(Review.Kind.class);
 
-  private record Open(Version id, DependentSearch search, Map<Position, Lead.Source> found) {}
+  private record Open(Version id, DependentSearch search, Found found) {}
 
   public PartitionReviews(Parts parts, Outbox outbox) {
     this.parts = parts;
@@ -62,7 +63,12 @@ public final class PartitionReviews {
     } else if (message instanceof ReviewMessage.End end) {
       open.remove(scope.kind());
       ended.put(scope.kind(), scope.id());
-      outbox.holds().reviewed(scope.kind(), new Review(scope.epoch(), end.extent(), review.found));
+      outbox
+          .holds()
+          .reviewed(
+              scope.kind(),
+              new Review(
+                  scope.epoch(), end.extent(), review.found.actions, review.found.addressees));
     }
   }
 
@@ -71,7 +77,7 @@ public final class PartitionReviews {
   }
 
   private Open begin(ReviewMessage.Scope scope) {
-    var found = new HashMap<Position, Lead.Source>();
+    var found = new Found(new HashMap<>(), new HashMap<>());
     var search =
         new DependentSearch(
             parts,
@@ -82,23 +88,21 @@ public final class PartitionReviews {
                 ? new OpenSteps()
                 : DependentSearch.decisions(
                     after -> parts.listings().nextUndecidedSince(scope.epoch(), after)),
-            (action, source) -> {
-              if (mayHaveChangedEffects(action)) {
-                // Nobody is asked about a message while another step may still change the answer.
-                found.merge(
-                    action.action().position(),
-                    source,
-                    (first, next) -> first.left() ? next : first);
-              }
-            });
+            found::add);
     return new Open(scope.id(), search, found);
   }
 
-  private static boolean mayHaveChangedEffects(Revised action) {
-    return action.revisions().stream()
-        .anyMatch(
-            revision ->
-                !revision.run().effects().isEmpty() || !action.action().run().effects().isEmpty());
+  private record Found(Map<Position, Lead.Source> actions, Map<String, Lead.Source> addressees) {
+    void add(Revised action, Lead.Source source) {
+      for (Run.Effect effect : DependentSearch.effectsOf(action).toList()) {
+        // Nobody is asked about a message while another step may still change the answer.
+        actions.merge(
+            action.action().position(), source, (first, next) -> first.left() ? next : first);
+        if (!source.left()) {
+          addressees.putIfAbsent(Review.addresseeOf(effect), source);
+        }
+      }
+    }
   }
 
   private final class OpenSteps implements DependentSearch.Sources {

@@ -169,9 +169,7 @@ final class Intake {
         program.handler().version(),
         invoke.input(),
         program,
-        program instanceof Program.Handled<?> taker && taker.handler().ignoresReceipts()
-            ? List.of()
-            : invoke.receipts());
+        program.handler().ignoresReceipts() ? List.of() : invoke.receipts());
   }
 
   private Runner.Task prepare(Origin origin, Command.Edit command, String input, Catalog release) {

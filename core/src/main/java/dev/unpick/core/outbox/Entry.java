@@ -312,7 +312,7 @@ final class Entry {
 
   /** Effects with the same addressee can share one correction. */
   String addressee() {
-    return subject().kind() + " " + subject().reference();
+    return Review.addresseeOf(subject());
   }
 
   /** What a correction would leave its recipient believing. */

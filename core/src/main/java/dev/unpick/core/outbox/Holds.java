@@ -2,7 +2,6 @@ package dev.unpick.core.outbox;
 
 import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.StateTable;
-import dev.unpick.model.Position;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.Lead;
 import dev.unpick.model.codec.Codec;
@@ -139,28 +138,6 @@ public final class Holds {
 
   /** Null if an entry's next step may be taken. */
   @Nullable Hold of(Entry entry) {
-    Hold own = ofItsOwn(entry);
-    if (own != null || !mayWait(entry) || entry.held == null || !isMessage(entry)) {
-      return own;
-    }
-    // A recipient gets one correction, so it waits for whatever any part of it does.
-    for (Review.Kind kind : Review.Kind.values()) {
-      Map<Position, Lead.Source> sources = review(kind).sources();
-      if (!sources.isEmpty() && !isReleased(entry, kind)) {
-        for (EffectId other : store.gathered(entry.addressee(), Operations.MAX_MERGED)) {
-          Hold hold =
-              sources.containsKey(other.action().position()) ? under(kind, store.get(other)) : null;
-          if (hold != null && hold.stage == Stage.WAITING) {
-            return hold;
-          }
-        }
-      }
-    }
-    return null;
-  }
-
-  /** The same, whatever the other parts of its correction wait for. */
-  @Nullable Hold ofItsOwn(Entry entry) {
     if (!mayWait(entry)) {
       return null;
     }
@@ -168,17 +145,18 @@ public final class Holds {
     return hold == null && isMessage(entry) ? under(Review.Kind.STEPS, entry) : hold;
   }
 
-  /** What has begun is finished, and a void with nothing to follow only stops something. */
+  /** What has begun or been put to a person is finished. A void alone only stops something. */
   private boolean mayWait(Entry entry) {
     return !isExempt
         && entry.operation == null
         && entry.listingsServed < entry.listings.size()
+        && entry.listings.getLast().status() == Status.PENDING
         && !(entry.wanted == null && kinds.compensationOf(entry) instanceof Compensation.Voiding);
   }
 
   private @Nullable Hold under(Review.Kind kind, Entry entry) {
     Review review = review(kind);
-    Lead.Source source = review.sources().get(entry.position());
+    Lead.Source source = sourceOf(entry, review);
     boolean waits = entry.stage == Stage.WAITING;
     Hold hold;
     if (!waits && review.epoch() < entry.epoch) {
@@ -208,6 +186,15 @@ public final class Holds {
     return hold == null || isReleased(entry, kind) ? null : hold;
   }
 
+  /** A recipient gets one correction, so it waits for whatever any of their messages hangs on. */
+  private Lead.@Nullable Source sourceOf(Entry entry, Review review) {
+    Lead.Source shared =
+        review.addressees().isEmpty() ? null : review.addressees().get(entry.addressee());
+    return shared != null && entry.held != null && isMessage(entry)
+        ? shared
+        : review.sources().get(entry.position());
+  }
+
   private boolean isReleased(Entry entry, Review.Kind kind) {
     for (Entry.Listing listing : entry.listings) {
       Boolean evenMessages = listing.isOpen() ? releasedRepairs.get(listing.repair()) : null;
@@ -235,8 +222,7 @@ public final class Holds {
       return;
     }
     if (before == Stage.WAITING || entry.stage == Stage.WAITING) {
-      // The other parts of its correction may have waited only for this one.
-      hasNews |= entry.stage == Stage.SETTLED || entry.stage == Stage.PARKED;
+
       for (Entry.Listing listing : entry.listings) {
         var set = new KindInRepair(listing.repair(), listing.subject().kind());
         waiting.set(

@@ -23,7 +23,7 @@ import java.util.function.Supplier;
 /** Opens the operation that brings a receiver one step closer to what is right. */
 final class Operations {
   /** The most effects that one correction covers. */
-  static final int MAX_MERGED = 1000;
+  private static final int MAX_MERGED = 1000;
 
   /** They all change in one batch. */
   private static final long MAX_MERGED_CHARS = 4 * QuotaMeter.LIMIT;

@@ -378,7 +378,7 @@ final class Reconciler {
         && !rounds.isOpen(entry.epoch)
         && !isWithheld(entry)
         && !family.isBehind(entry)
-        && holds.ofItsOwn(entry) == null;
+        && holds.of(entry) == null;
   }
 
   private boolean isGathering(Entry entry) {

@@ -302,9 +302,7 @@ final class Resolver {
         member.unsureSinceMicros = 0; // Nobody is asked the same twice.
       }
       member.left = word == LEAVE && !asksNext;
-      if (word == SEND) {
-        reconciler.holds.release(member);
-      }
+
       member.question =
           word != LEAVE && member.question == Cause.LEFT_BEFORE ? null : member.question;
       book.save(member);

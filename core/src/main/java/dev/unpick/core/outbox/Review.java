@@ -2,6 +2,7 @@ package dev.unpick.core.outbox;
 
 import dev.unpick.model.Position;
 import dev.unpick.model.api.Lead;
+import dev.unpick.model.history.Run;
 import java.util.Map;
 
 /**
@@ -9,9 +10,18 @@ import java.util.Map;
  *
  * @param epoch it speaks for the changes up to this one
  * @param sources by action, one of the things that it hangs on
+ * @param addressees the same by kind and reference, for effects that have not changed too
  */
-public record Review(long epoch, Extent extent, Map<Position, Lead.Source> sources) {
-  static final Review NONE = new Review(-1, Extent.WHOLE, Map.of());
+public record Review(
+    long epoch,
+    Extent extent,
+    Map<Position, Lead.Source> sources,
+    Map<String, Lead.Source> addressees) {
+  static final Review NONE = new Review(-1, Extent.WHOLE, Map.of(), Map.of());
+
+  public static String addresseeOf(Run.Effect effect) {
+    return effect.kind() + " " + effect.reference();
+  }
 
   /** What an effect can hang on. */
   public enum Kind {

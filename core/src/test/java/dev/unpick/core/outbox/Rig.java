@@ -136,7 +136,9 @@ final class Rig implements Outbox.Host {
     staging = new Staging(store, ++term, 4);
     outbox = new Outbox(staging, new Outputs(1), catalog, 1, Settings.defaults("rig"), this);
     for (Review.Kind kind : Review.Kind.values()) {
-      outbox.holds().reviewed(kind, new Review(Long.MAX_VALUE, Review.Extent.WHOLE, Map.of()));
+      outbox
+          .holds()
+          .reviewed(kind, new Review(Long.MAX_VALUE, Review.Extent.WHOLE, Map.of(), Map.of()));
     }
   }
 
