@@ -11,6 +11,7 @@ import picocli.CommandLine.Command;
       Night.class,
       Old.class,
       Wide.class,
+      Heal.class,
       Outage.class,
       FanOut.class,
       HotRow.class,

@@ -99,13 +99,17 @@ public record Layout(Shape shape, List<Jar> jars, Map<String, Integer> partition
     }
     int groups = 1 + partitions.values().stream().mapToInt(Integer::intValue).sum();
     int portsPerNode = PORTS_PER_PROCESS * (shape.processPerReplica() ? groups : 1);
-    int port = freeRun(site.port, STAND_IN_PORTS + site.replicas * portsPerNode);
+    int port =
+        freeRun(site.port, STAND_IN_PORTS + (site.replicas + site.spareNodes) * portsPerNode);
     var text =
         new StringBuilder("name: " + CLUSTER + "\n" + (site.tls ? "tls: true\n" : "") + "jars:\n");
     for (Cluster.Jar jar : files()) {
       text.append(
           "  - {path: %s, settings: %s}\n"
               .formatted(Json.write(jar.path().toString()), Json.write(jar.settings())));
+    }
+    if (site.replaceAfterSeconds != null) {
+      text.append("replaceAfterSeconds: " + site.replaceAfterSeconds + "\n");
     }
     text.append("replicas: " + site.replicas + "\nservices:\n");
     partitions.forEach(
@@ -128,7 +132,8 @@ public record Layout(Shape shape, List<Jar> jars, Map<String, Integer> partition
                 Objects.requireNonNullElse(site.memory, shape.heapMegabytes() + "m"),
                 shape.processPerReplica());
     if (!site.isElsewhere()) {
-      return "  - {name: n, count: %s, port: %s, %s".formatted(site.replicas, port, rest);
+      return "  - {name: n, count: %s, port: %s, %s"
+          .formatted(site.replicas + site.spareNodes, port, rest);
     }
     var text = new StringBuilder();
     for (int index = 0; index < site.hosts.size(); index++) {

@@ -65,6 +65,12 @@ public final class SiteOptions {
               + " perhaps on an earlier release.")
   @Nullable Path loadedIn;
 
+  /** Nodes beyond those that a group needs. */
+  public int spareNodes;
+
+  /** Null for the cluster file's default. */
+  public @Nullable Integer replaceAfterSeconds;
+
   /**
    * When the history ends. For one that another run loaded, this errs early, so that a revocation
    * from the start of its night covers the night's first action.

@@ -1,6 +1,11 @@
 package dev.unpick.lab.bench;
 
 import dev.unpick.model.store.Store;
+import dev.unpick.model.topology.ClusterTopology;
+import dev.unpick.node.config.Cluster;
+import dev.unpick.node.config.EffectiveLayout;
+import dev.unpick.node.config.GroupSpec;
+import dev.unpick.node.config.TopologyCache;
 import dev.unpick.storage.DiskStore;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -25,9 +30,29 @@ public final class Stores implements AutoCloseable {
   /** Of the first partitions only. */
   public Stores(Testbed bed, int count) {
     partitions =
-        bed.cluster().groups().subList(1, 1 + count).parallelStream()
+        groupsAtRest(bed.cluster()).subList(1, 1 + count).parallelStream()
             .map(group -> furthest(bed.storeFolders(group)))
             .toList();
+  }
+
+  /** Where a stopped cluster has its groups, by the latest topology that any node saved. */
+  public static List<GroupSpec> groupsAtRest(Cluster file) {
+    ClusterTopology latest =
+        file.nodes().stream()
+            .map(node -> TopologyCache.read(node.data()))
+            .max(Comparator.comparingLong(ClusterTopology::version))
+            .orElseThrow();
+    return EffectiveLayout.of(file, latest, file.nodes().getFirst()).groups().stream()
+        .map(Stores::withoutArriving)
+        .toList();
+  }
+
+  private static GroupSpec withoutArriving(GroupSpec group) {
+    List<String> arriving = group.assignment().arriving();
+    return new GroupSpec(
+        group.number(),
+        group.name(),
+        group.replicas().stream().filter(node -> !arriving.contains(node.name())).toList());
   }
 
   /** From partition 1 on. */
@@ -41,9 +66,13 @@ public final class Stores implements AutoCloseable {
 
   /** Of one replica of each: history, its index, and the rows. */
   long bytes() throws IOException {
+    return bytesIn(partitions.stream().map(Opened::folder).toList());
+  }
+
+  static long bytesIn(List<Path> folders) throws IOException {
     var sizes = new HashMap<Object, Long>();
-    for (Opened partition : partitions) {
-      try (Stream<Path> files = Files.walk(partition.folder())) {
+    for (Path folder : folders) {
+      try (Stream<Path> files = Files.walk(folder)) {
         for (Path file : files.filter(Files::isRegularFile).toList()) {
           // A checkpoint links to the store's own files, which must count once.
           var about = Files.readAttributes(file, BasicFileAttributes.class);

@@ -132,6 +132,11 @@ public final class Trial implements AutoCloseable {
     withMeters(running -> running.repairIsDone(clock.untilDone()));
   }
 
+  /** Of the live writes that were due in a span, were not aimed at damaged rows, and have ended. */
+  double longestWriteMillis(Span span) {
+    return Objects.requireNonNull(live).latencies().percentileMillis(span, 100);
+  }
+
   /** Waits for the providers, stops the traffic, and notes the repair's figures. */
   public void finishRepair(RepairClock clock) throws InterruptedException {
     long deadline = Span.starting(Span.nowMicros(), TRAFFIC_WHILE_DRAINING).toMicros();
