@@ -5,6 +5,9 @@ import static java.util.Objects.requireNonNull;
 import dev.unpick.model.topology.Assignment;
 import dev.unpick.model.topology.ClusterTopology;
 import dev.unpick.model.topology.Member;
+import dev.unpick.model.topology.PlacementRule;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -13,7 +16,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.ToDoubleBiFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Decides, for one round, which groups get other nodes. The most urgent get the free turns. */
 final class MoveChooser {
@@ -26,11 +31,11 @@ final class MoveChooser {
   private final Map<Integer, Outlook.Obstacle> blocked = new TreeMap<>();
 
   MoveChooser(
-      ClusterTopology topology, Round round, FailureDetector failures, Set<String> failedLately) {
+      ClusterTopology topology, Round round, FailureDetector failures, Allocator allocator) {
     this.topology = topology;
     this.round = round;
     this.failures = failures;
-    allocator = new Allocator(topology, round, failedLately);
+    this.allocator = allocator;
     groups = new TreeMap<>(topology.groups());
     boolean filesAgree = round.allFilesAre(topology.fileHash());
     for (Member node : topology.nodes()) {
@@ -48,6 +53,13 @@ final class MoveChooser {
     numbers.forEach(group -> evacuate(group, leaving::contains, Assignment.Reason.DRAIN));
     if (calm) {
       numbers.forEach(this::improve);
+      allocator
+          .shortOfDisk()
+          .forEach(node -> relieve(node, (lead, _) -> (double) lead.storeBytes()));
+      allocator
+          .overloaded()
+          .forEach(node -> relieve(node, (lead, to) -> allocator.gain(lead.group(), node, to)));
+      numbers.forEach(this::spreadLeadership);
     }
     return topology.withGroups(groups);
   }
@@ -87,11 +99,8 @@ final class MoveChooser {
 
   private void improve(int group) {
     Assignment now = requireNonNull(groups.get(group));
-    NodeReport.Lead lead = round.lead(group);
-    if (lead == null
-        || now.move() != null
-        || !ReplicaPlanner.isAt(lead, now.replicas())
-        || !areHealthy(group, now.replicas())) {
+    NodeReport.Lead lead = leadIfSteady(group);
+    if (lead == null) {
       return;
     }
     if (now.replicas().size() != now.rule().replicas()) {
@@ -117,6 +126,58 @@ final class MoveChooser {
     }
   }
 
+  /** Null unless the group is where it should be, and all its replicas are healthy. */
+  private NodeReport.@Nullable Lead leadIfSteady(int group) {
+    Assignment now = requireNonNull(groups.get(group));
+    NodeReport.Lead lead = round.lead(group);
+    return lead != null
+            && now.move() == null
+            && ReplicaPlanner.isAt(lead, now.replicas())
+            && areHealthy(group, now.replicas())
+        ? lead
+        : null;
+  }
+
+  /** Moves the one replica off a node that gains most, if any gains at all. */
+  private void relieve(String from, ToDoubleBiFunction<NodeReport.Lead, String> gain) {
+    record Option(int group, List<String> nodes, double gain) {}
+    var options = new ArrayList<Option>();
+    groups.forEach(
+        (group, now) -> {
+          PlacementRule rule = now.rule();
+          NodeReport.Lead lead =
+              now.replicas().contains(from) && rule.home().isEmpty() ? leadIfSteady(group) : null;
+          if (lead != null) {
+            List<String> staying = Assignment.except(now.replicas(), List.of(from));
+            allocator
+                .choose(lead, now, staying)
+                .filter(to -> allocator.isIdle(to) && allocator.hasRoomFor(group, to))
+                .filter(
+                    to ->
+                        allocator.misfit(to, rule, staying)
+                            <= allocator.misfit(from, rule, staying))
+                .ifPresent(
+                    to ->
+                        options.add(
+                            new Option(group, plus(staying, to), gain.applyAsDouble(lead, to))));
+          }
+        });
+    options.stream()
+        .filter(it -> it.gain > 0)
+        .max(Comparator.comparingDouble(Option::gain))
+        .ifPresent(it -> begin(it.group, it.nodes, Assignment.Reason.BALANCE));
+  }
+
+  private void spreadLeadership(int group) {
+    Assignment now = requireNonNull(groups.get(group));
+    String least = Collections.min(now.replicas(), Comparator.comparingInt(allocator::preferredBy));
+    if (now.rule().home().isEmpty()
+        && allocator.preferredBy(now.replicas().getFirst()) > allocator.preferredBy(least) + 1
+        && leadIfSteady(group) != null) {
+      assign(group, now.settledOn(startingWith(least, now.replicas())));
+    }
+  }
+
   private void resize(NodeReport.Lead lead, Assignment now) {
     int wanted = now.rule().replicas();
     List<String> nodes = now.replicas().stream().limit(wanted).toList();
@@ -132,9 +193,11 @@ final class MoveChooser {
 
   private void begin(int group, List<String> nodes, Assignment.Reason reason) {
     Assignment before = requireNonNull(groups.get(group));
-    Assignment after = before.movingTo(withPreferredFirst(group, before, nodes), reason);
-    allocator.replace(before, after);
-    groups.put(group, after);
+    assign(group, before.movingTo(withPreferredFirst(group, before, nodes), reason));
+  }
+
+  private void assign(int group, Assignment next) {
+    allocator.replace(group, requireNonNull(groups.put(group, next)), next);
   }
 
   /** If its preferred leader goes, whoever leads now may stay, which saves a handover. */
@@ -146,7 +209,11 @@ final class MoveChooser {
             .filter(nodes::contains)
             .findFirst()
             .orElse(nodes.getFirst());
-    return nodes.stream().sorted(Comparator.comparing(node -> !node.equals(preferred))).toList();
+    return startingWith(preferred, nodes);
+  }
+
+  private static List<String> startingWith(String first, List<String> nodes) {
+    return nodes.stream().sorted(Comparator.comparing(node -> !node.equals(first))).toList();
   }
 
   private boolean areHealthy(int group, List<String> nodes) {

@@ -21,12 +21,29 @@ public record NodeReport(
     Set<Integer> healthy,
     Set<Integer> filling,
     List<Lead> leads,
-    boolean diskFull) {
+    Disk disk,
+    boolean repairing) {
+
+  /**
+   * The disk of its data folder.
+   *
+   * @param full whether it refuses writes
+   * @param reclaiming whether it has files of replicas that have left, which it will delete
+   */
+  public record Disk(long totalBytes, long freeBytes, boolean full, boolean reclaiming) {}
 
   /**
    * A group that the node leads.
    *
    * @param changing whether an order to change its members is under way, whoever gave it
+   * @param storeBytes as of its last snapshot
+   * @param appliedBytes a count of its log, which grows for as long as the term lasts
    */
-  public record Lead(int group, long term, List<String> members, boolean changing) {}
+  public record Lead(
+      int group,
+      long term,
+      List<String> members,
+      boolean changing,
+      long storeBytes,
+      long appliedBytes) {}
 }

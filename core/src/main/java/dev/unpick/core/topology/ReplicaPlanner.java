@@ -30,6 +30,7 @@ public final class ReplicaPlanner {
   private static final long ORDER_MILLIS = 2_000;
 
   private static final long MAX_CALM_MILLIS = 60_000;
+  private static final long MAX_LOAD_MEMORY_MILLIS = 300_000;
 
   /**
    * What one round decided.
@@ -43,6 +44,7 @@ public final class ReplicaPlanner {
 
   private final long graceMillis;
   private final FailureDetector failures;
+  private final GroupWeights weights;
 
   /** By group, how long it has been elsewhere than it should be, with no change under way. */
   private final Map<Integer, Long> idleMillis = new HashMap<>();
@@ -55,6 +57,7 @@ public final class ReplicaPlanner {
   public ReplicaPlanner(long graceMillis, Outlook last) {
     this.graceMillis = graceMillis;
     failures = new FailureDetector(graceMillis, last.silentMillis());
+    weights = new GroupWeights(Math.min(graceMillis, MAX_LOAD_MEMORY_MILLIS));
   }
 
   /** Takes the reports of the nodes that answered, by name, and the time since the last call. */
@@ -64,6 +67,7 @@ public final class ReplicaPlanner {
     ClusterTopology topology =
         round.prevailingFile().map(file -> takeUp(file, given, round)).orElse(given);
     failures.observe(topology, round, elapsedMillis);
+    weights.observe(topology.groups().keySet(), round, elapsedMillis);
     failedAtMillis.values().removeIf(then -> nowMillis - then > graceMillis + PATIENCE_MILLIS);
     if (isTroubled(topology, round)) {
       troubledAtMillis = nowMillis;
@@ -75,10 +79,17 @@ public final class ReplicaPlanner {
     var groups = new TreeMap<>(topology.groups());
     groups.replaceAll(
         (group, assignment) -> follow(group, assignment, round, elapsedMillis, changes));
+    ClusterTopology followed = topology.withGroups(groups);
     var chooser =
-        new MoveChooser(topology.withGroups(groups), round, failures, failedAtMillis.keySet());
-    ClusterTopology next =
-        chooser.choose(nowMillis - troubledAtMillis >= Math.min(graceMillis, MAX_CALM_MILLIS));
+        new MoveChooser(
+            followed,
+            round,
+            failures,
+            new Allocator(followed, round, weights, failedAtMillis.keySet()));
+    boolean calm =
+        !round.isRepairing()
+            && nowMillis - troubledAtMillis >= Math.min(graceMillis, MAX_CALM_MILLIS);
+    ClusterTopology next = chooser.choose(calm);
     changes.removeIf(
         it -> !Objects.equals(next.groups().get(it.group()), given.groups().get(it.group())));
     idleMillis

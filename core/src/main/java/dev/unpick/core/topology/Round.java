@@ -82,6 +82,10 @@ final class Round {
     return nodes;
   }
 
+  boolean isRepairing() {
+    return reports.values().stream().anyMatch(NodeReport::repairing);
+  }
+
   /** False while an edit is being copied from machine to machine. */
   boolean allFilesAre(long hash) {
     return fileHashes().allMatch(it -> it == hash);

@@ -10,6 +10,7 @@ import dev.unpick.model.topology.Member;
 import dev.unpick.model.topology.PlacementRule;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +42,8 @@ final class ModelCluster {
   Declaration file;
   ClusterTopology topology = ClusterTopology.NONE;
   Outlook outlook = Outlook.calm(GRACE_MILLIS);
+  final Map<String, Long> diskBytes = new HashMap<>();
+  boolean repairing;
   int orders;
   private final SplittableRandom random;
   private ReplicaPlanner planner = new ReplicaPlanner(GRACE_MILLIS, outlook);
@@ -50,12 +53,16 @@ final class ModelCluster {
     final List<String> members;
     private @Nullable List<String> ordered;
     private int copySeconds;
+    long bytes;
+    long bytesPerSecond;
+    private long appliedBytes;
 
     Group(List<String> members) {
       this.members = new ArrayList<>(members);
     }
 
     private void advance() {
+      appliedBytes += (long) (bytesPerSecond * random.nextDouble(0.5, 1.5));
       List<String> to = ordered;
       if (to == null) {
         return;
@@ -126,6 +133,13 @@ final class ModelCluster {
 
   void order(String node, Member.State state) {
     topology = topology.withNode(topology.node(node).orElseThrow().in(state)).next(now);
+  }
+
+  NodeReport.Disk diskOf(String node) {
+    long total = diskBytes.getOrDefault(node, 1L << 50);
+    long used =
+        groups.stream().filter(it -> it.members.contains(node)).mapToLong(it -> it.bytes).sum();
+    return new NodeReport.Disk(total, total - used, used >= total, false);
   }
 
   long replicasOn(String node) {
@@ -199,13 +213,26 @@ final class ModelCluster {
         // Even without a majority, as a leader that has yet to notice.
         if (node.equals(group.members.stream().filter(this::isUp).findFirst().orElseThrow())) {
           leads.add(
-              new NodeReport.Lead(number, 1, List.copyOf(group.members), group.ordered != null));
+              new NodeReport.Lead(
+                  number,
+                  1,
+                  List.copyOf(group.members),
+                  group.ordered != null,
+                  group.bytes,
+                  group.appliedBytes));
         }
       } else if (wanted != null && wanted.replicas().contains(node)) {
         filling.add(number);
       }
     }
     return new NodeReport(
-        up, hash, hash == topology.fileHash() ? null : file, healthy, filling, leads, false);
+        up,
+        hash,
+        hash == topology.fileHash() ? null : file,
+        healthy,
+        filling,
+        leads,
+        diskOf(node),
+        repairing);
   }
 }

@@ -33,6 +33,10 @@ class PlannerSimulationTest {
   private static int simulate(long seed) {
     var random = new SplittableRandom(seed);
     var cluster = new ModelCluster(draw(random), seed);
+    for (ModelCluster.Group group : cluster.groups) {
+      group.bytesPerSecond = 1L << random.nextInt(10, 24);
+      group.bytes = 1L << random.nextInt(20, 37);
+    }
     var past = new ArrayList<ClusterTopology>();
     for (int event = 0; event < EVENTS; event++) {
       past.add(cluster.topology);

@@ -121,4 +121,49 @@ class ReplicaPlannerTest {
     assertThat(cluster.groups.getFirst().members).containsOnly("n1", "n2", "n3", "n4", "n5");
     assertThat(cluster.topology.node("n0")).isEmpty();
   }
+
+  @Test
+  void newNodesGetTheirShareOfReplicasAndLeaders_butNotDuringARepair() {
+    var cluster = new ModelCluster(even(3, 3, 24), 1);
+    cluster.file = even(6, 3, 24);
+    cluster.repairing = true;
+    cluster.run(LONG);
+    assertThat(cluster.orders).isZero();
+    cluster.repairing = false;
+    cluster.run(LONG);
+    for (String node : ModelCluster.names(0, 6, 6)) {
+      assertThat(cluster.replicasOn(node)).isBetween(10L, 14L);
+      assertThat(
+              cluster.topology.groups().values().stream()
+                  .filter(it -> it.replicas().getFirst().equals(node))
+                  .count())
+          .isBetween(3L, 5L);
+    }
+    assertThat(cluster.orders).as("no replica moves twice").isLessThanOrEqualTo(36);
+  }
+
+  @Test
+  void busyGroupsPartOrGetNodesToThemselves_andThenStay() {
+    var cluster = new ModelCluster(even(6, 3, 12), 1);
+    List<ModelCluster.Group> busy = List.of(cluster.groups.get(0), cluster.groups.get(2));
+    busy.forEach(group -> group.bytesPerSecond = 5 << 20);
+    cluster.run(LONG);
+    assertThat(busy.getFirst().members)
+        .filteredOn(busy.getLast().members::contains)
+        .hasSizeLessThan(3)
+        .allMatch(node -> cluster.replicasOn(node) == 2);
+    int orders = cluster.orders;
+    cluster.run(LONG);
+    assertThat(cluster.orders).isEqualTo(orders);
+  }
+
+  @Test
+  void aSmallDiskShedsReplicasUntilItHasRoom_andIsNotGivenThemBack() {
+    var cluster = new ModelCluster(even(6, 3, 20), 1);
+    cluster.groups.forEach(group -> group.bytes = 10L << 30);
+    cluster.diskBytes.put("n0", 101L << 30);
+    cluster.run(LONG);
+    assertThat(cluster.replicasOn("n0")).isEqualTo(8);
+    assertThat(cluster.orders).isEqualTo(2);
+  }
 }

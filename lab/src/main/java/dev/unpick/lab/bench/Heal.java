@@ -1,29 +1,33 @@
 package dev.unpick.lab.bench;
 
 import dev.unpick.client.UnpickClient;
+import dev.unpick.client.wire.ClusterStatus;
 import dev.unpick.client.wire.NodeList;
-import dev.unpick.terminal.CommandFailure;
-import dev.unpick.node.local.LocalNode;
-import java.io.IOException;
+import dev.unpick.lab.load.LoadGenerator;
+import dev.unpick.lab.load.Span;
 import dev.unpick.lab.tidewell.BadNight;
 import dev.unpick.lab.tidewell.Firm;
-import java.util.Comparator;
 import dev.unpick.model.Catalog;
-import dev.unpick.lab.load.LoadGenerator;
-import java.nio.file.Files;
-import java.util.Objects;
-import java.util.List;
-import org.apache.commons.io.file.PathUtils;
-import dev.unpick.client.wire.ClusterStatus;
+import dev.unpick.node.local.LocalNode;
 import dev.unpick.node.replica.GroupsConfig;
-import dev.unpick.lab.load.Span;
-import java.time.Duration;
+import dev.unpick.terminal.CommandFailure;
 import dev.unpick.terminal.Terminal;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.apache.commons.io.file.PathUtils;
 import picocli.CommandLine.Command;
 
 /** The second death would take a majority from some groups, had the first not been healed. */
-@Command(name = "heal", description = "Six nodes. One is destroyed during the night's repair, and nobody acts. Later a second is.")
+@Command(
+    name = "heal",
+    description =
+        "Six nodes. One is destroyed during the night's repair, and nobody acts. Later a second"
+            + " is.")
 final class Heal extends Scenario {
   private static final int SPARE_NODES = 3;
   private static final Duration GRACE = Duration.ofSeconds(5);
@@ -39,7 +43,9 @@ final class Heal extends Scenario {
   }
 
   @Override
-  boolean takesSavedHistory() { return false; }
+  boolean takesSavedHistory() {
+    return false;
+  }
 
   @Override
   Figures measure(Terminal terminal) throws IOException, InterruptedException {
@@ -50,7 +56,12 @@ final class Heal extends Scenario {
     options.site.replaceAfterSeconds = (int) GRACE.toSeconds();
     Firm firm = options.firm();
     BadNight night = BadNight.scaled(firm, options.scale);
-    var workload = new NightWorkload(firm, night, night.ordinaryActionsIn(Objects.requireNonNullElse(options.history, 0L)), options.endMicros);
+    var workload =
+        new NightWorkload(
+            firm,
+            night,
+            night.ordinaryActionsIn(Objects.requireNonNullElse(options.history, 0L)),
+            options.endMicros);
     try (var trial = new Trial(options.layout(), options.site, workload, terminal)) {
       trial.loadHistory(false);
       trial.meter(true);
@@ -63,32 +74,53 @@ final class Heal extends Scenario {
 
   private void loseTwo(Trial trial, Terminal terminal) throws IOException, InterruptedException {
     Testbed bed = trial.bed();
-    ClusterStatus.Group coordinator = UnpickClient.await(bed.operator().status()).groups().get(Catalog.COORDINATOR);
-List<String> victims = coordinator.replicas().stream().sorted(Comparator.comparing(node -> !node.equals(coordinator.leader()))).toList();
+    ClusterStatus.Group coordinator =
+        UnpickClient.await(bed.operator().status()).groups().get(Catalog.COORDINATOR);
+    List<String> victims =
+        coordinator.replicas().stream()
+            .sorted(Comparator.comparing(node -> !node.equals(coordinator.leader())))
+            .toList();
     RepairClock clock = trial.revoke(true).givingUpAfter(Duration.ofSeconds(options.giveUpSeconds));
-    var repairing = CompletableFuture.runAsync(() -> trial.awaitDone(clock), Thread::startVirtualThread);
+    var repairing =
+        CompletableFuture.runAsync(() -> trial.awaitDone(clock), Thread::startVirtualThread);
     pause(INTO_REPAIR);
     Death first = destroy(bed, bed.nodes().node(victims.get(0)), terminal);
     repairing.join();
     pause(BETWEEN_DEATHS);
     Death second = destroy(bed, bed.nodes().node(victims.get(1)), terminal);
     trial.finishRepair(clock);
-    trial.figures()
+    trial
+        .figures()
         .put("heal_s", first.healSeconds())
         .put("healed_mb", first.bytes >> 20)
         .put("second_heal_s", second.healSeconds())
         .put("second_healed_mb", second.bytes >> 20)
-        .put("longest_write_ms", trial.longestWriteMillis(Span.since(first.untilHealed.fromMicros())))
-        .put("second_longest_write_ms", trial.longestWriteMillis(Span.since(second.untilHealed.fromMicros())));
+        .put(
+            "longest_write_ms",
+            trial.longestWriteMillis(Span.since(first.untilHealed.fromMicros())))
+        .put(
+            "second_longest_write_ms",
+            trial.longestWriteMillis(Span.since(second.untilHealed.fromMicros())));
   }
 
   /** Returns once the cluster has moved every replica off the node. */
   private Death destroy(Testbed bed, LocalNode node, Terminal terminal) throws IOException {
     long start = Span.nowMicros();
     bed.kill(node);
-    long bytes = Stores.bytesIn(bed.cluster().groups().stream().map(group -> GroupsConfig.storeFolder(node.spec().data(), group.number())).filter(Files::exists).toList());
+    long bytes =
+        Stores.bytesIn(
+            bed.cluster().groups().stream()
+                .map(group -> GroupsConfig.storeFolder(node.spec().data(), group.number()))
+                .filter(Files::exists)
+                .toList());
     PathUtils.deleteDirectory(node.spec().data());
-    for (NodeList list; (list = UnpickClient.await(bed.operator().nodes())).node(node.name()).orElseThrow().replicas() > 0; pause(POLL)) {
+    for (NodeList list;
+        (list = UnpickClient.await(bed.operator().nodes()))
+                .node(node.name())
+                .orElseThrow()
+                .replicas()
+            > 0;
+        pause(POLL)) {
       terminal.progress("Waiting for the cluster to replace " + node.name());
       if (Span.since(start).seconds() > options.giveUpSeconds) {
         throw new CommandFailure(node.name() + " was never replaced: " + list);

@@ -147,17 +147,8 @@ final class Admin implements Links.Service {
 
   /** Empty unless this node leads the group. */
   Optional<NodeReport.Lead> lead(int group) {
-    boolean ordered = moves.containsKey(group);
     return Optional.ofNullable(replicas.get(group))
-        .filter(
-            replica ->
-                links.self().equals(replica.leader()) && replica.status().state() == State.LEADER)
-        .map(Replica::log)
-        .map(ReplicatedLog::status)
-        .map(
-            log ->
-                new NodeReport.Lead(
-                    group, log.term(), log.members(), ordered || log.changingMembers()));
+        .flatMap(replica -> replica.lead(moves.containsKey(group)));
   }
 
   void changeMembers(MemberChange change) {

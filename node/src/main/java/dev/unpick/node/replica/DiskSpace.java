@@ -1,5 +1,6 @@
 package dev.unpick.node.replica;
 
+import dev.unpick.core.topology.NodeReport;
 import java.io.IOException;
 import java.nio.file.FileStore;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,8 @@ final class DiskSpace {
   private final FileStore disk;
   private final String node;
   private volatile @Nullable String shortage;
+  private volatile long totalBytes;
+  private volatile long freeBytes;
 
   DiskSpace(FileStore disk, String node) {
     this.disk = disk;
@@ -26,10 +29,16 @@ final class DiskSpace {
     return shortage;
   }
 
+  NodeReport.Disk report(boolean reclaiming) {
+    return new NodeReport.Disk(totalBytes, freeBytes, shortage != null, reclaiming);
+  }
+
   void measure() {
     try {
-      long reserve = Math.min(MAX_RESERVE_BYTES, disk.getTotalSpace() / 20);
-      boolean full = disk.getUsableSpace() < reserve;
+      totalBytes = disk.getTotalSpace();
+      freeBytes = disk.getUsableSpace();
+      long reserve = Math.min(MAX_RESERVE_BYTES, totalBytes / 20);
+      boolean full = freeBytes < reserve;
       if (full && shortage == null) {
         LOG.warn("The data disk is nearly full. Writes are refused until there is room");
       }

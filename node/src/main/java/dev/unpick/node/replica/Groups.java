@@ -110,7 +110,7 @@ public interface Groups extends AutoCloseable {
    */
   void changeMembers(MemberChange change);
 
-  boolean isDiskFull();
+  NodeReport.Disk disk();
 
   /** Answers other nodes on a lane that replicas do not use. */
   void serve(Lane lane, Links.Service service);

@@ -68,6 +68,8 @@ final class HostedGroups implements Groups {
   private final Foundings foundings;
   private final Links links;
   private final Detours detours;
+  private final MovedFolders movedFolders;
+  private final PauseMeter pauses = new PauseMeter();
   private final Leaders leaders;
   private final Router router;
 
@@ -87,6 +89,7 @@ final class HostedGroups implements Groups {
     locator = new Locator(config.links().peers().keySet(), config.placement(), foundings);
     var clock = new SteadyClock(system, System::nanoTime);
     Connectors connectors = Connectors.open(config.connectors(), System.getenv(), clock);
+    movedFolders = new MovedFolders(config.data(), WORKERS);
     folderLock = DataLock.take(config.data());
     try {
       links = Links.open(config.links(), clock);
@@ -113,7 +116,7 @@ final class HostedGroups implements Groups {
             machines,
             clock,
             new DiskSpace(Files.getFileStore(config.data()), links.self()),
-            new Reach(links),
+            new Reach(links, pauses),
             courier,
             dispatcher,
             new LongAdder(),
@@ -141,6 +144,7 @@ final class HostedGroups implements Groups {
     links.serve(Lane.CODE, codeExchange);
     startReplicas();
     started = true;
+    pauses.watchUntil(closed::get);
     Thread.ofPlatform().daemon().name("warm-up").start(this::warmUp);
     PeriodicTasks.repeat(upkeep, Duration.ZERO, Duration.ofSeconds(1), this::keepUp);
     PeriodicTasks.repeat(upkeep, NodeMemory.ROUND, NodeMemory.ROUND, services.memory()::rebalance);
@@ -251,8 +255,8 @@ final class HostedGroups implements Groups {
   }
 
   @Override
-  public boolean isDiskFull() {
-    return services.diskSpace().shortage() != null;
+  public NodeReport.Disk disk() {
+    return services.diskSpace().report(movedFolders.areWaiting());
   }
 
   @Override
@@ -424,6 +428,8 @@ final class HostedGroups implements Groups {
   private void keepUp() {
 
     services.diskSpace().measure();
+    movedFolders.keepUp(disk());
+    pauses.endRound();
     noteFoundings();
     if (foundings.isAdrift()) {
       var _ = admin.survey(Catalog.COORDINATOR);

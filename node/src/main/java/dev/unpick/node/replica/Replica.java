@@ -1,6 +1,7 @@
 package dev.unpick.node.replica;
 
 import dev.unpick.core.history.Schema;
+import dev.unpick.core.topology.NodeReport;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Reply;
@@ -15,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -155,6 +157,23 @@ final class Replica implements LocalReplica, Whereabouts {
   @Nullable ReplicatedLog log() {
     RunningReplica current = running;
     return stopping || current == null ? null : current.log();
+  }
+
+  /** Empty unless it leads. The argument says whether it has an order to change its members. */
+  Optional<NodeReport.Lead> lead(boolean ordered) {
+    RunningReplica current = running;
+    if (current == null || !services.self().equals(leader()) || status().state() != State.LEADER) {
+      return Optional.empty();
+    }
+    LogStatus log = current.log().status();
+    return Optional.of(
+        new NodeReport.Lead(
+            group,
+            log.term(),
+            log.members(),
+            ordered || log.changingMembers(),
+            current.storeBytes(),
+            current.appliedBytes()));
   }
 
   RunningReplica runningOrThrow() {

@@ -30,6 +30,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -66,6 +67,7 @@ final class RunningReplica implements AutoCloseable {
   private volatile @Nullable ReplicatedLog log;
 
   private volatile boolean fetching;
+  private final LongAdder appliedBytes = new LongAdder();
   private long appliedIndex;
   private long bytesSinceSnapshot;
   private long snapshotNotBeforeNanos = System.nanoTime();
@@ -145,6 +147,17 @@ final class RunningReplica implements AutoCloseable {
   /** Any thread may use the log. */
   ReplicatedLog log() {
     return Objects.requireNonNull(log);
+  }
+
+  /** Since it was opened. Any thread may ask. */
+  long appliedBytes() {
+    return appliedBytes.sum();
+  }
+
+  /** As of its last snapshot. Any thread may ask. */
+  long storeBytes() {
+    Checkpoint last = store.latestCheckpoint();
+    return last == null ? 0 : last.files().stream().mapToLong(Checkpoint.File::bytes).sum();
   }
 
   /** Any thread may post. */
@@ -310,6 +323,7 @@ final class RunningReplica implements AutoCloseable {
     }
     appliedIndex = index;
     loan.use(bytes);
+    appliedBytes.add(bytes);
     bytesSinceSnapshot += Math.max(bytes + ENTRY_OVERHEAD_BYTES, leastEntryBytes);
     return store().apply(entry.batch());
   }

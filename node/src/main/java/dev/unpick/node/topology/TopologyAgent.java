@@ -154,6 +154,7 @@ public final class TopologyAgent implements AutoCloseable {
         healthy,
         filling,
         groups.leads(),
-        groups.isDiskFull());
+        groups.disk(),
+        groups.isRepairing());
   }
 }

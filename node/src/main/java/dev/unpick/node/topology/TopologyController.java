@@ -64,7 +64,7 @@ final class TopologyController {
       return;
     }
     long elapsedMillis = (System.nanoTime() - lastNanos) / 1_000_000;
-    if (planner == null) {
+    if (planner == null || last.outlook().graceMillis() != graceMillis()) {
       last = inheritedPlan();
       planner = new ReplicaPlanner(graceMillis(), last.outlook());
       local.layout().nodes().forEach(node -> answering.put(node.name(), local.current().stamp()));
