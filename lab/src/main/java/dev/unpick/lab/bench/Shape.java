@@ -32,7 +32,7 @@ public enum Shape {
     return regions;
   }
 
-  boolean processPerReplica() {
+  public boolean processPerReplica() {
     return processPerReplica;
   }
 

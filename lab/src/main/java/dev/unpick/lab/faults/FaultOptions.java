@@ -57,6 +57,13 @@ final class FaultOptions {
       description = "Load about this many actions first. Default: the damage alone.")
   long history;
 
+  @Option(
+      names = "--healing",
+      description =
+          "Add three nodes, and lose nodes for long enough that the cluster moves their replicas."
+              + " The other faults then hit those moves.")
+  boolean healing;
+
   @Mixin SiteOptions site = new SiteOptions();
 
   void validate() {
@@ -68,14 +75,21 @@ final class FaultOptions {
       throw new CommandFailure("--scale must be above 0 and at most " + MAX_SCALE + ".");
     } else if (only.contains(Fault.DEPLOY) && !only.contains(Fault.ADD_SERVICE)) {
       throw new CommandFailure("deploy needs add-service, whose service it deploys.");
+    } else if (healing && (site.isElsewhere() || shape.processPerReplica())) {
+      throw new CommandFailure("--healing runs on this machine, in the shape shared or compact.");
     } else if (history < 0) {
       throw new CommandFailure("--history cannot be negative.");
     }
   }
 
-  /** None on separate machines, where the faults come from outside. */
+  /**
+   * None on separate machines, where the faults come from outside. {@link NodeLosses} has its own.
+   */
   List<Fault> faults() {
-    return only.stream().filter(fault -> !except.contains(fault) && !site.isElsewhere()).toList();
+    return only.stream()
+        .filter(fault -> !except.contains(fault) && !site.isElsewhere())
+        .filter(fault -> !healing || fault.reach == Fault.Reach.WEATHER)
+        .toList();
   }
 
   Duration length() {

@@ -1,5 +1,6 @@
 package dev.unpick.lab.faults;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.function.Predicate.not;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -28,6 +29,7 @@ import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Tally;
 import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.DecisionGroup;
+import dev.unpick.node.config.GroupSpec;
 import dev.unpick.node.config.NodeSpec;
 import dev.unpick.node.local.StartCache;
 import dev.unpick.terminal.CommandFailure;
@@ -188,7 +190,7 @@ final class FaultRun implements AutoCloseable {
     }
     watching.stop();
     Loops.sleep(CALM);
-    if (!health.awaitBalanced(bed.cluster().groups()) || !settle(commander, board)) {
+    if (!health.awaitBalanced(placedGroups()) || !settle(commander, board)) {
       return false;
     }
     terminal.progress("Reading the listings");
@@ -270,6 +272,18 @@ final class FaultRun implements AutoCloseable {
       terminal.say("Cause faults now, for " + options.minutes + " minutes. Then end them all.");
     } else {
       nemesis.start(striking, random);
+      if (options.healing) {
+        var losses =
+            new NodeLosses(
+                bed,
+                api,
+                requireNonNull(machines),
+                health,
+                logbook,
+                nemesis::count,
+                random.split());
+        striking.once(() -> losses.run(span, figures));
+      }
     }
     while (Span.nowMicros() < span.toMicros()
         && logbook.count(Violation.HANGS) == 0
@@ -288,8 +302,13 @@ final class FaultRun implements AutoCloseable {
       nemesis.report(figures);
     }
     if (logbook.count(Violation.HANGS) == 0) {
-      health.awaitWhole(bed.cluster().groups());
+      health.awaitWhole(placedGroups());
     }
+  }
+
+  /** Where the groups are once the faults have ended. */
+  private List<GroupSpec> placedGroups() {
+    return options.healing ? requireNonNull(machines).topology().groups() : bed.cluster().groups();
   }
 
   private boolean settle(Commander commander, Board board) {
@@ -314,7 +333,7 @@ final class FaultRun implements AutoCloseable {
     }
     checker.checkAllButOutsideDecisions(acknowledgements, figures);
     terminal.progress("Comparing the replicas");
-    Replicas.compare(bed, logbook);
+    Replicas.compare(bed, placedGroups(), logbook);
   }
 
   private void reportLoad(LoadGenerator load, Span span) {

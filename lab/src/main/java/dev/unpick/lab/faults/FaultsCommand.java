@@ -34,6 +34,10 @@ public final class FaultsCommand extends TerminalCommand {
   @Override
   protected Object run(Terminal terminal) throws IOException, InterruptedException {
     options.validate();
+    if (options.healing) {
+      options.site.spareNodes = NodeLosses.SPARE_NODES;
+      options.site.replaceAfterSeconds = NodeLosses.GRACE_SECONDS;
+    }
     terminal.say("Shape " + options.shape + ", seed " + options.seed);
     Firm.Size size = options.scale < 0.5 ? Firm.Size.SMALL : Firm.Size.FULL;
     var firm = new Firm(options.shape.regions(), size, options.seed);

@@ -185,7 +185,7 @@ final class Nemesis {
       }
       Stage wanted = random.nextBoolean() ? Stage.DRAFTING : Stage.PUBLISHING;
       Loops.await(() -> board.anyIn(wanted).isPresent(), AIMING.multipliedBy(5));
-      count(Fault.ADD_SERVICE, Fault.ADD_SERVICE + " " + Latecomer.NAME);
+      count(Fault.ADD_SERVICE.toString(), Fault.ADD_SERVICE + " " + Latecomer.NAME);
       machines.topology().addLatecomer();
       GroupSpec late = cluster.groups().getLast();
       if (!together) {
@@ -215,7 +215,9 @@ final class Nemesis {
   private void deploy(SplittableRandom random) throws IOException {
     Loops.sleep(DEPLOYMENT_PAUSE);
     GroupSpec late = cluster.groups().getLast();
-    count(Fault.DEPLOY, Fault.DEPLOY + " " + Catalog.releaseName(machines.topology().deployNext()));
+    count(
+        Fault.DEPLOY.toString(),
+        Fault.DEPLOY + " " + Catalog.releaseName(machines.topology().deployNext()));
     for (NodeSpec node : late.replicas()) {
       if (!Loops.await(() -> claim(beside(late)), CLAIM_PATIENCE)) {
         return;
@@ -252,19 +254,19 @@ final class Nemesis {
       throws IOException {
     Duration length = length(fault, random);
     count(
-        fault,
+        fault.toString(),
         "%s at %s of %s for %s ms"
             .formatted(fault, victim.name(), group.name(), length.toMillis()));
     fault.course.run(new Strike(machines, health, logbook, random, group, victim, length));
   }
 
-  private void count(Fault fault, String description) {
+  void count(String fault, String description) {
     var stages = new TreeSet<>(board.open().stream().map(Stage::of).toList());
     if (stages.isEmpty()) {
       stages.add(Stage.QUIET);
     }
     logbook.note("FAULT " + description + ", while " + stages);
-    byKind.merge(fault.toString(), 1L, Long::sum);
+    byKind.merge(fault, 1L, Long::sum);
     stages.forEach(stage -> byStage.merge(stage.toString(), 1L, Long::sum));
   }
 

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /**
  * Proxies on the loopback, between the sites (n1, n2, n3). Where a site has a process for each
@@ -60,7 +61,9 @@ final class Network implements AutoCloseable {
 
   private int listen(String site, NodeSpec target) throws IOException {
     NodeSpec dialler =
-        cluster.groupsOn(target).getFirst().replicas().stream()
+        Stream.concat(
+                cluster.groupsOn(target).stream().flatMap(group -> group.replicas().stream()),
+                cluster.nodes().stream())
             .filter(node -> site(node).equals(site))
             .findFirst()
             .orElseThrow();

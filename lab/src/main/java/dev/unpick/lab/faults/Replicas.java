@@ -5,6 +5,7 @@ import dev.unpick.model.codec.HistoryCodec;
 import dev.unpick.model.store.Archive;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
+import dev.unpick.node.config.GroupSpec;
 import dev.unpick.storage.DiskStore;
 import java.nio.file.Path;
 import java.util.List;
@@ -20,8 +21,8 @@ final class Replicas {
 
   private Replicas() {}
 
-  static void compare(Testbed bed, Logbook logbook) {
-    bed.cluster().groups().parallelStream()
+  static void compare(Testbed bed, List<GroupSpec> groups, Logbook logbook) {
+    groups.parallelStream()
         .forEach(
             group -> {
               List<Digest> digests =

@@ -35,12 +35,17 @@ final class Topology {
   private final List<GroupSpec> placed;
   private final List<NodeSpec> spares = new ArrayList<>();
   private final Map<Long, List<Service>> releases = new ConcurrentHashMap<>();
+  private boolean pinned;
   private int release;
   private int sparesMade;
   private int nextPort;
   private volatile boolean listsLatecomer;
 
+  /** With more nodes than a group has, the cluster places groups itself, until {@link #place}. */
   Topology(Cluster cluster, Network network) throws IOException {
+    pinned =
+        cluster.nodes().stream().map(Network::site).distinct().count()
+            == cluster.groups().getFirst().replicas().size();
     this.cluster = cluster;
     this.network = network;
     placed = new ArrayList<>(cluster.groups());
@@ -106,6 +111,7 @@ final class Topology {
   }
 
   synchronized void place(List<GroupSpec> groups) throws IOException {
+    pinned = true;
     for (GroupSpec group : groups) {
       placed.set(group.number(), group);
       group.replicas().stream()
@@ -150,6 +156,15 @@ final class Topology {
     }
     var services = (ArrayNode) file.required("services");
     services.removeIf(one -> !listsLatecomer && one.path("name").asText().equals(Latecomer.NAME));
+    if (pinned) {
+      writePlacements(file, services);
+    }
+    Path draft = fileOf("draft");
+    yaml.writeValue(draft.toFile(), file);
+    Files.move(draft, fileOf(site), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  private void writePlacements(ObjectNode file, ArrayNode services) {
     Iterator<GroupSpec> groups = placed.iterator();
     file.putObject("coordinator").putPOJO("placement", groups.next().nodeNames());
     for (JsonNode service : services) {
@@ -158,9 +173,6 @@ final class Topology {
         placement.addPOJO(groups.next().nodeNames());
       }
     }
-    Path draft = fileOf("draft");
-    yaml.writeValue(draft.toFile(), file);
-    Files.move(draft, fileOf(site), StandardCopyOption.ATOMIC_MOVE);
   }
 
   private int freePort() {
