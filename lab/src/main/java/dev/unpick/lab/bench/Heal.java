@@ -114,19 +114,17 @@ final class Heal extends Scenario {
                 .filter(Files::exists)
                 .toList());
     PathUtils.deleteDirectory(node.spec().data());
-    for (NodeList list;
-        (list = UnpickClient.await(bed.operator().nodes()))
-                .node(node.name())
-                .orElseThrow()
-                .replicas()
-            > 0;
-        pause(POLL)) {
+    while (true) {
+      NodeList list = UnpickClient.await(bed.operator().nodes());
+      if (list.node(node.name()).orElseThrow().replicas() == 0) {
+        return new Death(Span.since(start), bytes);
+      }
       terminal.progress("Waiting for the cluster to replace " + node.name());
       if (Span.since(start).seconds() > options.giveUpSeconds) {
         throw new CommandFailure(node.name() + " was never replaced: " + list);
       }
+      pause(POLL);
     }
-    return new Death(Span.since(start), bytes);
   }
 
   private static void pause(Duration length) {

@@ -1,36 +1,39 @@
 package dev.unpick.lab.faults;
 
-import dev.unpick.client.wire.ClusterStatus;
-import java.util.HashSet;
-import java.util.function.BiConsumer;
-import org.apache.commons.io.file.PathUtils;
-import java.time.Duration;
-import java.util.concurrent.ThreadLocalRandom;
-import dev.unpick.lab.bench.Testbed;
-import dev.unpick.node.config.NodeSpec;
-import java.util.List;
-import dev.unpick.client.wire.NodeList;
-import dev.unpick.model.Json;
-import dev.unpick.terminal.CommandFailure;
-import java.util.SplittableRandom;
-import dev.unpick.lab.bench.Figures;
-import java.util.function.BooleanSupplier;
-import java.util.Map;
-import dev.unpick.lab.load.Span;
-import java.util.Set;
-import java.util.HashMap;
-import java.util.stream.Stream;
-import java.util.Locale;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.ArrayList;
-import dev.unpick.node.config.GroupSpec;
-import java.nio.file.Path;
-import dev.unpick.client.wire.Orders;
-import java.io.IOException;
 import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.unpick.client.wire.ClusterStatus;
+import dev.unpick.client.wire.NodeList;
+import dev.unpick.client.wire.Orders;
+import dev.unpick.lab.bench.Figures;
+import dev.unpick.lab.bench.Testbed;
+import dev.unpick.lab.load.Span;
+import dev.unpick.model.Json;
+import dev.unpick.node.config.GroupSpec;
+import dev.unpick.node.config.NodeSpec;
+import dev.unpick.terminal.CommandFailure;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.apache.commons.io.file.PathUtils;
+
 /**
- * Takes one node away after another, until the cluster moves its replicas by itself, and has a second fault hit that move. The node
- * then returns, often in mid-move, with its own disk, an empty one or an old one. Only one disk is lost at a time, so no write may be.
+ * Takes one node away after another, until the cluster moves its replicas by itself, and has a
+ * second fault hit that move. The node then returns, often in mid-move, with its own disk, an empty
+ * one or an old one. Only one disk is lost at a time, so no write may be.
  */
 final class NodeLosses {
   static final int SPARE_NODES = 3;
@@ -39,10 +42,18 @@ final class NodeLosses {
   private static final Duration PATIENCE = Duration.ofMinutes(3);
   private static final String REASON = "A fault run";
 
-  private enum Loss { KILL, POWER_CUT, PAUSE, PARTITION, DRAIN, WIPED_DISK, OLD_DISK }
+  private enum Loss {
+    KILL,
+    POWER_CUT,
+    PAUSE,
+    PARTITION,
+    DRAIN,
+    WIPED_DISK,
+    OLD_DISK
+  }
 
   private final Testbed bed;
-private final NodeApi api;
+  private final NodeApi api;
   private final Machines machines;
   private final Health health;
   private final Logbook logbook;
@@ -50,11 +61,19 @@ private final NodeApi api;
   private final SplittableRandom random;
   private final Map<NodeSpec, Path> oldDisks = new HashMap<>();
   private final Set<NodeSpec> cutOff = new HashSet<>();
-private long movesHit;
+  private long movesHit;
 
   /** The counter takes each fault's kind and description. */
-  NodeLosses(Testbed bed, NodeApi api, Machines machines, Health health, Logbook logbook, BiConsumer<String, String> counter, SplittableRandom random) {
-    this.bed = bed; this.api = api;
+  NodeLosses(
+      Testbed bed,
+      NodeApi api,
+      Machines machines,
+      Health health,
+      Logbook logbook,
+      BiConsumer<String, String> counter,
+      SplittableRandom random) {
+    this.bed = bed;
+    this.api = api;
     this.machines = machines;
     this.health = health;
     this.logbook = logbook;
@@ -71,16 +90,30 @@ private long movesHit;
       }
     }
     figures.put("moves_hit", movesHit);
-    List<GroupSpec> groups = status().groups().stream()
-        .map(it -> new GroupSpec(it.number(), it.name(), it.replicas().stream().limit(replicasEach()).map(bed.cluster()::nodeOrThrow).toList())).toList();
+    List<GroupSpec> groups =
+        status().groups().stream()
+            .map(
+                it ->
+                    new GroupSpec(
+                        it.number(),
+                        it.name(),
+                        it.replicas().stream()
+                            .limit(replicasEach())
+                            .map(bed.cluster()::nodeOrThrow)
+                            .toList()))
+            .toList();
     machines.topology().place(groups);
   }
 
   private void loseOne() throws IOException {
-    NodeSpec victim = bed.cluster().nodeOrThrow(Loops.pick(Loops.pick(status().groups(), random).replicas(), random));
+    NodeSpec victim =
+        bed.cluster()
+            .nodeOrThrow(Loops.pick(Loops.pick(status().groups(), random).replicas(), random));
     Loss loss = draw(victim, true);
     Loops.Step comeBack = begin(loss, victim, "lasting-");
-    await("No replica has left " + victim.name(), () -> isEmpty(victim) || !movesOff(victim).isEmpty());
+    await(
+        "No replica has left " + victim.name(),
+        () -> isEmpty(victim) || !movesOff(victim).isEmpty());
     List<NodeList.Move> moves = movesOff(victim);
     boolean awaitsHealing = random.nextBoolean();
     if (!moves.isEmpty() && random.nextInt(3) > 0) {
@@ -101,8 +134,14 @@ private long movesHit;
 
   /** Hits the move's newcomer, or one of the replicas that stay. */
   private Loss hit(NodeList.Move move, NodeSpec victim, boolean mayLoseDisk) throws IOException {
-    List<String> staying = status().groups().stream().filter(it -> it.name().equals(move.group())).flatMap(it -> it.replicas().stream()).filter(it -> !it.equals(victim.name())).toList();
-    NodeSpec node = bed.cluster().nodeOrThrow(Loops.pick(random.nextBoolean() ? move.to() : staying, random));
+    List<String> staying =
+        status().groups().stream()
+            .filter(it -> it.name().equals(move.group()))
+            .flatMap(it -> it.replicas().stream())
+            .filter(it -> !it.equals(victim.name()))
+            .toList();
+    NodeSpec node =
+        bed.cluster().nodeOrThrow(Loops.pick(random.nextBoolean() ? move.to() : staying, random));
     Loss loss = draw(node, mayLoseDisk);
     health.beginOutage(bed.cluster().groups());
     Loops.sleep(Duration.ofMillis(random.nextInt(1000)));
@@ -115,7 +154,11 @@ private long movesHit;
   private Loss draw(NodeSpec node, boolean mayLoseDisk) {
     return mayLoseDisk && oldDisks.containsKey(node) && random.nextBoolean()
         ? Loss.OLD_DISK
-        : Loops.pick(Stream.of(Loss.values()).filter(it -> it != Loss.OLD_DISK && (mayLoseDisk || !losesDisk(it))).toList(), random);
+        : Loops.pick(
+            Stream.of(Loss.values())
+                .filter(it -> it != Loss.OLD_DISK && (mayLoseDisk || !losesDisk(it)))
+                .toList(),
+            random);
   }
 
   /** After a power cut a disk is whole, but cannot prove that. */
@@ -170,14 +213,20 @@ private long movesHit;
 
   private void order(String verb, NodeSpec node) {
     JsonNode body = Json.MAPPER.valueToTree(new Orders.Move(REASON));
-    await("The order to " + verb + " was never taken", () -> api.post(reachable(), "/v1/nodes/" + node.name() + "/" + verb, bed.operatorToken(), body).isOk());
+    await(
+        "The order to " + verb + " was never taken",
+        () ->
+            api.post(
+                    reachable(), "/v1/nodes/" + node.name() + "/" + verb, bed.operatorToken(), body)
+                .isOk());
   }
 
   private boolean isWhole() {
     ClusterStatus status = status();
     return status.allLed()
         && status.nodes().stream().allMatch(node -> node.traffic() != null)
-        && status.groups().stream().allMatch(it -> it.troubles().isEmpty() && it.replicas().size() == replicasEach());
+        && status.groups().stream()
+            .allMatch(it -> it.troubles().isEmpty() && it.replicas().size() == replicasEach());
   }
 
   private boolean isEmpty(NodeSpec node) {
@@ -210,7 +259,11 @@ private long movesHit;
 
   private <T> T ask(String path, Class<T> type) {
     var answers = new ArrayList<NodeApi.Answer>();
-    if (!Loops.await(() -> answers.add(api.get(reachable(), path, bed.operatorToken())) && answers.getLast().isOk(), PATIENCE)) {
+    if (!Loops.await(
+        () ->
+            answers.add(api.get(reachable(), path, bed.operatorToken()))
+                && answers.getLast().isOk(),
+        PATIENCE)) {
       throw new CommandFailure("No node answers " + path);
     }
     return Json.MAPPER.convertValue(answers.getLast().body(), type);
@@ -218,6 +271,8 @@ private long movesHit;
 
   /** A node that is cut off still answers, with what it last knew. */
   private NodeSpec reachable() {
-    return Loops.pick(bed.cluster().nodes().stream().filter(node -> !cutOff.contains(node)).toList(), ThreadLocalRandom.current());
+    return Loops.pick(
+        bed.cluster().nodes().stream().filter(node -> !cutOff.contains(node)).toList(),
+        ThreadLocalRandom.current());
   }
 }
