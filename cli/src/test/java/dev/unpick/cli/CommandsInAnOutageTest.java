@@ -64,7 +64,7 @@ class CommandsInAnOutageTest {
   }
 
   @Test
-  void listingsNameWhatTheyLack() throws IOException {
+  void listingsNameWhatTheyLack_andOrdersAreSaved() throws IOException {
     try (var _ = start("n1")) {
       try (var _ = start("n2")) {
         for (String key : List.of(HERE, GONE)) {
@@ -94,11 +94,22 @@ class CommandsInAnOutageTest {
       incomplete("why", "cafe.tab", GONE, "note");
       incomplete("why", "cafe.tab", GONE, "note", "--sources");
       exits(0, "history", "cafe.tab", HERE);
+
+      assertThat(incomplete("revoke", "bot", "--reason=Wrong").at("/actions/undone").asInt()).isEqualTo(1);
+      assertThat(approve(2).get("state").asText()).isEqualTo("applying");
+      incomplete("revoke", "other", "--reason=Wrong");
+      assertThat(approve(3).get("state").asText()).isEqualTo("waiting");
     }
   }
 
   private Node start(String name) throws IOException {
     return Node.start(cluster, name, new Cafe().services(Map.of()), () -> {});
+  }
+
+  private JsonNode approve(int plan) {
+    JsonNode repair = exits(0, "repair", "apply", Integer.toString(plan), "--no-wait").get("repair");
+    assertThat(repair.get("orders").findValuesAsText("command")).containsExactly("revoke", "apply");
+    return repair;
   }
 
   private JsonNode incomplete(String... arguments) {

@@ -12,18 +12,16 @@ public final class RepairWatch {
 
   private RepairWatch() {}
 
-  /** Whether it has all of a plan that there can be for now, or is past that. */
+  /** Whether it has a whole plan to show, or is past that. */
   public static boolean isDrafted(RepairView repair) {
-    return repair.lacksOnlyTheAbsent()
-        || (repair.state() != RepairView.State.WAITING
-            && repair.state() != RepairView.State.DRAFTING);
+    return repair.state() != RepairView.State.WAITING
+        && repair.state() != RepairView.State.DRAFTING;
   }
 
   /** Whether its stored values will go no further without an operator. */
   public static boolean isAtRest(RepairView repair) {
     return switch (repair.state()) {
-      case WAITING, APPLYING, STOPPING -> false;
-      case DRAFTING -> repair.lacksOnlyTheAbsent();
+      case WAITING, DRAFTING, APPLYING, STOPPING -> false;
       case NEEDS_APPROVAL -> repair.doneMicros() != 0;
       case PLANNED, DONE, DISCARDED, STOPPED -> true;
     };

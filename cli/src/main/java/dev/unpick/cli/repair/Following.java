@@ -37,8 +37,10 @@ public record Following(Terminal terminal, Connection connection, long id) {
     return outsideCount + outsideCount / 10 + OUTSIDE_HEADROOM;
   }
 
+  /** It also returns if an outage keeps a plan from being finished, and notes who is missing. */
   RepairView await(Predicate<RepairView> goal) throws InterruptedException {
-    return RepairWatch.until(terminal, () -> connection.repair(id), goal);
+    var stall = new StalledPlan(connection);
+    return RepairWatch.until(terminal, () -> connection.repair(id), goal.or(stall::hasLasted));
   }
 
   /** Waits until it is planned or done, or needs approval, and reports. */
@@ -55,6 +57,7 @@ public record Following(Terminal terminal, Connection connection, long id) {
   Outcome show(boolean toTheEnd) {
     Outcome outcome = report(toTheEnd);
     connection.missing().addAll(outcome.summary.withoutExamples());
+    connection.missing().addAll(StalledPlan.absentFrom(outcome.summary.repair()));
     return outcome;
   }
 

@@ -1,5 +1,6 @@
 package dev.unpick.cli.repair;
 
+import java.util.Set;
 import static dev.unpick.client.UnpickClient.await;
 
 import dev.unpick.cli.access.ConnectedCommand;
@@ -165,10 +166,21 @@ public final class RepairCommand {
         limit =
             Following.limitFor(
                 RepairText.sum(following.await(RepairWatch::isDrafted), Tally::outsideCount));
+        warnIfDraftIsPartial(terminal, connection.missing());
       }
       var approval = new Orders.Apply(reason, limit, shown.ordersSeen(plan), shown.draftSeen(plan));
       await(connection.operator().apply(id, approval));
       return detached ? following.report() : following.finish();
+    }
+
+    /** The approval is whole all the same. */
+    private void warnIfDraftIsPartial(Terminal terminal, Set<String> missing) {
+      if (!missing.isEmpty()) {
+        terminal.warn(
+            "The plan cannot be finished without %s. You will be asked again if it comes to more than %s outside effects."
+                .formatted(Words.some(List.copyOf(missing)), limit));
+        missing.clear();
+      }
     }
   }
 
