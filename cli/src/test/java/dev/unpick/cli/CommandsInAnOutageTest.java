@@ -95,7 +95,9 @@ class CommandsInAnOutageTest {
       incomplete("why", "cafe.tab", GONE, "note", "--sources");
       exits(0, "history", "cafe.tab", HERE);
 
-      assertThat(incomplete("revoke", "bot", "--reason=Wrong").at("/actions/undone").asInt()).isEqualTo(1);
+      assertThat(incomplete("revoke", "bot", "--reason=Wrong").at("/actions/undone").asInt())
+          .isEqualTo(1);
+      incomplete("decision", "list", "--plan=2");
       assertThat(approve(2).get("state").asText()).isEqualTo("applying");
       incomplete("revoke", "other", "--reason=Wrong");
       assertThat(approve(3).get("state").asText()).isEqualTo("waiting");
@@ -107,7 +109,8 @@ class CommandsInAnOutageTest {
   }
 
   private JsonNode approve(int plan) {
-    JsonNode repair = exits(0, "repair", "apply", Integer.toString(plan), "--no-wait").get("repair");
+    JsonNode repair =
+        exits(0, "repair", "apply", Integer.toString(plan), "--no-wait").get("repair");
     assertThat(repair.get("orders").findValuesAsText("command")).containsExactly("revoke", "apply");
     return repair;
   }

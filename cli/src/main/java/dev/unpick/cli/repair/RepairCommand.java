@@ -1,6 +1,5 @@
 package dev.unpick.cli.repair;
 
-import java.util.Set;
 import static dev.unpick.client.UnpickClient.await;
 
 import dev.unpick.cli.access.ConnectedCommand;
@@ -23,6 +22,7 @@ import dev.unpick.terminal.TextTable;
 import dev.unpick.terminal.Words;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

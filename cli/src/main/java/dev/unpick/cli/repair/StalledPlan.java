@@ -7,7 +7,9 @@ import dev.unpick.model.api.RepairView;
 import java.time.Duration;
 import java.util.List;
 
-/** Notices that a plan will get no further until an outage ends, so that no command waits for it. */
+/**
+ * Notices that a plan will get no further until an outage ends, so that no command waits for it.
+ */
 final class StalledPlan {
   /** An election is no outage. */
   private static final Duration PATIENCE = Duration.ofSeconds(2);

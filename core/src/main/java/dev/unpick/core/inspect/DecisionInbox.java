@@ -32,9 +32,9 @@ final class DecisionInbox {
   }
 
   List<DecisionGroup> groups(DecisionFilter filter) {
-    Query.Selection selection = select(filter);
-    var counts = new TreeMap<String, TreeMap<Integer, Query.GroupCount>>();
     var gathering = new Gathering(partitions);
+    Query.Selection selection = select(filter, gathering);
+    var counts = new TreeMap<String, TreeMap<Integer, Query.GroupCount>>();
     gathering.readAll(
         holders(filter.group()),
         Integer.MAX_VALUE,
@@ -75,8 +75,10 @@ final class DecisionInbox {
   }
 
   Page<Decision> page(DecisionFilter filter, Paging paging) {
-    Query.Selection selection = select(filter);
+    var gathering = new Gathering(partitions);
+    Query.Selection selection = select(filter, gathering);
     return partitions.page(
+        gathering,
         holders(filter.group()),
         paging,
         (partition, part) -> {
@@ -130,8 +132,15 @@ final class DecisionInbox {
     return viewer.reaches(partitions.service(partition));
   }
 
-  /** A plan's decisions are given only once it is whole, so that no group is shown in part. */
+  /** A plan's decisions are taken only once it is whole. */
   Query.Selection select(DecisionFilter filter) {
+    var gathering = new Gathering(partitions);
+    Query.Selection selection = select(filter, gathering);
+    gathering.requireAll();
+    return selection;
+  }
+
+  private Query.Selection select(DecisionFilter filter, Gathering gathering) {
     if (viewer.ownOnly()) {
       if (filter.plan() != null) {
         throw new Refusal(Problem.FORBIDDEN, "Only operators and auditors see plans");
@@ -140,12 +149,17 @@ final class DecisionInbox {
       return new Query.Selection(
           Query.Repair.LATEST, filter.group(), caller.principal(), caller, viewer.reach());
     }
-    Query.Repair plan = filter.plan() == null ? Query.Repair.LATEST : draftOf(filter.plan());
+    Query.Repair plan =
+        filter.plan() == null ? Query.Repair.LATEST : draftOf(filter.plan(), gathering);
     return new Query.Selection(plan, filter.group(), filter.principal(), null, null);
   }
 
-  private Query.Repair draftOf(long plan) {
+  private Query.Repair draftOf(long plan, Gathering gathering) {
     RepairView view = partitions.repair(plan);
+    if (view.outage() != null && view.lacksOnlyTheAbsent()) {
+      view.outage().absent().forEach(group -> gathering.lacks(group, "The plan waits for it."));
+      return new Query.Repair(plan, true);
+    }
     return switch (view.state()) {
       case PLANNED -> new Query.Repair(plan, true);
       case WAITING, DRAFTING ->

@@ -40,6 +40,10 @@ final class Gathering {
     }
   }
 
+  void lacks(String group, String detail) {
+    silent.putIfAbsent(group, new Partitions.Silent(group, detail));
+  }
+
   /** Side by side. A silent group's answer is null. */
   <A> List<@Nullable A> askAll(List<Leaders.Ask> asks, Class<A> type) {
     var answers = new ArrayList<@Nullable A>();

@@ -107,7 +107,7 @@ final class Partitions {
 
     final String group;
 
-    private Silent(String group, String detail) {
+    Silent(String group, String detail) {
       super(Problem.UNAVAILABLE, group + " did not answer: " + detail);
       this.group = group;
     }
@@ -155,6 +155,14 @@ final class Partitions {
    */
   <T> Page<T> page(
       List<Integer> partitions, Paging paging, BiFunction<Integer, Paging, Listing<T>> listing) {
+    return page(new Gathering(this), partitions, paging, listing);
+  }
+
+  <T> Page<T> page(
+      Gathering gathering,
+      List<Integer> partitions,
+      Paging paging,
+      BiFunction<Integer, Paging, Listing<T>> listing) {
     int index = 0;
     String cursor = null;
     if (paging.cursor() != null) {
@@ -168,7 +176,6 @@ final class Partitions {
     }
     var items = new ArrayList<T>();
     var quota = new Quota(QUERIES_PER_PAGE, Quota.PAGE_BYTES);
-    var gathering = new Gathering(this);
     while (index < partitions.size()) {
       if (items.size() >= paging.limit() || quota.isSpent()) {
         String next = partitions.get(index) + "~" + (cursor == null ? "" : toUrlSafe(cursor));
