@@ -841,6 +841,22 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/NodeList"}}}
         default: {$ref: "#/components/responses/Refused"}
+  /v1/nodes/{node}/join:
+    post:
+      operationId: joinNode
+      summary: Add a node, and get its cluster file and jars
+      description: For `unpick node join`, which makes the proof from `peers.secret`.
+      x-roles: [operator]
+      parameters:
+        - $ref: "#/components/parameters/node"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Join"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Joined"}}}
+        default: {$ref: "#/components/responses/Refused"}
   /v1/nodes/{node}/drain:
     post:
       operationId: drainNode
@@ -1283,6 +1299,8 @@ components:
     NodeStatus: {x-record: dev.unpick.node.http.StatusRoutes$NodeStatus}
     Replicas: {x-record: dev.unpick.node.http.AdminRoutes$Replicas}
     Move: {x-record: dev.unpick.client.wire.Orders$Move}
+    Join: {x-record: dev.unpick.client.wire.Orders$Join}
+    Joined: {x-record: dev.unpick.client.wire.Orders$Joined}
     NodeList: {x-record: dev.unpick.client.wire.NodeList}
     Choose: {x-record: dev.unpick.client.wire.Orders$Choose}
     Resume: {x-record: dev.unpick.client.wire.Orders$Resume}

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.unpick.model.Json;
 import dev.unpick.node.config.ClusterFile;
 import dev.unpick.node.config.Declarations;
+import dev.unpick.node.config.Fingerprint;
 import dev.unpick.node.local.LocalCluster;
 import dev.unpick.node.local.LocalNode;
 import dev.unpick.ports.Ports;
@@ -494,6 +495,37 @@ class CommandsTest {
   }
 
   @Test
+  void aNodeJoinsWithASeed_andIsRemovedAgain(@TempDir Path machine) throws IOException {
+    String[] join = {
+      "node",
+      "join",
+      "n5",
+      "--seed=" + LocalCluster.of(clusterFile).cluster().urls().getFirst(),
+      "--port=" + Ports.reserve(),
+      "--peer-port=" + Ports.reserve(),
+      "--folder=" + machine
+    };
+    Files.createSymbolicLink(machine.resolve("secrets"), folder.resolve("secrets"));
+    assertThat(runAsTyped(join).err()).contains("secrets create --for n5=127.0.0.1");
+    ok("secrets", "create", "--for=n5=127.0.0.1");
+    assertThat(runAsTyped(join).err()).contains("Run this through the unpick script");
+
+    var joined = LocalCluster.of(machine.resolve("cluster.yaml"));
+    try {
+      joined.up(_ -> {});
+      assertThat(joined.nodes()).hasSize(1);
+      assertThat(Fingerprint.of(joined.cluster().jars()))
+          .isEqualTo(Fingerprint.of(LocalCluster.of(clusterFile).cluster().jars()));
+      assertThat(statusOnceItSays("5 of 5 nodes up").out()).contains("n5");
+      assertThat(ok("node", "list").out()).containsPattern("n5 .* active");
+      assertThat(ok("node", "remove", "n5", "--reason=Not needed").out()).doesNotContain("n5");
+    } finally {
+      joined.kill();
+    }
+    statusOnceItSays("4 of 4 nodes up");
+  }
+
+  @Test
   void mistakesNameTheirCause() throws IOException {
     assertThat(run("node").exitCode()).isEqualTo(2);
     assertThat(run("node", "drain", "n9", "--reason=x").err()).contains("no node of that name");
@@ -534,6 +566,12 @@ class CommandsTest {
   }
 
   private static Ran run(String... arguments) {
+    return runAsTyped(
+        Stream.concat(Stream.of(arguments), Stream.of("--cluster=" + clusterFile))
+            .toArray(String[]::new));
+  }
+
+  private static Ran runAsTyped(String... arguments) {
     return run(clusterFile, arguments);
   }
 
@@ -544,9 +582,7 @@ class CommandsTest {
         Unpick.commandLine()
             .setOut(new PrintWriter(out))
             .setErr(new PrintWriter(err, true))
-            .execute(
-                Stream.concat(Stream.of(arguments), Stream.of("--cluster=" + clusterFile))
-                    .toArray(String[]::new));
+            .execute(arguments);
     return new Ran(exitCode, out.toString(), err.toString());
   }
 }

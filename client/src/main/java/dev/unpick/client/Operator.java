@@ -147,9 +147,17 @@ public final class Operator {
     return orderNode(node, "remove", reason);
   }
 
+  public CompletableFuture<Orders.Joined> joinNode(String node, Orders.Join order) {
+    return client.call(token, "POST", nodePath(node, "join"), order, Orders.Joined.class);
+  }
+
   private CompletableFuture<NodeList> orderNode(String node, String verb, String reason) {
-    String path = "/v1/nodes/" + URLEncoder.encode(node, UTF_8) + "/" + verb;
-    return client.call(token, "POST", path, new Orders.Move(reason), NodeList.class);
+    return client.call(
+        token, "POST", nodePath(node, verb), new Orders.Move(reason), NodeList.class);
+  }
+
+  private static String nodePath(String node, String verb) {
+    return "/v1/nodes/" + URLEncoder.encode(node, UTF_8) + "/" + verb;
   }
 
   private CompletableFuture<RepairView> post(String path, Object order) {

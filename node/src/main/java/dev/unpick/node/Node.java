@@ -74,7 +74,7 @@ public final class Node implements AutoCloseable {
     this.groups = groups;
     agent = new TopologyAgent(topology, groups);
     api = new HttpApi(topology::layout, self, catalog, groups, credentials);
-    api.mount(agent);
+    api.mount(agent, new KeptCode(self.data()), catalog.fingerprint());
     InspectRoutes.mount(api.routes(), catalog, groups, credentials);
     McpRoutes.mount(
         api.routes(),

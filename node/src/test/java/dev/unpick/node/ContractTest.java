@@ -9,8 +9,10 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.model.Json;
 import dev.unpick.model.attach.Sync;
 import dev.unpick.node.auth.Identity;
+import dev.unpick.node.auth.PeerProof;
 import dev.unpick.node.auth.Role;
 import dev.unpick.node.auth.Scope;
+import dev.unpick.ports.Ports;
 import io.modelcontextprotocol.json.McpJsonDefaults;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
@@ -306,6 +308,21 @@ class ContractTest {
     assertThat(exchange(operator, "startSignOn", "", "{}").toString()).contains("no oidc");
     assertThat(exchange(operator, "finishSignOn", "", "{'secret':'s'}").toString())
         .contains("no oidc");
+    String join =
+        "{'host':'127.0.0.1','peerPort':"
+            + Ports.reserve()
+            + ",'port':%d,'reason':'r','proof':'%s'}";
+    int port = Ports.reserve();
+    assertThat(
+            exchange(operator, "joinNode", "n2", join.formatted(port, "00")).path("status").asInt())
+        .isEqualTo(403);
+    call(
+        operator,
+        "joinNode",
+        "n2",
+        join.formatted(
+            port,
+            PeerProof.of(shop.cluster.secrets(), PeerProof.joining("n2", "127.0.0.1", port))));
     assertThat(OPERATIONS.stream().map(Operation::id).filter(id -> !succeeded.contains(id)))
         .containsExactlyInAnyOrder(
             "startSignOn", "finishSignOn", "drainNode", "removeNode", "resume", "choose");

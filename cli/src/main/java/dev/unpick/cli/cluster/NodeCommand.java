@@ -28,6 +28,7 @@ import picocli.CommandLine.Spec;
             + " nodes.",
     subcommands = {
       NodeCommands.Listing.class,
+      NodeCommands.Join.class,
       NodeCommands.Drain.class,
       NodeCommands.Undrain.class,
       NodeCommands.Remove.class

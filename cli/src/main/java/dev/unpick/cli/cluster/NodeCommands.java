@@ -6,13 +6,19 @@ import dev.unpick.cli.access.ConnectedCommand;
 import dev.unpick.cli.access.Connection;
 import dev.unpick.cli.access.ReasonOption;
 import dev.unpick.client.wire.NodeList;
+import dev.unpick.node.local.Joining;
 import dev.unpick.terminal.CommandFailure;
 import dev.unpick.terminal.Terminal;
+import dev.unpick.terminal.TerminalCommand;
 import dev.unpick.terminal.TextTable;
 import dev.unpick.terminal.Words;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -29,6 +35,73 @@ final class NodeCommands {
     @Override
     protected NodeList run(Terminal terminal, Connection connection) {
       return show(terminal, await(connection.operator().nodes()));
+    }
+  }
+
+  @Command(
+      name = "join",
+      description = "Add this machine to a running cluster, and run its node in the foreground.")
+  @SuppressWarnings("NullAway.Init") // Picocli sets what is required.
+  static final class Join extends TerminalCommand {
+    @Parameters(paramLabel = "NAME", description = "The new node's name.")
+    private String name;
+
+    @Option(
+        names = "--seed",
+        required = true,
+        paramLabel = "URL",
+        description = "The address of any node.")
+    private URI seed;
+
+    @Option(
+        names = "--zone",
+        paramLabel = "ZONE",
+        description = "Needed if the other nodes have one.")
+    private @Nullable String zone;
+
+    @Option(
+        names = "--host",
+        paramLabel = "HOST",
+        description = "Where others reach it. Default: ${DEFAULT-VALUE}.")
+    private String host = "127.0.0.1";
+
+    @Option(
+        names = "--listen",
+        paramLabel = "HOST",
+        description = "The address that it binds. Default: its host.")
+    private @Nullable String listen;
+
+    @Option(
+        names = "--port",
+        paramLabel = "N",
+        description = "For clients. Default: ${DEFAULT-VALUE}.")
+    private int port = 7100;
+
+    @Option(
+        names = "--peer-port",
+        paramLabel = "N",
+        description = "For other nodes. Default: the next.")
+    private @Nullable Integer peerPort;
+
+    @Option(
+        names = "--memory",
+        paramLabel = "SIZE",
+        description = "Its heap. Default: as the cluster's first node.")
+    private @Nullable String memory;
+
+    @Option(
+        names = "--folder",
+        paramLabel = "DIR",
+        description =
+            "Holds secrets/, and gets the node's cluster file, jars and data. Default: this one.")
+    private Path folder = Path.of("");
+
+    @Override
+    protected NodeCommand.Starting run(Terminal terminal) throws IOException {
+      return NodeCommand.handOver(
+          terminal,
+          new Joining(folder, seed, name, host, listen, port, peerPort, zone, memory).join(),
+          name);
     }
   }
 

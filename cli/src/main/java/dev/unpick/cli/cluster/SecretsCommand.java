@@ -9,7 +9,9 @@ import dev.unpick.terminal.Terminal;
 import dev.unpick.terminal.TerminalCommand;
 import dev.unpick.terminal.Words;
 import java.io.IOException;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -35,11 +37,20 @@ public final class SecretsCommand {
         description = "Give every node a new certificate from the same authority.")
     private boolean renew;
 
+    @Option(
+        names = "--for",
+        paramLabel = "NAME=HOST",
+        description = "Also for this node, which joins and so is not in the file.")
+    private Map<String, String> joiners = new LinkedHashMap<>();
+
     @Override
     protected Secrets run(Terminal terminal) throws IOException {
       Cluster cluster = clusterOption.read();
       KeyRing ring = KeyRing.createIfMissing(cluster.secrets());
       Founders.note(cluster);
+      for (Map.Entry<String, String> joiner : joiners.entrySet()) {
+        cluster = cluster.withNode(joiner.getKey(), joiner.getValue());
+      }
       List<String> issued = cluster.tls() ? Certificates.issue(cluster, renew) : List.of();
       terminal.say("The secrets are in " + cluster.secrets());
       if (cluster.tls()) {

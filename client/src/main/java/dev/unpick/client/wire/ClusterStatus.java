@@ -6,6 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A cluster's health, as gathered from all its nodes by one of them. */
 public record ClusterStatus(String cluster, List<Node> nodes, List<Group> groups) {
+  /** In the answer from {@code /health/live}. Making a token takes the cluster's name. */
+  public static final String NAME_HEADER = "Unpick-Cluster";
+
   /** One of a group's troubles. */
   public static final String AWAITS_ACTIVATION =
       "its new code is not active until every replica runs it";

@@ -97,6 +97,27 @@ public final class Orders {
   public record Move(String reason) {}
 
   /**
+   * Adds a node, with these settings of the cluster file. The proof is made with the nodes' secret.
+   */
+  public record Join(
+      String host,
+      @Nullable String listen,
+      int port,
+      @Nullable Integer peerPort,
+      @Nullable String zone,
+      @Nullable String memory,
+      String reason,
+      String proof) {}
+
+  /**
+   * What a node needs besides the secrets.
+   *
+   * @param file its cluster file
+   * @param code the zip of the release that the answering node runs, in Base64
+   */
+  public record Joined(String file, long release, String code) {}
+
+  /**
    * Resumes a group without replicas that are gone for good, and without what only they held. If
    * that is all of its data, {@code startEmpty} must be true.
    */

@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,10 +20,12 @@ import org.jspecify.annotations.Nullable;
  * @param groups by number: the coordinator, then each service's partitions
  * @param secrets the folder of keys and certificates
  * @param requestsPerSecond the most that one principal may send to one node; 0 for no limit
+ * @param source what the file says, as YAML without its comments
  * @param replaceAfter how long a node is silent before its replicas are replaced
  */
 public record Cluster(
     Path file,
+    String source,
     String name,
     List<Jar> jars,
     List<ServiceSpec> services,
@@ -52,6 +56,7 @@ public record Cluster(
   Cluster withLayout(List<NodeSpec> present, List<GroupSpec> placed) {
     return new Cluster(
         file,
+        source,
         name,
         jars,
         services,
@@ -64,6 +69,24 @@ public record Cluster(
         retention,
         requestsPerSecond,
         replaceAfter);
+  }
+
+  /**
+   * The node for which {@code unpick node join} wrote this file. It is the only one that runs from
+   * it.
+   */
+  public Optional<NodeSpec> joiner() {
+    return nodes.stream().filter(NodeSpec::joined).findFirst();
+  }
+
+  /** For issuing a certificate to a node that has yet to join. */
+  public Cluster withNode(String node, String host) {
+    ClusterFile.checkName("node", node);
+    var added = new NodeSpec(node, host, host, 0, 0, secrets, 0);
+    return withLayout(
+        Stream.concat(nodes.stream().filter(it -> !it.name().equals(node)), Stream.of(added))
+            .toList(),
+        groups);
   }
 
   public NodeSpec nodeOrThrow(String node) {
@@ -103,13 +126,11 @@ public record Cluster(
 
   /** The certificate that clients and nodes trust. */
   public Path authority() {
-    return secrets.resolve("tls/authority.pem");
+    return TlsFiles.authorityIn(secrets);
   }
 
   public TlsFiles tlsFiles(NodeSpec node) {
-    Path folder = secrets.resolve("tls/nodes");
-    return new TlsFiles(
-        authority(), folder.resolve(node.name() + ".pem"), folder.resolve(node.name() + ".key"));
+    return TlsFiles.of(secrets, node.name());
   }
 
   /** Numbers the partitions of the listed services, given all that the jars provide. */

@@ -35,11 +35,20 @@ public final class ClusterFile {
   /** Throws an {@link IllegalArgumentException} that names the file and the mistake. */
   public static Cluster read(Path file) {
     try {
-      Document document = PlainYaml.read(Files.readAllBytes(file));
-      check(document != null, "it is empty");
-      return resolve(file.toAbsolutePath().normalize(), requireNonNull(document));
+      return parse(file, Files.readAllBytes(file));
     } catch (NoSuchFileException e) {
       throw new IllegalArgumentException("There is no cluster file at " + file, e);
+    } catch (IOException e) {
+      throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** As if the file held these bytes. */
+  public static Cluster parse(Path file, byte[] yaml) {
+    try {
+      Document document = PlainYaml.read(yaml);
+      check(document != null, "it is empty");
+      return resolve(file.toAbsolutePath().normalize(), requireNonNull(document));
     } catch (JsonProcessingException e) {
       throw new IllegalArgumentException(file + ": " + Mistakes.IN_SETTINGS.explain(e), e);
     } catch (IOException | IllegalArgumentException e) {
@@ -73,6 +82,7 @@ public final class ClusterFile {
     var cluster =
         new Cluster(
             file,
+            PlainYaml.write(document),
             document.name(),
             requireNonNullElse(document.jars(), List.<Document.Jar>of()).stream()
                 .map(
@@ -110,7 +120,8 @@ public final class ClusterFile {
         "replicas must be 3 or 5 (or 1, for development), not %d",
         replicas);
     check(!document.services().isEmpty(), "services must list at least one");
-    var placement = new Placement(sites, replicas);
+    var placement =
+        new Placement(sites.stream().filter(site -> !site.hasJoined()).toList(), replicas);
     var coordinator =
         requireNonNullElse(document.coordinator(), new Document.Coordinator(null, null));
     placement.add("coordinator", coordinator.nodes(), replicasOf(coordinator));

@@ -48,6 +48,7 @@ record Document(
       int port,
       @Nullable Integer count,
       @Nullable Boolean processPerReplica,
+      @Nullable Boolean joined,
       @Nullable String host,
       @Nullable String zone,
       @Nullable String listen,

@@ -27,10 +27,15 @@ public final class EffectiveLayout {
 
   /** The cluster as this node is to see it. */
   public static Cluster of(Cluster file, ClusterTopology stored, NodeSpec self) {
-    ClusterTopology topology = declaredBy(file).applyTo(stored);
+    // A joined node's file is as old as its joining.
+    boolean followsFile = !self.joined() || stored.nodes().isEmpty();
+    ClusterTopology topology = followsFile ? declaredBy(file).applyTo(stored) : stored;
     var specs = new LinkedHashMap<String, NodeSpec>();
     topology.nodes().forEach(member -> specs.put(member.name(), NodeSpec.of(member)));
-    file.nodes().forEach(node -> specs.put(node.name(), node));
+    for (NodeSpec node : file.nodes()) {
+      specs.merge(
+          node.name(), node, (known, listed) -> followsFile || listed.joined() ? listed : known);
+    }
     List<String> present =
         topology.nodes().stream()
             .filter(member -> isPresent(member, topology))

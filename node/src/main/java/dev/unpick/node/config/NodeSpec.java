@@ -13,6 +13,8 @@ import java.nio.file.Path;
  * @param memoryMegabytes the most heap that its launcher gives it
  * @param zone empty if it has none
  * @param dedicated whether it is a process for one replica
+ * @param joined whether it came by {@code unpick node join}, so that no other machine's file lists
+ *     it
  */
 public record NodeSpec(
     String name,
@@ -23,7 +25,8 @@ public record NodeSpec(
     Path data,
     int memoryMegabytes,
     String zone,
-    boolean dedicated) {
+    boolean dedicated,
+    boolean joined) {
 
   public NodeSpec(
       String name,
@@ -33,7 +36,7 @@ public record NodeSpec(
       int peerPort,
       Path data,
       int memoryMegabytes) {
-    this(name, host, listen, port, peerPort, data, memoryMegabytes, "", false);
+    this(name, host, listen, port, peerPort, data, memoryMegabytes, "", false, false);
   }
 
   /** One that this machine's file does not list. Its folder and its memory are not known. */
@@ -47,11 +50,19 @@ public record NodeSpec(
         Path.of(""),
         0,
         member.zone(),
-        member.dedicated());
+        member.dedicated(),
+        member.origin() == Member.Origin.JOINED);
   }
 
   public Member asMember() {
     return new Member(
-        name, host, port, peerPort, zone, dedicated, Member.Origin.FILE, Member.State.ACTIVE);
+        name,
+        host,
+        port,
+        peerPort,
+        zone,
+        dedicated,
+        joined ? Member.Origin.JOINED : Member.Origin.FILE,
+        Member.State.ACTIVE);
   }
 }

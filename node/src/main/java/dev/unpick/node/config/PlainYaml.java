@@ -2,16 +2,20 @@ package dev.unpick.node.config;
 
 import static dev.unpick.node.config.ClusterFile.check;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLFactory;
 import com.fasterxml.jackson.dataformat.yaml.YAMLParser;
 import dev.unpick.model.Json;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +40,7 @@ final class PlainYaml {
               Json.MAPPER.getDeserializationConfig().getAnnotationIntrospector())
           .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
           .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+          .setDefaultPropertyInclusion(JsonInclude.Include.NON_NULL)
           .setDefaultSetterInfo(JsonSetter.Value.forContentNulls(Nulls.FAIL));
 
   private PlainYaml() {}
@@ -50,6 +55,24 @@ final class PlainYaml {
       }
     }
     return MAPPER.readValue(bytes, Document.class);
+  }
+
+  /** Every text is quoted, so it reads back as it was. */
+  static String write(Object document) {
+    try {
+      return MAPPER.writeValueAsString(document);
+    } catch (JsonProcessingException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** For changing what {@link #write} has written. */
+  static ObjectNode tree(String written) {
+    try {
+      return MAPPER.readValue(written, ObjectNode.class);
+    } catch (JsonProcessingException e) {
+      throw new IllegalArgumentException(e.getOriginalMessage(), e);
+    }
   }
 
   private static void checkValue(YAMLParser value) throws IOException {

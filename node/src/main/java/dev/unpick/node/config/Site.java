@@ -90,6 +90,10 @@ final class Site {
     return "-" + group.replace('/', '-');
   }
 
+  boolean hasJoined() {
+    return Boolean.TRUE.equals(entry.joined());
+  }
+
   private boolean isSplit() {
     return Boolean.TRUE.equals(entry.processPerReplica());
   }
@@ -114,7 +118,8 @@ final class Site {
             alone && entry.data() != null ? data : data.resolve(process),
             megabytes(),
             zone(),
-            isSplit()));
+            isSplit(),
+            hasJoined()));
   }
 
   private int megabytes() {

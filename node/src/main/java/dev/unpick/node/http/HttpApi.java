@@ -8,6 +8,7 @@ import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.Installation;
 import dev.unpick.node.config.NodeSpec;
 import dev.unpick.node.replica.Groups;
+import dev.unpick.node.services.KeptCode;
 import dev.unpick.node.signon.OidcClient;
 import dev.unpick.node.topology.NodeListing;
 import dev.unpick.node.topology.TopologyAgent;
@@ -106,8 +107,8 @@ public final class HttpApi implements AutoCloseable {
   }
 
   /** Adds the routes and the metrics about nodes and moves. */
-  public void mount(TopologyAgent agent) {
-    new NodeRoutes(agent, audit).mount(routes);
+  public void mount(TopologyAgent agent, KeptCode kept, long release) {
+    new NodeRoutes(agent, audit, kept, release).mount(routes);
     metrics.watchNodes(() -> new NodeListing(agent).list());
   }
 

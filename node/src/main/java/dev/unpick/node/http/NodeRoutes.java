@@ -4,27 +4,39 @@ import dev.unpick.client.wire.NodeList;
 import dev.unpick.client.wire.Orders;
 import dev.unpick.model.topology.ClusterTopology;
 import dev.unpick.model.topology.Member;
+import dev.unpick.node.auth.PeerProof;
 import dev.unpick.node.auth.Permission;
+import dev.unpick.node.config.Cluster;
+import dev.unpick.node.config.DerivedFiles;
+import dev.unpick.node.services.KeptCode;
 import dev.unpick.node.topology.NodeListing;
 import dev.unpick.node.topology.NodeOrders;
 import dev.unpick.node.topology.TopologyAgent;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.Base64;
 import java.util.function.UnaryOperator;
 
 /**
- * Lists, drains and removes nodes. An order is answered once it is stored, before anything has
- * moved.
+ * Lists, adds, drains and removes nodes. An order is answered once it is stored, before anything
+ * has moved.
  */
 final class NodeRoutes {
   private final TopologyAgent agent;
   private final AuditRoutes audit;
+  private final KeptCode kept;
+  private final long release;
 
-  NodeRoutes(TopologyAgent agent, AuditRoutes audit) {
+  NodeRoutes(TopologyAgent agent, AuditRoutes audit, KeptCode kept, long release) {
+    this.kept = kept;
+    this.release = release;
     this.agent = agent;
     this.audit = audit;
   }
 
   void mount(Routes routes) {
     routes.get("/v1/nodes", Permission.INSPECT, _ -> new NodeListing(agent).list());
+    routes.post("/v1/nodes/:node/join", Permission.OPERATE, routes.large(this::join));
     mountOrder(routes, "drain", Member.State.DRAINING);
     mountOrder(routes, "undrain", Member.State.ACTIVE);
     mountOrder(routes, "remove", Member.State.REMOVING);
@@ -43,6 +55,23 @@ final class NodeRoutes {
               node,
               topology -> NodeOrders.setState(topology, node, state));
         });
+  }
+
+  private Orders.Joined join(Exchange exchange) throws IOException {
+    String name = exchange.path("node");
+    Orders.Join order = exchange.body(Orders.Join.class);
+    Cluster own = agent.local().file();
+    PeerProof.require(
+        own.secrets(), PeerProof.joining(name, order.host(), order.port()), order.proof());
+    Cluster file = DerivedFiles.forJoiner(own, name, order);
+    byte[] code = Files.readAllBytes(kept.fileOf(release));
+    order(
+        exchange,
+        order.reason(),
+        "join",
+        name,
+        topology -> NodeOrders.join(topology, file.nodeOrThrow(name).asMember()));
+    return new Orders.Joined(file.source(), release, Base64.getEncoder().encodeToString(code));
   }
 
   private NodeList order(

@@ -85,7 +85,14 @@ final class StatusRoutes {
   }
 
   void mount(Routes routes) {
-    routes.router().get("/health/live").handler(context -> health(context, true));
+    routes
+        .router()
+        .get("/health/live")
+        .handler(
+            context -> {
+              context.response().putHeader(ClusterStatus.NAME_HEADER, cluster.get().name());
+              health(context, true);
+            });
     routes
         .router()
         .get("/health/ready")

@@ -1,15 +1,20 @@
 package dev.unpick.node.local;
 
+import dev.unpick.client.wire.ClusterStatus;
 import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.NodeSpec;
 import dev.unpick.replication.link.TlsContexts;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
+import java.net.URI;
+import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.util.Optional;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocketFactory;
+import org.jspecify.annotations.Nullable;
 
 /** Asks a node's health endpoints, which need no token. */
 final class HealthProbe {
@@ -20,32 +25,45 @@ final class HealthProbe {
   /** Whether every group that the node hosts has a leader. */
   static boolean isReady(Cluster cluster, NodeSpec node) {
     try {
-      var connection =
-          (HttpURLConnection)
-              cluster.url(node).resolve("/health/ready").toURL().openConnection(Proxy.NO_PROXY);
-      if (connection instanceof HttpsURLConnection secure) {
-        secure.setSSLSocketFactory(trusting(cluster));
-      }
-      connection.setConnectTimeout(TIMEOUT_MILLIS);
-      connection.setReadTimeout(TIMEOUT_MILLIS);
-      try {
-        return connection.getResponseCode() == HttpURLConnection.HTTP_OK;
-      } finally {
-        connection.disconnect();
-      }
+      return ask(cluster.url(node).resolve("/health/ready"), cluster.authority(), TIMEOUT_MILLIS)
+              .status
+          == HttpURLConnection.HTTP_OK;
     } catch (IOException notListening) {
       return false;
     }
   }
 
-  private static SSLSocketFactory trusting(Cluster cluster) {
+  /** Empty if what answers is no node of Unpick. */
+  static Optional<String> clusterName(URI node, Path authority) throws IOException {
+    return Optional.ofNullable(
+        ask(node.resolve("/health/live"), authority, 10 * TIMEOUT_MILLIS).cluster);
+  }
+
+  private record Answer(int status, @Nullable String cluster) {}
+
+  private static Answer ask(URI url, Path authority, int timeoutMillis) throws IOException {
+    var connection = (HttpURLConnection) url.toURL().openConnection(Proxy.NO_PROXY);
+    if (connection instanceof HttpsURLConnection secure) {
+      secure.setSSLSocketFactory(trusting(authority));
+    }
+    connection.setConnectTimeout(timeoutMillis);
+    connection.setReadTimeout(timeoutMillis);
+    try {
+      return new Answer(
+          connection.getResponseCode(), connection.getHeaderField(ClusterStatus.NAME_HEADER));
+    } finally {
+      connection.disconnect();
+    }
+  }
+
+  private static SSLSocketFactory trusting(Path authority) {
     try {
       var context = SSLContext.getInstance("TLS");
-      context.init(null, TlsContexts.trusting(cluster.authority()), null);
+      context.init(null, TlsContexts.trusting(authority), null);
       return context.getSocketFactory();
     } catch (IOException | GeneralSecurityException e) {
       throw new IllegalArgumentException(
-          "The certificate " + cluster.authority() + " cannot be read: " + e.getMessage(), e);
+          "The certificate " + authority + " cannot be read: " + e.getMessage(), e);
     }
   }
 }

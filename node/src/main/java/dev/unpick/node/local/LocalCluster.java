@@ -32,7 +32,7 @@ public final class LocalCluster {
   public LocalCluster(Cluster cluster) {
     this.cluster = cluster;
     nodes =
-        cluster.nodes().stream()
+        cluster.joiner().map(node -> List.of(node)).orElse(cluster.nodes()).stream()
             .filter(LocalCluster::isHere)
             .map(spec -> new LocalNode(cluster, spec))
             .toList();

@@ -193,7 +193,12 @@ public final class KeptCode {
   }
 
   private List<Cluster.Jar> unpack(long fingerprint) throws IOException {
-    Path target = folder.resolve("unpacked").resolve(Catalog.releaseName(fingerprint));
+    return unpack(
+        fingerprint, folder.resolve("unpacked").resolve(Catalog.releaseName(fingerprint)));
+  }
+
+  /** Puts a release's jars into a folder, in place of all that it holds. */
+  public List<Cluster.Jar> unpack(long fingerprint, Path target) throws IOException {
     Folders.delete(target);
     try (var zip = new ZipInputStream(Files.newInputStream(fileOf(fingerprint)))) {
       for (ZipEntry entry; (entry = zip.getNextEntry()) != null; ) {

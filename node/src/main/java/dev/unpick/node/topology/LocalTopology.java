@@ -61,13 +61,13 @@ public final class LocalTopology {
         .collect(toMap(NodeSpec::name, node -> new Address(node.host(), node.peerPort())));
   }
 
-  /** Only the file knows any folders. */
+  /** Only the file knows any folders, and a joined node's knows only its own. */
   public static Placement placement(
       Cluster file, ClusterTopology topology, Cluster layout, NodeSpec self) {
     return new Placement(
         layout.groups().stream().map(GroupSpec::nodeNames).toList(),
         file.nodes().stream()
-            .filter(node -> node.host().equals(self.host()))
+            .filter(node -> node.host().equals(self.host()) && node.joined() == self.joined())
             .collect(toMap(NodeSpec::name, NodeSpec::data)),
         Founders.areAllGone(file),
         topology.groups().keySet());
@@ -87,6 +87,10 @@ public final class LocalTopology {
 
   State state() {
     return state;
+  }
+
+  boolean hasJoined() {
+    return self.joined();
   }
 
   String self() {

@@ -5,6 +5,8 @@ import dev.unpick.model.api.Problem;
 import dev.unpick.model.topology.Assignment;
 import dev.unpick.model.topology.ClusterTopology;
 import dev.unpick.model.topology.Member;
+import java.util.Collections;
+import java.util.List;
 
 /**
  * What operators' orders make of a topology. Each throws a {@link RefusedException} if it cannot be
@@ -47,5 +49,23 @@ public final class NodeOrders {
       }
     }
     return next;
+  }
+
+  /** A node that is there already, at the same address, may join again. */
+  public static ClusterTopology join(ClusterTopology topology, Member node) {
+    for (Member other : topology.nodes()) {
+      boolean sameName = other.name().equals(node.name());
+      boolean sameAddress =
+          other.host().equals(node.host())
+              && !Collections.disjoint(
+                  List.of(other.port(), other.peerPort()), List.of(node.port(), node.peerPort()));
+      if (sameName ? other.origin() != Member.Origin.JOINED || !sameAddress : sameAddress) {
+        throw new RefusedException(
+            Problem.CONFLICT,
+            "The cluster has a node %s at %s:%d. Choose another name and address, or remove that node"
+                .formatted(other.name(), other.host(), other.port()));
+      }
+    }
+    return topology.withNode(node);
   }
 }

@@ -149,8 +149,8 @@ public final class TopologyAgent implements AutoCloseable {
             && state.topology().groups().size() >= state.declared().groups().size();
     return new NodeReport(
         groups.heardLately(),
-        state.fileHash(),
-        isTakenUp ? null : state.declared(),
+        local.hasJoined() ? null : state.fileHash(),
+        local.hasJoined() || isTakenUp ? null : state.declared(),
         healthy,
         filling,
         groups.leads(),

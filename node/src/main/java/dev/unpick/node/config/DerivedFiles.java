@@ -1,0 +1,62 @@
+package dev.unpick.node.config;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.unpick.client.wire.Orders;
+import java.nio.file.Path;
+import java.util.List;
+
+/** Makes one machine's cluster file out of another's. */
+public final class DerivedFiles {
+  /** Where a joined node keeps its jars and its secrets, beside its file. */
+  public static final String JARS = "jars";
+
+  public static final String SECRETS = "secrets";
+
+  private DerivedFiles() {}
+
+  /**
+   * The file for a node that joins. Throws an {@link IllegalArgumentException} if the node does not
+   * fit.
+   */
+  public static Cluster forJoiner(Cluster seed, String name, Orders.Join order) {
+    ObjectNode file = PlainYaml.tree(seed.source()).put("secrets", SECRETS).put("tls", seed.tls());
+    pointJarsAt(file, Path.of(JARS));
+    ObjectNode own =
+        listedNodes(file)
+            .addObject()
+            .put("name", name)
+            .put("joined", true)
+            .put("host", order.host())
+            .put("port", order.port())
+            .put(
+                "memory",
+                requireNonNullElse(
+                    order.memory(), seed.nodes().getFirst().memoryMegabytes() + "m"));
+    own.put("zone", order.zone()).put("listen", order.listen()).put("peerPort", order.peerPort());
+    Cluster joined =
+        ClusterFile.parse(Path.of("cluster.yaml"), PlainYaml.write(file).getBytes(UTF_8));
+    ClusterFile.check(
+        joined.isLocal() == seed.isLocal()
+            && ClusterFile.areLocal(List.of(joined.nodeOrThrow(name))) == seed.isLocal(),
+        "The cluster's nodes are %s loopback, so a node on %s could not reach them or be reached",
+        seed.isLocal() ? "on" : "not on",
+        order.host());
+    return joined;
+  }
+
+  private static ArrayNode listedNodes(ObjectNode file) {
+    return file.withArrayProperty("nodes").removeIf(node -> node.path("joined").asBoolean());
+  }
+
+  /** As {@code KeptCode} unpacks them. */
+  private static void pointJarsAt(ObjectNode file, Path folder) {
+    ArrayNode jars = file.withArrayProperty("jars");
+    for (int index = 0; index < jars.size(); index++) {
+      ((ObjectNode) jars.get(index)).put("path", folder.resolve("jar-" + index).toString());
+    }
+  }
+}
