@@ -75,6 +75,10 @@ groups:
         expr: max by (job, cluster, namespace, repair) (unpick_repair_question_seconds) >= 86400
         labels: {severity: warning}
         annotations: {summary: "Repair {{ $labels.repair }} has had an open question for a day"}
+      - alert: UnpickWebhookFailing
+        expr: max without (instance) (unpick_webhook_oldest_seconds) >= 60
+        labels: {severity: warning}
+        annotations: {summary: "A webhook's receiver does not take its events"}
       - alert: UnpickCertificateExpiring
         expr: unpick_certificate_remaining_seconds < 30 * 86400
         labels: {severity: warning}

@@ -102,6 +102,7 @@ their day. The current ones are in [performance](../docs/performance.md).
 | [Precise repairs](precise-repairs.md) | Ending a revocation, a million verdicts, and a patch that leaves no trace on what it does not change |
 | [Labels](labels.md) | Revoking a fleet with no new rule in the engine, and what a label costs |
 | [Citing for agents](citing-for-agents.md) | Where reads over MCP are kept, which are cited, and the needless questions |
+| [Webhooks](webhooks.md) | Events from polling, and two floods |
 | [Stored data](stored-data.md) | A data folder that later releases must still read |
 | [New rules on old history](new-rules-on-old-history.md) | Fixes by hand, failed calls and prefix scans in what 0.3.0 recorded |
 | [Outside assumptions](outside-assumptions.md) | The code read against its libraries and protocols |

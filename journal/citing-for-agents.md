@@ -41,6 +41,18 @@ Scripted agents on three nodes: 50 agents with 40 cases each. A case reads three
 
 The last row is the price of the safe default, and grows with an agent's day. A Java or Python session that is never ended pays the same.
 
+With 200 agents, three runs of each commit in turn on 32 AMD EPYC cores, and 24 callers that each wait for their answer:
+
+| | Before | With `Unpick-Task` | No header |
+|---|---|---|---|
+| Never listed, of 139 wrong writes; needless questions | 139; 0 | 0; 311 | 0; 4,720 |
+| Read, median ms | 2.5 to 2.7 | 6.0 to 6.5 | 6.1 to 6.6 |
+| Write, median ms | 3.2 to 3.6 | 6.2 to 6.7 | 6.8 to 7.4 |
+| Write, p99 ms | 8.7 to 9.9 | 13.3 to 13.7 | 19.4 to 25.3 |
+| Calls a second | 7,021 to 7,490 | 3,267 to 3,547 | 3,055 to 3,324 |
+
+Those follow one round on cold nodes, which gave 3,920 to 5,878 calls a second before, and 2,436 to 2,992 now. A read now waits for a commit, and a write for one more round trip. Beside a model's turn, 3 ms was not worth a cache that could miss a read.
+
 ## When a read stops being cited
 
 The command line forgets all reads at `stale-receipt`. A model that simply retried would then save its wrong write uncited, and so would the second of two parallel calls.
@@ -48,3 +60,5 @@ So the node asks each source which reads are stale, names them, and goes on refu
 what cannot be kept leaves a gap, which is a receipt that no partition accepts. A write that cannot be saved is still sent, since it may be the repeat of one that was.
 
 Two conversations that share a principal and send no header can still hide a stale read from each other: one is told, and reads again.
+
+Once, a node of three was killed under 72 agents, and restarted. All 52 wrong writes of 2,880 were listed. Neither the simulator nor `lab faults` speaks MCP.

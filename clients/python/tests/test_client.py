@@ -280,3 +280,27 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(decision["id"], quote.action)
         await_repair(client.decide(decision, "undo", "the price was wrong"))
         self.assertIsNone(client.session().get("sales", "quotes", "py-quote"))
+
+    def test_an_operator_works_an_incident_and_the_feed_names_the_repair(self):
+        admin = self.connect(token="UNPICK_OPERATOR")
+        operator = admin.operator()
+        grant = json.dumps({"name": "bot", "labels": ["model=py7"]}).encode()
+        with Client([URL], send(admin.token, "/v1/grants", grant)["token"]) as bot:
+            bot.session().insert("shop", "items", "py-jam", {"price": 99})
+        session = admin.session()
+        session.get("shop", "items", "py-jam")
+        quote = session.insert("sales", "quotes", "py-jam", {})
+        feed = admin.feed("shop")
+        next(page for page in feed if not page["more"])
+
+        plan = operator.wait(operator.revoke("model=py7", reason="a test", service="shop")["id"])
+        [group] = [it for it in operator.decision_groups(plan["id"]) if it["example"]["id"] == quote.action]
+        plan = operator.wait(operator.decide(group, "undo", "a test", plan=plan["id"]))
+        operator.apply(plan, "a test", outside_limit=0)
+
+        self.assertEqual(operator.wait(plan["id"])["state"], "done")
+        self.assertIsNone(admin.session().get("sales", "quotes", "py-jam"))
+        change = next(change for page in feed for change in page["changes"])
+        self.assertEqual(change, {"table": "items", "key": "py-jam", "repair": plan["id"]})
+        unblocking = operator.unblock("model=py7", reason="a test")
+        self.assertEqual([it["id"] for it in operator.repairs()], list(range(unblocking["id"], 0, -1)))

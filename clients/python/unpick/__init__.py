@@ -2,5 +2,6 @@
 
 from ._connection import Refused
 from ._client import Client, Saved, Session
+from ._operator import Operator
 
-__all__ = ["Client", "Refused", "Saved", "Session"]
+__all__ = ["Client", "Operator", "Refused", "Saved", "Session"]

@@ -11,6 +11,7 @@ from . import _json
 from ._citations import Citations
 from ._connection import Connection, Refused
 from ._copy import RowCopy
+from ._operator import Operator
 
 
 @dataclass(frozen=True)
@@ -42,6 +43,18 @@ class Client:
     def session(self) -> "Session":
         """Starts one piece of work, whose writes cite all that it has read."""
         return Session(self)
+
+    def operator(self) -> Operator:
+        return Operator(self)
+
+    def feed(self, service: str, cursor: str | None = None) -> Iterator[dict[str, Any]]:
+        """The pages of a service's change feed, without end. It pauses whenever it has caught up."""
+        while True:
+            page = self._read("/v1/feed", {"service": service, "cursor": cursor})
+            cursor, more = page["cursor"], page["more"]
+            yield page
+            if not more:
+                time.sleep(0.2)
 
     def schema(self) -> dict[str, Any]:
         schema: dict[str, Any] = self._read("/v1/schema")
@@ -81,6 +94,9 @@ class Client:
 
     def _read(self, path: str, body: object = None) -> Any:
         return self._connection.request(self.token, path, body)
+
+    def _order(self, path: str, body: Mapping[str, Any]) -> Any:
+        return self._connection.request(self.token, path, body, _new_key())
 
     def _write(self, path: str, body: Mapping[str, Any], key: str | None) -> Any:
         key = key or _new_key()

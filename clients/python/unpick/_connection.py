@@ -93,6 +93,8 @@ class Connection:
         if not (token.isascii() and token.isprintable()):
             raise ValueError("A token is one line of ASCII")  # http.client would quote it.
         headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
+        if key and not (isinstance(body, Mapping) and "idempotencyKey" in body):
+            headers["Idempotency-Key"] = key
         text = None if body is None else _json.dumps(body)
         give_up = time.monotonic() + self._deadline
         pause = _FIRST_PAUSE_SECONDS

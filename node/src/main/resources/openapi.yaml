@@ -963,6 +963,46 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/Replicas"}}}
         default: {$ref: "#/components/responses/Refused"}
+  /v1/webhooks:
+    get:
+      operationId: listWebhooks
+      summary: The webhooks, and how their deliveries fare
+      x-roles: [operator, auditor]
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/WebhookListing"}}}
+        default: {$ref: "#/components/responses/Refused"}
+    post:
+      operationId: addWebhook
+      summary: Add a webhook, and get the secret that signs its events
+      x-roles: [operator]
+      parameters:
+        - $ref: "#/components/parameters/Idempotency-Key"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/AddWebhook"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/AddedWebhook"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/webhooks/{name}/remove:
+    post:
+      operationId: removeWebhook
+      summary: Remove a webhook, with the events that wait for it
+      x-roles: [operator]
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+        - $ref: "#/components/parameters/Idempotency-Key"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/RemoveWebhook"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/WebhookListing"}}}
+        default: {$ref: "#/components/responses/Refused"}
   /v1/audit:
     get:
       operationId: audit
@@ -1304,6 +1344,10 @@ components:
     NodeList: {x-record: dev.unpick.client.wire.NodeList}
     Choose: {x-record: dev.unpick.client.wire.Orders$Choose}
     Resume: {x-record: dev.unpick.client.wire.Orders$Resume}
+    AddWebhook: {x-record: dev.unpick.client.wire.Webhooks$Add}
+    AddedWebhook: {x-record: dev.unpick.client.wire.Webhooks$Added}
+    RemoveWebhook: {x-record: dev.unpick.client.wire.Webhooks$Remove}
+    WebhookListing: {x-record: dev.unpick.client.wire.Webhooks$Listing}
     NoteToken: {x-record: dev.unpick.client.wire.Orders$NoteToken}
     Audit: {x-record: dev.unpick.client.wire.Orders$Audit}
     AuditEntry: {x-record: dev.unpick.model.api.AuditEntry}

@@ -13,6 +13,7 @@ import dev.unpick.cli.cluster.SecretsCommand;
 import dev.unpick.cli.cluster.StatusCommand;
 import dev.unpick.cli.cluster.TokenCommand;
 import dev.unpick.cli.cluster.UpCommand;
+import dev.unpick.cli.cluster.WebhooksCommand;
 import dev.unpick.cli.data.ActivityCommand;
 import dev.unpick.cli.data.CallCommand;
 import dev.unpick.cli.data.DeclarationsCommand;
@@ -83,6 +84,7 @@ import picocli.CommandLine.TypeConversionException;
       LoginCommand.Logout.class,
       TokenCommand.class,
       AuditCommand.class,
+      WebhooksCommand.class,
       SecretsCommand.class,
       LabCommand.class
     })

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.unpick.client.wire.ClusterStatus;
 import dev.unpick.client.wire.NodeList;
 import dev.unpick.client.wire.Orders;
+import dev.unpick.client.wire.Webhooks;
 import dev.unpick.model.api.AuditEntry;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.view.AmendmentOrder;
@@ -123,6 +124,23 @@ public final class Operator {
         "/v1/audit/tokens",
         new Orders.NoteToken(null, made, reason),
         AuditEntry.class);
+  }
+
+  public CompletableFuture<Webhooks.Added> addWebhook(Webhooks.Add order) {
+    return client.call(token, "POST", "/v1/webhooks", order, Webhooks.Added.class);
+  }
+
+  public CompletableFuture<Webhooks.Listing> removeWebhook(String name, String reason) {
+    return client.call(
+        token,
+        "POST",
+        "/v1/webhooks/" + URLEncoder.encode(name, UTF_8) + "/remove",
+        new Webhooks.Remove(reason),
+        Webhooks.Listing.class);
+  }
+
+  public CompletableFuture<Webhooks.Listing> webhooks() {
+    return client.call(token, "GET", "/v1/webhooks", null, Webhooks.Listing.class);
   }
 
   public CompletableFuture<ClusterStatus> status() {

@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import javax.net.ssl.SSLHandshakeException;
 import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
 import org.apache.hc.client5.http.config.ConnectionConfig;
@@ -131,7 +132,11 @@ final class HttpConnector implements Connector {
 
   @Override
   public Outcome carryOut(Attempt attempt, BooleanSupplier leads) {
-    HttpUriRequestBase request = request(attempt);
+    return exchange(request(attempt), response -> judge(attempt, response, body(response)));
+  }
+
+  /** Sends a request once, within the time limit. */
+  Outcome exchange(HttpUriRequestBase request, Function<ClassicHttpResponse, Outcome> judge) {
     var context = HttpClientContext.create();
     var deadline = new CompletableFuture<Boolean>();
     var _ =
@@ -139,8 +144,7 @@ final class HttpConnector implements Connector {
             .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS)
             .exceptionallyAsync(_ -> request.cancel(), Thread::startVirtualThread);
     try {
-      ClassicHttpResponse response = client().executeOpen(null, request, context);
-      return judge(attempt, response, body(response));
+      return judge.apply(client().executeOpen(null, request, context));
     } catch (IOException e) {
       if (context.getAttribute(CONNECTED) == null || refusesTheClient(e)) {
         return Outcome.notSent("Cannot connect to " + base + ": " + e.getMessage(), 0);
@@ -215,8 +219,7 @@ final class HttpConnector implements Connector {
     if (status == 200 || status == 201 || status == 204) {
       return body == null ? Outcome.cutShort() : Outcome.done(body);
     }
-    Header retryAfter = response.getFirstHeader("Retry-After");
-    long wait = retryAfter == null ? 0 : micros(retryAfter.getValue());
+    long wait = retryAfterMicros(response);
     String reason = "HTTP " + status + " " + Objects.requireNonNullElse(body, "");
     boolean lookUp = attempt.verb() == Attempt.Verb.LOOK_UP;
     return switch (status) {
@@ -233,7 +236,12 @@ final class HttpConnector implements Connector {
   }
 
   /** Retry-After is a number of seconds or a date. Anything else leaves the usual back-off. */
-  private long micros(String retryAfter) {
+  long retryAfterMicros(ClassicHttpResponse response) {
+    Header header = response.getFirstHeader("Retry-After");
+    if (header == null) {
+      return 0;
+    }
+    String retryAfter = header.getValue();
     Instant date = DateUtils.parseDate(retryAfter, DATES);
     Duration wait =
         retryAfter.matches("\\d{1,18}(\\.\\d{1,9})?")

@@ -4,6 +4,7 @@ import { get } from "./api.js";
 import { card, empty, h, region, table } from "./dom.js";
 import { badge, count, plural } from "./format.js";
 import { liveTraffic, millis } from "./live.js";
+import { webhooksCard } from "./webhooks.js";
 
 function verdict(down, leaderless, troubled, nodeCount) {
   if (leaderless.length > 0)
@@ -126,5 +127,6 @@ export function clusterPage(page) {
     traffic,
     h("div.pair", {}, card("Partitions", groups), card("Nodes", nodes)),
     card("Placement", topology),
+    webhooksCard(page),
   ];
 }

@@ -43,6 +43,7 @@ import dev.unpick.model.api.Query;
 import dev.unpick.model.api.ReadSetCommand;
 import dev.unpick.model.api.Receipt;
 import dev.unpick.model.api.Reply;
+import dev.unpick.model.api.WebhookCommand;
 import dev.unpick.model.attach.Attached;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Releases;
@@ -119,6 +120,7 @@ final class Partition implements Machine, Outbox.Host, Repairs.Host {
     codeWatch = new CodeWatch(parts, coordinatorClient::requestVerdict);
     readSets = new ReadSets(parts.staging());
     changes = new ChangeLog(parts.staging());
+    parts.rows().onRepaired(changes::repaired);
     queries = new Queries(parts, repairs, outbox, changes, coordinatorClient::isBlocked);
   }
 
@@ -177,7 +179,11 @@ final class Partition implements Machine, Outbox.Host, Repairs.Host {
       }
       case OutboxCommand effect -> parts.post().respond(ticket, outbox.submit(effect, now));
       case Command.Vouch vouch -> respond(ticket, () -> vouch.answer(coordinatorClient::isBlocked));
-      case Control _, Command.ListVerdicts _, Command.SaveTopology _, AuditCommand _ ->
+      case Control _,
+          Command.ListVerdicts _,
+          Command.SaveTopology _,
+          WebhookCommand _,
+          AuditCommand _ ->
           parts
               .post()
               .respond(

@@ -59,6 +59,7 @@ public final class Node implements AutoCloseable {
           Thread.ofPlatform().name("file-watcher").daemon().factory());
   private final LocalTopology topology;
   private final TopologyAgent agent;
+  private final WebhookSender webhooks;
   private @Nullable FileTime fileSeen;
   private volatile @Nullable DrillThread drill;
 
@@ -73,6 +74,7 @@ public final class Node implements AutoCloseable {
     this.credentials = credentials;
     this.groups = groups;
     agent = new TopologyAgent(topology, groups);
+    webhooks = new WebhookSender(topology.file().name(), self.name(), catalog, groups);
     api = new HttpApi(topology::layout, self, catalog, groups, credentials);
     api.mount(agent, new KeptCode(self.data()), catalog.fingerprint());
     InspectRoutes.mount(api.routes(), catalog, groups, credentials);
@@ -268,6 +270,7 @@ public final class Node implements AutoCloseable {
   public void close() {
     watcher.shutdown();
     agent.close();
+    webhooks.close();
     topology.saveCopy();
     groups.close();
     api.close();

@@ -11,11 +11,13 @@ import dev.unpick.client.UnpickClient;
 import dev.unpick.client.wire.Orders;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Json;
+import dev.unpick.node.auth.Identity;
 import dev.unpick.node.auth.Role;
 import dev.unpick.sdk.Service;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -140,6 +142,33 @@ class ConsoleOrdersTest {
 
   private static String listedAmendments() {
     return (String) browser.run("return document.querySelector('[name=amendments]').value");
+  }
+
+  @Test
+  void aLabelLeadsToItsFleet_andAWebhookIsAddedAndRemoved() throws IOException {
+    start(Shop.SERVICES);
+    Identity bot =
+        Identity.of("bot", Role.AGENT, Duration.ofHours(1)).labelled(List.of("model=v7"));
+    await(client.write(shop.token(bot), Request.insert("shop", "items", "tea", price(99))));
+
+    visit("agent?name=bot");
+    browser.click("model=v7");
+    browser.sees("model=v7 Find the first request");
+    browser.type("reason", "A bad model");
+    browser.click("Block it and draft a plan");
+    browser.sees("Revoke model=v7", "The plan is ready");
+
+    visit("cluster");
+    browser.click("Add a webhook…");
+    browser.type("name", "pager");
+    browser.type("url", shop.cluster.urls().getFirst() + "/nowhere");
+    browser.type("reason", "On call");
+    browser.click("Add");
+    browser.sees("whsec_", "HTTP 404");
+    browser.click("Remove…");
+    browser.type("reason", "A typo");
+    browser.click("Remove");
+    browser.sees("No other system is told");
   }
 
   @Test

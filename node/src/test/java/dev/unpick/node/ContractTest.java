@@ -288,6 +288,14 @@ class ContractTest {
         "",
         "{'service':'sales','handler':'quote','from':1,'to':1,'reason':'r'}");
     call(operator, "noteToken", "", "{'token':'%s','reason':'r'}".formatted(rogue));
+    call(
+        operator,
+        "addWebhook",
+        "",
+        "{'name':'h','url':'%s/nowhere','events':['repair.needs_approval'],'reason':'r'}"
+            .formatted(shop.cluster.urls().getFirst()));
+    call(operator, "listWebhooks", "", "");
+    call(operator, "removeWebhook", "h", "{'reason':'r'}");
     call(operator, "move", "1", "{'reason':'r'}");
 
     // A healthy group has neither halted nor forked, so these two are seen only as refusals.

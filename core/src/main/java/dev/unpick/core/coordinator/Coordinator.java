@@ -27,6 +27,7 @@ import dev.unpick.model.api.ReadSetCommand;
 import dev.unpick.model.api.Refusal;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
+import dev.unpick.model.api.WebhookCommand;
 import dev.unpick.model.attach.Attached;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.history.Ruling;
@@ -70,6 +71,7 @@ public final class Coordinator implements Machine {
   private final DirectiveSender directiveSender;
   private final AuditTrail trail;
   private final ReadSets readSets;
+  private final WebhookStore webhooks;
   private final TopologyStore topology;
 
   /** By epoch. */
@@ -90,6 +92,7 @@ public final class Coordinator implements Machine {
     losingEpoch = staging.register(Spaces.CONTROL, 'S', Codec.NUMBER, 0L);
     trail = new AuditTrail(staging);
     readSets = new ReadSets(staging);
+    webhooks = new WebhookStore(staging, repairStore, trail);
     topology = new TopologyStore(staging);
     reports = new Reports(staging, catalog);
     moments = new OrderPositions(staging, reports, now);
@@ -126,6 +129,7 @@ public final class Coordinator implements Machine {
                     .list(repairStore.findOrThrow(list.repair()), list.action(), list.paging());
             case Control control -> execute(control, now);
             case ReadSetCommand reads -> readSets.submit(reads, now);
+            case WebhookCommand webhook -> webhooks.submit(webhook, now);
             case AuditCommand audit -> trail.submit(audit, now);
             case Command.SaveTopology save -> topology.save(save.topology());
             case Query.ShowRepairWaits query ->

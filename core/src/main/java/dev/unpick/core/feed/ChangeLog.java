@@ -3,6 +3,7 @@ package dev.unpick.core.feed;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.Hashes;
 import dev.unpick.model.Quota;
+import dev.unpick.model.RowRef;
 import dev.unpick.model.api.FeedPlace;
 import dev.unpick.model.api.FeedPlace.Mark;
 import dev.unpick.model.api.Query;
@@ -13,10 +14,13 @@ import dev.unpick.model.codec.Keys;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -83,6 +87,9 @@ public final class ChangeLog {
   private long readMicros;
   private boolean ticked;
 
+  /** By key, the repair that has changed a row in the open batch. */
+  private Map<ByteBuffer, Long> repairs = new HashMap<>();
+
   public ChangeLog(Staging staging) {
     this(staging, HALF_BYTES, BATCH_BYTES);
   }
@@ -127,6 +134,7 @@ public final class ChangeLog {
 
   private void stage(State emptied) {
     state = emptied;
+    repairs.clear();
     staging.clearBelow(Spaces.FEED, Keys.of(state.half));
     staging.put(Spaces.FEED, STATE_KEY, State.CODEC.encode(state));
   }
@@ -139,6 +147,13 @@ public final class ChangeLog {
     byte[] key = Arrays.copyOf(Keys.of(mark.number()), 2 * Long.BYTES);
     System.arraycopy(Keys.of(mark.stamp()), 0, key, Long.BYTES, Long.BYTES);
     return key;
+  }
+
+  /** Notes that a repair has changed a row in the open batch. */
+  public void repaired(RowRef row, long repair) {
+    if (state.on) {
+      repairs.put(ByteBuffer.wrap(Keys.of(row)), repair);
+    }
   }
 
   /** Adds its changed rows to a batch that has just been sealed. */
@@ -170,11 +185,15 @@ public final class ChangeLog {
       state =
           new State(true, head, state.half, state.halfBytes + logged, state.halfMicros, readMicros);
     }
+    repairs = repairs.isEmpty() ? repairs : new HashMap<>();
     batch.puts().add(new Batch.Put(Spaces.FEED, STATE_KEY, State.CODEC.encode(state)));
     return batch;
   }
 
-  /** An entry is the next mark's stamp, some rows, and whether they end their batch. */
+  /**
+   * An entry is the next mark's stamp, some rows, and whether they end their batch. Each row starts
+   * with 1 more than its repair, and 0 ends them.
+   */
   private Mark append(List<Batch.Put> rows, Batch batch, long now) {
     Mark mark = state.head;
     for (var rest = rows.iterator(); rest.hasNext(); ) {
@@ -182,13 +201,14 @@ public final class ChangeLog {
       Encoder out = staging.scratch().clear().fixed(next.stamp());
       for (long size = 0; size < ENTRY_BYTES && rest.hasNext(); ) {
         Batch.Put row = rest.next();
-        out.flag(true).bytes(row.key()).flag(isInline(row));
+        long repair = repairs.isEmpty() ? 0 : repairs.getOrDefault(ByteBuffer.wrap(row.key()), 0L);
+        out.number(repair + 1).bytes(row.key()).flag(isInline(row));
         if (isInline(row)) {
           out.optional(row.value(), Encoder::bytes);
         }
         size += size(row);
       }
-      out.flag(false).flag(!rest.hasNext());
+      out.number(0).flag(!rest.hasNext());
       batch.puts().add(new Batch.Put(Spaces.FEED, key(mark), out.toBytes()));
       mark = next;
     }
@@ -232,10 +252,10 @@ public final class ChangeLog {
       }
       var in = new Decoder(entry);
       mark = new Mark(mark.number() + 1, in.fixed());
-      while (in.flag()) {
+      for (long repair; (repair = in.number() - 1) >= 0; ) {
         byte[] row = in.bytes();
         boolean inline = in.flag();
-        write(out, row, inline ? in.optional(Decoder::bytes) : store.get(Spaces.ROWS, row));
+        write(out, row, inline ? in.optional(Decoder::bytes) : store.get(Spaces.ROWS, row), repair);
         ahead = inline ? ahead : head;
       }
       betweenBatches = in.flag();
@@ -256,7 +276,7 @@ public final class ChangeLog {
   private byte @Nullable [] copy(byte[] from, Encoder out) {
     var quota = new Quota(COPIED_ROWS, COPIED_BYTES);
     List<Store.Entry> rows = store.scan(Spaces.ROWS, from, null, quota);
-    rows.forEach(row -> write(out, row.key(), row.value()));
+    rows.forEach(row -> write(out, row.key(), row.value(), 0));
     if (!quota.isSpent()) {
       return null;
     }
@@ -264,7 +284,7 @@ public final class ChangeLog {
     return Arrays.copyOf(last, last.length + 1);
   }
 
-  private static void write(Encoder out, byte[] key, byte @Nullable [] cells) {
-    out.bytes(key).optional(cells, Encoder::bytes);
+  private static void write(Encoder out, byte[] key, byte @Nullable [] cells, long repair) {
+    out.bytes(key).optional(cells, Encoder::bytes).number(repair);
   }
 }

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiPredicate;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The live value of every row: the cell-by-cell fold of published history. */
@@ -25,6 +26,7 @@ public final class Rows {
   private final StateTable<RowRef, Boolean> tombstones;
   private final Schema schema;
   private final EmptyStretches empty = new EmptyStretches();
+  private ObjLongConsumer<RowRef> onRepaired = (_, _) -> {};
 
   public Rows(Staging staging, Schema schema) {
     this.schema = schema;
@@ -43,6 +45,16 @@ public final class Rows {
     } else if (schema.isScannable(row.table())) {
       empty.exists(row);
     }
+  }
+
+  /** As {@link #put}, for a value that a repair publishes. */
+  public void putRepaired(RowRef row, Cells cells, long repair) {
+    put(row, cells);
+    onRepaired.accept(row, repair);
+  }
+
+  public void onRepaired(ObjLongConsumer<RowRef> listener) {
+    onRepaired = listener;
   }
 
   public void apply(Write write) {

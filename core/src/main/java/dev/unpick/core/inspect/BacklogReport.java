@@ -4,7 +4,9 @@ import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Query;
 import dev.unpick.model.api.Refusal;
 import dev.unpick.model.api.Reply;
+import dev.unpick.model.api.WebhookCommand;
 import dev.unpick.model.view.Backlogs;
+import dev.unpick.model.webhook.Subscription;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -75,7 +77,27 @@ public final class BacklogReport {
       backlogs.add(dated(each.getKey(), each.getValue(), waits.seconds()));
       judge(backlogs.getLast());
     }
-    return new Backlogs(backlogs, repairs, troubles, unavailable);
+    boolean withWebhooks =
+        withRepairs && !unavailable.contains(partitions.catalog.groupName(Catalog.COORDINATOR));
+    return new Backlogs(
+        backlogs, repairs, withWebhooks ? judgeWebhooks() : 0, troubles, unavailable);
+  }
+
+  private long judgeWebhooks() {
+    var ask = new Leaders.Ask(Catalog.COORDINATOR, new WebhookCommand.ListWebhooks());
+    long longest = 0;
+    if (partitions.tryAll(List.of(ask)).getFirst() instanceof Reply.Subscriptions webhooks) {
+      for (Subscription webhook : webhooks.all()) {
+        long seconds = webhook.queue().waitedSeconds(webhooks.nowMicros());
+        note(
+            seconds,
+            FAILING,
+            "An event has waited for the webhook " + webhook.endpoint().name(),
+            webhook.queue().failure());
+        longest = Math.max(longest, seconds);
+      }
+    }
+    return longest;
   }
 
   private void miss(String group, Reply reply) {

@@ -19,6 +19,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -90,6 +91,7 @@ final class ChangeFeed {
     Collections.rotate(order, -Math.max(0, order.indexOf(from.first)));
     var places = new TreeMap<>(from.places);
     var rows = new LinkedHashMap<RowRef, byte @Nullable []>();
+    var repairs = new HashMap<RowRef, Long>();
     var unavailable = new ArrayList<String>();
     boolean more = false;
     int asked = 0;
@@ -115,7 +117,12 @@ final class ChangeFeed {
         more |= changes.more();
         bytes += changes.rows().length;
         for (var in = new Decoder(changes.rows()); in.hasMore(); ) {
-          rows.put(Keys.row(in.bytes()), in.optional(Decoder::bytes));
+          RowRef row = Keys.row(in.bytes());
+          rows.put(row, in.optional(Decoder::bytes));
+          long repair = in.number();
+          if (repair != 0) {
+            repairs.put(row, repair);
+          }
         }
       }
     }
@@ -140,7 +147,8 @@ final class ChangeFeed {
             new FeedPage.Row(
                 table.name(),
                 row.key(),
-                cells.exists() ? JsonValues.fields(table, cells, Cells.ALL) : null));
+                cells.exists() ? JsonValues.fields(table, cells, Cells.ALL) : null,
+                repairs.get(row)));
       }
     }
     return new FeedPage(

@@ -69,4 +69,8 @@ final class JobContexts {
         inherited,
         trustsReads());
   }
+
+  long repair() {
+    return rulings.repair();
+  }
 }

@@ -282,7 +282,7 @@ final class Publisher {
     RowRef row = patch.row();
     if (patch.change() != null) {
       Cells repaired = patch.change().applyTo(current ? patch.stored() : parts.rows().get(row));
-      parts.rows().put(row, repaired);
+      parts.rows().putRepaired(row, repaired, contexts.repair());
       parts.staging().hold((int) repaired.chars());
     }
     if (patch.counters() != null) {

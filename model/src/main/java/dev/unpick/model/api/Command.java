@@ -23,6 +23,7 @@ public sealed interface Command
         Command.Vouch,
         Command.CheckReceipt,
         ReadSetCommand,
+        WebhookCommand,
         Command.Report,
         Command.ListVerdicts,
         Command.SaveTopology,

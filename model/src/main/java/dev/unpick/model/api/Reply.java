@@ -6,6 +6,7 @@ import dev.unpick.model.ActionId;
 import dev.unpick.model.attach.Synced;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.topology.ClusterTopology;
+import dev.unpick.model.webhook.Subscription;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,7 @@ public sealed interface Reply
         Reply.Reported,
         Reply.StoredTopology,
         Reply.ReadSet,
+        Reply.Subscriptions,
         Reply.Accepted,
         Query.Answer {
   /**
@@ -59,6 +61,8 @@ public sealed interface Reply
   record Reported(Synced state) implements Reply {}
 
   record StoredTopology(ClusterTopology topology) implements Reply {}
+
+  record Subscriptions(List<Subscription> all, long nowMicros) implements Reply {}
 
   record ReadSet(List<ReadSetCommand.Read> reads) implements Reply {}
 

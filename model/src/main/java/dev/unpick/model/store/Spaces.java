@@ -53,6 +53,9 @@ public final class Spaces {
   /** Ordered. What agents have read over MCP, by task. */
   public static final int READ_SETS = 30;
 
+  /** Ordered. The coordinator's webhooks. */
+  public static final int WEBHOOKS = 31;
+
   /** The first of eight spaces that belong to the outbox. */
   public static final int OUTBOX = 16;
 

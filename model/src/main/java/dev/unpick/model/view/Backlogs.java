@@ -5,12 +5,14 @@ import java.util.List;
 /**
  * The work that waits in a cluster, for a receiver, a partition or a person.
  *
+ * @param webhookSeconds the longest that an event has waited for its receiver
  * @param troubles a line for each thing that has waited for longer than it should
  * @param unavailable the groups that did not answer, and are left out
  */
 public record Backlogs(
     List<OfPartition> partitions,
     List<OfRepair> repairs,
+    long webhookSeconds,
     List<String> troubles,
     List<String> unavailable) {
 

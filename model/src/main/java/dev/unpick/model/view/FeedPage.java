@@ -22,8 +22,17 @@ public record FeedPage(
     boolean more,
     List<String> unavailable) {
 
-  /** A whole row. The fields are null if it does not exist. */
-  public record Row(String table, String key, @Nullable ObjectNode fields) {}
+  /**
+   * A whole row.
+   *
+   * @param fields null if it does not exist
+   * @param repair the last that has changed it since the page before, if any has
+   */
+  public record Row(String table, String key, @Nullable ObjectNode fields, @Nullable Long repair) {
+    public Row(String table, String key, @Nullable ObjectNode fields) {
+      this(table, key, fields, null);
+    }
+  }
 
   /** Whether the pages so far hold all that was acknowledged before this one was asked for. */
   public boolean caughtUp() {

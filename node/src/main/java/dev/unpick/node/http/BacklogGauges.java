@@ -38,6 +38,10 @@ final class BacklogGauges {
     repair("repair.unapproved.seconds", "Since an open plan's last order", Wait.APPROVAL);
     repair("repair.withheld.seconds", "How long it has needed approval", Wait.LIMIT);
     repair("repair.question.seconds", "How long a question of it has been open", Wait.ANSWER);
+    gauge(
+        "webhook.oldest.seconds",
+        "The longest wait of a webhook's event",
+        backlogs -> Stream.of(MultiGauge.Row.of(Tags.empty(), backlogs.webhookSeconds())));
   }
 
   private void partition(String name, String description, ToLongFunction<OfPartition> value) {

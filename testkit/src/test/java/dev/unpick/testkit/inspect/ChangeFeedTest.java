@@ -76,6 +76,23 @@ class ChangeFeedTest {
     }
   }
 
+  @Test
+  void aChangeNamesTheRepairThatMadeIt_alsoIfALiveWriteFollowsInItsPage() {
+    Teashop.spoil(test, 2);
+    var follower = new Follower("shop");
+    follower.catchUpAndAgree();
+    long repair = test.revoke("pricer").id();
+    Teashop.remark(test, "clerk", 0);
+    test.cluster().groups().forEach(Group::restart);
+
+    assertThat(follower.step().changes())
+        .hasSize(3)
+        .extracting(FeedPage.Row::repair)
+        .containsOnly(repair);
+    Teashop.remark(test, "clerk", 1);
+    assertThat(follower.step().changes()).singleElement().extracting(FeedPage.Row::repair).isNull();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
   void followersThatJoinAtAnyMomentStayRightThroughARepairAndFailovers(int seed) {

@@ -1,0 +1,148 @@
+package dev.unpick.testkit.inspect;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.unpick.core.inspect.EventFinder;
+import dev.unpick.core.inspect.Leaders;
+import dev.unpick.model.ActionId;
+import dev.unpick.model.Json;
+import dev.unpick.model.api.Control;
+import dev.unpick.model.api.Outcome;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.api.Reply;
+import dev.unpick.model.api.WebhookCommand;
+import dev.unpick.model.history.Ruling;
+import dev.unpick.model.webhook.DeliveryQueue;
+import dev.unpick.model.webhook.EventType;
+import dev.unpick.model.webhook.Subscription;
+import dev.unpick.model.webhook.WebhookEndpoint;
+import dev.unpick.testkit.Group;
+import dev.unpick.testkit.MemoryCluster;
+import dev.unpick.testkit.TestCluster;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class EventFinderTest {
+  private final TestCluster test = Teashop.open();
+  private final MemoryCluster cluster = test.cluster();
+
+  @BeforeEach
+  void addAWebhook() {
+    var endpoint =
+        new WebhookEndpoint("pager", "unused", "unused", List.of(EventType.values()), "whsec_");
+    ask(new WebhookCommand.AddWebhook(test.author(), endpoint));
+  }
+
+  @Test
+  void aPlanItsRepairAndAllOfItsDecisionsAreOneEventEach_underNewLeaders() {
+    raiseDecisions(30);
+    RepairView plan = test.plan("pricer");
+    assertThat(types()).containsExactly("plan.ready");
+    cluster.coordinator().restart();
+    test.await(plan, RepairView.State.PLANNED);
+    assertThat(types()).isEmpty();
+
+    test.apply(plan);
+    cluster.groups().forEach(Group::restart);
+    List<JsonNode> events = take();
+
+    assertThat(events)
+        .extracting(it -> it.path("type").asText())
+        .containsExactly("repair.done", "decision.opened");
+    assertThat(events.getFirst().at("/data/repair").asLong()).isEqualTo(plan.id());
+    assertThat(events.getLast().at("/data/open").asLong()).isEqualTo(30);
+    test.advance(Duration.ofMinutes(2));
+    assertThat(types()).isEmpty();
+  }
+
+  @Test
+  void answersMakeNoEvents_andADecisionThatOpensAmongThemIsToldAfterAMinute() {
+    List<ActionId> asked = raiseDecisions(5);
+    test.revoke("pricer");
+    assertThat(types()).contains("decision.opened");
+
+    List<RepairView> answers =
+        asked.stream()
+            .map(id -> test.decide(new Ruling.Verdict(id, Ruling.Choice.UNDO, "", 0)))
+            .toList();
+    test.finish(test.order(new Control.Reopen(test.author(), answers.getFirst().id())));
+    assertThat(types()).isEmpty();
+
+    test.advance(Duration.ofMinutes(1));
+    assertThat(take()).singleElement().extracting(it -> it.at("/data/open").asLong()).isEqualTo(1L);
+  }
+
+  @Test
+  void anOutsideEffectThatAwaitsADecisionIsToldWithoutAnyRepair() {
+    assertThat(types()).isEmpty();
+    cluster.setReceiver(_ -> Outcome.unknown("The line went dead"));
+    Teashop.spoil(test, 1);
+    test.advance(Duration.ofMinutes(1));
+
+    assertThat(types()).containsExactly("decision.opened");
+  }
+
+  @Test
+  void aSenderThatHasLostTheLeadOverwritesNothing() {
+    Subscription old = ask(new WebhookCommand.ListWebhooks());
+    test.revoke("nobody");
+    assertThat(types()).containsExactly("repair.done");
+
+    var late = new WebhookCommand.SaveWebhook(old.next(old.cursor(), old.queue()));
+
+    assertThat(cluster.call(cluster.coordinator(), late)).isInstanceOf(Reply.Refused.class);
+    assertThat(types()).isEmpty();
+  }
+
+  @Test
+  void anEventThatIsAlwaysRefusedLetsOthersPass_andIsDroppedAfterThreeDays() {
+    var bad = new DeliveryQueue.Event("bad", "", 0, 0, 0);
+    var good = new DeliveryQueue.Event("good", "", 0, 0, 0);
+    long minute = TimeUnit.MINUTES.toMicros(1);
+
+    DeliveryQueue queue =
+        DeliveryQueue.EMPTY.plus(List.of(bad, good)).failed(bad, "HTTP 429", minute, 0);
+
+    assertThat(queue.due(minute - 1)).isEmpty();
+    assertThat(queue.due(minute)).contains(good);
+    queue = queue.delivered(good).failed(bad, "HTTP 400", 0, TimeUnit.HOURS.toMicros(73));
+    assertThat(queue.waiting()).isEmpty();
+    assertThat(queue.dropped()).isOne();
+  }
+
+  private List<ActionId> raiseDecisions(int count) {
+    Teashop.spoil(test, count);
+    return IntStream.range(0, count)
+        .mapToObj(line -> Teashop.remark(test, "clerk" + line, line))
+        .toList();
+  }
+
+  private Stream<String> types() {
+    return take().stream().map(event -> event.path("type").asText());
+  }
+
+  /** Looks for events, and has them all delivered. */
+  private List<JsonNode> take() {
+    Leaders leaders =
+        asks ->
+            asks.stream().map(it -> cluster.call(cluster.group(it.group()), it.command())).toList();
+    Subscription saved = ask(new WebhookCommand.ListWebhooks());
+    Subscription next =
+        EventFinder.advance(cluster.catalog(), leaders, "test", saved, cluster.timeline().now())
+            .orElse(saved);
+    ask(new WebhookCommand.SaveWebhook(saved.next(next.cursor(), DeliveryQueue.EMPTY)));
+    return next.queue().waiting().stream()
+        .map(event -> Json.read(event.body(), JsonNode.class))
+        .toList();
+  }
+
+  private Subscription ask(WebhookCommand command) {
+    return ((Reply.Subscriptions) cluster.call(cluster.coordinator(), command)).all().getFirst();
+  }
+}
