@@ -28,6 +28,9 @@ Direction is kept for each change, not for the net shift. Revoking +30 and -30 t
 Moved counters with no add are remembered too. Without that, a reinstatement or a stop would list every sale since the agent began, though only adds after the
 revocation can repeat its work. The same record shows that a returning add may itself be a fix, and catches an add between a row's switch and the repair's end.
 
+What a new row starts with counts as an add, since a replay may find the row there. The index first left it out, and so did the simulator's check: work that was entered again, and had created its row,
+counted twice after a reinstatement with no question. The widened check fails 1 of the first 300 seeds on that code. An insert now costs two more index terms for each counter that it starts above or below zero, which was not measured.
+
 ## Measured
 
 eb0069d9 and 98d5c927 in turn on 32 cores that ran nothing else, with `--history 0 --no-references --warm-up 20`. Every run that ended was right.

@@ -12,14 +12,6 @@ import org.jspecify.annotations.Nullable;
 
 /** An amount that a run added to a counter. */
 public record Add(RowRef row, int cell, long amount) {
-  public static List<Add> of(Run run) {
-    var adds = new ArrayList<Add>(0);
-    for (Write write : run.writes()) {
-      adds.addAll(of(write));
-    }
-    return adds;
-  }
-
   public static List<Add> of(Write write) {
     var adds = new ArrayList<Add>(0);
     for (long rest = write.dormant() ? 0 : write.adds(); rest != 0; rest &= rest - 1) {
@@ -29,8 +21,8 @@ public record Add(RowRef row, int cell, long amount) {
     return adds;
   }
 
-  /** The same, with what the rows that it creates start with: that adds to nothing. */
-  public static List<Add> withInserts(Run run) {
+  /** With what the rows that it creates start with, since a replay may find those there. */
+  public static List<Add> of(Run run) {
     var adds = new ArrayList<Add>(0);
     for (Write write : run.writes()) {
       adds.addAll(of(write));

@@ -125,7 +125,7 @@ public abstract sealed class HistoryView permits History, CommittedHistory {
 
   /**
    * The first action from a position on that may move a counter one way. Without headings, that is
-   * any of its adds.
+   * any of its adds, inserts or deletes.
    */
   public final @Nullable Position firstMove(Heading heading, Position from) {
     if (from.equals(Position.END)) {
@@ -135,7 +135,10 @@ public abstract sealed class HistoryView permits History, CommittedHistory {
     Position add =
         from.clock() >= indexed
             ? null
-            : ceiling(Terms.row(heading.row()), Terms.adds(Cells.bit(heading.cell())), from);
+            : ceiling(
+                Terms.row(heading.row()),
+                Terms.adds(Cells.bit(heading.cell())) | Terms.sets(Cells.EXISTENCE),
+                from);
     return add != null && add.clock() < indexed
         ? add
         : ceiling(heading.term(), heading.mask(), from);

@@ -13,6 +13,7 @@ import dev.unpick.model.history.Doubt;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Run;
+import dev.unpick.model.history.Write;
 import java.util.Collection;
 import java.util.List;
 import java.util.TreeSet;
@@ -87,7 +88,8 @@ public record MovedCounter(
 
   /**
    * Whether it stands for an action's add, as a repair has left that. It does not if the repair has
-   * mended the add itself, or has asked about the action because that cited the counter.
+   * mended the add itself, or has asked about the action because that cited the counter. Nor does
+   * an insert count that is still one.
    */
   public boolean standsFor(Revised revised, long repair) {
     Action action = revised.action();
@@ -105,11 +107,17 @@ public record MovedCounter(
     boolean isBack = had == 0 && Long.signum(left) == Long.signum(first);
     return covers(action.position(), first)
         && !action.isPosted()
+        && !(isCreatedBy(action.run()) && isCreatedBy(after.run()))
         && (left == first || left == had || isBack)
         && !(touched
             && after.doubt() != null
             && after.doubt().cause() == Doubt.Cause.CITED_READ_CHANGED
             && isCitedBy(action));
+  }
+
+  private boolean isCreatedBy(Run run) {
+    Write write = run.write(row);
+    return write != null && write.isWholeRow();
   }
 
   private boolean isCitedBy(Action action) {

@@ -118,9 +118,14 @@ final class FixesByHandAreListed implements Checker {
       @Nullable Write after) {
     int cell = counter().number();
     Write first = before == null ? null : action.action().run().write(before.row());
-    if ((before != null && before.sets(cell)) || (after != null && after.sets(cell))) {
+    // It had created the row, and now adds to one that is there.
+    boolean joins = before != null && before.isWholeRow() && after != null && !after.dormant();
+    if ((before != null && before.sets(cell) && !joins) || (after != null && after.sets(cell))) {
       counter.suspects.clear();
-    } else if (first != null && before != null && after != null && !first.sets(cell)) {
+    } else if (first != null
+        && before != null
+        && after != null
+        && (first.isWholeRow() || !first.sets(cell))) {
       long added = after.values().get(cell).count();
       Doubt doubt = action.standing().doubt();
       long found = first.before().get(cell).count();

@@ -2,7 +2,6 @@ package dev.unpick.testkit.orders;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.unpick.knownbugs.KnownBug;
 import dev.unpick.model.api.RepairView;
 import org.junit.jupiter.api.Test;
 
@@ -21,6 +20,29 @@ final class ReenteredWorkTest {
     RepairView repair = depot.unpick.reinstate("bot");
 
     assertThat(depot.owed()).isEqualTo(60);
-    KnownBug.stillBreaks(() -> assertThat(repair.openQuestions()).hasSize(1));
+    assertThat(repair.openQuestions()).hasSize(1);
+  }
+
+  @Test
+  void alsoIfItsAmountDiffers() {
+    depot.unpick.as("owner").delete(Depot.ACCOUNTS, "ann");
+    depot.unpick.as("bot").call(Depot.FEE, new Depot.Payment("ann", 30));
+    depot.unpick.revoke("bot");
+    depot.unpick.as("clerk").call(Depot.FEE, new Depot.Payment("ann", 28));
+
+    assertThat(depot.unpick.reinstate("bot").openQuestions()).hasSize(1);
+  }
+
+  @Test
+  void aRowThatStillStartsAfreshCountsNothingTwice() {
+    var fee = new Depot.Payment("ann", 30);
+    var refund = new Depot.Payment("ann", -30);
+    depot.unpick.as("bot").call(Depot.FEE, refund);
+    depot.unpick.as("owner").delete(Depot.ACCOUNTS, "ann");
+    depot.unpick.as("clerk").call(Depot.FEE, fee);
+    depot.unpick.as("bot").call(Depot.FEE, refund);
+
+    assertThat(depot.unpick.revoke("bot").openQuestions()).isEmpty();
+    assertThat(depot.owed()).isEqualTo(30);
   }
 }
