@@ -36,10 +36,22 @@ Rank decides only who stops. A stopped replica is emptied unasked only if the se
 
 `replica choose` at first settled one group after another, the coordinator first. That winner then heard partitions of the losing side, found them ahead, and took their revocations over as orders that it had lost.
 On three real nodes this happened in all four runs in which the losing side had given an order. In one, its reinstatement brought a revoked agent's price back and unblocked the agent.
-The command now stops the losers of every group before it resumes any winner, and that run ends in the winner's state. Having each group's choice stop the others would need no second order, but would survey every group for each.
+So the losers of every group stop before any winner is resumed. At first the command did that with a second order, which HTTP callers had to know of.
+Now the choice is one order for the whole cluster (`HistoryChoice`), and no group can be settled alone.
+
+## One fork holds every group
+
+A replica whose whole log the serving side had was still emptied at once. Where the returning side had not written to the coordinator, the operator's choice then left the loser's
+coordinator in place, and its reinstatement was redone in the winners. "Nothing of its own" is true of a log, but a side's history is also what it does not have.
+
+| Option | Verdict |
+|---|---|
+| Never empty a replica unasked | Simplest, but every old disk from before a resume would need an operator |
+| Wait while another replica of the same node is forked | Misses groups on other nodes, as in `ForkedGroupsTest` |
+| Survey all groups before giving way (`ForkSearch`) | Taken. A node's replicas share one search, and a lasting fork costs one survey a second |
 
 ## What remains
 
 - A gone majority serves until it meets a survivor. The runbook says what to do.
 - A folder that has never run under 0.4.0 has no reigns, so within one lineage it passes for an old one of the same history.
-- A group whose stopped side has nothing of its own follows the serving side, even if the operator then chooses the other side for the rest. The winners then take its orders over. It is a known issue.
+- A group that never lost its majority has one history. So has one whose old replicas came back, and gave way, before any that had writes of their own. The winners take its orders over. The runbook says so.

@@ -945,23 +945,21 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/Replicas"}}}
         default: {$ref: "#/components/responses/Refused"}
-  /v1/admin/groups/{group}/choose:
+  /v1/admin/choose:
     post:
       operationId: choose
-      summary: Keep the history that one node has of a forked group
+      summary: Keep one side's history in every forked group
       description: >-
+        In each, the first of `winners` that has a log wins. If one has none of them, nothing changes.
         The replicas of any other history keep their folders under new names, and start again empty.
-        First send it to every forked group with `haltOnly`, which only stops those replicas. Otherwise one group's winner takes orders over from another's losers.
       x-roles: [operator]
-      parameters:
-        - $ref: "#/components/parameters/group"
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Choose"}}}
       responses:
         "200":
           description: OK
-          content: {application/json: {schema: {$ref: "#/components/schemas/Replicas"}}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Chosen"}}}
         default: {$ref: "#/components/responses/Refused"}
   /v1/webhooks:
     get:
@@ -1342,6 +1340,7 @@ components:
     Join: {x-record: dev.unpick.client.wire.Orders$Join}
     Joined: {x-record: dev.unpick.client.wire.Orders$Joined}
     NodeList: {x-record: dev.unpick.client.wire.NodeList}
+    Chosen: {x-record: dev.unpick.node.http.AdminRoutes$Chosen}
     Choose: {x-record: dev.unpick.client.wire.Orders$Choose}
     Resume: {x-record: dev.unpick.client.wire.Orders$Resume}
     AddWebhook: {x-record: dev.unpick.client.wire.Webhooks$Add}

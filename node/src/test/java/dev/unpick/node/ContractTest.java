@@ -298,11 +298,11 @@ class ContractTest {
     call(operator, "removeWebhook", "h", "{'reason':'r'}");
     call(operator, "move", "1", "{'reason':'r'}");
 
-    // A healthy group has neither halted nor forked, so these two are seen only as refusals.
+    // A healthy group has not halted, so this is seen only as a refusal.
     JsonNode refusal = exchange(operator, "resume", "1", "{'gone':['n1'],'reason':'r'}");
     assertThat(refusal.path("status").asInt()).isBetween(400, 409);
-    refusal = exchange(operator, "choose", "1", "{'winner':'n1','reason':'r'}");
-    assertThat(refusal.path("detail").asText()).contains("nothing to choose");
+    assertThat(call(operator, "choose", "", "{'winners':['n1'],'reason':'r'}").path("groups"))
+        .isEmpty();
     while (call(operator, "listNodes", "", "").path("version").asLong() == 0) {
       Thread.sleep(50);
     }
@@ -333,7 +333,7 @@ class ContractTest {
             PeerProof.of(shop.cluster.secrets(), PeerProof.joining("n2", "127.0.0.1", port))));
     assertThat(OPERATIONS.stream().map(Operation::id).filter(id -> !succeeded.contains(id)))
         .containsExactlyInAnyOrder(
-            "startSignOn", "finishSignOn", "drainNode", "removeNode", "resume", "choose");
+            "startSignOn", "finishSignOn", "drainNode", "removeNode", "resume");
   }
 
   private void awaitDone(String repair) throws Exception {

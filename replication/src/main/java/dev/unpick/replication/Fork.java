@@ -47,13 +47,18 @@ public record Fork(Census census, Map<String, LogHistory> histories) {
     return survivors.stream().anyMatch(one -> survivors.stream().anyMatch(it -> divides(one, it)));
   }
 
+  /** Whether a side that does not rule may have writes of its own. */
+  public boolean needsChoice() {
+    return holders().stream().anyMatch(node -> divides(node, ruler()) && needsChoiceFor(node));
+  }
+
   /** Whether there are several sides, and emptying that replica could lose a write. */
   public boolean needsChoiceFor(String node) {
     List<String> holders = holders();
     if (!holders.contains(node) || fitsAll(node, holders)) {
       return false;
     }
-    LogHistory ruling = history(leader().orElseGet(census::best).node());
+    LogHistory ruling = history(ruler());
     return history(node).fits(ruling) || history(node).entriesBeyond(ruling) > 0;
   }
 
@@ -129,6 +134,10 @@ public record Fork(Census census, Map<String, LogHistory> histories) {
             .mapToLong(other -> longest.entriesBeyond(history(other)))
             .min()
             .orElse(longest.last().index()));
+  }
+
+  private String ruler() {
+    return leader().orElseGet(census::best).node();
   }
 
   private Optional<LogStatus> leader() {

@@ -38,28 +38,26 @@ import picocli.CommandLine.Parameters;
       ReplicaCommand.Choose.class
     })
 public final class ReplicaCommand {
+  record Groups(Map<String, Replicas> groups) {
+    Groups shownOn(Terminal terminal) {
+      terminal.say(groups.isEmpty() ? "No group needs that." : Replicas.table(groups));
+      return this;
+    }
+  }
+
+  private static <T> T outcome(CompletableFuture<T> order, String ifRefused) {
+    try {
+      return await(order);
+    } catch (RefusedException refused) {
+      throw new CommandFailure(ifRefused + ": " + refused.getMessage(), refused);
+    }
+  }
+
   abstract static class ForGroups extends ConnectedCommand {
     @Parameters(
         paramLabel = "GROUP",
         description = "Such as coordinator or billing/0. Default: all.")
     private List<String> names = new ArrayList<>();
-
-    record Groups(Map<String, Replicas> groups) {}
-
-    final boolean isNamed(ClusterStatus.Group group) {
-      return names.contains(group.name());
-    }
-
-    static Optional<Replicas> outcome(CompletableFuture<Replicas> order, String ifRefused) {
-      try {
-        return Optional.of(await(order));
-      } catch (RefusedException refused) {
-        throw new CommandFailure(ifRefused + ": " + refused.getMessage(), refused);
-      }
-    }
-
-    /** It is done for all groups before any is visited. */
-    void prepare(Connection connection, ClusterStatus.Group group) {}
 
     /** Returns nothing for a group that it has no business with. */
     abstract Optional<Replicas> visit(
@@ -78,15 +76,13 @@ public final class ReplicaCommand {
         }
       }
       var visited = new LinkedHashMap<String, Replicas>();
-      List<ClusterStatus.Group> chosen =
-          all.stream().filter(group -> names.isEmpty() || isNamed(group)).toList();
-      chosen.forEach(group -> prepare(connection, group));
-      for (ClusterStatus.Group group : chosen) {
-        visit(terminal, connection, group)
-            .ifPresent(replicas -> visited.put(group.name(), replicas));
+      for (ClusterStatus.Group group : all) {
+        if (names.isEmpty() || names.contains(group.name())) {
+          visit(terminal, connection, group)
+              .ifPresent(replicas -> visited.put(group.name(), replicas));
+        }
       }
-      terminal.say(visited.isEmpty() ? "No group needs that." : Replicas.table(visited));
-      return new Groups(visited);
+      return new Groups(visited).shownOn(terminal);
     }
   }
 
@@ -190,46 +186,39 @@ public final class ReplicaCommand {
       }
       List<String> gone = replicas.isHaltedBy(loss.gone) ? loss.gone : List.of();
       var order = new Orders.Resume(gone, reason.text(), loss.startEmpty);
-      return outcome(
-          Replicas.order(connection, group, "resume", order), group.name() + " was not resumed");
+      return Optional.of(
+          outcome(
+              Replicas.order(connection, group, "resume", order),
+              group.name() + " was not resumed"));
     }
   }
 
   @Command(
       name = "choose",
       description =
-          "Let forked groups go on in one node's history. Writes that only another history has are"
-              + " set aside.")
-  static final class Choose extends ForGroups {
+          "Let all forked groups go on in one side's history. Writes that only another history has"
+              + " are set aside.")
+  static final class Choose extends ConnectedCommand {
     @Option(
         names = "--winner",
         required = true,
+        split = ",",
         paramLabel = "NODE",
-        description = "Any node that has the history to keep.")
-    private String winner = "";
+        description =
+            "Nodes that have the history to keep. In each group, the first that has a log wins.")
+    private List<String> winners = new ArrayList<>();
 
     @Mixin private ReasonOption reason = new ReasonOption();
 
     @Override
-    void prepare(Connection connection, ClusterStatus.Group group) {
-      var _ = choose(connection, group, true);
-    }
-
-    @Override
-    Optional<Replicas> visit(Terminal terminal, Connection connection, ClusterStatus.Group group) {
-      return choose(connection, group, false);
-    }
-
-    private Optional<Replicas> choose(
-        Connection connection, ClusterStatus.Group group, boolean haltOnly) {
-      if (!isNamed(group)
-          && group.troubles().stream().noneMatch(it -> it.contains(ClusterStatus.FORKED))) {
-        return Optional.empty();
-      }
-      var order = new Orders.Choose(winner, reason.text(), haltOnly);
+    protected Groups run(Terminal terminal, Connection connection) {
+      var order = new Orders.Choose(winners, reason.text());
       return outcome(
-          Replicas.order(connection, group, "choose", order),
-          "No history of " + group.name() + " was chosen");
+              connection
+                  .client()
+                  .call(connection.token(), "POST", "/v1/admin/choose", order, Groups.class),
+              "The choice is still open")
+          .shownOn(terminal);
     }
   }
 }

@@ -127,11 +127,8 @@ public final class Orders {
     }
   }
 
-  /**
-   * Keeps the history that one node has of a forked group, and sets the others aside. With {@code
-   * haltOnly} those only stop serving.
-   */
-  public record Choose(String winner, String reason, @Nullable Boolean haltOnly) {}
+  /** In each forked group, keeps the history of the first of these nodes that has one. */
+  public record Choose(List<String> winners, String reason) {}
 
   /** Puts on record a token, or a list of tokens, made with the cluster's keys. */
   public record NoteToken(@Nullable String token, @Nullable List<String> tokens, String reason) {}

@@ -8,7 +8,9 @@ import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.GroupSpec;
 import dev.unpick.node.replica.Groups;
 import dev.unpick.node.replica.ReplicaStatus;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -44,6 +46,9 @@ final class AdminRoutes {
     }
   }
 
+  /** The groups that had forked, by name. */
+  record Chosen(Map<String, Replicas> groups) {}
+
   AdminRoutes(Supplier<Cluster> cluster, Groups groups, AuditRoutes audit) {
     this.audit = audit;
     this.cluster = cluster;
@@ -54,7 +59,7 @@ final class AdminRoutes {
     routes.get("/v1/admin/groups/:group", Permission.INSPECT, exchange -> survey(group(exchange)));
     routes.post("/v1/admin/groups/:group/move", Permission.OPERATE, this::move);
     routes.post("/v1/admin/groups/:group/resume", Permission.OPERATE, this::resume);
-    routes.post("/v1/admin/groups/:group/choose", Permission.OPERATE, this::choose);
+    routes.post("/v1/admin/choose", Permission.OPERATE, this::choose);
   }
 
   /** The layout says where to, so that it and the group cannot be left to disagree. */
@@ -86,19 +91,22 @@ final class AdminRoutes {
     return survey(group);
   }
 
-  private Replicas choose(Exchange exchange) {
-    GroupSpec group = group(exchange);
+  private Chosen choose(Exchange exchange) {
     Orders.Choose order = exchange.body(Orders.Choose.class);
-    Admission.checkLength("winner", order.winner().length(), MAX_NAMES_CHARS);
-    String choice = group.name() + " as on " + order.winner();
-    if (Boolean.TRUE.equals(order.haltOnly())) {
-      audit.admit(exchange, order.reason(), "choose", choice + ": halt the others");
-      await(groups.haltLosers(group.number(), order.winner()));
-    } else {
-      audit.admit(exchange, order.reason(), "choose", choice);
-      await(groups.chooseHistory(group.number(), order.winner()));
+    order.winners().forEach(node -> Envelope.required("a node's name", node));
+    String winners = String.join(", ", order.winners());
+    Admission.checkLength("winners", winners.length(), MAX_NAMES_CHARS);
+    if (order.winners().isEmpty()) {
+      throw new IllegalArgumentException("winners must name one node or more");
     }
-    return survey(group);
+    audit.admit(exchange, order.reason(), "choose", "the history of " + winners);
+    List<GroupSpec> all = cluster.get().groups();
+    var settled = new LinkedHashMap<String, Replicas>();
+    for (int group :
+        await(groups.chooseHistory(all.stream().map(GroupSpec::name).toList(), order.winners()))) {
+      settled.put(all.get(group).name(), survey(all.get(group)));
+    }
+    return new Chosen(settled);
   }
 
   private Replicas survey(GroupSpec group) {
@@ -116,9 +124,9 @@ final class AdminRoutes {
     return all.get((int) number);
   }
 
-  private static void await(CompletableFuture<?> change) {
+  private static <T> T await(CompletableFuture<T> change) {
     try {
-      change.join();
+      return change.join();
     } catch (CompletionException e) {
       throw new RefusedException(
           Problem.CONFLICT, String.valueOf((e.getCause() == null ? e : e.getCause()).getMessage()));

@@ -136,13 +136,13 @@ final class Admin implements Links.Service {
     return CompletableFuture.runAsync(() -> resume(group, gone, startEmpty), workers);
   }
 
-  CompletableFuture<?> haltLosers(int group, String winner) {
-    return CompletableFuture.runAsync(
-        () -> tell(surveyEverybody(group).losersTo(winner), new Order(group, Verb.HALT)), workers);
-  }
-
-  CompletableFuture<?> chooseHistory(int group, String winner) {
-    return CompletableFuture.runAsync(() -> choose(group, winner), workers);
+  CompletableFuture<List<Integer>> chooseHistory(List<String> groups, List<String> winners) {
+    var choice =
+        new HistoryChoice(
+            group -> CompletableFuture.supplyAsync(() -> surveyEverybody(group), workers),
+            this::tell,
+            clock);
+    return CompletableFuture.supplyAsync(() -> choice.choose(groups, winners), workers);
   }
 
   /** Empty unless this node leads the group. */
@@ -243,21 +243,6 @@ final class Admin implements Links.Service {
       throw new IllegalStateException(survey.describeFork());
     }
     tell(census.survivors(), new Order(group, census.resumption(clock.millis())));
-  }
-
-  /** The losers give way last, so that an order which is cut short leaves the choice open. */
-  private void choose(int group, String winner) {
-    Fork fork = surveyEverybody(group);
-    long lineage = fork.census().latestLineage();
-    if (!fork.outranksLosers(winner)) {
-      tell(fork.holders(), new Order(group, Verb.HALT));
-      fork = surveyEverybody(group);
-      List<String> losers = fork.losersTo(winner);
-      Resumption resumption = fork.resumptionWithout(losers, clock.millis());
-      tell(fork.without(losers).survivors(), new Order(group, resumption));
-      lineage = resumption.lineage();
-    }
-    tell(fork.losersTo(winner), new Order(group, Verb.GIVE_WAY, null, null, lineage));
   }
 
   private Fork surveyEverybody(int group) {

@@ -88,16 +88,13 @@ public interface Groups extends AutoCloseable {
   CompletableFuture<?> resumeWithout(int group, Set<String> gone, boolean startEmpty);
 
   /**
-   * Stops the replicas that would lose to that node. Do so in every forked group before choosing in
-   * any: a winner takes what other groups' losers tell it for work that it has lost.
+   * Has every forked group go on in one side's history. The replicas of any other that answer keep
+   * their folders under new names, and start again empty. Returns those groups.
+   *
+   * @param names of all groups, by number
+   * @param winners in each group, the first of these that has a log wins
    */
-  CompletableFuture<?> haltLosers(int group, String winner);
-
-  /**
-   * Has a forked group go on in one node's history. The replicas of any other that answer keep
-   * their folders under new names, and start again empty.
-   */
-  CompletableFuture<?> chooseHistory(int group, String winner);
+  CompletableFuture<List<Integer>> chooseHistory(List<String> names, List<String> winners);
 
   /** By the latest word of any replica that can be reached, whether or not it has a leader. */
   CompletableFuture<Boolean> isKnownAsRevoked(Caller caller);

@@ -75,6 +75,7 @@ final class HostedGroups implements Groups {
 
   private final Dispatcher dispatcher;
   private final Admin admin;
+  private final ForkSearch forks;
   private final RevocationPoll revocationPoll;
   private final CodeExchange codeExchange;
   private final Services services;
@@ -103,6 +104,9 @@ final class HostedGroups implements Groups {
     var courier = new Courier(detours, leaders);
     dispatcher = new Dispatcher(connectors, router, clock);
     admin = new Admin(links, replicas, this::mayHold, () -> locator, clock, WORKERS);
+    forks =
+        new ForkSearch(
+            () -> locator.placement().replicas().size(), admin::surveyPatiently, WORKERS);
     services =
         new Services(
             config,
@@ -212,13 +216,8 @@ final class HostedGroups implements Groups {
   }
 
   @Override
-  public CompletableFuture<?> haltLosers(int group, String winner) {
-    return admin.haltLosers(group, winner);
-  }
-
-  @Override
-  public CompletableFuture<?> chooseHistory(int group, String winner) {
-    return admin.chooseHistory(group, winner);
+  public CompletableFuture<List<Integer>> chooseHistory(List<String> names, List<String> winners) {
+    return admin.chooseHistory(names, winners);
   }
 
   /**
@@ -379,7 +378,7 @@ final class HostedGroups implements Groups {
               || Files.exists(GroupsConfig.replicaFolder(services.config().data(), group));
       if (belongsHere && !replicas.containsKey(group)) {
         boolean leads = placement.nodesOf(group).getFirst().equals(links.self());
-        var replica = new Replica(group, services, () -> locator, threads.assign(leads));
+        var replica = new Replica(group, services, () -> locator, forks, threads.assign(leads));
         replicas.put(group, replica);
         replica.start();
       }

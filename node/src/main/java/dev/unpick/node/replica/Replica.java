@@ -50,6 +50,7 @@ final class Replica implements LocalReplica, Whereabouts {
   private final int group;
   private final Services services;
   private final Supplier<Locator> locator;
+  private final ForkSearch forks;
   private final ReplicaFolder folder;
 
   private final CountDownLatch ended = new CountDownLatch(1);
@@ -72,7 +73,13 @@ final class Replica implements LocalReplica, Whereabouts {
   private @Nullable Path unreadable;
   private long searchNotBeforeNanos = System.nanoTime();
 
-  Replica(int group, Services services, Supplier<Locator> locator, ReplicaThreads.Slot slot) {
+  Replica(
+      int group,
+      Services services,
+      Supplier<Locator> locator,
+      ForkSearch forks,
+      ReplicaThreads.Slot slot) {
+    this.forks = forks;
     this.slot = slot;
     this.group = group;
     this.services = services;
@@ -264,13 +271,12 @@ final class Replica implements LocalReplica, Whereabouts {
 
   private void act(@Nullable RunningReplica current, ReplicaStatus own, Survey survey) {
     if (survey.fork().needsChoiceFor(own.node()) && isDisputed(current)) {
-      if (fork == null) {
-        LOG.error("group-{}: this replica has stopped. {}", group, survey.describeFork());
-      }
-      fork = survey.describeFork();
+      awaitChoice(survey);
       return;
     }
-    fork = null;
+    if (!isSuperseded(current) || survey.fork().sides().size() < 2) {
+      fork = null;
+    }
     List<ReplicaStatus> all = survey.replicas();
     lost = survey.isLost();
     awaitsFounders = survey.awaitsFounders(placed());
@@ -284,17 +290,32 @@ final class Replica implements LocalReplica, Whereabouts {
       current.giveUp();
     }
     if (current != null && isSuperseded(current)) {
-      if (survey.isSoundWithout(own.node())
-          && survey.census().hasHeard(own.node())
-          && !survey.fork().needsChoiceFor(own.node())
-          && current.equals(running)) {
-        giveWay();
+      if (survey.isSoundWithout(own.node()) && survey.census().hasHeard(own.node())) {
+        var _ = forks.find().thenAccept(found -> giveWayUnlessForked(current, survey, found));
       }
     } else if (!placed().contains(own.node())
         && balancer.hasBeenRemoved(survey.hasRemoved(own.node()))) {
       removed = true;
       stop();
     }
+  }
+
+  private void giveWayUnlessForked(
+      RunningReplica current, Survey survey, ForkSearch.Finding found) {
+    if (found == ForkSearch.Finding.FORKED) {
+      awaitChoice(survey);
+    } else if (found == ForkSearch.Finding.NONE
+        && current.equals(running)
+        && isSuperseded(current)) {
+      giveWay();
+    }
+  }
+
+  private void awaitChoice(Survey survey) {
+    if (fork == null) {
+      LOG.error("group-{}: this replica has stopped. {}", group, survey.describeFork());
+    }
+    fork = survey.describeFork();
   }
 
   private static boolean hasRotted(@Nullable RunningReplica current) {

@@ -25,7 +25,7 @@ record Survey(List<ReplicaStatus> replicas, Fork fork) {
   String describeFork() {
     return "The group has more than one history. "
         + fork.sides().stream().map(Survey::describe).collect(Collectors.joining())
-        + "Keep one with `unpick replica choose GROUP --winner NODE --reason TEXT`";
+        + "Keep one with `unpick replica choose --winner NODE --reason TEXT`";
   }
 
   private static String describe(Fork.Side side) {

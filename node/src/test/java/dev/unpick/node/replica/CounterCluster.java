@@ -138,6 +138,11 @@ final class CounterCluster implements AutoCloseable {
         .getFirst();
   }
 
+  List<Integer> choose(String... winners) {
+    List<String> names = placement.replicas().stream().map(Object::toString).toList();
+    return node("out").chooseHistory(names, List.of(winners)).join();
+  }
+
   long add(int group) {
     leader(group);
     return CounterMachine.countOf(run(group, "add", "x"));

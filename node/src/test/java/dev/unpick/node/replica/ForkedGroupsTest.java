@@ -3,9 +3,7 @@ package dev.unpick.node.replica;
 import static dev.unpick.node.replica.CounterCluster.THREE;
 import static dev.unpick.node.replica.CounterCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assumptions.assumeThat;
 
-import dev.unpick.knownbugs.KnownBug;
 import dev.unpick.node.replica.ReplicaStatus.State;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,83 +14,55 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Two groups were resumed on c, and the operator wants what a and b have brought back. */
+/** Two groups were resumed on c, and the operator wants what the others have brought back. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ForkedGroupsTest {
-  private static final int BUSY = 0;
-  private static final int IDLE = 1;
-  private static final Set<String> GONE = Set.of("a", "b");
+  private static final int IDLE = 0;
+  private static final int BUSY = 1;
 
   @TempDir Path root;
 
   @Test
-  void theLosersCanBeStoppedBeforeAnyWinnerServes() throws IOException {
-    try (var cluster = new CounterCluster(root, List.of(THREE, THREE)).startAll()) {
-      long saved = fork(cluster);
-
-      cluster.node("out").haltLosers(BUSY, "a").join();
-
-      await("nobody leads", () -> count(cluster, State.LEADER) == 0);
-      assertThat(cluster.data("c").resolve("group-0.kept-1")).doesNotExist();
-      cluster.node("out").chooseHistory(BUSY, "a").join();
-      cluster.awaitCaughtUp("c");
-      assertThat(cluster.read(BUSY)).isEqualTo(saved);
-    }
-  }
-
-  @Test
   void aGroupThatTheWinnersHadNotWrittenToAwaitsTheChoiceToo() throws IOException {
-    try (var cluster = new CounterCluster(root, List.of(THREE, THREE)).startAll()) {
-      fork(cluster);
-      Path kept = cluster.data("a").resolve("group-1.kept-1");
-
+    try (var cluster =
+        new CounterCluster(root, List.of(List.of("c", "d", "e"), THREE)).startAll()) {
+      long idle = cluster.add(IDLE);
+      cluster.awaitCaughtUp("d");
+      cluster.kill("d");
+      // This needs c, which so has all that d has, whatever elections there are.
+      cluster.add(IDLE);
+      cluster.add(BUSY);
+      List.of("e", "c").forEach(cluster::kill);
+      cluster.add(BUSY);
+      long busy = cluster.add(BUSY);
+      List.of("a", "b").forEach(cluster::kill);
+      cluster.start("c");
       await(
-          "a has judged it",
-          () ->
-              Files.exists(kept)
-                  || cluster.node("a").localStatus().stream()
-                      .allMatch(it -> it.state() == State.FORKED));
+          "c runs",
+          () -> cluster.node("c").localStatus().stream().allMatch(ReplicaStatus::running));
+      cluster.node("out").resumeWithout(BUSY, Set.of("a", "b"), false).join();
+      cluster.node("out").resumeWithout(IDLE, Set.of("d", "e"), false).join();
+      assertThat(cluster.add(IDLE)).isGreaterThan(idle);
 
-      // An election in that group gives them an entry of their own.
-      assumeThat("" + cluster.node("a").localStatus().getLast().problem())
-          .doesNotContainPattern("never resumed. has [1-9]");
-      KnownBug.stillBreaks(() -> assertThat(kept).doesNotExist());
+      cluster.start("a");
+      await("a has stopped", () -> cluster.status("a").state() == State.FORKED);
+      cluster.start("d");
+      Path kept = cluster.data("d").resolve("group-0.kept-1");
+      await(
+          "d has judged", () -> Files.exists(kept) || cluster.status("d").state() == State.FORKED);
+      assertThat(kept).doesNotExist();
+      for (int group : List.of(IDLE, BUSY)) {
+        await(
+            "the operator sees it",
+            () ->
+                cluster.node("out").status(group).join().stream()
+                    .anyMatch(it -> it.state() == State.FORKED));
+      }
+
+      assertThat(cluster.choose("a", "d")).containsExactly(IDLE, BUSY);
+
+      assertThat(cluster.read(IDLE)).isEqualTo(idle);
+      assertThat(cluster.read(BUSY)).isEqualTo(busy);
     }
-  }
-
-  /** Returns the busy group's count on a and b. */
-  private static long fork(CounterCluster cluster) throws IOException {
-    cluster.add(BUSY);
-    cluster.add(IDLE);
-    cluster.awaitCaughtUp("c");
-    await(
-        "c has all of the idle group",
-        () ->
-            cluster.node("out").status(IDLE).join().stream()
-                    .map(ReplicaStatus::appliedIndex)
-                    .distinct()
-                    .count()
-                == 1);
-    cluster.kill("c");
-    cluster.add(BUSY);
-    long saved = cluster.add(BUSY);
-    GONE.forEach(cluster::kill);
-    cluster.start("c");
-    await(
-        "c runs", () -> cluster.node("c").localStatus().stream().allMatch(ReplicaStatus::running));
-    for (int group : List.of(BUSY, IDLE)) {
-      cluster.node("out").resumeWithout(group, GONE, false).join();
-      cluster.add(group);
-    }
-    cluster.start("a");
-    cluster.start("b");
-    await("they wait for a choice", () -> count(cluster, State.FORKED) == GONE.size());
-    return saved;
-  }
-
-  private static long count(CounterCluster cluster, State state) {
-    return cluster.node("out").status(BUSY).join().stream()
-        .filter(it -> it.state() == state)
-        .count();
   }
 }

@@ -71,7 +71,7 @@ class LostCopiesTest {
       cluster.start("a");
       cluster.start("b");
       awaitForked(cluster, "a", "b");
-      cluster.node("out").chooseHistory(0, "c").join();
+      cluster.choose("c");
       for (String name : List.of("a", "b")) {
         await(name + " may follow", () -> cluster.status(name).state() == State.CATCHING_UP);
       }
@@ -101,10 +101,9 @@ class LostCopiesTest {
       awaitForked(cluster, "a", "b");
       assertThat(cluster.status("a").problem())
           .contains("That of c (", "(stopped, never resumed) has", "unpick replica choose");
-      assertThatThrownBy(() -> cluster.node("out").chooseHistory(0, "d").join())
-          .hasMessageContaining("d shows no log");
+      assertThatThrownBy(() -> cluster.choose("d")).hasMessageContaining("d shows no log");
 
-      cluster.node("out").chooseHistory(0, "b").join();
+      cluster.choose("b");
 
       cluster.awaitCaughtUp("c");
       assertThat(cluster.read(0)).isEqualTo(saved);

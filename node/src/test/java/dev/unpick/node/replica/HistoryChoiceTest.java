@@ -1,0 +1,81 @@
+package dev.unpick.node.replica;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.unpick.replication.Census;
+import dev.unpick.replication.Fork;
+import dev.unpick.replication.LogHistory;
+import dev.unpick.replication.LogStatus;
+import dev.unpick.replication.Position;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Two groups were resumed on c. The first one's old history is on a, and the second's on b. */
+class HistoryChoiceTest {
+  private static final List<String> GROUPS = List.of("coordinator", "shop/0");
+  private static final List<String> RETURNED = List.of("a", "b");
+
+  private final List<String> orders = new ArrayList<>();
+  private final HistoryChoice choice =
+      new HistoryChoice(
+          group -> completedFuture(fork(RETURNED.get(group))),
+          (nodes, order) ->
+              nodes.forEach(node -> orders.add(order.verb() + " " + node + order.group())),
+          InstantSource.system());
+
+  @Test
+  void everyLoserStopsBeforeAnyWinnerServes() {
+    choice.choose(GROUPS, RETURNED);
+
+    assertThat(orders)
+        .containsSubsequence(
+            "HALT c0", "HALT c1", "RESUME a0", "GIVE_WAY c0", "RESUME b1", "GIVE_WAY c1");
+  }
+
+  @Test
+  void aWinnerThatServesIsLeftAlone() {
+    choice.choose(GROUPS, List.of("c"));
+
+    assertThat(orders).containsExactly("GIVE_WAY a0", "GIVE_WAY b1");
+  }
+
+  @Test
+  void nothingStopsUnlessEveryGroupHasAWinner() {
+    assertThatThrownBy(() -> choice.choose(GROUPS, List.of("a")))
+        .hasMessageContaining("shop/0: a shows no log");
+
+    assertThat(orders).isEmpty();
+  }
+
+  private static Fork fork(String returned) {
+    var census = new Census();
+    var histories = new HashMap<String, LogHistory>();
+    var last = new Position(1, 1);
+    for (String node : List.of(returned, "c")) {
+      long lineage = node.equals("c") ? 1 : 0;
+      LogStatus.Disk disk = lineage == 0 ? LogStatus.Disk.SUPERSEDED : LogStatus.Disk.CURRENT;
+      census.add(
+          new LogStatus(
+              node,
+              lineage,
+              1,
+              "c",
+              last,
+              1,
+              disk,
+              List.of(node),
+              false,
+              false,
+              true,
+              false,
+              List.of()));
+      histories.put(node, new LogHistory(lineage, last, List.of()));
+    }
+    return new Fork(census, histories);
+  }
+}
