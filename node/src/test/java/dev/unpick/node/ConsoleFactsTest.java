@@ -34,6 +34,7 @@ class ConsoleFactsTest {
         const summary = await answer.json();
         Object.assign(summary.repair, { state: "applying", doneMicros: 0 });
         summary.repair.frontierMicros = Date.now() * 1000;
+        summary.repair.outage = { absent: ["bank/0"], heldFields: ["shop.items.price"] };
         return Response.json({ ...summary, published: 1 });
       };
       """;
@@ -175,6 +176,7 @@ class ConsoleFactsTest {
 
       browser.run(WITH_ONE_ACTION_PUBLISHED);
       browser.sees("1 of 31 so far published", "may be wrong");
+      browser.sees("bank/0 is silent", "and perhaps shop.items.price. All else is published");
       assertThat(browser.text()).doesNotContainIgnoringCase("final");
       assertThat((Double) browser.run("return document.querySelector('progress').position"))
           .isBetween(0.01, 0.05);

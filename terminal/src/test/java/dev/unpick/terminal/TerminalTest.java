@@ -3,6 +3,8 @@ package dev.unpick.terminal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.model.api.RepairView;
+import dev.unpick.model.api.Tally;
+import dev.unpick.model.view.RepairSummary;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -36,35 +38,51 @@ class TerminalTest {
     assertThat(shell.getInputStream()).hasContent(word);
   }
 
-  @Test
-  void progressNamesThePartitionsThatHoldARepairUp() {
+  private static RepairView heldUp() {
     List<RepairView.Holdup> silent =
         List.of(
             new RepairView.Holdup("billing/0", "no report"),
             new RepairView.Holdup("billing/1", "no report"));
-    var repair =
-        new RepairView(
-            1,
-            RepairView.State.APPLYING,
-            List.of(),
-            List.of(),
-            1,
-            null,
-            1,
-            2,
-            0,
-            0,
-            3,
-            List.of(),
-            silent,
-            0,
-            false,
-            List.of(),
-            List.of(),
-            null,
-            List.of(),
-            null);
-    assertThat(RepairText.progress(repair))
+    return new RepairView(
+        1,
+        RepairView.State.APPLYING,
+        List.of(),
+        List.of(),
+        1,
+        null,
+        1,
+        2,
+        0,
+        0,
+        3,
+        List.of(),
+        silent,
+        0,
+        false,
+        List.of(),
+        List.of(),
+        null,
+        List.of(),
+        new RepairView.Outage(
+            List.of("billing/0"), true, List.of("shop.orders.total", "post.parcels")));
+  }
+
+  @Test
+  void progressNamesThePartitionsThatHoldARepairUp() {
+    assertThat(RepairText.progress(heldUp()))
         .isEqualTo("applying; waits for billing/0, billing/1: no report");
+  }
+
+  @Test
+  void aSummarySaysWhatIsRightAlreadyInAnOutage() {
+    var actions = new Tally.Actions(7, 3, 0);
+    var shop = new RepairSummary.Impact("shop", actions, 8, Map.of(), Map.of(), List.of());
+    var summary =
+        new RepairSummary(heldUp(), 0, actions, 8, 0, 0, 0, List.of(shop), List.of(), List.of());
+
+    assertThat(RepairText.summary(summary))
+        .contains("No word from billing/0")
+        .containsPattern(
+            "right already +waiting +fields that may wait\n +shop +8 +2 +orders.total\n");
   }
 }

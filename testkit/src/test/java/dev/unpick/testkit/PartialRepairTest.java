@@ -5,6 +5,8 @@ import static dev.unpick.testkit.ShopAndBank.CAP;
 import static dev.unpick.testkit.ShopAndBank.CHECKOUT;
 import static dev.unpick.testkit.ShopAndBank.DISCOUNT;
 import static dev.unpick.testkit.ShopAndBank.HELD;
+import static dev.unpick.testkit.ShopAndBank.INSURE;
+import static dev.unpick.testkit.ShopAndBank.INSURED;
 import static dev.unpick.testkit.ShopAndBank.INVOICE;
 import static dev.unpick.testkit.ShopAndBank.LIMIT;
 import static dev.unpick.testkit.ShopAndBank.LINES;
@@ -27,6 +29,7 @@ import static dev.unpick.testkit.ShopAndBank.shop;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.core.Settings;
+import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Caller;
@@ -43,8 +46,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a repair publishes while the bank is down, and what it must not. */
 final class PartialRepairTest {
@@ -181,11 +187,15 @@ final class PartialRepairTest {
     assertShows(STOCK, "a", 15, 3);
   }
 
-  @Test
-  void aReplayThatWaitsForTheBankHoldsOnlyItsOwnOutputs() {
+  private void quoteSoThatOnlyTheReplayNeedsTheBank() {
     ann.set(RATE, "a", 0L);
     bot.set(RATE, "a", 9L);
     ann.call(QUOTE, new In("a", 1));
+  }
+
+  @Test
+  void aReplayThatWaitsForTheBankHoldsOnlyItsOwnOutputs() {
+    quoteSoThatOnlyTheReplayNeedsTheBank();
     bot.set(VISITS, "a", 9L);
 
     RepairView repair = revokeWithoutTheBank();
@@ -198,9 +208,7 @@ final class PartialRepairTest {
 
   @Test
   void whatOnlyAReplayReadsCountsToo() {
-    ann.set(RATE, "a", 0L);
-    bot.set(RATE, "a", 9L);
-    ann.call(QUOTE, new In("a", 1));
+    quoteSoThatOnlyTheReplayNeedsTheBank();
     bot.set(VISITS, "b", 9L);
     ann.cite(ann.readRow(ORDERS, "a", "postage").receipt()).call(VISIT, new In("b", 1));
 
@@ -216,12 +224,17 @@ final class PartialRepairTest {
     assertShows(POSTAGE, "a", 9, 9);
   }
 
-  @Test
-  void aMessageThatIsOnItsWayAmongTheOthersHoldsThem() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMessageThatIsOnItsWayHoldsItsReceiver(boolean unheard) {
     bot.set(RATE, "a", 9L);
     bot.set(VISITS, "a", 9L);
     ann.cite(ann.readRow(TARIFFS, "a").receipt()).call(VISIT, new In("a", 1));
-    Network.Hold notices = unpick.cluster().network().hold((from, to) -> from == 3 && to == 1);
+    Network.Hold notices =
+        unpick
+            .cluster()
+            .network()
+            .hold((from, to) -> (from == 3 && to == 1) || (unheard && from == 1 && to == 0));
 
     RepairView repair = revokeWithoutTheBank();
 
@@ -230,14 +243,17 @@ final class PartialRepairTest {
     finish(repair);
   }
 
-  /** Sends a request every 2 ms, and returns the replies. */
-  private List<Reply> keepCalling(Endpoint<In> endpoint, int times) {
-    var replies = new ArrayList<Reply>();
+  private static void send(Group to, Endpoint<In> endpoint, List<Reply> replies) {
     String input = Json.write(new In("a", 1));
+    to.submit(
+        new Command.Invoke(Caller.of("ann"), "", endpoint.name(), input, List.of()), replies::add);
+  }
+
+  /** Sends a request every 2 ms, and returns the replies. */
+  private List<Reply> keepCalling(Group group, Endpoint<In> endpoint, int times) {
+    var replies = new ArrayList<Reply>();
     for (int time = 0; time < times; time++) {
-      shop.submit(
-          new Command.Invoke(Caller.of("ann"), "", endpoint.name(), input, List.of()),
-          replies::add);
+      send(group, endpoint, replies);
       run(2);
     }
     run(100);
@@ -251,7 +267,8 @@ final class PartialRepairTest {
     bank.stop(0);
     RepairView repair = unpick.startRevoking("bot");
 
-    long visits = keepCalling(VISIT, 1500).stream().filter(Reply.Done.class::isInstance).count();
+    long visits =
+        keepCalling(shop, VISIT, 1500).stream().filter(Reply.Done.class::isInstance).count();
 
     assertThat(visits).isBetween(1300L, 1499L);
     assertThat(unpick.get(VISITS, "a")).isEqualTo(visits);
@@ -265,8 +282,70 @@ final class PartialRepairTest {
     ann.call(CHECKOUT, new In("a", 0));
     RepairView repair = revokeWithoutTheBank();
 
-    assertThat(keepCalling(CHECKOUT, 500)).hasSize(500).hasOnlyElementsOfType(Reply.Done.class);
+    assertThat(keepCalling(shop, CHECKOUT, 500))
+        .hasSize(500)
+        .hasOnlyElementsOfType(Reply.Done.class);
     finish(repair);
+  }
+
+  @Test
+  void aPlanIsDraftedWithoutTheBankAndSaysWhatWaitsOnceItIsApplied() {
+    spoil("a");
+    bank.stop(0);
+    var all = new Ruling.Revoke("bot", 0, Long.MAX_VALUE);
+    RepairView plan = unpick.order(new Control.Revoke(unpick.author(), List.of(all), false));
+    run(2000);
+
+    assertThat(unpick.show(plan).lacksOnlyTheAbsent()).isTrue();
+    assertThat(unpick.get(PRICE, "a/1")).isEqualTo(99);
+    unpick.order(new Control.Apply(unpick.author(), plan.id(), null));
+    run(1000);
+    assertThat(unpick.show(plan).outage())
+        .isEqualTo(
+            new RepairView.Outage(
+                List.of("bank/0"),
+                true,
+                List.of("shop.orders.held", "shop.orders.total", "shop.orders.stock")));
+    finish(plan);
+    assertThat(unpick.show(plan).outage()).isNull();
+  }
+
+  @Test
+  void aWriteCountsThatComesWhileItsCellsSwitchIsWorkedOut() {
+    spoil("a");
+    bot.set(VISITS, "a", 9L);
+    bank.stop(0);
+    RepairView repair = unpick.startRevoking("bot");
+    run(50);
+    var replies = new ArrayList<Reply>();
+    unpick
+        .cluster()
+        .setConditions(
+            new Conditions() {
+              @Override
+              public long jobDelay(int group) {
+                unpick.cluster().setConditions(Conditions.CALM);
+                unpick.cluster().timeline().after(0, () -> send(shop, VISIT, replies));
+                return 50_000;
+              }
+            });
+    run(3000);
+
+    assertThat(replies).hasExactlyElementsOfTypes(Reply.Done.class);
+    assertThat(unpick.get(VISITS, "a")).isEqualTo(1);
+    finish(repair);
+  }
+
+  @Test
+  void aServiceWithNoPartInTheRepairMayReadAHeldCell() {
+    spoil("a");
+    RepairView repair = revokeWithoutTheBank();
+
+    List<Reply> replies = keepCalling(unpick.cluster().group(3), INSURE, 20);
+
+    assertThat(replies.getLast()).isInstanceOf(Reply.Done.class);
+    finish(repair);
+    assertThat(unpick.get(INSURED, "a")).isEqualTo(10);
   }
 
   @Test
@@ -284,11 +363,39 @@ final class PartialRepairTest {
   }
 
   @Test
+  void anActionThatWasPublishedIsNotJudgedAgainWhenLaterDamagePassesIt() {
+    ActionId invoice = ann.call(INVOICE, new In("a", 99)).action();
+    ActionId checkout = ann.call(CHECKOUT, new In("a", 0)).action();
+    List<Ruling.Verdict> undo =
+        Stream.of(invoice, checkout)
+            .map(it -> new Ruling.Verdict(it, Ruling.Choice.UNDO, "", 0))
+            .toList();
+    bank.stop(0);
+
+    RepairView repair = unpick.order(new Control.Decide(unpick.author(), null, undo));
+    run(3000);
+
+    assertThat(unpick.revised()).containsOnlyKeys(checkout);
+    finish(repair);
+  }
+
+  @Test
   void aNewCoordinatorKnowsWhatTheBankMayCall() {
     bot.set(VISITS, "a", 9L);
     run(1000);
     bank.stop(0);
     unpick.cluster().group(Catalog.COORDINATOR).restart();
+
+    assertShows(VISITS, "a", 0, 0);
+  }
+
+  @Test
+  void aLeaderWithAnOlderClusterFileNeedNotKnowEveryAbsentService() {
+    bot.set(VISITS, "a", 9L);
+    unpick.cluster().deploy(catalog(bank(), 1).add(Service.named("newcomer").build(), 1));
+    unpick.cluster().coordinator().restart();
+    run(2000);
+    unpick.cluster().group(4).stop(0);
 
     assertShows(VISITS, "a", 0, 0);
   }
@@ -318,13 +425,11 @@ final class PartialRepairTest {
     bank.restart();
     run(2000);
     var replies = new ArrayList<Reply>();
-    String input = Json.write(new In("a", 1));
-    var request = new Command.Invoke(Caller.of("ann"), "", "meddle", input, List.of());
 
-    bank.submit(request, replies::add);
+    send(bank, MEDDLE, replies);
     reports.release();
     run(2000);
-    bank.submit(request, replies::add);
+    send(bank, MEDDLE, replies);
     run(100);
 
     assertThat(replies).hasExactlyElementsOfTypes(Reply.Refused.class, Reply.Done.class);

@@ -25,6 +25,7 @@ final class ShopAndBank {
   static final Field<Long> LIMIT = ACCOUNTS.integer("limit");
   static final Table TARIFFS = Table.of("post", "tariffs");
   static final Field<Long> RATE = TARIFFS.integer("rate");
+  static final Field<Long> INSURED = TARIFFS.integer("insured");
 
   static final Endpoint<In> CHECKOUT = endpoint("shop", "checkout");
   static final Endpoint<In> CHECKED = endpoint("shop", "checked");
@@ -35,6 +36,7 @@ final class ShopAndBank {
   static final Endpoint<In> MOVE = endpoint("shop", "move");
   static final Endpoint<In> INVOICE = endpoint("bank", "invoice");
   static final Endpoint<In> SEIZE = endpoint("bank", "seize");
+  static final Endpoint<In> INSURE = endpoint("post", "insure");
 
   private ShopAndBank() {}
 
@@ -79,7 +81,10 @@ final class ShopAndBank {
   }
 
   static Service post() {
-    return Service.named("post").tables(TARIFFS).build();
+    return Service.named("post")
+        .tables(TARIFFS)
+        .handler(handler(INSURE, ShopAndBank::insure).writes(INSURED))
+        .build();
   }
 
   private static void checkout(Context context, In in) {
@@ -120,6 +125,10 @@ final class ShopAndBank {
   private static void quote(Context context, In in) {
     long rate = context.lookUp(TARIFFS, "a").get(RATE);
     order(context).set(POSTAGE, in.number * (rate == 0 ? limit(context) : rate));
+  }
+
+  private static void insure(Context context, In in) {
+    context.row(TARIFFS, in.key).set(INSURED, context.lookUp(ORDERS, in.key).get(TOTAL));
   }
 
   private static void visit(Context context, In in) {

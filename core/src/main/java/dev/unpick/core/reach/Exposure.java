@@ -48,7 +48,10 @@ public final class Exposure {
     edited = flows.writtenBy(handler -> handler.startsWith(Action.EDIT));
     // A draft may have read something new since the reach was worked out.
     Set<String> away =
-        absent.stream().map(it -> catalog.ofPartition(it).name()).collect(Collectors.toSet());
+        absent.stream()
+            .filter(it -> it <= catalog.partitionCount()) // Nothing here has read a newer service.
+            .map(it -> catalog.ofPartition(it).name())
+            .collect(Collectors.toSet());
     none =
         flows.byHandler().entrySet().stream()
             .noneMatch(it -> reach.reaches(service, it.getKey(), it.getValue(), away));
