@@ -488,6 +488,18 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/OutsideEffectPage"}}}
         default: {$ref: "#/components/responses/Refused"}
+  /v1/repairs/{id}/cost:
+    get:
+      operationId: cost
+      summary: The money that a plan or a repair is about
+      x-roles: [operator, auditor]
+      parameters:
+        - $ref: "#/components/parameters/repairId"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/RepairCost"}}}
+        default: {$ref: "#/components/responses/Refused"}
   /v1/repairs/{id}/outside/counts:
     get:
       operationId: outsideCounts
@@ -1306,6 +1318,7 @@ components:
     Unblock: {x-record: dev.unpick.client.wire.Orders$Unblock}
     Amend: {x-record: dev.unpick.model.view.AmendmentOrder}
     Release: {x-record: dev.unpick.model.view.ReleaseOrder}
+    RepairCost: {x-record: dev.unpick.model.view.RepairCost}
     Patch: {x-record: dev.unpick.client.wire.Orders$Patch}
     Sources: {x-record: dev.unpick.model.view.Sources}
     DecisionRecord: {x-record: dev.unpick.model.view.DecisionRecord}

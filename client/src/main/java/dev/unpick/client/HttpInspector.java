@@ -31,6 +31,7 @@ import dev.unpick.model.view.Paging;
 import dev.unpick.model.view.PrincipalShare;
 import dev.unpick.model.view.QuestionItem;
 import dev.unpick.model.view.ReleaseOrder;
+import dev.unpick.model.view.RepairCost;
 import dev.unpick.model.view.RepairSummary;
 import dev.unpick.model.view.Sources;
 import dev.unpick.model.view.TimeRange;
@@ -109,6 +110,11 @@ public final class HttpInspector implements Inspector {
     String body = Json.write(Map.of("reason", reason));
     return Json.read(
         exchange.send("POST", "/v1/repairs/" + repair + "/reopen", body), Decided.class);
+  }
+
+  @Override
+  public RepairCost cost(long repair) {
+    return new Get("repairs/" + repair + "/cost").as(RepairCost.class);
   }
 
   @Override

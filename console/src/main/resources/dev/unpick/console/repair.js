@@ -2,6 +2,7 @@
 
 import { get, post, session } from "./api.js";
 import { reversalBanner } from "./audit.js";
+import { compensations } from "./compensations.js";
 import { decisionsTab, followDecisions } from "./decisions.js";
 import { card, confirmWithReason, empty, field, h, put, region, table } from "./dom.js";
 import { actionsTab, examplesTab, outsideTab, recordTab, WOULD_SUCCEED } from "./effects.js";
@@ -23,6 +24,7 @@ import {
 } from "./format.js";
 import { damageGraph, statusBar, total } from "./graph.js";
 import { liveTraffic } from "./live.js";
+import { moneyLimit, moneyTab } from "./money.js";
 import { holdScroll, recall, remember } from "./place.js";
 import { questionBanners } from "./questions.js";
 
@@ -46,6 +48,7 @@ function apply({ repair, actions, outsideCount }) {
     required: true,
     value: outsideCount + Math.floor(outsideCount / 10) + 20,
   });
+  const money = moneyLimit(repair);
   const raises = repair.state === "needs-approval";
   const body = [
     h(
@@ -56,6 +59,7 @@ function apply({ repair, actions, outsideCount }) {
         : `This undoes ${plural(actions.undone, "action")} and re-executes ${count(actions.reExecuted)}. It sends or compensates ${plural(outsideCount, "outside effect")}, which cannot be called back. Live traffic goes on.`,
     ),
     field("Most outside effects", limit, "If the repair outgrows this, its effects wait and it asks again."),
+    money.elements,
   ];
   confirmWithReason(
     {
@@ -70,6 +74,7 @@ function apply({ repair, actions, outsideCount }) {
         {
           reason,
           outsideLimit: limit.valueAsNumber,
+          moneyLimit: money.value(),
           ordersSeen: repair.orders.length,
           draftSeen: repair.draft,
         },
@@ -209,7 +214,7 @@ function story({ repair, actions, outsideCount }) {
     case "done":
       if (approval.command === "lost") return approval.reason;
       if (repair.reversals.length > 0) return "Done, and changed since. This page shows what it did then.";
-      return `Every stored value was right ${duration(repair.doneMicros - approval.atMicros)} after approval. ${repair.settled ? "Every compensation has been answered." : "Compensations are still going out."}`;
+      return `Every stored value was right ${duration(repair.doneMicros - approval.atMicros)} after approval. ${repair.settled ? "Every compensation has been answered, or waits for a person." : "Compensations are still going out."}`;
     default:
       return "Discarded. It changed nothing.";
   }
@@ -331,27 +336,6 @@ function publication(services) {
   return services.length > 0 && table(["Service", "", "#Published"], services.map(row));
 }
 
-function compensations(counts) {
-  const row = ({ service, kind, statuses }) =>
-    h(
-      "tr",
-      {},
-      h("td", {}, `${service} · ${kind}`),
-      h(
-        "td.wide",
-        {},
-        h(
-          "div.chips",
-          {},
-          Object.entries(statuses).map(([status, number]) =>
-            badge(status, `${count(number)} ${words(status)}`),
-          ),
-        ),
-      ),
-    );
-  return counts.length > 0 && table(["Outside", ""], counts.map(row));
-}
-
 /** `refresh` fetches the examples anew, which costs every partition some work, and redraws the tab. */
 function tabs(latest, onExamples) {
   const body = h("div.tab-body", {}, empty("Loading…"));
@@ -373,6 +357,7 @@ function tabs(latest, onExamples) {
     Examples: () => examplesTab(withExamples, (service) => show("Actions", { service })),
     Actions: (filter) => actionsTab(latest(), filter),
     "Outside effects": (filter) => outsideTab(latest(), filter),
+    Money: () => moneyTab(latest()),
     Decisions: () => [
       outcome,
       decisionsTab(latest(), outcome, () =>
@@ -463,7 +448,7 @@ function overview(page, latest, open) {
   };
   const { repair } = latest();
   page.every(1000, async () => {
-    if (latest().published > 0) outside.show(await get(`repairs/${repair.id}/outside/counts`));
+    if (latest().published > 0) outside.show(repair.id, await get(`repairs/${repair.id}/outside/counts`));
   });
   page.every(1000, async () => {
     if (latest().repair.doneMicros > 0) backlogs = await get("backlogs");

@@ -3,7 +3,6 @@ package dev.unpick.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.client.UnpickClient;
-import dev.unpick.model.view.ReleaseOrder;
 import dev.unpick.node.auth.Role;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AutoClose;
@@ -38,7 +37,12 @@ class ConsoleRelapseTest {
 
       browser.click("Approve the effects…");
       browser.click("Approve");
-      client.inspect(olga).release(plan, new ReleaseOrder("Nobody will decide", null, false));
+      browser.sees("Waiting for open decisions: 1 outside effect");
+      browser.click("Money");
+      browser.sees("It changes no outside effect that declares its worth");
+      browser.click("Release them…");
+      browser.type("reason", "Nobody will decide");
+      browser.click("Release");
       Postbox.awaitTotal(shop, client, 9);
     }
   }

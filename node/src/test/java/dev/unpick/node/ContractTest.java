@@ -263,6 +263,7 @@ class ContractTest {
     String keep = "{'choice':'keep','reason':'r','ids':[%s]}".formatted(decision);
     String decided = call(operator, "decide", "", keep).path("repair").asText();
     awaitDone(decided);
+    call(operator, "cost", decided, "");
     call(operator, "release", decided, "{'reason':'r'}");
     awaitDone(call(operator, "reopen", decided, "{'reason':'r'}").path("repair").asText());
     call(

@@ -3,6 +3,7 @@ package dev.unpick.sdk;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,9 @@ public final class EffectKind<P extends Record> {
   private double ratePerSecond = Double.POSITIVE_INFINITY;
   private boolean sentLate;
   private @Nullable Endpoint<?> resultHandler;
+  private @Nullable Endpoint<?> leftHandler;
+  private @Nullable BinaryOperator<P> difference;
+  private @Nullable Function<P, Money> worth;
 
   /** Where effects of a kind go. */
   public sealed interface Route<P extends Record> {}
@@ -52,6 +56,19 @@ public final class EffectKind<P extends Record> {
 
   public EffectKind<P> reversedBy(UnaryOperator<P> opposite) {
     compensation = new Compensation.Reversal<>(opposite);
+    return this;
+  }
+
+  /**
+   * For a kind that is {@link #reversedBy reversed}: where only the payload was wrong, one request
+   * makes up the difference, given what was sent and what is right. Amounts must add up, so that
+   * the opposite of a difference takes it back.
+   */
+  public EffectKind<P> adjustedBy(BinaryOperator<P> sentToRight) {
+    if (!(compensation instanceof Compensation.Reversal)) {
+      throw new IllegalArgumentException(name + " must be reversedBy before it is adjustedBy");
+    }
+    difference = sentToRight;
     return this;
   }
 
@@ -96,6 +113,22 @@ public final class EffectKind<P extends Record> {
     return this;
   }
 
+  /**
+   * This handler of the same service runs when a person leaves an effect wrong, and again whenever
+   * that changes. Its input can have the effect's {@code id} and {@code reference}, the payloads
+   * {@code sent} and {@code right}, either of which may be null, and the requesting action's key.
+   */
+  public EffectKind<P> onLeft(Endpoint<?> endpoint) {
+    leftHandler = endpoint;
+    return this;
+  }
+
+  /** The money that an effect moves, for plans' sums and approvals' limits. */
+  public EffectKind<P> worth(Function<P, Money> amount) {
+    worth = amount;
+    return this;
+  }
+
   public String name() {
     return name;
   }
@@ -131,5 +164,17 @@ public final class EffectKind<P extends Record> {
 
   public Optional<Endpoint<?>> resultHandler() {
     return Optional.ofNullable(resultHandler);
+  }
+
+  public Optional<Endpoint<?>> leftHandler() {
+    return Optional.ofNullable(leftHandler);
+  }
+
+  public Optional<BinaryOperator<P>> difference() {
+    return Optional.ofNullable(difference);
+  }
+
+  public Optional<Function<P, Money>> amount() {
+    return Optional.ofNullable(worth);
   }
 }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * Tables, handlers and kinds of outside effect under one name. Tables are stored by their order
@@ -58,7 +59,12 @@ public record Service(
     }
 
     public Builder effect(EffectKind<?> kind) {
-      String owner = kind.resultHandler().map(Endpoint::service).orElse(name);
+      String owner =
+          Stream.concat(kind.resultHandler().stream(), kind.leftHandler().stream())
+              .map(Endpoint::service)
+              .filter(service -> !service.equals(name))
+              .findAny()
+              .orElse(name);
       add(effects, owner, "effect " + kind.name(), kind);
       return this;
     }

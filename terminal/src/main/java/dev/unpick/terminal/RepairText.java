@@ -142,8 +142,11 @@ public final class RepairText {
               ? "its values are published, and its outside effects wait for an answer"
               : sum(repair, Tally::relapses) > 0
                   ? "needs approval. It publishes its values, and its outside effects wait"
-                  : "over its limit of %s outside effects. It publishes its values, and those effects wait"
-                      .formatted(repair.outsideLimit());
+                  : !RepairView.pastLimit(repair.partitions(), repair.moneyLimit()).isEmpty()
+                      ? "over its limit of %s. It publishes its values, and its outside effects wait"
+                          .formatted(repair.moneyLimit())
+                      : "over its limit of %s outside effects. It publishes its values, and those effects wait"
+                          .formatted(repair.outsideLimit());
       case DONE ->
           "done at "
               + Words.time(repair.doneMicros())

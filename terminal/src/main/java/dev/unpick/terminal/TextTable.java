@@ -1,7 +1,9 @@
 package dev.unpick.terminal;
 
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.StringJoiner;
 
 /** Aligned columns. Numbers get separators and stand to the right. */
@@ -19,9 +21,11 @@ public final class TextTable {
     for (Object cell : cells) {
       numeric[row.size()] |= cell instanceof Number;
       row.add(
-          cell instanceof Number number
-              ? Words.number(number.longValue())
-              : cell.toString().replace('\n', ' '));
+          cell instanceof BigDecimal amount
+              ? String.format(Locale.ROOT, "%,." + Math.max(0, amount.scale()) + "f", amount)
+              : cell instanceof Number number
+                  ? Words.number(number.longValue())
+                  : cell.toString().replace('\n', ' '));
     }
     rows.add(row);
     return this;

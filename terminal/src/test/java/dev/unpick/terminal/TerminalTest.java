@@ -50,6 +50,7 @@ class TerminalTest {
         List.of(),
         1,
         null,
+        null,
         1,
         2,
         0,

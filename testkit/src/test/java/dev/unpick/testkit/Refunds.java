@@ -9,12 +9,14 @@ import dev.unpick.model.api.Outcome;
 import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.DecisionGroup;
 import dev.unpick.model.view.DecisionOrder;
+import dev.unpick.model.view.Page;
 import dev.unpick.sdk.Context;
 import dev.unpick.sdk.EffectKind;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Mail;
+import dev.unpick.sdk.Money;
 import dev.unpick.sdk.Row;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
@@ -22,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A shop's returns: an approval credits the customer, and a payout refunds the credit and mails
@@ -36,6 +39,8 @@ final class Refunds {
 
   record Run(String day, List<String> customers) {}
 
+  record Left(String customer, String id, @Nullable Amount sent, @Nullable Amount right) {}
+
   record Text(String customer, String text) {}
 
   private final Table policies = Table.of("returns", "policy");
@@ -45,6 +50,8 @@ final class Refunds {
   private final Table accounts = Table.of("payments", "account");
   final Field<Long> owed = accounts.counter("owed");
   final Field<Long> paid = accounts.counter("paid");
+  private final Table debts = Table.scannable("payments", "debt");
+  private final Field<Long> debt = debts.integer("cents");
 
   final Endpoint<Return> open = new Endpoint<>("returns", "open", Return.class, "customer");
   final Endpoint<Return> approve = new Endpoint<>("returns", "approve", Return.class, "customer");
@@ -52,11 +59,14 @@ final class Refunds {
   final Endpoint<Run> nightly = new Endpoint<>("returns", "nightly", Run.class, "day");
   final Endpoint<Amount> credit = new Endpoint<>("payments", "credit", Amount.class, "customer");
   final Endpoint<Customer> pay = new Endpoint<>("payments", "pay", Customer.class, "customer");
+  private final Endpoint<Left> book = new Endpoint<>("payments", "book", Left.class, "customer");
   private final Endpoint<Text> tell = new Endpoint<>("notify", "tell", Text.class, "customer");
 
   final EffectKind<Amount> refund =
       EffectKind.through("provider", "refund", Amount.class)
-          .reversedBy(it -> new Amount(it.customer, -it.cents));
+          .reversedBy(it -> new Amount(it.customer, -it.cents))
+          .worth(it -> new Money("EUR", it.cents))
+          .onLeft(book);
   private final EffectKind<Mail> mail =
       EffectKind.through("post", "mail", Mail.class)
           .correctedBy(
@@ -100,7 +110,8 @@ final class Refunds {
 
   private Service paymentsService() {
     return Service.named("payments")
-        .tables(accounts)
+        .tables(accounts, debts)
+        .handler(Handler.of(book, 1, this::book))
         .effect(refund)
         .handler(
             Handler.of(
@@ -144,6 +155,19 @@ final class Refunds {
       on.effect("refund", refund, in.customer, new Amount(in.customer, cents));
       on.call("mail", tell, new Text(in.customer, "paid " + cents));
     }
+  }
+
+  private void book(Context on, Left in) {
+    on.row(debts, in.customer + "/" + in.id)
+        .upsert()
+        .set(debt, (in.sent == null ? 0 : in.sent.cents) - (in.right == null ? 0 : in.right.cents));
+  }
+
+  /** What customers owe for payments that were left wrong. */
+  long debts() {
+    return Page.all(paging -> operator.exportRows("payments", "debt", paging)).stream()
+        .mapToLong(row -> row.fields().path("cents").asLong())
+        .sum();
   }
 
   /** The bot makes the price tenfold. Of two approvals, one cites the amount. 2,000 are owed. */

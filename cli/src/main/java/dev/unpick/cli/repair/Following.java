@@ -2,11 +2,13 @@ package dev.unpick.cli.repair;
 
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.unpick.cli.access.Connection;
+import dev.unpick.client.RefusedException;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Status;
 import dev.unpick.model.view.OutsideCount;
 import dev.unpick.model.view.RepairSummary;
 import dev.unpick.terminal.ChangeText;
+import dev.unpick.terminal.CostText;
 import dev.unpick.terminal.RepairText;
 import dev.unpick.terminal.RepairWatch;
 import dev.unpick.terminal.Terminal;
@@ -66,6 +68,10 @@ public record Following(Terminal terminal, Connection connection, long id) {
     RepairSummary summary = connection.inspector().summary(id);
     List<OutsideCount> statuses = statuses(summary);
     terminal.say(RepairText.summary(summary, statuses));
+    if (summary.repair().state() == RepairView.State.PLANNED
+        && summary.withoutExamples().isEmpty()) {
+      sayMoney();
+    }
     boolean effectsWait = statuses.stream().anyMatch(it -> it.count(Status.AWAITING_DECISION) > 0);
     try {
       ShownPlans.of(connection.token()).remember(summary.repair());
@@ -93,6 +99,17 @@ public record Following(Terminal terminal, Connection connection, long id) {
     return summary.repair().doneMicros() > 0 && summary.withoutExamples().isEmpty()
         ? connection.listings().outsideCounts(id)
         : List.of();
+  }
+
+  private void sayMoney() {
+    try {
+      String money = CostText.money(connection.inspector().cost(id));
+      if (!money.isEmpty()) {
+        terminal.say("\n" + money);
+      }
+    } catch (RefusedException e) {
+      terminal.warn("Its money could not be added up. " + e.getMessage());
+    }
   }
 
   private List<String> nextSteps(RepairSummary summary, boolean effectsWait) {

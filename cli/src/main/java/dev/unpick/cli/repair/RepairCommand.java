@@ -13,16 +13,20 @@ import dev.unpick.model.history.Status;
 import dev.unpick.model.view.EffectFilter;
 import dev.unpick.model.view.Inspector;
 import dev.unpick.model.view.ReleaseOrder;
+import dev.unpick.model.view.RepairCost;
 import dev.unpick.terminal.ChangeText;
 import dev.unpick.terminal.CommandFailure;
+import dev.unpick.terminal.CostText;
 import dev.unpick.terminal.RepairText;
 import dev.unpick.terminal.RepairWatch;
 import dev.unpick.terminal.Terminal;
 import dev.unpick.terminal.TextTable;
 import dev.unpick.terminal.Words;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Set;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -37,6 +41,7 @@ import picocli.CommandLine.Parameters;
       RepairCommand.Listing.class,
       RepairCommand.Show.class,
       RepairCommand.Effects.class,
+      RepairCommand.Cost.class,
       RepairCommand.Apply.class,
       RepairCommand.Watch.class,
       RepairCommand.Release.class,
@@ -133,6 +138,19 @@ public final class RepairCommand {
   }
 
   @Command(
+      name = "cost",
+      description =
+          "Add up a plan's or a repair's money and counters, and what hangs on its decisions.")
+  static final class Cost extends OneRepair {
+    @Override
+    protected Object run(Terminal terminal, Connection connection) {
+      RepairCost cost = connection.inspector().cost(id);
+      terminal.say(CostText.whole(cost));
+      return cost;
+    }
+  }
+
+  @Command(
       name = "apply",
       description = "Approve a plan and follow it. Exits 3 if it outgrows its approval.")
   static final class Apply extends OneRepair {
@@ -146,6 +164,13 @@ public final class RepairCommand {
             "Withhold them and ask again past N outside effects. Default: a little more than the"
                 + " plan has now.")
     private @Nullable Long limit;
+
+    @Option(
+        names = "--max",
+        paramLabel = "CURRENCY=AMOUNT",
+        description =
+            "The same past this much gross money, as in EUR=5000.00. Repeat it for each currency.")
+    private @Nullable Map<String, BigDecimal> money;
 
     @Option(names = "--no-limit", description = "Allow any number of outside effects.")
     private boolean unlimited;
@@ -168,7 +193,8 @@ public final class RepairCommand {
                 RepairText.sum(following.await(RepairWatch::isDrafted), Tally::outsideCount));
         warnIfDraftIsPartial(terminal, connection.missing());
       }
-      var approval = new Orders.Apply(reason, limit, shown.ordersSeen(plan), shown.draftSeen(plan));
+      var approval =
+          new Orders.Apply(reason, limit, shown.ordersSeen(plan), shown.draftSeen(plan), money);
       await(connection.operator().apply(id, approval));
       return detached ? following.report() : following.finish();
     }

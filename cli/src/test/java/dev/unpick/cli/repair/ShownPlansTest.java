@@ -20,6 +20,7 @@ class ShownPlansTest {
         List.of(new RepairView.Order("amend", "ann", "a file", 1)),
         0,
         null,
+        null,
         1,
         0,
         0,

@@ -2,11 +2,13 @@ package dev.unpick.client.wire;
 
 import dev.unpick.model.api.AuditEntry;
 import dev.unpick.model.api.RepairView;
+import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -74,7 +76,7 @@ public final class Orders {
    * Approves a plan.
    *
    * @param outsideLimit the most outside effects that may be sent or compensated; null for any
-   *     number
+   * @param moneyLimit by currency, the most gross money. One that is left out allows none number
    * @param ordersSeen how many orders the plan had when it was read; null to take it as it is now
    * @param draftSeen its {@code draft} then, which no other repair may make it outgrow
    */
@@ -82,9 +84,10 @@ public final class Orders {
       String reason,
       @Nullable Long outsideLimit,
       @Nullable Integer ordersSeen,
-      RepairView.@Nullable Draft draftSeen) {
+      RepairView.@Nullable Draft draftSeen,
+      @Nullable Map<String, BigDecimal> moneyLimit) {
     public Apply(String reason, @Nullable Long outsideLimit, @Nullable Integer ordersSeen) {
-      this(reason, outsideLimit, ordersSeen, null);
+      this(reason, outsideLimit, ordersSeen, null, null);
     }
   }
 

@@ -3,12 +3,15 @@ package dev.unpick.core.control;
 import dev.unpick.core.question.ListSize;
 import dev.unpick.core.reach.Callees;
 import dev.unpick.core.revocation.RevocationLog;
+import dev.unpick.model.api.Sum;
 import dev.unpick.model.api.Tally;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.codec.HistoryCodec;
+import java.math.BigDecimal;
 import java.util.List;
+import java.util.Map;
 
 /** The binary forms of reports and directives, which cross the cluster every few milliseconds. */
 public final class ControlCodec {
@@ -18,6 +21,16 @@ public final class ControlCodec {
       new Codec<>(
           (out, v) -> out.signed(v.tenure()).number(v.count()),
           in -> new Version(in.signed(), in.number()));
+  public static final Codec<Map<String, Sum>> SUMS =
+      new Codec<>(
+          (out, all) ->
+              out.map(
+                  all,
+                  Encoder::text,
+                  (o, sum) -> o.text(sum.net().toString()).text(sum.gross().toString())),
+          in ->
+              in.map(
+                  Decoder::text, i -> new Sum(new BigDecimal(i.text()), new BigDecimal(i.text()))));
   public static final Codec<Tally> TALLY =
       new Codec<>(ControlCodec::writeTally, ControlCodec::readTally);
   public static final Codec<Directive.Standing> STANDING =
@@ -113,7 +126,9 @@ public final class ControlCodec {
     return new Report.Sent(in.number(), in.list(i -> new Report.Span(i.number(), i.position())));
   }
 
-  /** The count of refused requests is complemented if one of relapses follows. */
+  /**
+   * The count of refused requests is complemented if one of relapses follows, and that if sums do.
+   */
   private static void writeTally(Encoder out, Tally tally) {
     out.map(
             tally.actions(),
@@ -123,10 +138,10 @@ public final class ControlCodec {
         .map(tally.messages(), Encoder::count, Encoder::number)
         .number(tally.executions())
         .number(tally.published())
-        .number(tally.relapses() == 0 ? tally.wouldSucceed() : ~tally.wouldSucceed());
-    if (tally.relapses() != 0) {
-      out.number(tally.relapses());
-    }
+        .number(~tally.wouldSucceed())
+        .number(~tally.relapses());
+    SUMS.writer().accept(out, tally.money());
+    SUMS.writer().accept(out, tally.counters());
   }
 
   private static Tally readTally(Decoder in) {
@@ -136,6 +151,7 @@ public final class ControlCodec {
     long executions = in.number();
     long published = in.number();
     long last = in.number();
+    long relapses = last < 0 ? in.number() : 0;
     return new Tally(
         actions,
         outside,
@@ -143,7 +159,9 @@ public final class ControlCodec {
         executions,
         published,
         last < 0 ? ~last : last,
-        last < 0 ? in.number() : 0);
+        relapses < 0 ? ~relapses : relapses,
+        relapses < 0 ? SUMS.reader().apply(in) : null,
+        relapses < 0 ? SUMS.reader().apply(in) : null);
   }
 
   public static void writeOutside(Encoder out, Tally.Outside fate) {

@@ -217,6 +217,7 @@ public final class Coordinator implements Machine {
         List.copyOf(repair.orders),
         repair.order,
         repair.outsideLimit,
+        repair.moneyLimit,
         repair.createdMicros,
         repair.blockedMicros,
         repair.doneMicros,

@@ -42,6 +42,7 @@ record OutdatedPlans(RepairStore repairStore) {
       queued.record("lapse", because(why), now);
       queued.approvedDraft = null;
       queued.outsideLimit = null;
+      queued.moneyLimit = null;
       repairStore.move(queued, Phase.PLAN);
     } else {
       queued.approvedDraft = draft;

@@ -148,7 +148,7 @@ final class PrincipalOrders {
     RepairOrders.requireNoneAdded(
         repair,
         repair.orders.stream().filter(order -> !order.principal().equals(author.principal())));
-    return courses.approve(repair, null, author, now);
+    return courses.approve(repair, null, null, author, now);
   }
 
   /** It leaves out the names that are not revoked, if any is. */

@@ -139,7 +139,7 @@ final class Redos {
       return redo;
     }
     // The effects that it has published so far can no longer be counted, so a person must look.
-    if (next.outsideLimit != null && !next.isAutomatic()) {
+    if ((next.outsideLimit != null || next.moneyLimit != null) && !next.isAutomatic()) {
       repairStore.hold(next, Repair.Hold.UNCOUNTED);
     }
     return next;

@@ -6,6 +6,7 @@ import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.history.Ruling;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -63,6 +64,7 @@ final class Repair {
 
   long order;
   @Nullable Long outsideLimit;
+  @Nullable Map<String, BigDecimal> moneyLimit;
 
   /** What its approver was shown, or a later draft that was no larger. */
   RepairView.@Nullable Draft approvedDraft;

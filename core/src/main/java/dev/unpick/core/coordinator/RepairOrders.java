@@ -6,6 +6,9 @@ import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Tally;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -38,8 +41,11 @@ final class RepairOrders {
         Problem.CONFLICT,
         "Another repair has made plan " + repair.id + " grow since you read it. Read it again");
     Long limit = command.outsideLimit();
+    Map<String, BigDecimal> money = command.moneyLimit();
     require(
-        limit == null || repair.kind == Repair.Kind.ORDERED || repair.isWithheld(),
+        (limit == null && money == null)
+            || repair.kind == Repair.Kind.ORDERED
+            || repair.isWithheld(),
         Problem.CONFLICT,
         "Repair " + repair.id + " completes another, and takes no limit");
     if (limit != null && (repair.phase().isOpen() || repair.isWithheld())) {
@@ -49,13 +55,33 @@ final class RepairOrders {
           Problem.CONFLICT,
           "The plan has " + count + " outside effects, past the limit of " + limit);
     }
+    if (money != null) {
+      requireWithin(view, money);
+    }
     boolean wasPlan = repair.phase() == Phase.PLAN;
-    approve(repair, limit, command.author(), now);
+    approve(repair, limit, money, command.author(), now);
     if (wasPlan) {
       repair.approvedDraft = seen;
       repairStore.save(repair);
     }
     return repair;
+  }
+
+  private static void requireWithin(RepairView plan, Map<String, BigDecimal> limit) {
+    require(
+        limit.values().stream().allMatch(most -> most != null && most.signum() >= 0),
+        Problem.BAD_REQUEST,
+        "A limit in money must be 0 or more");
+    require(
+        plan.draft() == null || plan.draft().outside() == 0 || !plan.money().isEmpty(),
+        Problem.CONFLICT,
+        "The plan counts no money, so that limit would check nothing. A kind's worth counts in"
+            + " plans that are drafted after it is deployed");
+    List<String> past = RepairView.pastLimit(plan.partitions(), limit);
+    require(
+        past.isEmpty(),
+        Problem.CONFLICT,
+        "The plan moves " + String.join(" and ", past) + " gross, past the limit of " + limit);
   }
 
   private static void requireSeen(Repair plan, @Nullable Integer ordersSeen) {
@@ -73,7 +99,12 @@ final class RepairOrders {
         "Plan " + plan.id + " has been added to since you read it. Read it again");
   }
 
-  Repair approve(Repair repair, @Nullable Long limit, Control.Author author, long now) {
+  Repair approve(
+      Repair repair,
+      @Nullable Long limit,
+      @Nullable Map<String, BigDecimal> money,
+      Control.Author author,
+      long now) {
     require(
         repair.cascades.isEmpty(),
         Problem.CONFLICT,
@@ -96,9 +127,11 @@ final class RepairOrders {
         || repair.phase() == Phase.WITHHELD
         || (repair.phase().isApproved()
             && !(Objects.equals(limit, repair.outsideLimit)
+                && Objects.equals(money, repair.moneyLimit)
                 && relapses == repair.approvedRelapses))) {
       repair.approvedRelapses = relapses;
       repair.outsideLimit = limit;
+      repair.moneyLimit = money;
       repair.record("apply", author, now);
       switch (repair.phase()) {
         case PLAN -> repairStore.approve(repair);

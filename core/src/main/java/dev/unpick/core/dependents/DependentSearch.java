@@ -97,7 +97,8 @@ public final class DependentSearch {
   }
 
   /** The actions of a listing, as far as a decision can change them. */
-  public static Sources decisions(Function<Position, @Nullable Position> listing) {
+  public static Sources decisions(
+      Function<Position, @Nullable Position> listing, Predicate<Revision> wanted) {
     return new Sources() {
       private Position after = Position.START;
 
@@ -106,16 +107,17 @@ public final class DependentSearch {
         Position next = listing.apply(after);
         if (next != null) {
           after = next;
-          search.addDecision(next);
+          search.addDecision(next, wanted);
         }
         return next != null;
       }
     };
   }
 
-  private void addDecision(Position position) {
+  private void addDecision(Position position, Predicate<Revision> wanted) {
     Revised action = actions.apply(position);
     if (action != null
+        && wanted.test(action.standing())
         && !action.standing().restoresIncompleteRow()
         && !action.action().isPosting()) {
       visit(action, new Source(new ActionId(parts.id(), position).toString(), false, false));

@@ -87,7 +87,7 @@ public final class PartitionReviews {
             scope.kind() == Review.Kind.STEPS
                 ? new OpenSteps()
                 : DependentSearch.decisions(
-                    after -> parts.listings().nextUndecidedSince(scope.epoch(), after)),
+                    after -> parts.listings().nextUndecidedSince(scope.epoch(), after), _ -> true),
             found::add);
     return new Open(scope.id(), search, found);
   }

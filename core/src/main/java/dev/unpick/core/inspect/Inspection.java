@@ -40,6 +40,7 @@ import dev.unpick.model.view.PatchOrder;
 import dev.unpick.model.view.PrincipalShare;
 import dev.unpick.model.view.QuestionItem;
 import dev.unpick.model.view.ReleaseOrder;
+import dev.unpick.model.view.RepairCost;
 import dev.unpick.model.view.RepairSummary;
 import dev.unpick.model.view.Sources;
 import dev.unpick.model.view.Standing;
@@ -137,6 +138,11 @@ public final class Inspection implements Inspector {
                   totals.merge(count.service() + "." + count.kind(), count, OutsideCount::plus));
     }
     return gathering.wholeOrThrow(List.copyOf(totals.values()));
+  }
+
+  @Override
+  public RepairCost cost(long repair) {
+    return new Costing(partitions, partitions.repair(repair)).gather();
   }
 
   @Override

@@ -332,7 +332,7 @@ final class Entry {
         || switch (open.step) {
           case SEND -> !Objects.equals(open.target, wanted);
           case CORRECT -> !Objects.equals(open.target, corrected());
-          case VOID, REVERSE -> false;
+          case VOID, REVERSE -> open.isAdjustment() && !Objects.equals(open.target, corrected());
         };
   }
 

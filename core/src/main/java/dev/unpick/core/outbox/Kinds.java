@@ -5,6 +5,7 @@ import dev.unpick.core.Settings;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Json;
 import dev.unpick.model.Position;
+import dev.unpick.model.api.Amount;
 import dev.unpick.model.history.Releases;
 import dev.unpick.model.history.Releases.Activation;
 import dev.unpick.model.history.Run;
@@ -104,7 +105,9 @@ final class Kinds {
     Predicate<Declared> wanted = it -> haveOneReceiver(it, sent);
     Declared newest = newest(entry.position(), subject, sent, wanted);
     Run.Effect right = entry.corrected();
-    if (right != null && newest.kind.compensation() instanceof Compensation.Correction) {
+    if (right != null
+        && (newest.kind.compensation() instanceof Compensation.Correction
+            || newest.kind.difference().isPresent())) {
       // One function gets both, and mended code may have given the right one more members.
       Declared forRight = newest(entry.position(), right, sent, wanted);
       newest =
@@ -141,6 +144,33 @@ final class Kinds {
     boolean dropsResult =
         own.kind.resultHandler().isPresent() && newest.kind.resultHandler().isEmpty();
     return dropsResult && haveOneReceiver(own, newest) ? own : newest;
+  }
+
+  /**
+   * The money that an effect moves, or null if its kind declares none. One whose amount cannot be
+   * worked out counts as one of {@link Amount#UNKNOWN}, so that no limit lets it pass unseen.
+   */
+  @Nullable Amount amountOf(Position action, Run.Effect effect) {
+    if (declarations(since(action), effect.kind()).allMatch(it -> it.kind.amount().isEmpty())) {
+      return null;
+    }
+    Declared own = firstSince(action, effect.kind());
+    Declared declared =
+        own == null ? null : newest(action, effect, own, it -> it.kind.amount().isPresent());
+    try {
+      return declared == null
+          ? Amount.UNKNOWN
+          : amountOf(declared.release, declared.kind, effect.payload());
+    } catch (OutOfMemoryError e) {
+      throw e;
+    } catch (RuntimeException | Error _) {
+      return Amount.UNKNOWN;
+    }
+  }
+
+  private <P extends Record> Amount amountOf(Catalog release, EffectKind<P> kind, String payload) {
+    begin(release, CodeInvocation.Part.COMPENSATION, kind, payload);
+    return Amount.of(kind.amount().orElseThrow().apply(Json.readBack(payload, kind.payload())));
   }
 
   /** Whether an effect that a repair has found new is too old to leave unasked. */

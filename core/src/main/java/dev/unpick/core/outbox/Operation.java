@@ -95,6 +95,11 @@ final class Operation {
     note = same.note;
   }
 
+  /** An adjustment is the reversal of a part. That part is its subject, and the rest its target. */
+  boolean isAdjustment() {
+    return step == Step.REVERSE && target != null;
+  }
+
   int latestAttempt() {
     return (number << ATTEMPT_BITS) + attempts;
   }

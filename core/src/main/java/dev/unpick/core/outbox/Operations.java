@@ -65,6 +65,8 @@ final class Operations {
             ? new Operation(Step.SEND, number, subject, subject)
             : switch (kind.compensation()) {
               case Compensation.Voiding<P> _ -> new Operation(Step.VOID, number, subject, null);
+              case Compensation.Reversal<P> reversal when adjusts(entry) ->
+                  adjust(release, kind, reversal, entry, number);
               case Compensation.Reversal<P> reversal ->
                   compose(
                       release,
@@ -90,6 +92,37 @@ final class Operations {
       entry.bind(settings.cluster(), number, digest);
     }
     return operation;
+  }
+
+  /** Whether an entry's next step is an adjustment. */
+  boolean adjusts(Entry entry) {
+    Kinds.Declared declared = entry.corrected() == null || entry.isRight() ? null : kinds.of(entry);
+    return declared != null
+        && declared.compensation() instanceof Compensation.Reversal
+        && declared.kind().difference().isPresent();
+  }
+
+  private <P extends Record> Operation adjust(
+      Catalog release,
+      EffectKind<P> kind,
+      Compensation.Reversal<P> reversal,
+      Entry entry,
+      int number) {
+    Run.Effect sent = entry.subject();
+    Run.Effect right = Objects.requireNonNull(entry.wanted);
+    Supplier<P> difference =
+        () -> kind.difference().orElseThrow().apply(read(kind, sent), read(kind, right));
+    Operation excess =
+        compose(
+            release,
+            kind,
+            new Operation(Step.REVERSE, number, sent, right),
+            () -> reversal.opposite().apply(difference.get()));
+    if (excess.cause != null) {
+      return excess;
+    }
+    var part = new Run.Effect(sent.name(), sent.kind(), sent.reference(), excess.composed);
+    return compose(release, kind, new Operation(Step.REVERSE, number, part, right), difference);
   }
 
   void presumeKey(Entry carrier) {

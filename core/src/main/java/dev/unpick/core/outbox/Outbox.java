@@ -10,6 +10,7 @@ import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Deployment;
 import dev.unpick.model.Position;
+import dev.unpick.model.api.Amount;
 import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.OutboxCommand;
@@ -121,6 +122,7 @@ public final class Outbox {
             results,
             writeOffs,
             new Holds(staging, partition, book, kinds, rounds, Attached.is(service.service())),
+            new LeftEffects(staging, kinds, results),
             rounds,
             releasedEpoch,
             awaitingResults);
@@ -171,6 +173,7 @@ public final class Outbox {
             questions,
             handovers,
             lostSteps,
+            operations,
             kinds,
             earlierCorrections);
   }
@@ -327,6 +330,18 @@ public final class Outbox {
   /** A partition of the service may have lost its part of the netting of the epochs up to one. */
   public void abandonNetting(long epoch) {
     rounds.abandonThrough(epoch);
+  }
+
+  /** The money that an action's effect moves, if its kind declares any. */
+  public @Nullable Amount amountOf(Position action, Run.@Nullable Effect effect) {
+    return effect == null ? null : kinds.amountOf(action, effect);
+  }
+
+  /** Whether a person has left an effect wrong, or left standing what it was to replace. */
+  public boolean isLeftWrong(EffectId id) {
+    Entry entry = book.find(id);
+    return entry != null
+        && reconciler.family.of(entry).stream().anyMatch(it -> it.left && !it.isRight());
   }
 
   public Holds holds() {

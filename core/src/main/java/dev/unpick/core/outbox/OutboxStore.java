@@ -98,7 +98,7 @@ final class OutboxStore {
   }
 
   /** Keys start with the action's clock, so that old entries can be cleared as one range. */
-  private static byte[] key(EffectId id) {
+  static byte[] key(EffectId id) {
     Position position = id.action().position();
     return new Encoder()
         .fixed(position.clock())

@@ -10,6 +10,7 @@ import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.OutboxCommand.Resolution;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Status;
+import dev.unpick.sdk.EffectKind;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -41,10 +42,12 @@ final class Questions {
   private EffectView view(Entry entry, Entry.@Nullable Listing listing, Run.Effect subject) {
     boolean open = listing == null || listing.isOpen();
     Entry carrier = reconciler.carrierOf(entry);
-    Run.Effect sent = listing == null ? null : listing.takenBack();
+    Run.Effect sent = listing == null ? null : takenBack(listing);
     if (sent == null && (open || entry.left)) {
       sent =
-          carrier.operation != null && carrier.operation.mayHaveArrived()
+          carrier.operation != null
+                  && carrier.operation.mayHaveArrived()
+                  && !carrier.operation.isAdjustment()
               ? entry.subject()
               : entry.held;
     }
@@ -63,6 +66,15 @@ final class Questions {
         open || entry.listings.getLast().equals(listing) ? resolutions(entry) : List.of(),
         entry.decisions,
         entry.linkedTo == null ? null : new EffectId(entry.id.action(), entry.linkedTo));
+  }
+
+  /** An adjustment takes back only a part of what was sent. */
+  private Run.@Nullable Effect takenBack(Entry.Listing listing) {
+    EffectKind<?> kind =
+        listing.takenBack() == null ? null : kinds.latest(listing.subject().kind());
+    return kind != null && kind.difference().isPresent() && listing.right() != null
+        ? listing.subject()
+        : listing.takenBack();
   }
 
   /** A release may have just brought what it lacked, and it has yet to go on. */
@@ -93,7 +105,10 @@ final class Questions {
         switch (operation == null ? Operation.Step.SEND : operation.step) {
           case SEND -> "";
           case VOID -> " its void";
-          case REVERSE -> " its reversal";
+          case REVERSE ->
+              Objects.requireNonNull(operation).isAdjustment()
+                  ? " its adjustment"
+                  : " its reversal";
           case CORRECT -> " its correction";
         };
     String state =

@@ -30,6 +30,7 @@ final class Reconciler {
   private final Lanes lanes;
   private final Results results;
   private final WriteOffs writeOffs;
+  private final LeftEffects leftEffects;
   private final Rounds rounds;
   private final Register<Long> releasedEpoch;
   private final Register<List<Long>> awaitingResults;
@@ -50,12 +51,14 @@ final class Reconciler {
       Results results,
       WriteOffs writeOffs,
       Holds holds,
+      LeftEffects leftEffects,
       Rounds rounds,
       Register<Long> releasedEpoch,
       Register<List<Long>> awaitingResults) {
     this.awaitingResults = awaitingResults;
     this.rounds = rounds;
     this.holds = holds;
+    this.leftEffects = leftEffects;
     this.cluster = cluster;
     this.kinds = kinds;
     this.book = book;
@@ -180,6 +183,10 @@ final class Reconciler {
           () -> {
             if (operation.step == Operation.Step.SEND) {
               member.received(operation.subject, operation.number, answer);
+            } else if (operation.isAdjustment()) {
+              member.held = operation.subject;
+              member.compensated(null, key, answerOf(member), creditedBy(member));
+              member.received(Objects.requireNonNull(operation.target), operation.number, answer);
             } else {
               member.compensated(operation.target, key, answerOf(member), creditedBy(member));
             }
@@ -454,6 +461,7 @@ final class Reconciler {
     book.gather(entry, needsCorrection ? entry.addressee() : null);
     listings.update(entry);
     holds.filed(entry, before);
+    leftEffects.tell(entry);
     boolean unanswered =
         moving
             && stage != Stage.WITHHELD

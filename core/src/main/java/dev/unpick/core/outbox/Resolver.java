@@ -35,6 +35,7 @@ final class Resolver {
   private final Questions questions;
   private final Handovers handovers;
   private final LostSteps lostSteps;
+  private final Operations operations;
   private final Kinds kinds;
   private final EarlierCorrections earlierCorrections;
 
@@ -49,12 +50,14 @@ final class Resolver {
       Questions questions,
       Handovers handovers,
       LostSteps lostSteps,
+      Operations operations,
       Kinds kinds,
       EarlierCorrections earlierCorrections) {
     this.earlierCorrections = earlierCorrections;
     this.handovers = handovers;
     this.lostSteps = lostSteps;
     this.kinds = kinds;
+    this.operations = operations;
     orders =
         staging.shelf(
             OutboxStore.QUEUES, 'k', key -> new Encoder().text(key).toBytes(), Timelines.NO_VALUE);
@@ -330,7 +333,7 @@ final class Resolver {
       return false;
     }
     return entry.operation != null
-        ? entry.operation.step != Operation.Step.CORRECT
+        ? entry.operation.step != Operation.Step.CORRECT && !entry.operation.isAdjustment()
         : entry.linkedTo == null && entry.holdsAnothers();
   }
 
@@ -364,6 +367,9 @@ final class Resolver {
 
   private void happened(Entry entry, String answer, long now) {
     lostSteps.recall(entry, now);
+    if (entry.operation == null && operations.adjusts(entry)) {
+      operations.open(Objects.requireNonNull(kinds.of(entry)), entry, now);
+    }
     if (entry.operation != null) {
       reconciler.complete(entry, answer, now);
       return;

@@ -108,6 +108,16 @@ final class Results {
     }
   }
 
+  /** Runs a handler with some news of an effect, under a name that no result has. */
+  void notify(Endpoint<?> handler, Entry entry, Run.Effect about, String name, JsonNode news) {
+    host.runResult(
+        new Origin.Result(entry.position(), name),
+        entry.key,
+        handler.name(),
+        input(kinds.asTakenAt(Position.END, handler), entry, about, news),
+        false);
+  }
+
   private void undo(Entry entry, Position child) {
     var action = new ActionId(entry.id.action().partition(), child);
     host.requestVerdict(new Ruling.Verdict(action, Ruling.Choice.UNDO, "", 0));
@@ -151,7 +161,10 @@ final class Results {
 
   /** Takes only the members that the handler declares, since receivers add to their answers. */
   private String input(Endpoint<?> handler, Entry entry, Run.Effect held) {
-    JsonNode answer = parse(entry.answer);
+    return input(handler, entry, held, parse(entry.answer));
+  }
+
+  private String input(Endpoint<?> handler, Entry entry, Run.Effect held, JsonNode answer) {
     ObjectNode input = Json.MAPPER.createObjectNode();
     for (RecordComponent part :
         components.computeIfAbsent(handler.input(), type -> List.of(type.getRecordComponents()))) {

@@ -65,6 +65,12 @@ final class Evidence {
     return null;
   }
 
+  /** The action at a position, as a repair's draft has it if that is asked for. */
+  @Nullable Revised action(Query.Repair repair, Position position) {
+    Drafts drafts = drafts(repair);
+    return drafts == null ? parts.history().get(position) : drafts.drafted(position);
+  }
+
   /** A repair's next action with any bit of a {@link Listings} mask. */
   @Nullable Position next(Query.Repair repair, Position after, long mask) {
     RepairAttempt epoch = repairs.of(repair.id());

@@ -21,6 +21,7 @@ public final class Queries {
   private final Parts parts;
   private final Repairs repairs;
   private final Outbox outbox;
+  private final UndecidedMoney undecidedMoney = new UndecidedMoney();
   private final ChangeLog changes;
   private final Predicate<String> blocked;
 
@@ -41,6 +42,8 @@ public final class Queries {
       case Query.ListExamples list -> new Affected(evidence).examples(list.repair());
       case Query.ListOutside list -> new Affected(evidence).outside(list);
       case Query.CountOutside count -> new Affected(evidence).outsideCounts(count.repair());
+      case Query.SumCost sum -> new ChangedMoney(evidence).sum(sum);
+      case Query.SumUndecided sum -> undecidedMoney.answer(evidence, sum);
       case Query.CountDecisions count ->
           decisions(evidence, count.selection(), open -> open.count(count.cursor()));
       case Query.ListOpen list ->

@@ -61,6 +61,12 @@ final class Findings {
   void take(Visits visits, long executions) {
     tallies.countExecutions(executions);
     visits.counts().forEach(tallies::count);
+    visits
+        .counters()
+        .sums()
+        .forEach(
+            (counter, sum) ->
+                tallies.countAdds(parts.service().cellName(counter.table(), counter.cell()), sum));
     fenceAdmission.earn(visits.requests());
     visits.forEachRedrafted(drafts::put);
     visits.forEachRedrafted((position, _, _) -> missed.redrafted(position));

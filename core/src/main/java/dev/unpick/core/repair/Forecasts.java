@@ -8,13 +8,17 @@ import dev.unpick.core.replay.Finding;
 import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.StateTable;
 import dev.unpick.model.Position;
+import dev.unpick.model.api.Amount;
+import dev.unpick.model.api.Sum;
 import dev.unpick.model.api.Tally;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Run;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The unpublished drafts of actions that have outside effects, and what will become of those. */
 final class Forecasts {
@@ -25,6 +29,7 @@ final class Forecasts {
           in -> in.list(i -> new Forecast(i.text(), ControlCodec.readOutside(i))));
 
   private final StateTable<Position, List<Forecast>> stored;
+  private final StateTable<Position, Map<String, Sum>> money;
   private final Outbox outbox;
   private final Tallies tallies;
   private final TwinForecasts twins;
@@ -35,6 +40,7 @@ final class Forecasts {
   Forecasts(Parts parts, int space, Outbox outbox, Tallies tallies) {
     Staging staging = parts.staging();
     stored = shelf(staging, space);
+    money = staging.shelf(space, '$', Keys::of, ControlCodec.SUMS);
     this.outbox = outbox;
     this.tallies = tallies;
     twins = new TwinForecasts(staging, space, tallies);
@@ -54,8 +60,9 @@ final class Forecasts {
       return;
     }
     Position position = draft.action().position();
-    Objects.requireNonNullElse(stored.get(position), List.<Forecast>of())
-        .forEach(old -> tallies.count(old, -1));
+    List<Forecast> earlier = Objects.requireNonNullElse(stored.get(position), List.of());
+    earlier.forEach(old -> tallies.count(old, -1));
+    var amounts = new ArrayList<Map<String, Sum>>(1);
     var forecasts = new ArrayList<Forecast>(1);
     var candidates = new ArrayList<TwinForecasts.Candidate>(0);
     Differences.forEach(
@@ -67,13 +74,26 @@ final class Forecasts {
           forecasts.add(
               new Forecast(either.kind(), outbox.forecast(draft.action(), before, after, now)));
           tallies.count(forecasts.getLast(), 1);
+          amounts.add(
+              Amount.change(outbox.amountOf(position, before), outbox.amountOf(position, after)));
           var candidate = TwinForecasts.candidate(before, after, forecasts.getLast().fate());
           if (candidate != null) {
             candidates.add(candidate);
           }
         });
     twins.redrafted(position, candidates);
+    recount(position, earlier.isEmpty() ? null : money.get(position), Sum.byName(amounts.stream()));
     stored.put(position, hasEffects && draft.listing() != 0 ? forecasts : null);
+  }
+
+  private void recount(Position position, @Nullable Map<String, Sum> old, Map<String, Sum> fresh) {
+    if (old != null) {
+      old.forEach((currency, sum) -> tallies.countMoney(currency, sum.retracted()));
+    }
+    fresh.forEach(tallies::countMoney);
+    if (old != null || !fresh.isEmpty()) {
+      money.put(position, fresh.isEmpty() ? null : fresh);
+    }
   }
 
   void published(Position position) {

@@ -4,10 +4,12 @@ import dev.unpick.core.control.ControlCodec;
 import dev.unpick.core.replay.Visits;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
+import dev.unpick.model.api.Sum;
 import dev.unpick.model.api.Tally;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** The running counts behind a {@link Tally}. */
 final class Tallies {
@@ -18,6 +20,8 @@ final class Tallies {
   private final Map<String, Tally.Actions> actions;
   private final Map<String, Tally.Outside> outside;
   private final Map<Integer, Long> messages;
+  private final Map<String, Sum> money;
+  private final Map<String, Sum> counters;
   private long executions;
   private long published;
   private long wouldSucceed;
@@ -29,6 +33,8 @@ final class Tallies {
     actions = new HashMap<>(tally.actions());
     outside = new TreeMap<>(tally.outside());
     messages = new TreeMap<>(tally.messages());
+    money = new HashMap<>(tally.money());
+    counters = new HashMap<>(tally.counters());
     executions = tally.executions();
     published = tally.published();
     wouldSucceed = tally.wouldSucceed();
@@ -59,6 +65,14 @@ final class Tallies {
             sum.awaitingDecision() + sign * fate.awaitingDecision()));
   }
 
+  void countMoney(String currency, Sum more) {
+    money.merge(currency, more, Sum::plus);
+  }
+
+  void countAdds(String field, Sum more) {
+    counters.merge(field, more, Sum::plus);
+  }
+
   void countMessage(int to) {
     messages.merge(to, 1L, Long::sum);
   }
@@ -86,7 +100,9 @@ final class Tallies {
             executions,
             published,
             wouldSucceed,
-            relapses);
+            relapses,
+            Sum.byName(Stream.of(money)),
+            Sum.byName(Stream.of(counters)));
     if (!tally.equals(stored.get())) {
       stored.set(tally);
     }

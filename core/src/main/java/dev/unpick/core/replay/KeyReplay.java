@@ -336,6 +336,8 @@ public final class KeyReplay {
             : waits ? Listings.WAITING : 0;
     listing |= previews && !waits ? Listings.PREVIEWS : 0;
     bench.visits.redrafted(stored.action(), was, revision, listing, address);
+    bench.visits.counters().count(published, was, true);
+    bench.visits.counters().count(published, revision, false);
     boolean hadEffects = was != null && !was.run().effects().isEmpty();
     if (postings.length > 0
         || previews

@@ -26,6 +26,7 @@ public final class Visits {
   private final List<Position> waiting = new ArrayList<>(0);
   private final Positions listed = new Positions(2, 256);
   private final Map<String, Counts> counts = new HashMap<>();
+  private final CounterChanges counters = new CounterChanges();
   private long requests;
 
   /** By how many the drafts of one handler's actions have changed. */
@@ -98,5 +99,9 @@ public final class Visits {
   /** By handler. */
   public Map<String, Counts> counts() {
     return counts;
+  }
+
+  public CounterChanges counters() {
+    return counters;
   }
 }

@@ -204,6 +204,7 @@ final class FaultRun implements AutoCloseable {
     reportRepairs(repairs);
     figures.put("drained_s", board.longestSeconds());
     OutsideDecisions.judge(bed.inspector(), logbook);
+    Costs.judge(bed.inspector(), repairs, logbook);
     WaitingEffects.of(bed.inspector(), repairs)
         .needless()
         .forEach(

@@ -61,6 +61,7 @@ record AdoptedOrders(MemoryCluster cluster, Replicas replicas, Repairs repairs) 
         List.of(),
         id,
         null,
+        null,
         1,
         1,
         1,

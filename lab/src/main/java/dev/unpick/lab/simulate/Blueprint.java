@@ -1,5 +1,6 @@
 package dev.unpick.lab.simulate;
 
+import dev.unpick.examples.tidewell.Money;
 import dev.unpick.sdk.Context;
 import dev.unpick.sdk.EffectKind;
 import dev.unpick.sdk.Endpoint;
@@ -87,7 +88,9 @@ final class Blueprint {
             outside("hold").voidable().searchable().limitedTo(dice.oneOf(200, 100_000)),
             outside("mail").correctedBy(changes -> new Note(changes.toString(), 0)),
             outside("payment").deduplicatedFor(day),
-            EffectKind.into(post, "posting").reversedBy(note -> new Note(note.key, -note.amount)));
+            EffectKind.into(post, "posting")
+                .reversedBy(note -> new Note(note.key, -note.amount))
+                .worth(note -> new Money(SumsAreExact.CURRENCY, note.amount)));
   }
 
   private <I extends Record> Endpoint<I> endpoint(String handler, Class<I> input) {

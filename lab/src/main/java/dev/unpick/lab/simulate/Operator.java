@@ -6,10 +6,12 @@ import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.testkit.MemoryCluster;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -177,7 +179,13 @@ final class Operator {
     Control verdict =
         dice.percent(20)
             ? new Control.Discard(author(), repair.id())
-            : new Control.Apply(author(), repair.id(), limit);
+            : new Control.Apply(
+                author(),
+                repair.id(),
+                limit,
+                null,
+                null,
+                limit == null ? null : Map.of(SumsAreExact.CURRENCY, BigDecimal.valueOf(limit)));
     later(
         dice.around(120_000),
         () -> {

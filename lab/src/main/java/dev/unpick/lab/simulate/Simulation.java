@@ -165,6 +165,7 @@ final class Simulation {
             new LiveWritesContinue(repairs, application.releases().getFirst()),
             new PlansTakeNoNumbers(application.catalog(), repairs, cluster.timeline()::now),
             new CausesSortFirst(),
+            new SumsAreExact(application, replicas),
             rollout,
             replay,
             effects,

@@ -3,6 +3,7 @@ package dev.unpick.model.api;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.unpick.model.history.Changes;
 import dev.unpick.model.history.Ruling;
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -94,7 +95,7 @@ public sealed interface Control extends Command {
    * Approves a plan, or raises its limit.
    *
    * @param outsideLimit the most outside effects that it may send or compensate; null for any
-   *     number
+   * @param moneyLimit by currency, the most gross money. One that is left out allows none number
    * @param ordersSeen how many orders the plan had when its approver read it; null if not known
    * @param draftSeen its {@link RepairView#draft} then. The approval is refused, or lapses, if
    *     another repair makes the plan outgrow that
@@ -104,8 +105,18 @@ public sealed interface Control extends Command {
       long repair,
       @Nullable Long outsideLimit,
       @Nullable Integer ordersSeen,
-      RepairView.@Nullable Draft draftSeen)
+      RepairView.@Nullable Draft draftSeen,
+      @Nullable Map<String, BigDecimal> moneyLimit)
       implements Control {
+    public Apply(
+        Author author,
+        long repair,
+        @Nullable Long outsideLimit,
+        @Nullable Integer ordersSeen,
+        RepairView.@Nullable Draft draftSeen) {
+      this(author, repair, outsideLimit, ordersSeen, draftSeen, null);
+    }
+
     public Apply(Author author, long repair, @Nullable Long outsideLimit) {
       this(author, repair, outsideLimit, null, null);
     }

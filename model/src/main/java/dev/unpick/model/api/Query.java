@@ -24,6 +24,7 @@ import dev.unpick.model.view.OutsideEffect;
 import dev.unpick.model.view.Paging;
 import dev.unpick.model.view.PrincipalShare;
 import dev.unpick.model.view.QuestionItem;
+import dev.unpick.model.view.RepairCost;
 import dev.unpick.model.view.Sources;
 import dev.unpick.model.view.Standing;
 import dev.unpick.model.view.TimeRange;
@@ -74,6 +75,18 @@ public sealed interface Query extends Command {
 
   /** Answered with {@link OutsideCounts}. */
   record CountOutside(long repair) implements Query {}
+
+  /** Answered with one {@link Costs} for a part of the repair's changed outside effects. */
+  record SumCost(Repair repair, @Nullable String cursor) implements Query {}
+
+  /**
+   * Goes on with a search for the money that hangs on a repair's open decisions. Answered with
+   * {@link Undecided}.
+   *
+   * @param search 0 to start one
+   * @param step null to end it
+   */
+  record SumUndecided(Repair repair, long search, @Nullable SearchStep step) implements Query {}
 
   /**
    * Some open decisions.
@@ -256,6 +269,14 @@ public sealed interface Query extends Command {
 
   record Outside(List<OutsideEffect> items, @Nullable String next)
       implements Answer, Listing<OutsideEffect> {}
+
+  record Cost(List<RepairCost.OfKind> kinds, List<RepairCost.Item> largest) {}
+
+  record Costs(List<Cost> items, @Nullable String next) implements Answer, Listing<Cost> {}
+
+  /** All that a search has found in the partition so far. */
+  record Undecided(long search, SearchStep.Result result, List<RepairCost.OfKind> kinds)
+      implements Answer {}
 
   record OutsideCounts(List<OutsideCount> items) implements Answer {}
 

@@ -2,8 +2,10 @@ package dev.unpick.model.api;
 
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.unpick.model.history.Ruling;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,7 @@ public record RepairView(
     List<Order> orders,
     long order,
     @Nullable Long outsideLimit,
+    @Nullable Map<String, BigDecimal> moneyLimit,
     long createdMicros,
     long blockedMicros,
     long doneMicros,
@@ -48,6 +51,31 @@ public record RepairView(
   /** Whether its outside effects wait for an answer. */
   public boolean waitsForAnswer() {
     return questions.stream().anyMatch(Question::holdsEffects);
+  }
+
+  /** By currency, the changes to what its outside effects are worth. */
+  public Map<String, Sum> money() {
+    return moneyOf(partitions);
+  }
+
+  private static Map<String, Sum> moneyOf(List<Share> shares) {
+    return Sum.byName(shares.stream().map(share -> share.tally().money()));
+  }
+
+  /** The gross sums that a limit does not allow, each with its currency. */
+  public static List<String> pastLimit(
+      List<Share> shares, @Nullable Map<String, BigDecimal> limit) {
+    return limit == null
+        ? List.of()
+        : moneyOf(shares).entrySet().stream()
+            .filter(
+                sum ->
+                    sum.getValue()
+                            .gross()
+                            .compareTo(limit.getOrDefault(sum.getKey(), BigDecimal.ZERO))
+                        > 0)
+            .map(sum -> sum.getKey() + " " + sum.getValue().gross().toPlainString())
+            .toList();
   }
 
   public List<Question> openQuestions() {
@@ -90,6 +118,7 @@ public record RepairView(
         orders,
         order,
         outsideLimit,
+        moneyLimit,
         createdMicros,
         blockedMicros,
         doneMicros,

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param published how many of the actions are history
  * @param wouldSucceed refused requests that would now have succeeded
  * @param relapses actions in doubt that go back to a value which had been put right
+ * @param money by currency, the changes to what outside effects are worth
+ * @param counters by field, the changes to what actions add
  */
 public record Tally(
     Map<String, Actions> actions,
@@ -21,16 +23,31 @@ public record Tally(
     long executions,
     long published,
     long wouldSucceed,
-    @Nullable Long relapses) {
-  public static final Tally EMPTY = new Tally(Map.of(), Map.of(), Map.of(), 0, 0, 0, 0L);
+    @Nullable Long relapses,
+    @Nullable Map<String, Sum> money,
+    @Nullable Map<String, Sum> counters) {
+  public static final Tally EMPTY =
+      new Tally(Map.of(), Map.of(), Map.of(), 0, 0, 0, 0L, null, null);
 
   public Tally {
     relapses = Objects.requireNonNullElse(relapses, 0L); // Earlier releases stored none.
+    money = Objects.requireNonNullElse(money, Map.of());
+    counters = Objects.requireNonNullElse(counters, Map.of());
   }
 
   @Override
   public Long relapses() {
     return Objects.requireNonNull(relapses);
+  }
+
+  @Override
+  public Map<String, Sum> money() {
+    return Objects.requireNonNull(money);
+  }
+
+  @Override
+  public Map<String, Sum> counters() {
+    return Objects.requireNonNull(counters);
   }
 
   public record Actions(long undone, long reExecuted, long awaitingDecision) {

@@ -32,6 +32,9 @@ public interface Inspector {
   /** How far a repair's outside effects have got, by kind. */
   List<OutsideCount> outsideCounts(long repair);
 
+  /** The money that a plan or a repair is about. */
+  RepairCost cost(long repair);
+
   /** Lets outside effects leave that wait for decisions, and returns their repair. */
   RepairView release(long repair, ReleaseOrder order);
 

@@ -103,7 +103,8 @@ final class RepairRoutes {
             exchange.pathNumber("id"),
             order.outsideLimit(),
             order.ordersSeen(),
-            order.draftSeen()));
+            order.draftSeen(),
+            order.moneyLimit()));
   }
 
   private RepairView discard(Exchange exchange) {

@@ -122,6 +122,7 @@ public final class InspectRoutes {
         "/v1/actions/:id/why",
         INSPECT,
         (cluster, in) -> cluster.why(in.action(), in.number("repair")));
+    get("/v1/repairs/:id/cost", INSPECT, (cluster, in) -> cluster.cost(in.repair()));
     get("/v1/backlogs", INSPECT, (cluster, _) -> cluster.backlogs());
     get("/v1/actions/:id/sources", INSPECT, (cluster, in) -> cluster.sources(in.action()));
     get("/v1/cells/sources", INSPECT, (cluster, in) -> cluster.sources(in.cell()));

@@ -3,6 +3,7 @@ package dev.unpick.examples.tidewell;
 import dev.unpick.sdk.Context;
 import dev.unpick.sdk.EffectKind;
 import dev.unpick.sdk.Handler;
+import dev.unpick.sdk.Money;
 import dev.unpick.sdk.Rejection;
 import dev.unpick.sdk.Row;
 import dev.unpick.sdk.Service;
@@ -19,7 +20,10 @@ final class BillingHandlers {
     this.region = region;
     this.own = region.billing();
     this.posting =
-        EffectKind.into(own.post, "posting").reversedBy(Billing.Posting::reversed).sentEvenIfLate();
+        EffectKind.into(own.post, "posting")
+            .reversedBy(Billing.Posting::reversed)
+            .worth(it -> new Money("GBP", it.pence()))
+            .sentEvenIfLate();
   }
 
   Service service() {

@@ -1,0 +1,74 @@
+// What a plan or a repair is worth, and the limit in money of an approval.
+import { get } from "./api.js";
+import { empty, field, h, problem, put, table } from "./dom.js";
+
+/** As the node wrote it, so that no digit is rounded away. */
+const amount = (number) =>
+  h("td.number", {}, JSON.stringify(number).replace(/(?<!\.\d*)\B(?=(\d{3})+(?!\d))/g, ","));
+
+function draw({ kinds, largest, counters, undecidedIsWhole }) {
+  const row = (name, ...numbers) => h("tr", {}, h("td.wide", {}, name), numbers.map(amount));
+  const fields = Object.entries(counters);
+  return [
+    kinds.length === 0
+      ? empty("It changes no outside effect that declares its worth.")
+      : table(
+          ["Money", "#Net", "#Gross", "#Net still to go", "#Net left undone", "#Hangs on decisions"],
+          kinds.map((each) =>
+            row(
+              `${each.service} · ${each.kind} · ${each.currency}`,
+              each.changed.net,
+              each.changed.gross,
+              each.unfinished.net,
+              each.left.net,
+              each.undecided.gross,
+            ),
+          ),
+        ),
+    !undecidedIsWhole &&
+      h("p.banner.warn", {}, "More hangs on the open decisions than could be added up."),
+    largest.length > 0 &&
+      table(
+        ["Largest", "#Before", "#After"],
+        largest.map((each) =>
+          row(`${each.kind} · ${each.reference} · ${each.currency}`, each.before, each.after),
+        ),
+      ),
+    fields.length > 0 &&
+      table(
+        ["Counters", "#Net", "#Gross"],
+        fields.map(([name, sum]) => row(name, sum.net, sum.gross)),
+      ),
+  ];
+}
+
+export function moneyTab({ repair }) {
+  if (["waiting", "drafting"].includes(repair.state))
+    return empty("The sums come once the plan is ready.");
+  const body = h("div.stack", {}, empty("Loading…"));
+  get(`repairs/${repair.id}/cost`)
+    .then(draw, problem)
+    .then((content) => put(body, content));
+  return body;
+}
+
+/** A field for each currency that a repair moves. Its `value` is undefined if all are empty. */
+export function moneyLimit(repair) {
+  const sums = repair.partitions.flatMap((share) => Object.entries(share.tally.money));
+  const fields = Object.entries(Object.groupBy(sums, ([currency]) => currency)).map(
+    ([currency, parts]) => {
+      const gross = parts.reduce((total, [, sum]) => total + sum.gross, 0);
+      const input = h("input", { name: currency, type: "number", min: 0, step: "any" });
+      const hint = `It now moves ${gross.toLocaleString("en")} gross. Empty for no limit.`;
+      return { input, element: field(`Most ${currency}`, input, hint) };
+    },
+  );
+  const given = () => fields.map(({ input }) => input).filter((input) => input.value);
+  return {
+    elements: fields.map((each) => each.element),
+    value: () =>
+      given().length > 0
+        ? Object.fromEntries(given().map((input) => [input.name, input.valueAsNumber]))
+        : undefined,
+  };
+}

@@ -1,0 +1,101 @@
+package dev.unpick.lab.simulate;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.unpick.model.Cells;
+import dev.unpick.model.Json;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.api.Sum;
+import dev.unpick.model.history.Run;
+import dev.unpick.model.history.Write;
+import dev.unpick.model.store.Archive;
+import dev.unpick.model.store.Store;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** A repair's sums of money and of counters are those of its revisions, and keep to its limit. */
+record SumsAreExact(Application application, Replicas replicas) implements Checker {
+  /** It has no minor unit. */
+  static final String CURRENCY = "JPY";
+
+  @Override
+  public void repairDone(RepairView repair) {
+    var money = new ArrayList<Sum>();
+    var counters = new ArrayList<Sum>();
+    for (Store store : replicas.stores()) {
+      new Archive(store)
+          .forEachRevised(
+              action -> {
+                int last = action.revisions().size() - 1;
+                if (last >= 0 && action.revisions().get(last).repair() == repair.id()) {
+                  Run before =
+                      last == 0 ? action.action().run() : action.revisions().get(last - 1).run();
+                  Run after = action.revisions().get(last).run();
+                  money.add(change(postings(before), postings(after)));
+                  counters.add(change(adds(before), adds(after)));
+                }
+              });
+    }
+    Sum counted =
+        total(
+            repair.partitions().stream()
+                .flatMap(share -> share.tally().counters().values().stream())
+                .toList());
+    require(
+        counted.equals(total(counters)),
+        () -> "Its counters changed by " + total(counters) + ": " + repair);
+    if (!application.changesKinds()) {
+      Sum moved = total(money);
+      require(
+          moved.equals(total(repair.money().values())), () -> "It moved " + moved + ": " + repair);
+      Map<String, BigDecimal> limit = repair.moneyLimit();
+      require(
+          limit == null
+              || repair.state() != RepairView.State.DONE
+              || moved.gross().compareTo(limit.getOrDefault(CURRENCY, BigDecimal.ZERO)) <= 0,
+          () -> "It is past its limit: " + repair);
+    }
+  }
+
+  private static Map<Object, Long> postings(Run run) {
+    return run.effects().stream()
+        .filter(effect -> effect.kind().equals("posting"))
+        .collect(
+            Collectors.toMap(
+                Run.Effect::name,
+                effect -> Json.read(effect.payload(), JsonNode.class).path("amount").asLong()));
+  }
+
+  private static Map<Object, Long> adds(Run run) {
+    var adds = new HashMap<Object, Long>();
+    for (Write write : run.writes()) {
+      for (int cell = 1; cell < write.values().width() && !write.dormant(); cell++) {
+        if (Cells.has(write.addMask(), cell)) {
+          adds.put(List.of(write.row(), cell), write.values().get(cell).count());
+        }
+      }
+    }
+    return adds;
+  }
+
+  private static Sum change(Map<Object, Long> before, Map<Object, Long> after) {
+    return total(
+        Stream.concat(before.keySet().stream(), after.keySet().stream())
+            .distinct()
+            .map(
+                key ->
+                    Sum.of(
+                        BigDecimal.valueOf(after.getOrDefault(key, 0L))
+                            .subtract(BigDecimal.valueOf(before.getOrDefault(key, 0L)))))
+            .toList());
+  }
+
+  private static Sum total(Collection<Sum> sums) {
+    return sums.stream().reduce(Sum.ZERO, Sum::plus);
+  }
+}

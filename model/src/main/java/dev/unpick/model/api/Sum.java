@@ -1,0 +1,42 @@
+package dev.unpick.model.api;
+
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import java.math.BigDecimal;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * Some changes, added up.
+ *
+ * @param gross without their signs
+ */
+public record Sum(BigDecimal net, BigDecimal gross) {
+  public static final Sum ZERO = of(BigDecimal.ZERO);
+
+  public static Sum of(BigDecimal change) {
+    return new Sum(change, change.abs());
+  }
+
+  public Sum plus(Sum other) {
+    return new Sum(net.add(other.net), gross.add(other.gross));
+  }
+
+  /** What takes these changes out of another sum. */
+  public Sum retracted() {
+    return new Sum(net.negate(), gross.negate());
+  }
+
+  @JsonIgnore
+  public boolean isZero() {
+    return gross.signum() == 0 && net.signum() == 0;
+  }
+
+  /** Adds up the sums of each name. */
+  public static Map<String, Sum> byName(Stream<Map<String, Sum>> parts) {
+    var all = new TreeMap<String, Sum>();
+    parts.forEach(part -> part.forEach((name, sum) -> all.merge(name, sum, Sum::plus)));
+    all.values().removeIf(Sum::isZero);
+    return all;
+  }
+}

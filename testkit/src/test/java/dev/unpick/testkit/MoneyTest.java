@@ -1,0 +1,141 @@
+package dev.unpick.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.unpick.model.api.Control;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.api.Sum;
+import dev.unpick.model.history.Ruling;
+import dev.unpick.model.view.RepairCost;
+import dev.unpick.sdk.Money;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What a repair is worth, limits in money, adjustments, and telling a service of a debt. */
+final class MoneyTest {
+  private final Refunds shop = new Refunds();
+  private final TestCluster unpick = shop.unpick;
+
+  private static Sum sum(String net, String gross) {
+    return new Sum(new BigDecimal(net), new BigDecimal(gross));
+  }
+
+  private RepairCost.OfKind refunds() {
+    return shop.operator.cost(1).kinds().getFirst();
+  }
+
+  private void overpayByCredit(String customer) {
+    shop.overcredit(customer);
+    unpick.as("cron").call(shop.pay, new Refunds.Customer(customer));
+  }
+
+  private RepairView approve(String currency, String most) {
+    return unpick.order(
+        new Control.Apply(
+            unpick.author(), 1, null, null, null, Map.of(currency, new BigDecimal(most))));
+  }
+
+  @Test
+  void aPlanShowsItsSums_andWhatItsDecisionsHide() {
+    shop.overpay("ann");
+    unpick.as("clerk").call(shop.credit, new Refunds.Amount("bob", 700));
+    unpick.as("bot").call(shop.credit, new Refunds.Amount("bob", -200));
+    unpick.as("cron").call(shop.pay, new Refunds.Customer("bob"));
+    RepairView plan = unpick.plan("bot");
+
+    RepairCost cost = shop.operator.cost(1);
+    assertThat(refunds().changed())
+        .isEqualTo(sum("-88.00", "92.00"))
+        .isEqualTo(plan.money().get("EUR"));
+    assertThat(refunds().undecided().gross()).isEqualByComparingTo("200");
+    assertThat(cost.largest()).extracting(RepairCost.Item::reference).containsExactly("ann", "bob");
+    assertThat(cost.counters()).containsEntry("payments.account.paid", sum("-8800", "9200"));
+
+    unpick.apply(plan);
+    assertThat(refunds().unfinished().net()).isEqualByComparingTo("-90");
+
+    shop.answer("rerun");
+    assertThat(refunds().unfinished().isZero()).isTrue();
+    assertThat(refunds().undecided().isZero()).isTrue();
+  }
+
+  @Test
+  void anApprovalIsRefusedPastItsLimit_orInAnotherCurrency() {
+    overpayByCredit("ann");
+    unpick.plan("bot");
+
+    assertThatThrownBy(() -> approve("EUR", "89.99")).hasMessageContaining("EUR 90.00");
+    assertThatThrownBy(() -> approve("USD", "1000")).hasMessageContaining("EUR 90.00");
+    unpick.finish(approve("EUR", "90"));
+  }
+
+  @Test
+  void aRepairThatOutgrowsItsLimitSendsNothingUntilThatIsRaised() {
+    overpayByCredit("ann");
+    RepairView plan =
+        unpick.order(
+            new Control.Revoke(
+                unpick.author(), List.of(new Ruling.Revoke("bot", 0, Long.MAX_VALUE)), false));
+    approve("EUR", "50");
+
+    unpick.await(plan, RepairView.State.NEEDS_APPROVAL);
+    unpick.cluster().groups().forEach(Group::restart);
+    unpick.advance(Duration.ofSeconds(3));
+    assertThat(shop.payments("ann")).containsExactly(9500L);
+
+    unpick.finish(approve("EUR", "90"));
+    assertThat(shop.payments("ann")).containsExactly(9500L, -9500L, 500L);
+  }
+
+  @Test
+  void anAmountThatCannotBeWorkedOutPassesNoLimit() {
+    shop.refund.worth(it -> new Money("euros", it.cents()));
+    overpayByCredit("ann");
+    unpick.plan("bot");
+
+    assertThat(refunds().currency()).isEqualTo("XXX");
+    assertThatThrownBy(() -> approve("EUR", "1000")).hasMessageContaining("XXX 1");
+  }
+
+  @Test
+  void aPaymentIsAdjustedOnceByItsDifference() {
+    shop.refund.adjustedBy(
+        (sent, right) -> new Refunds.Amount(sent.customer(), right.cents() - sent.cents()));
+    shop.overpay("ann");
+    unpick.revoke("bot");
+
+    shop.answer("rerun");
+
+    assertThat(shop.payments("ann")).containsExactly(20_000L, -18_000L);
+    assertThat(shop.corrections("ann")).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"leave, 9000", "send, 9500"})
+  void aServiceBooksWhatIsLeftStanding(String aboutTheRightPayment, long debt) {
+    overpayByCredit("ann");
+    shop.refuseDebitsOf("ann");
+    unpick.revoke("bot");
+
+    shop.answer("leave");
+    shop.answer(aboutTheRightPayment);
+
+    assertThat(shop.debts()).isEqualTo(debt);
+    assertThat(refunds().left().net()).isEqualByComparingTo("-90");
+  }
+
+  @Test
+  void andIsToldWhenThatHasBecomeRight() {
+    aServiceBooksWhatIsLeftStanding("leave", 9000);
+
+    unpick.reinstate("bot");
+
+    assertThat(shop.debts()).isZero();
+  }
+}
