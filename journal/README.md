@@ -30,6 +30,7 @@ their day. The current ones are in [performance](../docs/performance.md).
 | [The outbox](outbox.md) | One reconciling function for every state of an outside effect |
 | [Refused compensations](refused-compensations.md) | A key with a stored error, reversals in two rounds, and statuses that were forecasts |
 | [Correcting once](correcting-once.md) | Finding the outside effects that hang on an open decision, and what waiting costs |
+| [Money in a plan](money.md) | Sums counted and scanned, an adjustment as the reversal of a part, and `rerun` |
 | [Inspection](inspection.md) | Queries between live writes, and deciding a group that is still growing |
 | [Effects that move](effects-that-move.md) | Netting across keys and partitions, unknown outcomes, failing effects, and a planted fault that was missed twice |
 | [Changing kinds](changing-kinds.md) | Deployments that change effects, in the simulator |

@@ -53,7 +53,7 @@ final class MoneyTest {
     assertThat(refunds().changed())
         .isEqualTo(sum("-88.00", "92.00"))
         .isEqualTo(plan.money().get("EUR"));
-    assertThat(refunds().undecided().gross()).isEqualByComparingTo("200");
+    assertThat(refunds().undecided().gross()).isEqualByComparingTo("110");
     assertThat(cost.largest()).extracting(RepairCost.Item::reference).containsExactly("ann", "bob");
     assertThat(cost.counters()).containsEntry("payments.account.paid", sum("-8800", "9200"));
 

@@ -40,7 +40,7 @@ final class Forecasts {
   Forecasts(Parts parts, int space, Outbox outbox, Tallies tallies) {
     Staging staging = parts.staging();
     stored = shelf(staging, space);
-    money = staging.shelf(space, '$', Keys::of, ControlCodec.SUMS);
+    money = staging.shelf(space, '3', Keys::of, ControlCodec.SUMS);
     this.outbox = outbox;
     this.tallies = tallies;
     twins = new TwinForecasts(staging, space, tallies);

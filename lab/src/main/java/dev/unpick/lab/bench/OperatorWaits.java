@@ -108,6 +108,7 @@ final class OperatorWaits extends Scenario {
                     stage + name + "_ms",
                     Stream.generate(() -> millis(question)).limit(TRIES).toList());
     time.accept("summary", () -> inspector.summary(repair));
+    time.accept("cost", () -> inspector.cost(repair));
     time.accept("effects_page", () -> inspector.effects(repair, EffectFilter.ALL.detailed(), PAGE));
     var rare = new EffectFilter("billing", null, Status.AWAITING_DECISION, null, true);
     time.accept("filtered_page", () -> inspector.effects(repair, rare, PAGE));

@@ -21,7 +21,7 @@ final class Costs {
                     .map(kind -> Map.of(kind.currency(), kind.changed())));
         if (!published.equals(repair.money())) {
           logbook.violation(
-              Violation.UNLISTED_EFFECTS,
+              Violation.WRONG_RECORDS,
               "Repair %d counted %s, and published %s"
                   .formatted(repair.id(), repair.money(), published));
         }

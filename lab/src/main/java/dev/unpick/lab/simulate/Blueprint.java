@@ -1,11 +1,11 @@
 package dev.unpick.lab.simulate;
 
-import dev.unpick.examples.tidewell.Money;
 import dev.unpick.sdk.Context;
 import dev.unpick.sdk.EffectKind;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Handler;
+import dev.unpick.sdk.Money;
 import dev.unpick.sdk.Row;
 import dev.unpick.sdk.Table;
 import java.time.Duration;
