@@ -68,10 +68,32 @@ it can have counted any distance, and the second cannot know how far. Only a bou
 If it does not, since another write or the order was lost too, nothing names the effect. A copy of each send in a second group would help a resume, at a commit for every effect, and no restore.
 So the question names the repair, and the checker demands that.
 
+## Once effects could wait
+
+[Holds](correcting-once.md) keep effects open for longer, which showed more.
+
+| Seed | Root | Rule |
+|---|---|---|
+| 66005314 | A repair that a resume made start again counted only its last attempt, and listings skipped each partition with no count | A count that may be short rules out no partition |
+| 66002868, 68004470 | Nobody could release the effects of a repair that the coordinator had lost | The same |
+| 66001096 | A round moved the messages of a stopped repair after its take-back, so a right mail was corrected and sent again | A round passes over a dropped change |
+| 68002427 | An effect was closed when it handed over, and then had to reverse what it was handed | It stays open while a round may hand it anything |
+| 66000708 | A question about a mail showed one to another recipient as sent | |
+| 66003448 | A fix by hand was only a decision, which a reinstatement ended though what it fixed stayed undone | A repair that brings an add back goes by the sum of all repairs |
+| 68000512 | A review passed every revoked set for each write before it | It notes what it has passed |
+| 69000016 | A review passed every recent look-up for each set of their row | It goes by their ages, as a repair does |
+| 69002907 | A citation that an amendment had ended counted as a lost read | Only look-ups count |
+| 61011352 | Live traffic kept a repair's queue full, so it never took its messages | They get a turn whenever the queue has turned over |
+
+The checkers now wait for a review that is being resent (66004849), know that an effect which was with a person does not wait (68001131),
+let a second reinstatement outlast the stop of a first (69000476), and let a fact that first runs in a repair depend on more than it read (68003148).
+
 ## Open
 
 - **A needless `read-lost`** (77100197, 61007392). A reader cannot tell a value that a redo changes from one whose write was lost. That is mended where it looked up its own partition.
   Across partitions each look-up would have to record its writer. The third law now loses only repairs, with a commit between them and the traffic.
 - **The order among one action's new calls to different keys** goes by the run that first made each, so it can depend on the sequence of orders. Each result is a serial replay.
 - **`WorkIsLinear`** (61002227, 63005674, 63014124): the known square of a deep chain's positions.
+- **Plans of many amendments on hot rows are drafted again and again** (65004993, 68001978). Three of them took 220,000 executions for 3,000 actions. They end, and are right.
+- **A replaced effect's status** does not follow its taker's. [Refused compensations](refused-compensations.md) says what that needs.
 - Seeds 1019, 1168 and 1271 pass at cd759d96, the commit that noted them. They had failed on uncommitted code. What they showed fits 61006355, 62000146 and 63007799.

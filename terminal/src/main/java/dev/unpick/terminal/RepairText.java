@@ -287,6 +287,11 @@ public final class RepairText {
           "History before %s has expired, so nothing earlier is repaired."
               .formatted(Words.time(repair.expiredBeforeMicros())));
     }
+    if (repair.partitions().stream().anyMatch(share -> share.uncounted() != null)) {
+      lines.add(
+          "A resume made it start again. What it had published by then is listed, but not"
+              + " counted.");
+    }
     if (summary.relapses() > 0) {
       lines.add(
           ("It returns %s in doubt to values that had been put right, so its outside effects need"

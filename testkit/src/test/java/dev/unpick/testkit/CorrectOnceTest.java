@@ -89,6 +89,28 @@ final class CorrectOnceTest {
   }
 
   @Test
+  void revokedSetsArePassedOnceForAllTheWritesBeforeThem() {
+    assertThat(readsOfARepair(400)).isLessThan(6 * readsOfARepair(100));
+  }
+
+  private static long readsOfARepair(int size) {
+    var shop = new Refunds();
+    shop.overpay("ann");
+    for (int i = 0; i < size; i++) {
+      Actor careful = shop.unpick.as("careful");
+      careful.read(shop.amount, "ann/r1");
+      careful.call(shop.credit, new Refunds.Amount("ann", 1));
+    }
+    for (long i = 0; i < size; i++) {
+      shop.unpick.as("bot").set(shop.owed, "ann", i);
+    }
+    Group payments = shop.unpick.cluster().partitionOf("payments", "ann");
+    long before = payments.storeReads();
+    shop.unpick.revoke("bot");
+    return payments.storeReads() - before;
+  }
+
+  @Test
   void anOutageWhereTheDecisionIsFreesNothing() {
     shop.overpay("ann");
     unpick.revoke("bot");
@@ -112,6 +134,22 @@ final class CorrectOnceTest {
 
     unpick.release();
     assertThat(shop.corrections("ann")).containsExactly(ALL_RIGHT + 11_000);
+  }
+
+  @Test
+  void alsoThoseOfARepairThatTheCoordinatorHasLost() {
+    shop.overpay("ann");
+    Group coordinator = unpick.cluster().coordinator();
+    Group.Point point = coordinator.point();
+    unpick.revoke("bot");
+    coordinator.goBackTo(point);
+    coordinator.start();
+    unpick.advance(Duration.ofSeconds(5));
+
+    shop.operator.release(1, new ReleaseOrder("urgent", null, null));
+    unpick.settle();
+
+    assertThat(shop.payments("ann")).containsExactly(20_000L, -20_000L, 11_000L);
   }
 
   @Test

@@ -22,6 +22,7 @@ import dev.unpick.model.store.Store;
 import dev.unpick.model.view.Decision;
 import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.DecisionOrder;
+import dev.unpick.model.view.EffectFilter;
 import dev.unpick.model.view.Page;
 import dev.unpick.model.view.QuestionItem;
 import dev.unpick.sdk.Endpoint;
@@ -82,6 +83,36 @@ final class LostRepairTest {
     assertBothHold("ab");
     assertThat(unpick.receivers().log()).hasSize(requests);
     assertThat(causes()).singleElement().asString().startsWith("maybe-sent");
+  }
+
+  @Test
+  void aRepairThatHadToStartAgainStillListsWhatItHadPublished() {
+    Group.Point point = shop.till.point();
+    shop.sell("rogue", "Q");
+    var published = new ArrayList<Integer>();
+    unpick
+        .cluster()
+        .onCommit(
+            (group, batch) -> {
+              if (batch.puts().stream().anyMatch(put -> put.space() == Spaces.ROWS)) {
+                published.add(group);
+              }
+            });
+    RepairView repair = unpick.startRevoking("rogue");
+    unpick
+        .cluster()
+        .timeline()
+        .runUntil(() -> published.contains(shop.ledger.number()), Duration.ofSeconds(9));
+    shop.coordinator.stop(0);
+
+    resume(shop.till, point);
+    shop.coordinator.start();
+
+    assertBothHold("aPb");
+    var inspector = unpick.cluster().inspector(Viewer.operator("operator"));
+
+    var all = new EffectFilter(null, null, null, null, false);
+    assertThat(Page.all(paging -> inspector.outside(repair.id(), all, paging))).hasSize(1);
   }
 
   @Test

@@ -190,10 +190,11 @@ final class RepairProgress {
 
   List<RepairView.Share> shares() {
     var shares = new ArrayList<RepairView.Share>();
+    Boolean uncounted = (repair.redo != null && repair.kind != Repair.Kind.REDO) ? true : null;
     for (int partition : reports.partitions()) {
       Report.Progress progress = reports.of(partition, repair.epoch());
       if (progress != null) {
-        shares.add(new RepairView.Share(partition, repair.epoch(), progress.tally()));
+        shares.add(new RepairView.Share(partition, repair.epoch(), progress.tally(), uncounted));
       }
     }
     return shares;

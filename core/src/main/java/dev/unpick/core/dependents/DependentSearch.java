@@ -29,6 +29,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -57,7 +58,32 @@ public final class DependentSearch {
   private record Visited(Position position, boolean left, boolean callsOnly) {}
 
   /** Postings under a term, up to where their cells are next set. */
-  private record Span(long term, long mask, long cells, Position until, boolean left) {}
+  private record Span(long term, long mask, long cells, Position until, boolean left) {
+    /** The further an action is past the end, the older its look-up must be to lie within. */
+    long lookUpsAt(Position action) {
+      return mask & ReadAges.atLeast(false, action.clock() - until.clock());
+    }
+  }
+
+  private record CellsOfRow(RowRef row, long cells) {}
+
+  /** Ranges of positions, joined where they touch. */
+  private static final class Stretches {
+    private final TreeMap<Position, Position> ends = new TreeMap<>();
+
+    Position endFrom(Position position) {
+      var around = ends.floorEntry(position);
+      return around == null ? position : Position.max(position, around.getValue());
+    }
+
+    void add(Position from, Position to) {
+      var before = ends.floorEntry(from);
+      Position start = before == null || before.getValue().isBefore(from) ? from : before.getKey();
+      Position end = endFrom(to);
+      ends.subMap(start, true, to, true).clear();
+      ends.put(start, end);
+    }
+  }
 
   private final Parts parts;
   private final Outbox outbox;
@@ -69,6 +95,9 @@ public final class DependentSearch {
 
   /** From where each span has been searched. */
   private final Map<Span, Position> searched = new HashMap<>();
+
+  /** Where the index has only sets that no longer stand. Each earlier write would pass them all. */
+  private final Map<CellsOfRow, Stretches> unset = new HashMap<>();
 
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
   private final List<Lead> outgoing = new ArrayList<>();
@@ -313,7 +342,10 @@ public final class DependentSearch {
 
   /** Follows each of a write's cells up to its next set, which comes after a position. */
   private void findNextSets(Write write, long cells, Position from, Position after, Source source) {
-    Position next = parts.history().next(Terms.row(write.row()), Terms.sets(cells), after);
+    var cellsOfRow = new CellsOfRow(write.row(), cells);
+    Stretches known = unset.get(cellsOfRow);
+    Position start = known == null ? after : known.endFrom(after);
+    Position next = parts.history().next(Terms.row(write.row()), Terms.sets(cells), start);
     if (next == null || next.clock() > throughClock) {
       followCells(write, cells, from, Position.END, source);
       return;
@@ -323,6 +355,8 @@ public final class DependentSearch {
     long ended = later == null ? 0 : cells & later.setMask();
     if (ended != 0) {
       followCells(write, ended, from, next, source);
+    } else {
+      unset.computeIfAbsent(cellsOfRow, _ -> new Stretches()).add(start, next);
     }
     if (ended != cells) {
       tasks.add(() -> findNextSets(write, cells & ~ended, from, next, source));
@@ -378,7 +412,8 @@ public final class DependentSearch {
   /** Returns whether the index has anything. */
   private boolean searchOn(
       Span span, Position after, Position end, Source source, Predicate<Reads> reads) {
-    Position next = parts.history().next(span.term, span.mask, after);
+    long mask = span.until.isBefore(after) ? span.lookUpsAt(after) : span.mask;
+    Position next = parts.history().next(span.term, mask, after);
     if (next == null || end.isBefore(next)) {
       return false;
     }

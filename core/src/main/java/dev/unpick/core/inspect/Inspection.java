@@ -123,10 +123,7 @@ public final class Inspection implements Inspector {
   @Override
   public List<OutsideCount> outsideCounts(long repair) {
     List<Integer> senders =
-        partitions.repair(repair).partitions().stream()
-            .filter(share -> !share.tally().outside().isEmpty())
-            .map(RepairView.Share::partition)
-            .toList();
+        partitions.concerned(partitions.repair(repair), tally -> !tally.outside().isEmpty());
     var totals = new LinkedHashMap<String, OutsideCount>();
     var gathering = new Gathering(partitions);
     var query = new Query.CountOutside(repair);
@@ -163,9 +160,7 @@ public final class Inspection implements Inspector {
   private List<Integer> affected(RepairView view, EffectFilter filter, Predicate<Tally> wanted) {
     var candidates = new ArrayList<>(partitions.of(filter.service()));
     if (view.state() == RepairView.State.DONE) {
-      view.partitions().stream()
-          .filter(share -> !wanted.test(share.tally()))
-          .forEach(share -> candidates.remove(Integer.valueOf(share.partition())));
+      candidates.retainAll(partitions.concerned(view, wanted));
     }
     return candidates;
   }

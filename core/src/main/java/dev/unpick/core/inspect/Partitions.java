@@ -13,6 +13,7 @@ import dev.unpick.model.api.Query.Listing;
 import dev.unpick.model.api.Refusal;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
+import dev.unpick.model.api.Tally;
 import dev.unpick.model.view.Page;
 import dev.unpick.model.view.Paging;
 import java.util.ArrayList;
@@ -22,6 +23,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +52,22 @@ final class Partitions {
     Deployment deployment = catalog.serviceOrThrow(service);
     int first = deployment.firstPartition();
     return IntStream.range(first, first + deployment.partitions()).boxed().toList();
+  }
+
+  /** Whether it has ended with no counts. A resumed coordinator may have lost what it published. */
+  static boolean mayBeLost(RepairView repair) {
+    return repair.partitions().isEmpty()
+        && (repair.doneMicros() != 0 || repair.state() == RepairView.State.DISCARDED);
+  }
+
+  /** Those in which a repair may have done something. */
+  List<Integer> concerned(RepairView repair, Predicate<Tally> something) {
+    return mayBeLost(repair)
+        ? all()
+        : repair.partitions().stream()
+            .filter(share -> share.uncounted() != null || something.test(share.tally()))
+            .map(RepairView.Share::partition)
+            .toList();
   }
 
   int holding(ActionId action) {

@@ -31,15 +31,15 @@ final class Releasing {
           "Give from 1 to " + MOST_IDS + " ids, or leave them out for all");
     }
     RepairView view = partitions.repair(repair);
-    if (view.order() == 0) {
+    if (view.order() == 0 && !Partitions.mayBeLost(view)) {
       throw new Refusal(
           Problem.CONFLICT, "Repair " + repair + " has published nothing, so nothing of it waits");
     }
     var shares = new TreeMap<Integer, List<EffectId>>();
     if (ids == null) {
-      view.partitions().stream()
-          .filter(share -> !share.tally().outside().isEmpty())
-          .forEach(share -> shares.put(share.partition(), List.of()));
+      partitions
+          .concerned(view, tally -> !tally.outside().isEmpty())
+          .forEach(partition -> shares.put(partition, List.of()));
     } else {
       ids.stream()
           .map(EffectId::parse)

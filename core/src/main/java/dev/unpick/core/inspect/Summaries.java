@@ -25,11 +25,7 @@ final class Summaries {
 
   /** A partition that does not answer costs its examples, not the summary. */
   static RepairSummary withExamples(Partitions partitions, RepairView repair) {
-    List<Integer> affected =
-        repair.partitions().stream()
-            .filter(share -> share.tally().actionCount() > 0)
-            .map(RepairView.Share::partition)
-            .toList();
+    List<Integer> affected = partitions.concerned(repair, tally -> tally.actionCount() > 0);
     List<Reply> replies =
         partitions.tryAll(
             Partitions.asks(

@@ -5,6 +5,7 @@ import dev.unpick.core.outbox.NettingMessage.Match;
 import dev.unpick.core.outbox.Rounds.Round;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.history.Run;
+import dev.unpick.model.history.Status;
 import java.util.Collection;
 import java.util.List;
 import java.util.TreeMap;
@@ -96,7 +97,11 @@ final class Handovers {
   /** A later epoch may have changed it again, and is not done yet. */
   private static Run.@Nullable Effect wanted(Entry entry, Round round) {
     Entry.Listing listing = entry.listing(round.repair);
-    return listing == null || entry.epoch <= round.epoch ? entry.wanted : listing.right();
+    // If the round's change was dropped it keeps what it has, but may take what is on its way.
+    boolean isDropped = listing != null && listing.status() == Status.UNDONE && entry.held != null;
+    return listing == null || isDropped || entry.epoch <= round.epoch
+        ? entry.wanted
+        : listing.right();
   }
 
   /** What is being taken back can be nobody's twin, but it must go before another is sent. */
@@ -157,7 +162,12 @@ final class Handovers {
             + " has passed to "
             + match.taker();
     giver.movedBy = round.repair;
-    if (!round.byPayload && !isOnlyAWord && giver.isRight()) {
+    // It may yet be handed what it wants in this round, or in a later one that is done already.
+    boolean mayTake =
+        giver.listings.stream()
+            .dropWhile(it -> it.repair() != round.repair)
+            .anyMatch(it -> it.right() != null);
+    if (!round.byPayload && !isOnlyAWord && giver.isRight() && !mayTake) {
       listings.replaced(giver);
     }
     reconciler.reconcile(giver, now);

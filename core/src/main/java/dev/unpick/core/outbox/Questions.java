@@ -43,6 +43,9 @@ final class Questions {
     boolean open = listing == null || listing.isOpen();
     Entry carrier = reconciler.carrierOf(entry);
     Run.Effect sent = listing == null ? null : takenBack(listing);
+    if (sent != null && open && !sent.reference().equals(subject.reference())) {
+      sent = null; // The question is about what goes to somebody else.
+    }
     if (sent == null && (open || entry.left)) {
       sent =
           carrier.operation != null

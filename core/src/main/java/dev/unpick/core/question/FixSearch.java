@@ -11,6 +11,7 @@ import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Run;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -42,6 +43,9 @@ public final class FixSearch {
 
   /** The actions whose own adds the repair mends. */
   private final Set<Position> mended = new HashSet<>();
+
+  /** By sign, the first add that only gets its recorded amount back. */
+  private final Map<Integer, Position> firstBack = new HashMap<>();
 
   private @Nullable Map<Long, MovedCounter> earlier;
   private Position upFrom = Position.END;
@@ -133,6 +137,7 @@ public final class FixSearch {
     }
     earlier = earlier != null ? earlier : earlierMoves.get();
     MovedCounter move = earlier.get(away.repair());
+    firstBack.putIfAbsent(Long.signum(first), position);
     return move == null
             || earlier.values().stream().anyMatch(each -> each.wasWrongBefore(position, first))
         ? position
@@ -155,6 +160,11 @@ public final class FixSearch {
    * @param until where a set has made the counter right for good, or the end
    */
   public MovedCounter result(long total, Position until, long clock) {
+    if (earlier != null) {
+      // What comes back may have hidden from earlier repairs how far out the counter had been.
+      long inAll = total + earlier.values().stream().mapToLong(MovedCounter::shift).sum();
+      wrong(firstBack.getOrDefault(Long.signum(inAll), Position.END), inAll);
+    }
     var moved =
         new MovedCounter(row, cell, total, upFrom, downFrom, until, clock, List.of(), false);
     Position from = total > 0 ? upFrom : downFrom;

@@ -80,6 +80,7 @@ public final class RepairAttempt {
   /** In the order in which they get their turn. Sweeps are not among them, since jobs do those. */
   private final List<WorkSource> sources;
 
+  private long arrivalsTurnClock;
   private boolean news = true;
 
   RepairAttempt(
@@ -362,7 +363,12 @@ public final class RepairAttempt {
     long through = parts.history().committedThrough(parts.clock().read());
     boolean full = isFull();
     Jobs.Job job = draftSpiller.next(through);
-    job = job != null || full || isAlone() ? job : arrivals.next(through, now);
+    // Live traffic alone can keep the queue full, so messages get a turn whenever it has turned
+    // over.
+    if (job == null && !isAlone() && (!full || queue.lowMark().clock() > arrivalsTurnClock)) {
+      arrivalsTurnClock = parts.clock().read();
+      job = arrivals.next(through, now);
+    }
     job = job != null ? job : surveys.next(through);
     job = job != null ? job : publisher.next(through);
     if (job != null) {

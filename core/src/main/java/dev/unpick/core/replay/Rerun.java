@@ -313,7 +313,10 @@ final class Rerun {
     return source.firstChange(
         replayContext.stored.current().reads().remotes().stream()
             .filter(
-                read -> read.partition() != setting.partition() && setting.rulings().isLost(read))
+                read ->
+                    !read.cited()
+                        && read.partition() != setting.partition()
+                        && setting.rulings().isLost(read))
             .toList());
   }
 }

@@ -331,6 +331,22 @@ class CompensationTest {
   }
 
   @Test
+  void nothingMovesForAChangeThatIsTakenBackBeforeItsNetting() {
+    EffectId first = rig.delivered(effect(MAIL, "ann", "a"));
+    EffectId second = rig.delivered(effect(MAIL, "bob", "b"));
+    rig.outbox.withhold(List.of(1L));
+    rig.repair(first, effect(MAIL, "cy", "c"));
+    rig.revise(second, effect(MAIL, "ann", "a"));
+
+    rig.repair(first, effect(MAIL, "ann", "a"));
+    rig.revise(second, effect(MAIL, "bob", "b"));
+    rig.outbox.withhold(List.of());
+
+    assertThat(rig.soon()).isEmpty();
+    assertThat(rig.soon()).isEmpty();
+  }
+
+  @Test
   void aVoidThatHadNotLeftCountsForTheLaterRepairToo() {
     EffectId id = rig.delivered(effect(LABEL, "p1", "far"));
     rig.runResults();

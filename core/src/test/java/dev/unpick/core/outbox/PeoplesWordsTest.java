@@ -7,6 +7,7 @@ import static dev.unpick.core.outbox.Rig.effect;
 import static dev.unpick.core.outbox.Rig.text;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.unpick.knownbugs.KnownBug;
 import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.EffectId;
@@ -419,6 +420,45 @@ class PeoplesWordsTest {
 
     assertThat(fresh.payload()).isEqualTo(spoilt.payload());
     assertThat(fresh.key()).isNotEqualTo(spoilt.key());
+  }
+
+  @Test
+  void aQuestionAboutANewMailDoesNotShowTheCorrectedOneAsSent() {
+    EffectId id = rig.delivered(effect(MAIL, "ann", "wrong"));
+    rig.repair(id, effect(MAIL, "bob", "right"));
+    rig.answer(rig.next(), Outcome.done(""));
+
+    rig.answer(rig.next(), REFUSED);
+
+    assertThat(rig.parked().getFirst().reference()).isEqualTo("bob");
+    assertThat(rig.parked().getFirst().sent()).isNull();
+  }
+
+  @Test
+  void oneThatHandsOverStaysOpenForWhatItIsHandedInTurn() {
+    EffectId first = rig.delivered(effect(CHARGE, "ann", "1"));
+    EffectId second = rig.delivered(effect(CHARGE, "bob", "2"));
+    rig.repair(first, effect(CHARGE, "bob", "3"));
+    rig.revise(second, effect(CHARGE, "ann", "4"));
+    rig.repair(first, null);
+
+    assertThat(rig.soon()).hasSize(2);
+
+    assertThat(rig.view(first).status()).isEqualTo(Status.PENDING);
+  }
+
+  @Test
+  void whatAnotherActionHasTakenBackIsListedAsCompensated() {
+    EffectId bots = rig.delivered(effect(CHARGE, "ann", "999"));
+    EffectId clerks = rig.request(null);
+    rig.repair(bots, null);
+    rig.revise(clerks, effect(CHARGE, "ann", "10"));
+
+    rig.answer(rig.next(), Outcome.done(""));
+    rig.answer(rig.next(), Outcome.done(""));
+
+    assertThat(rig.view(clerks).status()).isEqualTo(Status.COMPENSATED);
+    KnownBug.stillBreaks(() -> assertThat(rig.view(bots).status()).isEqualTo(Status.COMPENSATED));
   }
 
   @Test

@@ -113,11 +113,13 @@ final class Audit {
       return true;
     }
     Reads replayed = right.run().reads();
-    // A run that does not succeed also depends on whatever could give it a kept run. One that a
+    // A fact, or a run that does not succeed, also depends on whatever could give it a kept run.
+    // One that a
     // decision gave other code depends on what could make it as recorded.
     boolean mayDependOnMore =
         !right.executed()
             || !right.run().isDone()
+            || isUnrecordedFact(subject)
             || rulings.verdicts.about(subject.id()).codeClock() != 0;
     boolean seesTheReplay =
         (right.executed() && Runs.sameReads(held.reads(), replayed))
@@ -127,6 +129,12 @@ final class Audit {
     return seesTheReplay
         && held.input().equals(right.run().input())
         && world.stillShows(held.reads().citations());
+  }
+
+  private boolean isUnrecordedFact(Subject subject) {
+    return !subject.action().run().isDone()
+        && world.catalog.ofPartition(subject.partition()).service().handlers().stream()
+            .anyMatch(it -> it.isFact() && it.endpoint().name().equals(subject.action().handler()));
   }
 
   private void checkStatus(Subject subject, Revision latest, Judgement right) {

@@ -1,6 +1,7 @@
 package dev.unpick.lab.simulate;
 
 import dev.unpick.core.inspect.Inspection;
+import dev.unpick.core.outbox.EffectView;
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.lab.standin.WaitingEffects;
 import dev.unpick.model.ActionId;
@@ -10,11 +11,13 @@ import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;
+import dev.unpick.model.history.Status;
 import dev.unpick.model.history.Write;
 import dev.unpick.model.store.Store;
 import dev.unpick.model.view.OutsideEffect;
 import dev.unpick.model.view.ReleaseOrder;
 import dev.unpick.testkit.MemoryCluster;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -28,6 +31,9 @@ import java.util.TreeMap;
  * read in its own partition.
  */
 final class CompensationsWait implements Checker {
+  /** A review whose message was lost leaves the cluster quiet until it is sent again. */
+  private static final Duration LONGEST_REVIEW = Duration.ofSeconds(10);
+
   private final MemoryCluster cluster;
   private final Inspection inspector;
   private final Replicas replicas;
@@ -111,10 +117,14 @@ final class CompensationsWait implements Checker {
       return;
     }
     ActionId action = attempt.effect().action();
-    long repair =
+    Outbox outbox =
         Outbox.reading(
-                cluster.group(action.partition()).store(), cluster.catalog(), action.partition())
-            .repairOf(attempt.effect());
+            cluster.group(action.partition()).store(), cluster.catalog(), action.partition());
+    long repair = outbox.repairOf(attempt.effect());
+    EffectView listed = outbox.find(repair, attempt.effect());
+    if (listed != null && listed.status() == Status.AWAITING_DECISION) {
+      return; // What a person has been asked about follows without waiting.
+    }
     Repairs.Life life = repairs.of(repair);
     // A repair that is publishing may have cancelled a reader on the way.
     boolean isPublishing =
@@ -131,6 +141,10 @@ final class CompensationsWait implements Checker {
 
   /** Call it at rest. Returns whether anything was waiting. */
   boolean releaseAll() {
+    if (!WaitingEffects.of(inspector, repairs.views()).needless().isEmpty()) {
+      cluster.timeline().runFor(LONGEST_REVIEW);
+      cluster.settle();
+    }
     var waiting = WaitingEffects.of(inspector, repairs.views());
     require(
         waiting.needless().isEmpty(),

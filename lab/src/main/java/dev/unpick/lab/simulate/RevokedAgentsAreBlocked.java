@@ -154,6 +154,13 @@ final class RevokedAgentsAreBlocked implements Checker {
         }
         case Ruling.Restore(_, long reinstatement) -> {
           Lifted back = Objects.requireNonNull(lifted.remove(named));
+          lifted.forEach(
+              (stop, later) -> {
+                if (stop.repair() > reinstatement && later.principal.equals(back.principal)) {
+                  later.revocations.addAll(back.revocations);
+                  back.revocations.clear();
+                }
+              });
           require(
               back.revocations.isEmpty() || back.newWork.isEmpty(),
               () ->
