@@ -20,11 +20,43 @@ The topology holds only **wishes**. Members change through each group's own lead
 | Many silent nodes | Timers stand still | Starting them again, by which one flapping node would keep a dead one from ever being replaced. Letting them run, by which the last machine back from a power cut is replaced at once |
 | A new coordinator | Inherits the timers, since every poll carries them | Storing them, which is a log entry a second |
 
+## Balance
+
+Three separate balancers, for count, load and size, can undo each other's moves. So a replica has one weight, and a move must lower the sum of the squares of the nodes' weights, which cannot go on for ever.
+Disks have a band of their own, since they differ in size. A test expected two busy groups to part. They parted on two nodes, and on the third the planner moved everything else away, which is as even.
+Load is the bytes of a group's log, so reads do not count. Preferred leaders are evened by count only: by load, a cluster of three would hand busy partitions to cold nodes.
+
+A slow node finds itself out, by how late a sleeping thread wakes, and then has a `problem` like a full disk's. That needs no coordinator, which may be on it. A real node that was stopped
+for 180 ms in every 200 led nothing 9 s later. The meter does not see a slow disk, or a crowded machine that still wakes sleepers promptly.
+
+## Joining and deploying
+
+A joined node gets an ordinary cluster file, with itself marked, so that every command works on its machine. Both orders need `peers.secret`: a node or a jar can forge any token, which an operator's token must not buy.
+
+| How nodes take up a deployment (argued) | |
+|---|---|
+| Rewrite each machine's file and jars | The systemd unit makes them read-only, and configuration tools would write them back |
+| Swap the catalog in a running node | Every part of a node assumes one catalog. A rolling restart is what the engine is tested under |
+| Exit, for the service manager to start again | `unpick up` has none |
+| Stop and start inside the process | Chosen. A thread that is stuck in a handler stays stuck |
+
+Once deployed, always deployed would silently ignore a jar that is replaced as earlier manuals say. So a node notes what its own files were when it accepted, and they win once they change.
+
 ## What it needed elsewhere
 
 - A node that starts with no replicas gave its first store a third of its heap, and each later one the same. Shares now shrink as replicas arrive.
 - `/health/ready` counted a replica that was being filled. Healing fills replicas on every node at once, so a load balancer would have dropped them all.
 - A wrong guess: that an empty replica which is ready for its copy knows its leader. It often does not, and every such move was taken back after 30 s. The model could not show that. The first run on real nodes did.
+
+## Runs
+
+`PlannerSimulationTest` passed 1,000 seeds before balancing was added, and 150 after. Its one failure was the test's own: it resumed a group onto the node that it then left dead.
+
+`lab faults --healing --rate 150 --scale 0.005`, on three cores that other work kept busy:
+
+| Seed | Minutes | Nodes lost | Second faults | Repairs | Result |
+|---|---|---|---|---|---|
+| 154597312943228 | 4 | 13 | 7 | 161 | Right |
 
 ## What remains
 

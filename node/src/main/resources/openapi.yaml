@@ -853,6 +853,34 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/NodeList"}}}
         default: {$ref: "#/components/responses/Refused"}
+  /v1/deployments/upload:
+    post:
+      operationId: upload
+      summary: Send the next piece of a release
+      description: For `unpick deploy`, which makes the proof from `peers.secret`.
+      x-roles: [operator]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Upload"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Uploaded"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/deployments:
+    post:
+      operationId: deploy
+      summary: Have every node run an uploaded release, and restart in turn
+      description: For `unpick deploy`, which makes the proof from `peers.secret`.
+      x-roles: [operator]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Deploy"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/NodeList"}}}
+        default: {$ref: "#/components/responses/Refused"}
   /v1/nodes/{node}/join:
     post:
       operationId: joinNode
@@ -1352,6 +1380,9 @@ components:
     Move: {x-record: dev.unpick.client.wire.Orders$Move}
     Join: {x-record: dev.unpick.client.wire.Orders$Join}
     Joined: {x-record: dev.unpick.client.wire.Orders$Joined}
+    Upload: {x-record: dev.unpick.client.wire.Orders$Upload}
+    Uploaded: {x-record: dev.unpick.client.wire.Orders$Uploaded}
+    Deploy: {x-record: dev.unpick.client.wire.Orders$Deploy}
     NodeList: {x-record: dev.unpick.client.wire.NodeList}
     Chosen: {x-record: dev.unpick.node.http.AdminRoutes$Chosen}
     Choose: {x-record: dev.unpick.client.wire.Orders$Choose}

@@ -5,6 +5,7 @@ import dev.unpick.cli.access.QualifiedName;
 import dev.unpick.cli.access.Times;
 import dev.unpick.cli.attach.AttachCommand;
 import dev.unpick.cli.cluster.AuditCommand;
+import dev.unpick.cli.cluster.DeployCommand;
 import dev.unpick.cli.cluster.DownCommand;
 import dev.unpick.cli.cluster.NodeCommand;
 import dev.unpick.cli.cluster.ReplicaCommand;
@@ -78,6 +79,7 @@ import picocli.CommandLine.TypeConversionException;
       ExportCommand.class,
       MirrorCommand.class,
       AttachCommand.class,
+      DeployCommand.class,
       RestartCommand.class,
       ReplicaCommand.class,
       LoginCommand.class,

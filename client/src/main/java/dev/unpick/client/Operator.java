@@ -169,6 +169,14 @@ public final class Operator {
     return client.call(token, "POST", nodePath(node, "join"), order, Orders.Joined.class);
   }
 
+  public CompletableFuture<Orders.Uploaded> upload(Orders.Upload piece) {
+    return client.call(token, "POST", "/v1/deployments/upload", piece, Orders.Uploaded.class);
+  }
+
+  public CompletableFuture<NodeList> deploy(Orders.Deploy order) {
+    return client.call(token, "POST", "/v1/deployments", order, NodeList.class);
+  }
+
   private CompletableFuture<NodeList> orderNode(String node, String verb, String reason) {
     return client.call(
         token, "POST", nodePath(node, verb), new Orders.Move(reason), NodeList.class);

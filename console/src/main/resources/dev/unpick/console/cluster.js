@@ -70,14 +70,14 @@ function nodeTable({ nodes, groups }) {
 
 function topologyView({ nodes, moves, troubles }) {
   const tones = { up: "up", silent: "slow", dead: "down", unknown: "pending" };
-  const node = ({ name, address, zone, health, state, replicas, deadInSeconds }) =>
+  const node = ({ name, address, zone, health, state, replicas, deadInSeconds, deployment }) =>
     h(
       "tr",
       {},
       h("td", { title: address }, name),
       h("td", {}, zone),
       h("td", {}, badge(tones[health], deadInSeconds ? `silent, dead in ${deadInSeconds} s` : health)),
-      h("td", {}, state),
+      h("td", {}, deployment ? `${state} (deployment: ${deployment})` : state),
       h("td.number", {}, count(replicas)),
     );
   const move = ({ group, from, to, reason }) =>

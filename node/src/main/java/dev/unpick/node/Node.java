@@ -15,6 +15,7 @@ import dev.unpick.node.config.LayoutRecord;
 import dev.unpick.node.config.NodeSpec;
 import dev.unpick.node.config.TlsFiles;
 import dev.unpick.node.config.TopologyCache;
+import dev.unpick.node.deploy.LocalRollout;
 import dev.unpick.node.drill.DrillThread;
 import dev.unpick.node.http.HttpApi;
 import dev.unpick.node.http.RequestWarmUp;
@@ -35,6 +36,7 @@ import dev.unpick.replication.link.LinkConfig;
 import dev.unpick.sdk.Service;
 import dev.unpick.storage.RocksLibrary;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -58,6 +60,7 @@ public final class Node implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("file-watcher").daemon().factory());
   private final LocalTopology topology;
+  private final LocalRollout rollout;
   private final TopologyAgent agent;
   private final WebhookSender webhooks;
   private @Nullable FileTime fileSeen;
@@ -65,6 +68,7 @@ public final class Node implements AutoCloseable {
 
   private Node(
       LocalTopology topology,
+      LocalRollout rollout,
       NodeSpec self,
       Catalog catalog,
       Credentials credentials,
@@ -73,9 +77,10 @@ public final class Node implements AutoCloseable {
     this.self = self;
     this.credentials = credentials;
     this.groups = groups;
-    agent = new TopologyAgent(topology, groups);
     webhooks = new WebhookSender(topology.file().name(), self.name(), catalog, groups);
-    api = new HttpApi(topology::layout, self, catalog, groups, credentials);
+    this.rollout = rollout;
+    agent = new TopologyAgent(topology, rollout, groups);
+    api = new HttpApi(topology::layout, rollout::mayChange, self, catalog, groups, credentials);
     api.mount(agent, new KeptCode(self.data()), catalog.fingerprint());
     InspectRoutes.mount(api.routes(), catalog, groups, credentials);
     McpRoutes.mount(
@@ -96,7 +101,8 @@ public final class Node implements AutoCloseable {
   public static Node start(
       Cluster cluster, String name, List<Service> services, Runnable beforeHandler)
       throws IOException {
-    return start(cluster, name, services, false, beforeHandler);
+    return start(
+        new LocalRollout(cluster, cluster.nodeOrThrow(name)), name, services, false, beforeHandler);
   }
 
   /**
@@ -105,16 +111,18 @@ public final class Node implements AutoCloseable {
    */
   public static Node startFromJars(Cluster cluster, String name, Runnable beforeHandler)
       throws IOException {
-    return start(cluster, name, ServiceJar.loadAll(cluster.jars()), true, beforeHandler);
+    var rollout = new LocalRollout(cluster, cluster.nodeOrThrow(name));
+    return start(rollout, name, ServiceJar.loadAll(rollout.started().jars()), true, beforeHandler);
   }
 
   private static Node start(
-      Cluster cluster,
+      LocalRollout rollout,
       String name,
       List<Service> services,
       boolean fromCopy,
       Runnable beforeHandler)
       throws IOException {
+    Cluster cluster = rollout.started();
     NodeSpec self = cluster.nodeOrThrow(name);
     Catalog checked = cluster.catalog(services);
     var _ = OidcClient.of(cluster.oidc()); // Its mistakes are found before any data is touched.
@@ -127,8 +135,7 @@ public final class Node implements AutoCloseable {
     RestoredSignal.take(self.data());
     RocksLibrary.load(self.data().resolve("native"));
     var kept = new KeptCode(self.data());
-    List<Service> last = kept.lastStarted(checked.fingerprint());
-    checked.services().forEach(service -> service.requireKeysOf(last));
+    kept.requireKeysOfLast(checked);
     kept.keep(checked.fingerprint(), cluster.jars());
     Catalog catalog =
         fromCopy
@@ -146,7 +153,12 @@ public final class Node implements AutoCloseable {
                 cluster.connectors()));
     var node =
         new Node(
-            new LocalTopology(self, groups, cluster, cached), self, catalog, credentials, groups);
+            new LocalTopology(self, groups, cluster, cached),
+            rollout,
+            self,
+            catalog,
+            credentials,
+            groups);
     try {
       LayoutRecord.save(cluster, self);
       node.agent.start();
@@ -157,6 +169,7 @@ public final class Node implements AutoCloseable {
     }
     PeriodicTasks.repeat(
         node.watcher, Duration.ofSeconds(1), Duration.ofSeconds(1), node::followFiles);
+    PeriodicTasks.repeat(node.watcher, Duration.ZERO, Duration.ofSeconds(1), node::followRollout);
     LOG.info(
         "{} listens at {} and holds {}",
         name,
@@ -231,13 +244,31 @@ public final class Node implements AutoCloseable {
       FileTime modified = Files.getLastModifiedTime(cluster.file());
       if (!modified.equals(fileSeen)) {
         fileSeen = modified;
-        takeUp(ClusterFile.read(cluster.file()));
+        rollout.takeUp(ClusterFile.read(cluster.file()));
+        takeUp(rollout.file());
       }
     } catch (IOException _) {
       // Editors replace a file by removing it first.
     } catch (RuntimeException e) {
       LOG.warn("Keeping the layout that this node has: {}", e.getMessage());
     }
+  }
+
+  private void followRollout() {
+    try {
+      if (rollout.keepUp(topology.current().rollout(), groups::fetchCode, topology::withdraw)) {
+        takeUp(rollout.file());
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /**
+   * Returns when it is this node's turn to take up a rollout. Close it then, and start it again.
+   */
+  void awaitRestart() {
+    rollout.awaitRestart();
   }
 
   private void takeUp(Cluster changed) throws IOException {

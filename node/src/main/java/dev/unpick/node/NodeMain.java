@@ -1,10 +1,7 @@
 package dev.unpick.node;
 
-import dev.unpick.node.config.Cluster;
-import dev.unpick.node.config.ClusterFile;
 import dev.unpick.node.config.ProcessLocale;
 import dev.unpick.node.replica.StopLimits;
-import dev.unpick.node.services.Fuel;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -39,10 +36,9 @@ public final class NodeMain {
     Thread.setDefaultUncaughtExceptionHandler(NodeMain::halt);
     HeapWatch.start();
     try {
-      Cluster cluster = ClusterFile.read(Path.of(arguments[0]));
-      Node node = Node.startFromJars(cluster, arguments[1], Fuel::refill);
-      node.startDrill(Fuel::refill);
+      var node = new RestartingNode(Path.of(arguments[0]), arguments[1], true);
       stopOnExit(node::close, StopLimits.EXIT);
+      node.run();
     } catch (IOException | IllegalArgumentException e) {
       Logs.end();
       System.err.println(e.getMessage());

@@ -317,6 +317,21 @@ class ContractTest {
     assertThat(exchange(operator, "startSignOn", "", "{}").toString()).contains("no oidc");
     assertThat(exchange(operator, "finishSignOn", "", "{'secret':'s'}").toString())
         .contains("no oidc");
+    // These need jars, which KeptCodeTest has.
+    assertThat(
+            exchange(operator, "upload", "", "{'release':1,'offset':0,'bytes':'','proof':'00'}")
+                .path("status")
+                .asInt())
+        .isEqualTo(403);
+    assertThat(
+            exchange(
+                    operator,
+                    "deploy",
+                    "",
+                    "{'release':1,'bytes':1,'file':'','reason':'r','proof':'00'}")
+                .path("status")
+                .asInt())
+        .isEqualTo(403);
     String join =
         "{'host':'127.0.0.1','peerPort':"
             + Ports.reserve()
@@ -334,7 +349,7 @@ class ContractTest {
             PeerProof.of(shop.cluster.secrets(), PeerProof.joining("n2", "127.0.0.1", port))));
     assertThat(OPERATIONS.stream().map(Operation::id).filter(id -> !succeeded.contains(id)))
         .containsExactlyInAnyOrder(
-            "startSignOn", "finishSignOn", "drainNode", "removeNode", "resume");
+"upload", "deploy",            "startSignOn", "finishSignOn", "drainNode", "removeNode", "resume");
   }
 
   private void awaitDone(String repair) throws Exception {

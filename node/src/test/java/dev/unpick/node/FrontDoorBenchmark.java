@@ -53,6 +53,7 @@ public final class FrontDoorBenchmark {
     try (var api =
         new HttpApi(
             () -> cluster,
+            () -> false,
             cluster.nodes().getFirst(),
             cluster.catalog(Shop.SERVICES),
             idleReplicas(),

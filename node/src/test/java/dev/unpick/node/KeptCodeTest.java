@@ -1,15 +1,23 @@
 package dev.unpick.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.unpick.client.Operator;
+import dev.unpick.client.UnpickClient;
+import dev.unpick.client.wire.ClusterStatus;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Json;
+import dev.unpick.model.topology.Rollout;
 import dev.unpick.node.auth.Role;
 import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.ClusterFile;
 import dev.unpick.node.config.Fingerprint;
+import dev.unpick.node.config.NodeSpec;
+import dev.unpick.node.deploy.LocalRollout;
+import dev.unpick.node.deploy.Uploader;
 import dev.unpick.node.services.KeptCode;
 import dev.unpick.node.services.ServiceJar;
 import dev.unpick.sdk.Declaration;
@@ -21,11 +29,14 @@ import dev.unpick.sdk.ServiceProvider;
 import dev.unpick.sdk.Table;
 import dev.unpick.storage.file.Folders;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -328,5 +339,103 @@ class KeptCodeTest {
               .statusCode();
     } while (status == 503);
     return status;
+  }
+
+  @Test
+  void aDeploymentAddsAServiceToNodesWhoseFilesLackIt_andToOneThatLosesItsDisk() throws Exception {
+    var nodes = new HashMap<String, RestartingNode>();
+    try (var shop =
+        new ShopCluster(
+            folder,
+            3,
+            "jars: [{path: classes, settings: {fee: '0'}}]",
+            "services: [{name: shop}]")) {
+      Path file = shop.cluster.file();
+      for (NodeSpec node : shop.cluster.nodes()) {
+        nodes.put(node.name(), run(file, node.name()));
+      }
+      post(
+          shop,
+          "ann",
+          "insert",
+          "{'service':'shop','table':'items','key':'tea','fields':{'price':400}}");
+      String next =
+          Files.readString(file)
+              .replace("'0'", "'50'")
+              .replace("{name: shop}", "{name: shop}, {name: sales}");
+      try (UnpickClient client = shop.client()) {
+        Operator operator = client.operator(shop.token("olga", Role.OPERATOR));
+        Uploader.deploy(
+            ClusterFile.read(Files.writeString(folder.resolve("next.yaml"), next)),
+            operator,
+            "Add sales");
+        awaitDeployment(operator);
+
+        requireNonNull(nodes.get("n1")).close();
+        Folders.delete(shop.cluster.nodeOrThrow("n1").data());
+        nodes.put("n1", run(file, "n1"));
+        awaitDeployment(operator);
+        quote(shop, "new");
+        assertThat(amount(shop, "new")).isEqualTo(450);
+
+        assertThatThrownBy(() -> Uploader.deploy(shop.cluster, operator, "Drop sales"))
+            .hasMessageContaining("services may only be added");
+      }
+    } finally {
+      nodes.values().parallelStream().forEach(RestartingNode::close);
+    }
+  }
+
+  private static RestartingNode run(Path file, String name) throws IOException {
+    var node = new RestartingNode(file, name, false);
+    Thread.ofPlatform()
+        .daemon()
+        .start(
+            () -> {
+              try {
+                node.run();
+              } catch (IOException e) {
+                throw new UncheckedIOException(e);
+              }
+            });
+    return node;
+  }
+
+  private static void awaitDeployment(Operator operator) throws InterruptedException {
+    for (ClusterStatus status = operator.status().join();
+        !status.allLed()
+            || status.groups().size() < 3
+            || status.groups().stream().anyMatch(it -> !it.troubles().isEmpty());
+        status = operator.status().join()) {
+      Thread.sleep(100);
+    }
+  }
+
+  @Test
+  void aMachinesOwnFilesWinOnceTheyChange_andTheDeploymentIsThenWithdrawn() throws Exception {
+    try (var shop = new ShopCluster(folder, 1, "jars: [{path: classes, settings: {fee: '0'}}]")) {
+      Cluster own = shop.cluster;
+      NodeSpec node = own.nodeOrThrow("n1");
+      IntFunction<Cluster> withFee =
+          fee ->
+              ClusterFile.parse(
+                  own.file(), own.source().replace("\"0\"", "\"" + fee + "\"").getBytes(UTF_8));
+      Cluster deployed = withFee.apply(50);
+      long release = Fingerprint.of(deployed.jars());
+      new KeptCode(node.data()).store(release, KeptCode.pack(release, deployed.jars()));
+      var rollout = new Rollout(1, release, deployed.source());
+      var withdrawn = new ArrayList<Rollout>();
+
+      new LocalRollout(own, node).keepUp(rollout, () -> {}, withdrawn::add);
+      assertThat(Fingerprint.of(new LocalRollout(own, node).started().jars())).isEqualTo(release);
+
+      Cluster edited = withFee.apply(70);
+      var later = new LocalRollout(edited, node);
+      later.keepUp(rollout, () -> {}, withdrawn::add);
+      later.keepUp(null, () -> {}, withdrawn::add);
+      assertThat(later.started()).isEqualTo(edited);
+      assertThat(withdrawn).containsExactly(rollout);
+      assertThat(new LocalRollout(own, node).started()).isEqualTo(own);
+    }
   }
 }

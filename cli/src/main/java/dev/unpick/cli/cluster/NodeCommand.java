@@ -24,7 +24,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "node",
     description =
-        "Run one node in the foreground, as a service manager does. Or list, drain or remove"
+        "Run one node in the foreground, as a service manager does. Or list, join, drain or remove"
             + " nodes.",
     subcommands = {
       NodeCommands.Listing.class,

@@ -119,7 +119,7 @@ final class NodeCommands {
         description = "Return once the order is stored. The moves go on either way.")
     private boolean detached;
 
-    /** Waits for as long as the node is in that state. A node that is behind may answer too. */
+    /** Waits for as long as the node is in that state. */
     final NodeList follow(Terminal terminal, Connection connection, NodeList ordered, String state)
         throws InterruptedException {
       NodeList list = ordered;
@@ -132,9 +132,7 @@ final class NodeCommands {
                     Words.count(list.node(node).orElseThrow().replicas(), "replica"),
                     list.moves().stream().filter(it -> it.from().contains(node)).count()));
         list.troubles().stream().filter(told::add).forEach(terminal::warn);
-        Thread.sleep(POLL);
-        NodeList next = await(connection.operator().nodes());
-        list = next.version() >= list.version() ? next : list;
+        list = newer(connection, list);
       }
       if (list.node(node).filter(it -> it.state().equals("active")).isPresent()) {
         throw new CommandFailure(node + " was undrained meanwhile. See `unpick audit`");
@@ -177,6 +175,13 @@ final class NodeCommands {
     }
   }
 
+  /** Asks again after a pause. A node that is behind may be the one to answer. */
+  static NodeList newer(Connection connection, NodeList list) throws InterruptedException {
+    Thread.sleep(POLL);
+    NodeList next = await(connection.operator().nodes());
+    return next.version() >= list.version() ? next : list;
+  }
+
   private static NodeList show(Terminal terminal, NodeList list) {
     var table = new TextTable("Node", "address", "zone", "health", "state", "replicas");
     for (NodeList.Node node : list.nodes()) {
@@ -186,7 +191,8 @@ final class NodeCommands {
           Objects.toString(node.zone(), ""),
           node.health()
               + (node.deadInSeconds() == null ? "" : " (dead in " + node.deadInSeconds() + " s)"),
-          node.state(),
+          node.state()
+              + (node.deployment() == null ? "" : " (deployment: " + node.deployment() + ")"),
           node.replicas());
     }
     terminal.say(table.toString());

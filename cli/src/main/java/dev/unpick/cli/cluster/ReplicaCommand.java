@@ -108,11 +108,11 @@ public final class ReplicaCommand {
     Optional<Replicas> visit(Terminal terminal, Connection connection, ClusterStatus.Group group)
         throws IOException, InterruptedException {
       Cluster cluster = cluster();
-      if (group.number() >= cluster.groups().size()) {
-        throw new CommandFailure(cluster.file() + " is out of date: it has no " + group.name());
-      }
-      List<String> written = cluster.groups().get(group.number()).rule().home();
-      Predicate<Replicas> inPlace = it -> it.placement().equals(written) && it.areOn(it.wanted());
+      // A service that was deployed need not be in this file.
+      Optional<List<String>> written =
+          cluster.groups().stream().skip(group.number()).findFirst().map(it -> it.rule().home());
+      Predicate<Replicas> inPlace =
+          it -> written.stream().allMatch(it.placement()::equals) && it.areOn(it.wanted());
       if (inPlace.test(Replicas.of(connection, group))) {
         return Optional.empty();
       }

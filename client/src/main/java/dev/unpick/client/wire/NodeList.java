@@ -8,9 +8,15 @@ import org.jspecify.annotations.Nullable;
  * A cluster's nodes, and the replicas that are moving between them.
  *
  * @param version of the topology
- * @param troubles why replicas that should move do not
+ * @param troubles why replicas that should move do not, and why nodes refuse a deployment
+ * @param deployed the release that nodes run in place of their own jars, if there is one
  */
-public record NodeList(long version, List<Node> nodes, List<Move> moves, List<String> troubles) {
+public record NodeList(
+    long version,
+    List<Node> nodes,
+    List<Move> moves,
+    List<String> troubles,
+    @Nullable String deployed) {
 
   /**
    * One node.
@@ -20,6 +26,8 @@ public record NodeList(long version, List<Node> nodes, List<Move> moves, List<St
    *     removed}
    * @param replicas including those that are arriving or leaving
    * @param deadInSeconds while it is silent, what is left of the grace time
+   * @param deployment {@code fetching}, {@code refused}, {@code ready} or {@code restarting}, until
+   *     it runs what was last deployed
    */
   public record Node(
       String name,
@@ -28,7 +36,8 @@ public record NodeList(long version, List<Node> nodes, List<Move> moves, List<St
       String health,
       String state,
       int replicas,
-      @Nullable Long deadInSeconds) {}
+      @Nullable Long deadInSeconds,
+      @Nullable String deployment) {}
 
   /** The reason is {@code heal}, {@code drain}, {@code placement} or {@code balance}. */
   public record Move(String group, List<String> from, List<String> to, String reason) {}

@@ -121,6 +121,19 @@ public final class Orders {
   public record Joined(String file, long release, String code) {}
 
   /**
+   * The next piece of a release's zip, in Base64. All go to one node, and the order to deploy too.
+   */
+  public record Upload(long release, long offset, String bytes, String proof) {
+    public static final int PIECE_BYTES = 1 << 20;
+    public static final int MAX_BYTES = 64 << 20;
+  }
+
+  public record Uploaded(long bytes) {}
+
+  /** Has every node run an uploaded release, with the services and connectors of a cluster file. */
+  public record Deploy(long release, long bytes, String file, String reason, String proof) {}
+
+  /**
    * Resumes a group without replicas that are gone for good, and without what only they held. If
    * that is all of its data, {@code startEmpty} must be true.
    */

@@ -49,14 +49,14 @@ final class FailureDetector {
   }
 
   boolean isDead(String node) {
-    return outlook(Map.of()).isDead(node);
+    return outlook(Map.of(), Outlook.Restarts.NONE).isDead(node);
   }
 
   boolean isPaused() {
     return paused;
   }
 
-  Outlook outlook(Map<Integer, Outlook.Obstacle> blocked) {
-    return new Outlook(graceMillis, silentMillis, paused, blocked);
+  Outlook outlook(Map<Integer, Outlook.Obstacle> blocked, Outlook.Restarts restarts) {
+    return new Outlook(graceMillis, silentMillis, paused, blocked, restarts);
   }
 }

@@ -22,7 +22,21 @@ public record NodeReport(
     Set<Integer> filling,
     List<Lead> leads,
     Disk disk,
-    boolean repairing) {
+    boolean repairing,
+    Code code) {
+
+  /** How far a node has got with the rollout of that serial number. */
+  public record Code(long serial, Stage stage, @Nullable String refusal) {
+    public static final Code NONE = new Code(0, Stage.RUNNING, null);
+  }
+
+  /** A node that is ready has checked the rollout, and takes it up when it next starts. */
+  public enum Stage {
+    FETCHING,
+    REFUSED,
+    READY,
+    RUNNING
+  }
 
   /**
    * The disk of its data folder.

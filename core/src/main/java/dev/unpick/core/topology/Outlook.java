@@ -1,6 +1,7 @@
 package dev.unpick.core.topology;
 
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the planner last found. Every node is told, so that any can show it, and the next planner
@@ -14,7 +15,18 @@ public record Outlook(
     long graceMillis,
     Map<String, Long> silentMillis,
     boolean paused,
-    Map<Integer, Obstacle> blocked) {
+    Map<Integer, Obstacle> blocked,
+    Restarts restarts) {
+
+  /**
+   * A rollout's progress.
+   *
+   * @param waiting the nodes that do not run it yet
+   * @param now the node that is to restart
+   */
+  public record Restarts(long serial, Map<String, NodeReport.Code> waiting, @Nullable String now) {
+    static final Restarts NONE = new Restarts(0, Map.of(), null);
+  }
 
   /** What keeps a replica on a dead or draining node. */
   public enum Obstacle {
@@ -24,7 +36,7 @@ public record Outlook(
   }
 
   public static Outlook calm(long graceMillis) {
-    return new Outlook(graceMillis, Map.of(), false, Map.of());
+    return new Outlook(graceMillis, Map.of(), false, Map.of(), Restarts.NONE);
   }
 
   public boolean isDead(String node) {

@@ -50,6 +50,7 @@ public final class ReplicaPlanner {
   private final Map<Integer, Long> idleMillis = new HashMap<>();
 
   private final Map<String, Long> failedAtMillis = new HashMap<>();
+  private Outlook.Restarts restarts;
   private long nowMillis;
   private long troubledAtMillis;
 
@@ -57,6 +58,7 @@ public final class ReplicaPlanner {
   public ReplicaPlanner(long graceMillis, Outlook last) {
     this.graceMillis = graceMillis;
     failures = new FailureDetector(graceMillis, last.silentMillis());
+    restarts = last.restarts();
     weights = new GroupWeights(Math.min(graceMillis, MAX_LOAD_MEMORY_MILLIS));
   }
 
@@ -67,13 +69,14 @@ public final class ReplicaPlanner {
     ClusterTopology topology =
         round.prevailingFile().map(file -> takeUp(file, given, round)).orElse(given);
     failures.observe(topology, round, elapsedMillis);
+    restarts = new RestartPlanner(topology, round, failures).plan(restarts);
     weights.observe(topology.groups().keySet(), round, elapsedMillis);
     failedAtMillis.values().removeIf(then -> nowMillis - then > graceMillis + PATIENCE_MILLIS);
-    if (isTroubled(topology, round)) {
+    if (isTroubled(topology, round) || restarts.now() != null) {
       troubledAtMillis = nowMillis;
     }
     if (failures.isPaused() || !topology.equals(given)) {
-      return new Plan(topology, List.of(), failures.outlook(Map.of()));
+      return new Plan(topology, List.of(), failures.outlook(Map.of(), restarts));
     }
     var changes = new ArrayList<MemberChange>();
     var groups = new TreeMap<>(topology.groups());
@@ -95,7 +98,8 @@ public final class ReplicaPlanner {
     idleMillis
         .keySet()
         .removeIf(group -> !Objects.equals(next.groups().get(group), given.groups().get(group)));
-    return new Plan(withoutEmptied(next, round), changes, failures.outlook(chooser.blocked()));
+    return new Plan(
+        withoutEmptied(next, round), changes, failures.outlook(chooser.blocked(), restarts));
   }
 
   static boolean isAt(NodeReport.Lead lead, List<String> nodes) {

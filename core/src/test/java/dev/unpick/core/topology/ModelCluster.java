@@ -43,6 +43,11 @@ final class ModelCluster {
   ClusterTopology topology = ClusterTopology.NONE;
   Outlook outlook = Outlook.calm(GRACE_MILLIS);
   final Map<String, Long> diskBytes = new HashMap<>();
+  final Map<String, NodeReport.Code> code = new HashMap<>();
+
+  /** These run, and none of their replicas does. */
+  final Set<String> unwell = new HashSet<>();
+
   boolean repairing;
   int orders;
   private final SplittableRandom random;
@@ -209,7 +214,9 @@ final class ModelCluster {
       Group group = groups.get(number);
       Assignment wanted = topology.groups().get(number);
       if (group.members.contains(node)) {
-        healthy.add(number);
+        if (!unwell.contains(node)) {
+          healthy.add(number);
+        }
         // Even without a majority, as a leader that has yet to notice.
         if (node.equals(group.members.stream().filter(this::isUp).findFirst().orElseThrow())) {
           leads.add(
@@ -233,6 +240,7 @@ final class ModelCluster {
         filling,
         leads,
         diskOf(node),
-        repairing);
+        repairing,
+        code.getOrDefault(node, NodeReport.Code.NONE));
   }
 }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One version of a cluster's nodes and placements. The coordinator's group stores the latest, and
@@ -21,9 +22,11 @@ public record ClusterTopology(
     long changedMillis,
     long fileHash,
     List<Member> nodes,
-    Map<Integer, Assignment> groups) {
+    Map<Integer, Assignment> groups,
+    @Nullable Rollout rollout) {
 
-  public static final ClusterTopology NONE = new ClusterTopology(0, 0, 0, List.of(), Map.of());
+  public static final ClusterTopology NONE =
+      new ClusterTopology(0, 0, 0, List.of(), Map.of(), null);
 
   /** Tells versions apart without their contents. */
   public record Stamp(long version, long changedMillis) {
@@ -49,15 +52,19 @@ public record ClusterTopology(
 
   /** The same contents as the next version. */
   public ClusterTopology next(long nowMillis) {
-    return new ClusterTopology(version + 1, nowMillis, fileHash, nodes, groups);
+    return new ClusterTopology(version + 1, nowMillis, fileHash, nodes, groups, rollout);
   }
 
   public ClusterTopology withNodes(List<Member> others) {
-    return new ClusterTopology(version, changedMillis, fileHash, others, groups);
+    return new ClusterTopology(version, changedMillis, fileHash, others, groups, rollout);
   }
 
   public ClusterTopology withGroups(Map<Integer, Assignment> others) {
-    return new ClusterTopology(version, changedMillis, fileHash, nodes, others);
+    return new ClusterTopology(version, changedMillis, fileHash, nodes, others, rollout);
+  }
+
+  public ClusterTopology withRollout(@Nullable Rollout other) {
+    return new ClusterTopology(version, changedMillis, fileHash, nodes, groups, other);
   }
 
   /** In place of its namesake, or else at the end. */

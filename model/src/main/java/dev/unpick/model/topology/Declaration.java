@@ -44,7 +44,8 @@ public record Declaration(List<Member> nodes, List<Assignment> groups) {
         topology.changedMillis(),
         hash(),
         List.copyOf(members.values()),
-        placed);
+        placed,
+        topology.rollout());
   }
 
   private static Assignment under(PlacementRule rule, Assignment known) {

@@ -32,4 +32,12 @@ public final class PeerProof {
   public static List<String> joining(String node, String host, int port) {
     return List.of("join", node, host, Integer.toString(port));
   }
+
+  public static List<String> uploading(long release, long offset, String bytes) {
+    return List.of("upload", Long.toString(release), Long.toString(offset), bytes);
+  }
+
+  public static List<String> deploying(long release, String file) {
+    return List.of("deploy", Long.toString(release), file);
+  }
 }

@@ -3,6 +3,7 @@ package dev.unpick.node.config;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.client.wire.Orders;
@@ -46,6 +47,44 @@ public final class DerivedFiles {
         seed.isLocal() ? "on" : "not on",
         order.host());
     return joined;
+  }
+
+  /**
+   * A machine's own file with the jars, services and connectors of a deployed one. It keeps its own
+   * word on where a service runs. A joined node's is an old copy, and gives up its nodes and
+   * placements too.
+   */
+  public static Cluster deployed(Cluster own, String source, Path jars) {
+    ObjectNode file = PlainYaml.tree(own.source());
+    ObjectNode deployed = PlainYaml.tree(source);
+    ClusterFile.check(
+        deployed.path("name").equals(file.path("name")),
+        "that file is not for the cluster %s",
+        own.name());
+    pointJarsAt(deployed, jars);
+    if (own.joiner().isPresent()) {
+      ArrayNode nodes = listedNodes(deployed);
+      file.path("nodes")
+          .valueStream()
+          .filter(node -> node.path("joined").asBoolean())
+          .forEach(nodes::add);
+      copy(deployed, file, "nodes", "replicas", "coordinator", "replaceAfterSeconds");
+    } else {
+      for (JsonNode service : deployed.path("services")) {
+        file.path("services")
+            .valueStream()
+            .filter(it -> it.path("name").equals(service.path("name")))
+            .forEach(it -> copy(it, (ObjectNode) service, "nodes", "placement"));
+      }
+    }
+    copy(deployed, file, "jars", "services", "partitions", "connectors");
+    return ClusterFile.parse(own.file(), PlainYaml.write(file).getBytes(UTF_8));
+  }
+
+  private static void copy(JsonNode from, ObjectNode to, String... keys) {
+    for (String key : keys) {
+      to.set(key, from.get(key));
+    }
   }
 
   private static ArrayNode listedNodes(ObjectNode file) {

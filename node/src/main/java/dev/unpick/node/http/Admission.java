@@ -21,24 +21,24 @@ import dev.unpick.model.history.EditInput;
 import dev.unpick.node.auth.Credentials;
 import dev.unpick.node.auth.Identity;
 import dev.unpick.node.auth.Permission;
-import dev.unpick.node.config.Installation;
 import dev.unpick.sdk.Handler;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a request into a partition's command, if its sender's rights and the limits allow it. */
 final class Admission {
   private final Catalog catalog;
-  private final Installation installation;
+  private final BooleanSupplier codeMayChange;
   private final Credentials credentials;
   private final Rates rates;
 
   record Routed(int group, Command command) {}
 
-  Admission(Catalog catalog, Installation installation, Credentials credentials, Rates rates) {
+  Admission(Catalog catalog, BooleanSupplier codeMayChange, Credentials credentials, Rates rates) {
     this.catalog = catalog;
-    this.installation = installation;
+    this.codeMayChange = codeMayChange;
     this.credentials = credentials;
     this.rates = rates;
   }
@@ -164,7 +164,7 @@ final class Admission {
 
   /** In a rolling restart, a node that knows the name may already have saved this very request. */
   private RefusedException unknown(String detail) {
-    return installation.hasChanged()
+    return codeMayChange.getAsBoolean()
         ? new RefusedException(
             Problem.UNAVAILABLE,
             "This node has yet to restart with its new cluster file or jars. " + detail)

@@ -5,7 +5,6 @@ import dev.unpick.model.Catalog;
 import dev.unpick.node.auth.Credentials;
 import dev.unpick.node.auth.Tokens;
 import dev.unpick.node.config.Cluster;
-import dev.unpick.node.config.Installation;
 import dev.unpick.node.config.NodeSpec;
 import dev.unpick.node.replica.Groups;
 import dev.unpick.node.services.KeptCode;
@@ -42,6 +41,7 @@ public final class HttpApi implements AutoCloseable {
   /** The cluster is asked for each time, since its file may be read again. */
   public HttpApi(
       Supplier<Cluster> cluster,
+      BooleanSupplier codeMayChange,
       NodeSpec self,
       Catalog catalog,
       Groups groups,
@@ -68,7 +68,7 @@ public final class HttpApi implements AutoCloseable {
             self.name(),
             groups,
             credentials,
-            new Admission(catalog, new Installation(layout), credentials, rates),
+            new Admission(catalog, codeMayChange, credentials, rates),
             metrics);
     data.mount(routes);
     new DiscoveryRoutes(cluster, catalog, groups, credentials).mount(routes);
@@ -110,7 +110,8 @@ public final class HttpApi implements AutoCloseable {
   /** Adds the routes and the metrics about nodes and moves. */
   public void mount(TopologyAgent agent, KeptCode kept, long release) {
     new NodeRoutes(agent, audit, kept, release).mount(routes);
-    metrics.watchNodes(() -> new NodeListing(agent).list());
+    new DeployRoutes(agent, audit, kept).mount(routes);
+    metrics.watchNodes(() -> new NodeListing(agent));
   }
 
   public Routes routes() {

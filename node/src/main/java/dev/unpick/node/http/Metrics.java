@@ -3,7 +3,6 @@ package dev.unpick.node.http;
 import static java.util.Objects.requireNonNull;
 
 import dev.unpick.client.wire.ClusterStatus;
-import dev.unpick.client.wire.NodeList;
 import dev.unpick.client.wire.ProblemDetails;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Problem;
@@ -11,6 +10,7 @@ import dev.unpick.model.api.Reply;
 import dev.unpick.model.view.Backlogs;
 import dev.unpick.node.replica.Groups;
 import dev.unpick.node.replica.ReplicaStatus;
+import dev.unpick.node.topology.NodeListing;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
@@ -104,16 +104,19 @@ final class Metrics {
     }
   }
 
-  void watchNodes(Supplier<NodeList> list) {
+  void watchNodes(Supplier<NodeListing> listing) {
     Gauge.builder(
             "unpick.topology.dead.nodes",
-            () -> list.get().nodes().stream().filter(it -> it.health().equals("dead")).count())
+            () ->
+                listing.get().list().nodes().stream()
+                    .filter(it -> it.health().equals("dead"))
+                    .count())
         .description("Nodes that have been silent for the grace time, and are not removed")
         .register(registry);
-    Gauge.builder("unpick.topology.moves", () -> list.get().moves().size())
+    Gauge.builder("unpick.topology.moves", () -> listing.get().list().moves().size())
         .description("Groups that the cluster is moving by itself")
         .register(registry);
-    Gauge.builder("unpick.topology.blocked", () -> list.get().troubles().isEmpty() ? 0 : 1)
+    Gauge.builder("unpick.topology.blocked", () -> listing.get().isBlocked() ? 1 : 0)
         .description("1 if replicas cannot be moved off dead or draining nodes")
         .register(registry);
   }

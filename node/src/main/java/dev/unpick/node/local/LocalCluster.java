@@ -7,6 +7,7 @@ import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.ClusterFile;
 import dev.unpick.node.config.LayoutRecord;
 import dev.unpick.node.config.NodeSpec;
+import dev.unpick.node.deploy.AcceptedRollout;
 import dev.unpick.node.services.ServiceJar;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -67,7 +68,7 @@ public final class LocalCluster {
   public void checkLayout() {
     try {
       for (LocalNode node : nodes) {
-        LayoutRecord.verify(cluster, node.spec());
+        LayoutRecord.verify(AcceptedRollout.applyTo(cluster, node.spec()), node.spec());
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -18,6 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,6 +38,7 @@ final class CodeExchange implements Links.Service {
   private final Executor workers;
   private final Map<String, Long> comparedAtNanos = new ConcurrentHashMap<>();
   private final Set<Long> damaged = ConcurrentHashMap.newKeySet();
+  private final Set<String> wanted = ConcurrentHashMap.newKeySet();
   private final Duration checkPeriod;
   private volatile long checkAtNanos = System.nanoTime();
   private final AtomicBoolean busy = new AtomicBoolean();
@@ -55,12 +57,20 @@ final class CodeExchange implements Links.Service {
           () -> {
             try {
               checkAllIfDue();
-              peers.stream().filter(this::isDue).forEach(this::compare);
+              Stream.concat(peers.stream(), wanted.stream())
+                  .distinct()
+                  .filter(peer -> wanted.remove(peer) || isDue(peer))
+                  .forEach(this::compare);
             } finally {
               busy.set(false);
             }
           });
     }
+  }
+
+  /** Also these, in the next round, however lately they were asked. */
+  void askNext(Collection<String> nodes) {
+    nodes.stream().filter(node -> !node.equals(links.self())).forEach(wanted::add);
   }
 
   private void checkAllIfDue() {

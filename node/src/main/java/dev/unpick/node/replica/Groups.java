@@ -109,6 +109,9 @@ public interface Groups extends AutoCloseable {
 
   NodeReport.Disk disk();
 
+  /** Has every node asked, within a second, for the releases that this one lacks. */
+  void fetchCode();
+
   /** Answers other nodes on a lane that replicas do not use. */
   void serve(Lane lane, Links.Service service);
 

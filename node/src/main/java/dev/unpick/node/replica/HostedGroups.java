@@ -259,6 +259,11 @@ final class HostedGroups implements Groups {
   }
 
   @Override
+  public void fetchCode() {
+    codeExchange.askNext(locator.nodes());
+  }
+
+  @Override
   public void serve(Lane lane, Links.Service service) {
     links.serve(lane, service);
   }

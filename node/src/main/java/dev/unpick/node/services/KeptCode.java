@@ -101,6 +101,12 @@ public final class KeptCode {
 
   /** Keeps the release that the node was started with. This also mends a damaged copy of it. */
   public void keep(long fingerprint, List<Cluster.Jar> jars) throws IOException {
+    store(fingerprint, pack(fingerprint, jars));
+    Files.writeString(folder.resolve(LAST_STARTED), Catalog.releaseName(fingerprint));
+  }
+
+  /** A release's zip. */
+  public static byte[] pack(long fingerprint, List<Cluster.Jar> jars) throws IOException {
     var bytes = new ByteArrayOutputStream();
     try (var zip = new ZipOutputStream(bytes)) {
       zip.setLevel(0);
@@ -120,10 +126,9 @@ public final class KeptCode {
       }
     }
     if (Fingerprint.of(jars) != fingerprint) {
-      throw new IOException("A service jar changed while this node was starting. Start it again");
+      throw new IOException("A service jar changed while it was being read. Try again");
     }
-    store(fingerprint, bytes.toByteArray());
-    Files.writeString(folder.resolve(LAST_STARTED), Catalog.releaseName(fingerprint));
+    return bytes.toByteArray();
   }
 
   /**
@@ -139,6 +144,12 @@ public final class KeptCode {
       }
     }
     return List.of();
+  }
+
+  /** Throws if a handler is keyed otherwise than when this node was last started. */
+  public void requireKeysOfLast(Catalog next) throws IOException {
+    List<Service> last = lastStarted(next.fingerprint());
+    next.services().forEach(service -> service.requireKeysOf(last));
   }
 
   /** For the release that has just been kept. */

@@ -9,6 +9,7 @@ import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.topology.ClusterTopology;
 import dev.unpick.model.topology.Declaration;
+import dev.unpick.model.topology.Rollout;
 import dev.unpick.node.auth.Founders;
 import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.EffectiveLayout;
@@ -133,6 +134,11 @@ public final class LocalTopology {
     }
     throw new RefusedException(
         Problem.UNAVAILABLE, "The topology keeps changing. Nothing was done");
+  }
+
+  /** Unless another has taken its place. It blocks. */
+  public void withdraw(Rollout rollout) {
+    change(it -> rollout.equals(it.rollout()) ? it.withRollout(null) : it);
   }
 
   /** False if another change came first. */

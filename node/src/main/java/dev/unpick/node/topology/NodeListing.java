@@ -1,10 +1,13 @@
 package dev.unpick.node.topology;
 
 import dev.unpick.client.wire.NodeList;
+import dev.unpick.core.topology.NodeReport;
 import dev.unpick.core.topology.Outlook;
+import dev.unpick.model.Catalog;
 import dev.unpick.model.topology.Assignment;
 import dev.unpick.model.topology.ClusterTopology;
 import dev.unpick.model.topology.Member;
+import dev.unpick.model.topology.Rollout;
 import dev.unpick.node.config.GroupSpec;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -41,11 +44,13 @@ public final class NodeListing {
                 word(group.move().reason())));
       }
     }
+    Rollout rollout = topology.rollout();
     return new NodeList(
         topology.version(),
         topology.nodes().stream().map(this::describe).toList(),
         moves,
-        troubles());
+        troubles(),
+        rollout == null ? null : Catalog.releaseName(rollout.release()));
   }
 
   private NodeList.Node describe(Member node) {
@@ -68,7 +73,43 @@ public final class NodeListing {
         health,
         state(node, replicas),
         replicas,
-        deadIn);
+        deadIn,
+        deployment(node));
+  }
+
+  private @Nullable String deployment(Member node) {
+    Rollout rollout = topology.rollout();
+    if (rollout == null || node.state() == Member.State.REMOVED) {
+      return null;
+    }
+    if (outlook == null || outlook.restarts().serial() != rollout.serial()) {
+      return word(NodeReport.Stage.FETCHING);
+    }
+    NodeReport.Code code = outlook.restarts().waiting().get(node.name());
+    return code == null
+        ? null
+        : node.name().equals(outlook.restarts().now()) ? "restarting" : word(code.stage());
+  }
+
+  /** Whether replicas cannot leave dead or draining nodes. */
+  public boolean isBlocked() {
+    return !obstacles().isEmpty();
+  }
+
+  private List<String> troubles() {
+    var all = new ArrayList<>(obstacles());
+    if (outlook != null) {
+      outlook
+          .restarts()
+          .waiting()
+          .forEach(
+              (node, code) -> {
+                if (code.refusal() != null) {
+                  all.add(node + " cannot run what was deployed: " + code.refusal());
+                }
+              });
+    }
+    return all;
   }
 
   private static String state(Member node, int replicas) {
@@ -78,7 +119,7 @@ public final class NodeListing {
     return node.state() == Member.State.DRAINING && replicas == 0 ? "drained" : word(node.state());
   }
 
-  private List<String> troubles() {
+  private List<String> obstacles() {
     if (outlook == null) {
       return List.of();
     }

@@ -7,6 +7,7 @@ import dev.unpick.core.topology.Outlook;
 import dev.unpick.model.Json;
 import dev.unpick.model.topology.ClusterTopology;
 import dev.unpick.node.config.NodeSpec;
+import dev.unpick.node.deploy.LocalRollout;
 import dev.unpick.node.replica.Groups;
 import dev.unpick.node.replica.PeriodicTasks;
 import dev.unpick.node.replica.ReplicaStatus;
@@ -38,6 +39,7 @@ public final class TopologyAgent implements AutoCloseable {
   private record Told(Outlook outlook, long atNanos) {}
 
   private final LocalTopology local;
+  private final LocalRollout rollout;
   private final Groups groups;
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
@@ -45,7 +47,8 @@ public final class TopologyAgent implements AutoCloseable {
   private volatile @Nullable Told told;
   private int turn;
 
-  public TopologyAgent(LocalTopology local, Groups groups) {
+  public TopologyAgent(LocalTopology local, LocalRollout rollout, Groups groups) {
+    this.rollout = rollout;
     this.local = local;
     this.groups = groups;
   }
@@ -63,6 +66,10 @@ public final class TopologyAgent implements AutoCloseable {
 
   public LocalTopology local() {
     return local;
+  }
+
+  public LocalRollout rollout() {
+    return rollout;
   }
 
   /** Empty unless a controller has spoken lately. */
@@ -126,6 +133,9 @@ public final class TopologyAgent implements AutoCloseable {
     Outlook outlook = poll.outlook();
     if (outlook != null) {
       told = new Told(outlook, System.nanoTime());
+      if (local.self().equals(outlook.restarts().now())) {
+        rollout.restartFor(outlook.restarts().serial());
+      }
     }
     return new Poll.Answer(
         own,
@@ -155,6 +165,7 @@ public final class TopologyAgent implements AutoCloseable {
         filling,
         groups.leads(),
         groups.disk(),
-        groups.isRepairing());
+        groups.isRepairing(),
+        rollout.code());
   }
 }

@@ -1,0 +1,60 @@
+package dev.unpick.core.topology;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.unpick.model.topology.Rollout;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class RestartPlannerTest {
+  private static final long SERIAL = 7;
+
+  private final ModelCluster cluster = new ModelCluster(ModelCluster.even(3, 3, 4), 1);
+
+  @BeforeEach
+  void deploy() {
+    cluster.topology = cluster.topology.withRollout(new Rollout(SERIAL, 1, "")).next(0);
+  }
+
+  private @Nullable String turnOnce(NodeReport.Stage stage, String... nodes) {
+    Stream.of(nodes)
+        .forEach(node -> cluster.code.put(node, new NodeReport.Code(SERIAL, stage, null)));
+    cluster.replacePlanner();
+    cluster.run(3);
+    return cluster.outlook.restarts().now();
+  }
+
+  @Test
+  void nobodyRestartsUntilAllHaveCheckedIt() {
+    assertThat(turnOnce(NodeReport.Stage.READY, "n0", "n1")).isNull();
+    assertThat(turnOnce(NodeReport.Stage.REFUSED, "n2")).isNull();
+    assertThat(turnOnce(NodeReport.Stage.READY, "n2")).isEqualTo("n0");
+  }
+
+  @Test
+  void theNextNodeWaitsUntilTheLastIsBackAndWell() {
+    assertThat(turnOnce(NodeReport.Stage.READY, "n0", "n1", "n2")).isEqualTo("n0");
+    cluster.kill("n0");
+    assertThat(turnOnce(NodeReport.Stage.READY)).isEqualTo("n0");
+    cluster.downSince.clear();
+    cluster.unwell.add("n0");
+    assertThat(turnOnce(NodeReport.Stage.RUNNING, "n0")).isNull();
+    cluster.unwell.clear();
+    assertThat(turnOnce(NodeReport.Stage.RUNNING)).isEqualTo("n1");
+  }
+
+  @Test
+  void aNodeThatAnEarlierRolloutHasBrokenGoesFirst() {
+    cluster.unwell.add("n2");
+    assertThat(turnOnce(NodeReport.Stage.READY, "n0", "n1", "n2")).isEqualTo("n2");
+  }
+
+  @Test
+  void noRestartTakesAMajorityAway() {
+    cluster.kill("n2");
+    cluster.run(2 * ModelCluster.GRACE);
+    assertThat(turnOnce(NodeReport.Stage.READY, "n0", "n1")).isNull();
+  }
+}

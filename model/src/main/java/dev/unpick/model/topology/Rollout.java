@@ -1,0 +1,10 @@
+package dev.unpick.model.topology;
+
+/**
+ * Services and jars that every node is to run, in place of those in its cluster file.
+ *
+ * @param serial tells it from every other, also of the same contents
+ * @param release the fingerprint under which nodes keep its jars
+ * @param file the cluster file that it came with
+ */
+public record Rollout(long serial, long release, String file) {}

@@ -1,0 +1,174 @@
+package dev.unpick.node.deploy;
+
+import dev.unpick.connectors.Connectors;
+import dev.unpick.core.topology.NodeReport;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.topology.Rollout;
+import dev.unpick.node.config.Cluster;
+import dev.unpick.node.config.Fingerprint;
+import dev.unpick.node.config.Installation;
+import dev.unpick.node.config.LayoutRecord;
+import dev.unpick.node.config.NodeSpec;
+import dev.unpick.node.services.KeptCode;
+import dev.unpick.node.services.ServiceJar;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.InstantSource;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One node's part in rollouts, from its start until it stops. Thread-safe. */
+public final class LocalRollout {
+  private static final Logger LOG = LoggerFactory.getLogger(LocalRollout.class);
+
+  private final NodeSpec self;
+  private final KeptCode kept;
+  private final Installation installation;
+
+  private final long runningContents;
+  private final Cluster started;
+  private final CompletableFuture<Boolean> restartDue = new CompletableFuture<>();
+  private volatile Cluster own;
+
+  /** The one whose file lies over this machine's. */
+  private volatile @Nullable Rollout running;
+
+  /** One that this machine's files have changed since. */
+  private @Nullable Rollout outdated;
+
+  private volatile NodeReport.Code code = NodeReport.Code.NONE;
+
+  /** Unpacks the jars of the rollout that the node is to start with, if there is one. */
+  public LocalRollout(Cluster own, NodeSpec self) throws IOException {
+    this.own = own;
+    this.self = self;
+    kept = new KeptCode(self.data());
+    installation = new Installation(own);
+    long ownContents = AcceptedRollout.contentsOf(own);
+    AcceptedRollout accepted = AcceptedRollout.read(self.data()).orElse(null);
+    if (accepted != null && accepted.replaced() == ownContents) {
+      LOG.info(
+          "Running the jars, services and connectors that were deployed, and not those in {}",
+          own.file());
+      running = accepted.rollout();
+      started = unpack(accepted.rollout());
+    } else {
+      outdated = accepted == null ? null : accepted.rollout();
+      started = own;
+    }
+    runningContents = running == null ? ownContents : AcceptedRollout.contentsOf(started);
+  }
+
+  /** What the node starts with. */
+  public Cluster started() {
+    return started;
+  }
+
+  /** Takes up an edit to the machine's own file. */
+  public void takeUp(Cluster edited) {
+    own = edited;
+  }
+
+  /** The machine's file as it is now, with the rollout that the node runs. */
+  public Cluster file() {
+    Rollout rollout = running;
+    return rollout == null ? own : AcceptedRollout.over(own, rollout, self.data());
+  }
+
+  public NodeReport.Code code() {
+    return code;
+  }
+
+  /** Whether a restart could bring other services, handlers or tables. */
+  public boolean mayChange() {
+    NodeReport.Stage stage = code.stage();
+    return stage == NodeReport.Stage.FETCHING
+        || stage == NodeReport.Stage.READY
+        || installation.hasChanged();
+  }
+
+  /** The controller says that it is this node's turn. */
+  public void restartFor(long serial) {
+    if (code.equals(new NodeReport.Code(serial, NodeReport.Stage.READY, null))) {
+      restartDue.complete(true);
+    }
+  }
+
+  public void awaitRestart() {
+    restartDue.join();
+  }
+
+  /**
+   * Makes the checks of a start, on a release that is kept here.
+   *
+   * @throws IllegalArgumentException naming why this node could not start with it
+   */
+  public synchronized void check(Rollout rollout) throws IOException {
+    Cluster next = unpack(rollout);
+    LayoutRecord.verify(next, self);
+    Catalog catalog = next.catalog(ServiceJar.loadAll(next.jars()));
+    Connectors.check(catalog, next.connectors());
+    Connectors.open(next.connectors(), System.getenv(), InstantSource.system()).close();
+    kept.requireKeysOfLast(catalog);
+  }
+
+  /** Once a second. Returns whether {@link #file} may have changed. */
+  public synchronized boolean keepUp(
+      @Nullable Rollout wanted, Runnable fetchCode, Consumer<Rollout> withdraw) throws IOException {
+    if (wanted == null) {
+      if (outdated != null) {
+        AcceptedRollout.forget(self.data());
+        outdated = null;
+      }
+      code = NodeReport.Code.NONE;
+      return false;
+    }
+    if (wanted.serial() == code.serial() && code.stage() != NodeReport.Stage.FETCHING) {
+      return false;
+    }
+    if (!Files.exists(kept.fileOf(wanted.release()))) {
+      code = new NodeReport.Code(wanted.serial(), NodeReport.Stage.FETCHING, null);
+      fetchCode.run();
+      return false;
+    }
+    try {
+      return accept(wanted, withdraw);
+    } catch (IllegalArgumentException e) {
+      LOG.warn("This node cannot run what was deployed: {}", e.getMessage());
+      code = new NodeReport.Code(wanted.serial(), NodeReport.Stage.REFUSED, e.getMessage());
+      return false;
+    }
+  }
+
+  private boolean accept(Rollout wanted, Consumer<Rollout> withdraw) throws IOException {
+    boolean runsIt = AcceptedRollout.contentsOf(unpack(wanted)) == runningContents;
+    if (!runsIt && wanted.equals(outdated)) {
+      // Otherwise a node with an empty disk would go back to it.
+      withdraw.accept(wanted);
+      return false;
+    }
+    if (runsIt) {
+      running = wanted;
+    } else {
+      check(wanted);
+    }
+    new AcceptedRollout(wanted, AcceptedRollout.contentsOf(own)).save(self.data());
+    outdated = null;
+    code =
+        new NodeReport.Code(
+            wanted.serial(), runsIt ? NodeReport.Stage.RUNNING : NodeReport.Stage.READY, null);
+    return runsIt;
+  }
+
+  /** Either the zip or the unpacked jars may be damaged, and a start makes each from the other. */
+  private Cluster unpack(Rollout rollout) throws IOException {
+    Cluster next = AcceptedRollout.over(own, rollout, self.data());
+    if (Fingerprint.of(next.jars()) != rollout.release()) {
+      kept.unpack(rollout.release(), AcceptedRollout.jarsOf(rollout, self.data()));
+    }
+    return next;
+  }
+}
