@@ -57,6 +57,7 @@ Once deployed, always deployed would silently ignore a jar that is replaced as e
 | Seed | Minutes | Nodes lost | Second faults | Repairs | Result |
 |---|---|---|---|---|---|
 | 154597312943228 | 4 | 13 | 7 | 161 | Right |
+| 96709796482698 | 5 | 16 | 10 | 206 | Right |
 
 ## What remains
 
