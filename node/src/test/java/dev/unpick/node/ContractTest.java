@@ -349,7 +349,7 @@ class ContractTest {
             PeerProof.of(shop.cluster.secrets(), PeerProof.joining("n2", "127.0.0.1", port))));
     assertThat(OPERATIONS.stream().map(Operation::id).filter(id -> !succeeded.contains(id)))
         .containsExactlyInAnyOrder(
-"upload", "deploy",            "startSignOn", "finishSignOn", "drainNode", "removeNode", "resume");
+            "upload", "deploy", "startSignOn", "finishSignOn", "drainNode", "removeNode", "resume");
   }
 
   private void awaitDone(String repair) throws Exception {

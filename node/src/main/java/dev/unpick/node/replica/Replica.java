@@ -61,6 +61,7 @@ final class Replica implements LocalReplica, Whereabouts {
   private volatile @Nullable RunningReplica running;
   private volatile @Nullable String failure;
   private volatile @Nullable String misfit;
+  private volatile boolean wasEmptyWhenChecked;
   private volatile @Nullable String fork;
   private volatile boolean awaitsFounders;
   private volatile boolean lost;
@@ -252,6 +253,9 @@ final class Replica implements LocalReplica, Whereabouts {
       ReplicaStatus own = status();
       if (own.healthy()) {
         folder.deleteDamaged();
+        if (current != null && wasEmptyWhenChecked) {
+          current.post(() -> checkTables(current));
+        }
       } else {
         others = locator.get().locate(group).others();
       }
@@ -398,6 +402,7 @@ final class Replica implements LocalReplica, Whereabouts {
 
   /** Otherwise a follower would pass for sound, and a rolling restart go on to the last node. */
   private void checkTables(RunningReplica replica) {
+    wasEmptyWhenChecked = replica.store().lastBatch() == 0;
     Catalog catalog = services.config().catalog();
     misfit =
         group == Catalog.COORDINATOR || group > catalog.partitionCount()
