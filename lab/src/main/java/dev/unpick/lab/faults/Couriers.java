@@ -28,7 +28,7 @@ import java.util.stream.IntStream;
 public final class Couriers implements ServiceProvider {
   static final int PARTITIONS = 2;
 
-  private static final String NAME = "couriers";
+  static final String NAME = "couriers";
   private static final int NIGHT_REQUESTS = 600;
   private static final int LIVE_REQUESTS_PER_SECOND = 20;
 

@@ -27,6 +27,8 @@ enum Fault {
   /** It is never drawn either. After that one, {@link Nemesis} rolls out release after release. */
   DEPLOY(0, Reach.EACH_IN_TURN, Strike::restartInTurn),
   SERVICE_DOWN(2, Reach.MAJORITY, Strike::takeServiceDown),
+  /** {@link Nemesis} brings it to every partition of a service, and checks what goes on. */
+  LONG_OUTAGE(3, Reach.SERVICE, Strike::takeServiceDown),
   BLACKOUT(2, Reach.MAJORITY, Strike::cutAllPower),
   GONE_FOR_GOOD(1, Reach.MAJORITY, Strike::resumeWithout),
   DELAY_AND_LOSS(2, Reach.WEATHER, Strike::degradeLinks),
@@ -43,6 +45,8 @@ enum Fault {
     PLACEMENT,
     /** More than that, for a while. No more than one replica ever loses data. */
     MAJORITY,
+    /** All of one service and no other, which takes a process for each replica. */
+    SERVICE,
     /** Only speed or the right time, so it can come on top of any other fault. */
     WEATHER
   }

@@ -77,6 +77,8 @@ final class FaultOptions {
       throw new CommandFailure("deploy needs add-service, whose service it deploys.");
     } else if (healing && (site.isElsewhere() || shape.processPerReplica())) {
       throw new CommandFailure("--healing runs on this machine, in the shape shared or compact.");
+    } else if (only.equals(List.of(Fault.LONG_OUTAGE)) && !shape.processPerReplica()) {
+      throw new CommandFailure("long-outage needs --shape tidewell or fleet.");
     } else if (history < 0) {
       throw new CommandFailure("--history cannot be negative.");
     }

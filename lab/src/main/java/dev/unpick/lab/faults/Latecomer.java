@@ -14,7 +14,7 @@ import java.util.Map;
 /**
  * A service that is added in the middle of a run. It reads the tariff that the pricing agent
  * spoiled, so it joins repairs that began before it existed. Each of its releases charges another
- * fee under the same version, and calls a handler that the release before it lacks.
+ * fee under the same version, and declares a call that the release before it lacks.
  */
 public final class Latecomer implements ServiceProvider {
   static final String NAME = "estimates";
@@ -46,9 +46,9 @@ public final class Latecomer implements ServiceProvider {
         Service.named(NAME)
             .tables(ENQUIRIES)
             .handler(
-                Handler.of(ESTIMATE, 1, (context, input) -> estimate(context, input, release)));
+                Handler.of(ESTIMATE, 1, (context, input) -> estimate(context, input, release)).writes(ENQUIRIES).calls(quote(release)));
     for (int each = 0; each <= release; each++) {
-      service.handler(Handler.of(quote(each), 1, Latecomer::quote).internal());
+      service.handler(Handler.of(quote(each), 1, Latecomer::quote).writes(ENQUIRIES).internal());
     }
     return List.of(service.build());
   }

@@ -56,6 +56,7 @@ final class Nemesis {
   private final Logbook logbook;
   private final Span span;
   private final List<Fault> faults;
+  private final OutageCheck outageCheck;
   private final Runnable onServiceAdded;
 
   /** A node that has yet to restart for a new service takes up no new placement. */
@@ -74,7 +75,9 @@ final class Nemesis {
       Logbook logbook,
       Span span,
       List<Fault> faults,
+      OutageCheck outageCheck,
       Runnable onServiceAdded) {
+    this.outageCheck = outageCheck;
     this.cluster = cluster;
     this.machines = machines;
     this.health = health;
@@ -89,7 +92,7 @@ final class Nemesis {
   void start(Loops loops, SplittableRandom random) {
     boolean groupsShareNodes = cluster.nodes().size() < cluster.groups().size();
     int lanes = groupsShareNodes ? 1 : 1 + Math.ceilDiv(cluster.groups().size(), GROUPS_PER_LANE);
-    List<Fault> blows = weighted(fault -> fault.reach != Fault.Reach.WEATHER);
+    List<Fault> blows = weighted(fault -> fault.reach != Fault.Reach.WEATHER && !(fault.reach == Fault.Reach.SERVICE && groupsShareNodes));
     for (int lane = 0; lane < lanes && !blows.isEmpty(); lane++) {
       SplittableRandom own = random.split();
       loops.start(Duration.ofMillis(200), () -> strike(Loops.pick(blows, own), own));
@@ -118,6 +121,7 @@ final class Nemesis {
   }
 
   void report(Figures figures) {
+    outageCheck.report(figures);
     figures
         .put("faults", byKind.values().stream().mapToLong(Long::longValue).sum())
         .put("faults_by_kind", byKind)
@@ -125,6 +129,16 @@ final class Nemesis {
   }
 
   private void strike(Fault fault, SplittableRandom random) throws IOException {
+    if (fault.reach == Fault.Reach.SERVICE) {
+      if (layout.writeLock().tryLock()) {
+        try {
+          takeWholeService(random);
+        } finally {
+          layout.writeLock().unlock();
+        }
+      }
+      return;
+    }
     Stage wanted = Loops.pick(List.of(Stage.values()), random);
     Loops.await(() -> wanted == Stage.QUIET || board.anyIn(wanted).isPresent(), AIMING);
     GroupSpec group = aim(board.anyIn(wanted).or(() -> board.open().stream().findFirst()), random);
@@ -141,6 +155,40 @@ final class Nemesis {
         layout.readLock().unlock();
       }
     }
+  }
+
+  /** The other groups are spared during the check, and then fair game until it is back. */
+  private void takeWholeService(SplittableRandom random) {
+    List<GroupSpec> all = targets;
+    for (GroupSpec group : all) {
+      Loops.await(() -> hasHung() || claim(List.of(group)), CLAIM_PATIENCE);
+    }
+    if (hasHung()) {
+      return;
+    }
+    String service = serviceOf(Loops.pick(all.subList(1, all.size()), random));
+    List<GroupSpec> down = all.stream().filter(it -> serviceOf(it).equals(service)).toList();
+    List<NodeSpec> nodes = down.stream().flatMap(group -> group.replicas().stream()).toList();
+    count(Fault.LONG_OUTAGE.toString(), Fault.LONG_OUTAGE + " of " + service);
+    health.beginOutage(down);
+    nodes.forEach(machines::kill);
+    outageCheck.run(service, down);
+    release(all.stream().filter(group -> !down.contains(group)).toList());
+    Loops.sleep(Duration.ofSeconds(random.nextInt(10)));
+    nodes.forEach(machines::start);
+    if (health.awaitWhole(down)) {
+      logbook.note("Recovered from the outage of " + service);
+      health.endOutage(down);
+      release(down);
+    }
+  }
+
+  private boolean hasHung() {
+    return logbook.count(Violation.HANGS) > 0;
+  }
+
+  private static String serviceOf(GroupSpec group) {
+    return group.name().split("/", 2)[0];
   }
 
   private void strikeClaimed(Fault fault, GroupSpec group, SplittableRandom random)

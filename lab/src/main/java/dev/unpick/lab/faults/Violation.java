@@ -31,6 +31,8 @@ enum Violation {
   STALLED_WRITES,
   /** A group or a repair that did not recover once its faults were over. */
   HANGS,
+  /** A listing or a part of a repair that waited for a service which it does not need. */
+  HELD_UP_BY_OUTAGES,
   /** A node's process that ended by itself. */
   UNEXPECTED_EXITS,
   /** A bug that a node logged and survived. */

@@ -31,7 +31,7 @@ public final class Tabs implements ServiceProvider {
     return List.of(
         Service.named("tabs")
             .tables(MENU, TAB)
-            .handler(Handler.of(CHARGE, 1, Tabs::charge))
+            .handler(Handler.of(CHARGE, 1, Tabs::charge).writes(OWED, ITEMS))
             .build());
   }
 }

@@ -1,0 +1,116 @@
+package dev.unpick.lab.faults;
+
+import java.util.ArrayList;
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.unpick.client.RefusedException;
+import dev.unpick.lab.bench.Figures;
+import dev.unpick.lab.bench.Testbed;
+import dev.unpick.model.ActionId;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.view.EffectFilter;
+import dev.unpick.model.view.Page;
+import dev.unpick.node.config.GroupSpec;
+import dev.unpick.node.config.NodeSpec;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
+
+/** What must go on working while one whole service is down, and nothing else is. */
+final class OutageCheck {
+  private static final Duration AIMING = Duration.ofSeconds(5);
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+  /** A quote reads only a tariff. The couriers declare nothing, and so could call for one. */
+  private static final Set<String> REACH_QUOTES = Set.of("orders", "carrier", Couriers.NAME);
+
+  private final Testbed bed;
+  private final NodeApi api;
+  private final Board board;
+  private final Logbook logbook;
+  private final LongAdder quotes = new LongAdder();
+
+  OutageCheck(Testbed bed, NodeApi api, Board board, Logbook logbook) {
+    this.bed = bed;
+    this.api = api;
+    this.board = board;
+    this.logbook = logbook;
+  }
+
+  void run(String service, List<GroupSpec> down) {
+    checkListing(down);
+    Loops.await(() -> publishing().isPresent(), AIMING);
+    if (!REACH_QUOTES.contains(service)) {
+      publishing().ifPresent(repair -> checkQuotes(service, repair));
+    }
+  }
+
+  void report(Figures figures) {
+    figures.put("quotes_right_in_outages", quotes.sum());
+  }
+
+  private void checkListing(List<GroupSpec> down) {
+    NodeSpec node = bed.cluster().groups().get(Catalog.COORDINATOR).replicas().getFirst();
+    var answers = new ArrayList<NodeApi.Answer>();
+    Loops.await(
+        () -> {
+          answers.add(api.get(node, "/v1/principals", bed.operatorToken()));
+          return !answers.getLast().equals(NodeApi.Answer.NONE);
+        },
+        PATIENCE);
+    NodeApi.Answer answer = answers.getLast();
+    List<String> named =
+        answer.body().at("/partial/missing").valueStream().map(JsonNode::asText).toList();
+    if (!named.containsAll(down.stream().map(GroupSpec::name).toList())) {
+      logbook.violation(Violation.HELD_UP_BY_OUTAGES, "A listing names only " + named + ": " + answer);
+    }
+  }
+
+  /** A repair that does lost ones again waits for every partition. */
+  private Optional<RepairView> publishing() {
+    List<RepairView> applying =
+        board.open().stream().filter(it -> it.state() == RepairView.State.APPLYING).toList();
+    return applying.size() == 1 && !applying.getFirst().orders().getFirst().principal().startsWith("$")
+        ? Optional.of(applying.getFirst())
+        : Optional.empty();
+  }
+
+  private void checkQuotes(String service, RepairView repair) {
+    try {
+      if (Loops.await(() -> hasPublishedItsQuotes(repair), PATIENCE)) {
+        quotes.add(quotesOf(repair, false).size());
+      } else {
+        logbook.violation(
+            Violation.HELD_UP_BY_OUTAGES,
+            "Repair %s has not published its quotes, which %s cannot reach"
+                .formatted(repair.id(), service));
+      }
+    } catch (RefusedException refusal) {
+      logbook.note("A listing was refused: " + refusal.refusal());
+    }
+  }
+
+  /** It waits a moment after it looks, so that a draft which has yet to begin does not pass. */
+  private boolean hasPublishedItsQuotes(RepairView repair) {
+    Set<ActionId> published = quotesOf(repair, false);
+    Loops.sleep(Duration.ofSeconds(2));
+    return published.containsAll(quotesOf(repair, true));
+  }
+
+  /** Those from before its order. */
+  private Set<ActionId> quotesOf(RepairView repair, boolean withDrafts) {
+    var filter = new EffectFilter("orders", "quote", null, withDrafts, false);
+    var ids = new HashSet<ActionId>();
+    Page.forEach(
+        paging -> bed.inspector().effects(repair.id(), filter, paging),
+        quote -> {
+          if (quote.action().atMicros() < repair.createdMicros()) {
+            ids.add(quote.action().id());
+          }
+        });
+    return ids;
+  }
+}
