@@ -23,6 +23,8 @@ their day. The current ones are in [performance](../docs/performance.md).
 | [Large actions](large-actions.md) | Legal calls and repairs that filled the heap of every leader in turn |
 | [Too deep](too-deep.md) | Letting a person finish a chain that a replay had stopped |
 | [Kept runs](kept-runs.md) | Making state a function of the record and the orders in force, and what users lose by it |
+| [Declarations](declarations.md) | What a handler must say about its writes and calls, and a simulator that leaves something to publish |
+| [Listings in an outage](listings-in-an-outage.md) | Giving a part that nobody can take for the whole, within two seconds |
 | [A repair's questions](repair-questions.md) | Lists in place of guesses, for fixes by hand, orders that miss, and old records |
 | [Ending under load](ending-under-load.md) | Bounded run-ahead, the wide fence and its clients' retries, for damage that spreads as fast as it is repaired |
 | [Never up together](never-up-together.md) | Passing packets through the coordinator, between partitions that take turns to be down |

@@ -46,7 +46,9 @@ public final class Latecomer implements ServiceProvider {
         Service.named(NAME)
             .tables(ENQUIRIES)
             .handler(
-                Handler.of(ESTIMATE, 1, (context, input) -> estimate(context, input, release)).writes(ENQUIRIES).calls(quote(release)));
+                Handler.of(ESTIMATE, 1, (context, input) -> estimate(context, input, release))
+                    .writes(ENQUIRIES)
+                    .calls(quote(release)));
     for (int each = 0; each <= release; each++) {
       service.handler(Handler.of(quote(each), 1, Latecomer::quote).writes(ENQUIRIES).internal());
     }

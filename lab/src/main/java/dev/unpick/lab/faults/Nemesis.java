@@ -92,7 +92,11 @@ final class Nemesis {
   void start(Loops loops, SplittableRandom random) {
     boolean groupsShareNodes = cluster.nodes().size() < cluster.groups().size();
     int lanes = groupsShareNodes ? 1 : 1 + Math.ceilDiv(cluster.groups().size(), GROUPS_PER_LANE);
-    List<Fault> blows = weighted(fault -> fault.reach != Fault.Reach.WEATHER && !(fault.reach == Fault.Reach.SERVICE && groupsShareNodes));
+    List<Fault> blows =
+        weighted(
+            fault ->
+                fault.reach != Fault.Reach.WEATHER
+                    && !(fault.reach == Fault.Reach.SERVICE && groupsShareNodes));
     for (int lane = 0; lane < lanes && !blows.isEmpty(); lane++) {
       SplittableRandom own = random.split();
       loops.start(Duration.ofMillis(200), () -> strike(Loops.pick(blows, own), own));

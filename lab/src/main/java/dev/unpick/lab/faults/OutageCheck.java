@@ -1,6 +1,5 @@
 package dev.unpick.lab.faults;
 
-import java.util.ArrayList;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.unpick.client.RefusedException;
 import dev.unpick.lab.bench.Figures;
@@ -13,6 +12,7 @@ import dev.unpick.model.view.Page;
 import dev.unpick.node.config.GroupSpec;
 import dev.unpick.node.config.NodeSpec;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -65,7 +65,8 @@ final class OutageCheck {
     List<String> named =
         answer.body().at("/partial/missing").valueStream().map(JsonNode::asText).toList();
     if (!named.containsAll(down.stream().map(GroupSpec::name).toList())) {
-      logbook.violation(Violation.HELD_UP_BY_OUTAGES, "A listing names only " + named + ": " + answer);
+      logbook.violation(
+          Violation.HELD_UP_BY_OUTAGES, "A listing names only " + named + ": " + answer);
     }
   }
 
@@ -73,7 +74,8 @@ final class OutageCheck {
   private Optional<RepairView> publishing() {
     List<RepairView> applying =
         board.open().stream().filter(it -> it.state() == RepairView.State.APPLYING).toList();
-    return applying.size() == 1 && !applying.getFirst().orders().getFirst().principal().startsWith("$")
+    return applying.size() == 1
+            && !applying.getFirst().orders().getFirst().principal().startsWith("$")
         ? Optional.of(applying.getFirst())
         : Optional.empty();
   }

@@ -1,6 +1,5 @@
 package dev.unpick.lab.simulate;
 
-import dev.unpick.lab.simulate.Simulation.Coverage;
 import dev.unpick.terminal.TerminalCommand;
 import java.io.PrintWriter;
 import java.io.StringWriter;

@@ -53,7 +53,7 @@ public final class SimulateCommand extends TerminalCommand {
                       : "%.160s".formatted(detail.lines().findFirst().orElse("")),
                   failure.repeat()));
     }
-    Simulation.Coverage covered = result.covered();
+    Coverage covered = result.covered();
     terminal.say(
         "%,d seeds from %d, %,d failures.".formatted(result.seeds(), firstSeed, result.failures()));
     terminal.say(

@@ -55,31 +55,6 @@ final class Simulation {
    */
   private static final int STEPS_PER_REFUSAL = 2;
 
-  /**
-   * What a run did, to show that it tested something.
-   *
-   * @param publishedInOutages revisions, while a service had been away since before their order
-   */
-  record Coverage(
-      long actions,
-      long changedActions,
-      long decisions,
-      long repairs,
-      long faults,
-      long publishedInOutages) {
-    static final Coverage NONE = new Coverage(0, 0, 0, 0, 0, 0);
-
-    Coverage plus(Coverage other) {
-      return new Coverage(
-          actions + other.actions,
-          changedActions + other.changedActions,
-          decisions + other.decisions,
-          repairs + other.repairs,
-          faults + other.faults,
-          publishedInOutages + other.publishedInOutages);
-    }
-  }
-
   private final Dice dice;
   private final Set<Feature> features;
   private final MemoryCluster cluster;

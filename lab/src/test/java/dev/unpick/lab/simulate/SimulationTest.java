@@ -81,7 +81,7 @@ final class SimulationTest {
     fresh.remove(Feature.OLD_DAMAGE);
 
     var campaign = new Campaign(seed, 1, 1);
-    Simulation.Coverage ofAllRuns = Simulation.Coverage.NONE;
+    Coverage ofAllRuns = Coverage.NONE;
     for (Set<Feature> features : campaign.runsOf(seed)) {
       ofAllRuns = ofAllRuns.plus(new Simulation(seed, features).run());
     }
