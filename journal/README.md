@@ -111,6 +111,7 @@ their day. The current ones are in [performance](../docs/performance.md).
 | [Outside assumptions](outside-assumptions.md) | The code read against its libraries and protocols |
 | [RocksDB](outside-rocksdb.md), [Vert.x and MCP](outside-vertx-mcp.md), [mail](outside-mail.md) | The same against their sources and specifications, and the faults that this found |
 | [Sign-on](sign-on.md) | Agents send the provider's tokens, and people exchange theirs for a session |
+| [Two approvers](two-approvers.md) | One check when a repair's turn comes, in place of one for each order |
 | [Caveats](caveats.md) | Each warning and default reread, and the clock that could expire all history |
 | [A design review](design-review.md) | One write and one repair, followed through the code |
 | [Reviews from the docs](strangers-review.md) | Three services written from the docs alone, a reading of the code, and every procedure in the docs |

@@ -205,6 +205,7 @@ function story({ repair, actions, outsideCount }) {
     case "applying":
       return "Applying. A row is right once its actions are published, and until then it may be wrong.";
     case "needs-approval":
+      if (repair.orders.at(-1).command === "lapse") return "Its outside effects wait for another approval.";
       if (isHeld(repair)) return "Its outside effects wait until its question is closed.";
       return `It needs ${plural(outsideCount, "outside effect")}${outsideCount > (repair.outsideLimit ?? Infinity) ? `, and ${count(repair.outsideLimit)} were approved` : ""}. Its values are ${repair.doneMicros > 0 ? "published" : "being published"}, and its effects wait. Approve them, or stop it.`;
     case "stopping":

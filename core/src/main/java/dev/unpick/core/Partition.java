@@ -182,6 +182,7 @@ final class Partition implements Machine, Outbox.Host, Repairs.Host {
       case Control _,
           Command.ListVerdicts _,
           Command.SaveTopology _,
+          Command.Endorse _,
           WebhookCommand _,
           AuditCommand _ ->
           parts

@@ -1,5 +1,6 @@
 package dev.unpick.core;
 
+import dev.unpick.model.api.ApprovalPolicy;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -31,7 +32,8 @@ public record Settings(
     long actionBytes,
     BooleanSupplier largeTurn,
     BooleanSupplier overtime,
-    Consumer<CodeInvocation> watch) {
+    Consumer<CodeInvocation> watch,
+    ApprovalPolicy approvals) {
   private static final long USUAL_HEAP_BYTES = 512 << 20;
 
   /** Less than the largest entry of the log, by what shares a batch with such an action. */
@@ -55,7 +57,8 @@ public record Settings(
         actionBytesFor(USUAL_HEAP_BYTES),
         () -> true,
         () -> false,
-        _ -> {});
+        _ -> {},
+        ApprovalPolicy.NONE);
   }
 
   public Settings withOvertime(BooleanSupplier late) {
@@ -68,7 +71,8 @@ public record Settings(
         actionBytes,
         largeTurn,
         late,
-        watch);
+        watch,
+        approvals);
   }
 
   public Settings withLargeTurn(BooleanSupplier turn) {
@@ -81,7 +85,8 @@ public record Settings(
         actionBytes,
         turn,
         overtime,
-        watch);
+        watch,
+        approvals);
   }
 
   public Settings withWatch(Consumer<CodeInvocation> other) {
@@ -94,7 +99,22 @@ public record Settings(
         actionBytes,
         largeTurn,
         overtime,
-        other);
+        other,
+        approvals);
+  }
+
+  public Settings withApprovals(ApprovalPolicy policy) {
+    return new Settings(
+        cluster,
+        retention,
+        cacheEntries,
+        sliceSteps,
+        beforeHandler,
+        actionBytes,
+        largeTurn,
+        overtime,
+        watch,
+        policy);
   }
 
   /** Call it before each piece of a service's code. */

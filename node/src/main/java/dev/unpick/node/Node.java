@@ -206,7 +206,8 @@ public final class Node implements AutoCloseable {
         Settings.actionBytesFor(Runtime.getRuntime().maxMemory()),
         () -> true,
         () -> false,
-        usual.watch());
+        usual.watch(),
+        cluster.approvals());
   }
 
   private static LinkConfig links(Cluster cluster, NodeSpec self) {

@@ -140,7 +140,7 @@ public final class RepairText {
       case NEEDS_APPROVAL ->
           repair.waitsForAnswer()
               ? "its values are published, and its outside effects wait for an answer"
-              : sum(repair, Tally::relapses) > 0
+              : sum(repair, Tally::relapses) > 0 || repair.hasLapsed()
                   ? "needs approval. It publishes its values, and its outside effects wait"
                   : !RepairView.pastLimit(repair.partitions(), repair.moneyLimit()).isEmpty()
                       ? "over its limit of %s. It publishes its values, and its outside effects wait"

@@ -57,6 +57,8 @@ public final class Coordinator implements Machine {
   private final Outputs post = new Outputs(Catalog.COORDINATOR);
   private final RelayStore relayStore = new RelayStore(post);
   private final RepairStore repairStore;
+  private final SecondApproval second;
+  private final Endorsements endorsements;
   private final Scheduler scheduler;
   private final OutdatedPlans outdated;
   private final Register<Long> losingEpoch;
@@ -87,7 +89,9 @@ public final class Coordinator implements Machine {
     this.catalog = catalog;
     staging = new Staging(store, term, settings.cacheEntries());
     repairStore = new RepairStore(staging);
-    scheduler = new Scheduler(staging, repairStore);
+    second = new SecondApproval(settings.approvals(), repairStore);
+    endorsements = new Endorsements(staging, settings.approvals(), repairStore);
+    scheduler = new Scheduler(staging, repairStore, second);
     outdated = new OutdatedPlans(repairStore);
     losingEpoch = staging.register(Spaces.CONTROL, 'S', Codec.NUMBER, 0L);
     trail = new AuditTrail(staging);
@@ -103,6 +107,7 @@ public final class Coordinator implements Machine {
             staging,
             repairStore,
             reversals,
+            second,
             moments,
             catalog,
             repair -> view(repair, List.of(), steppedAt));
@@ -130,6 +135,7 @@ public final class Coordinator implements Machine {
             case Control control -> execute(control, now);
             case ReadSetCommand reads -> readSets.submit(reads, now);
             case WebhookCommand webhook -> webhooks.submit(webhook, now);
+            case Command.Endorse order -> endorsements.submit(order, now);
             case AuditCommand audit -> trail.submit(audit, now);
             case Command.SaveTopology save -> topology.save(save.topology());
             case Query.ShowRepairWaits query ->
@@ -346,6 +352,7 @@ public final class Coordinator implements Machine {
         advance(repair, course, now);
       }
       outdated.review(repair, course, now);
+      second.review(repair, course, now);
     }
     redos.release();
     settleResumed();
@@ -374,9 +381,11 @@ public final class Coordinator implements Machine {
     }
     boolean waits =
         course.needsApproval()
-            || (repair.phase().isApplying() && repairStore.questions().hold(repair));
+            || (repair.phase().isApplying()
+                && (repairStore.questions().hold(repair) || second.holds(repair, course::shares)));
     if (waits && repair.hold == Repair.Hold.NONE) {
       repairStore.hold(repair, Repair.Hold.OVER_LIMIT);
+      second.explainHold(repair, course.shares(), now);
     } else if (published && !waits) {
       // Only now is the count whole: a new leader's starts from nothing.
       repairStore.hold(repair, Repair.Hold.NONE);

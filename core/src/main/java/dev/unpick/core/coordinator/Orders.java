@@ -24,6 +24,7 @@ final class Orders {
   private static final int REASON_CHARS = 2000;
 
   private final RepairStore repairStore;
+  private final SecondApproval second;
   private final PrincipalOrders principals;
   private final RepairOrders courses;
   private final VerdictOrders verdicts;
@@ -35,13 +36,15 @@ final class Orders {
       Staging staging,
       RepairStore repairStore,
       Reversals reversals,
+      SecondApproval second,
       OrderPositions moments,
       Catalog catalog,
       Function<Repair, RepairView> views) {
     this.repairStore = repairStore;
+    this.second = second;
     known =
         staging.shelf(Spaces.CONTROL, 'k', key -> new Encoder().text(key).toBytes(), Codec.NUMBER);
-    courses = new RepairOrders(repairStore, reversals, views);
+    courses = new RepairOrders(repairStore, reversals, second, views);
     principals = new PrincipalOrders(repairStore, moments, courses, catalog, known);
     verdicts = new VerdictOrders(staging, repairStore, catalog);
   }
@@ -57,7 +60,7 @@ final class Orders {
       case Control.Stop c -> once(c, c.author(), () -> courses.stop(c, now));
       case Control.Reopen c -> once(c, c.author(), () -> courses.reopen(c, now));
       case Control.CloseQuestion c ->
-          once(c, c.author(), () -> repairStore.questions().close(c, now));
+          once(c, c.author(), () -> repairStore.questions().close(c, second, now));
       case Control.Decide c -> once(c, c.author(), () -> verdicts.decide(c, now));
       case Control.Amend c -> once(c.asGiven(), c.author(), () -> verdicts.amend(c, now));
       case Control.Patch c ->

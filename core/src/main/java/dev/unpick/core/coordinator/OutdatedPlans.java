@@ -41,6 +41,7 @@ record OutdatedPlans(RepairStore repairStore) {
           "Another repair made it grow after it was approved. Read it, and apply it again.";
       queued.record("lapse", because(why), now);
       queued.approvedDraft = null;
+      queued.approvers.clear();
       queued.outsideLimit = null;
       queued.moneyLimit = null;
       repairStore.move(queued, Phase.PLAN);

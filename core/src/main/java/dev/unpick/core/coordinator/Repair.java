@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** The stored record of one repair. Times are microseconds, and 0 until they happen. */
@@ -65,6 +66,12 @@ final class Repair {
   long order;
   @Nullable Long outsideLimit;
   @Nullable Map<String, BigDecimal> moneyLimit;
+
+  /** Who has applied it with its present rulings and limits. */
+  TreeSet<String> approvers = new TreeSet<>();
+
+  /** The attempt whose whole draft was small enough for one approver. */
+  long sizedEpoch;
 
   /** What its approver was shown, or a later draft that was no larger. */
   RepairView.@Nullable Draft approvedDraft;
@@ -187,6 +194,8 @@ final class Repair {
   void add(List<? extends Ruling> given, int byOrder) {
     givenBy.put(rulings.size(), byOrder);
     rulings.addAll(given);
+    approvers.clear();
+    sizedEpoch = 0;
   }
 
   /** The place of the order that gave a ruling. */

@@ -9,7 +9,6 @@ import dev.unpick.model.api.Tally;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -18,11 +17,17 @@ import org.jspecify.annotations.Nullable;
 final class RepairOrders {
   private final RepairStore repairStore;
   private final Reversals reversals;
+  private final SecondApproval second;
   private final Function<Repair, RepairView> views;
 
-  RepairOrders(RepairStore repairStore, Reversals reversals, Function<Repair, RepairView> views) {
+  RepairOrders(
+      RepairStore repairStore,
+      Reversals reversals,
+      SecondApproval second,
+      Function<Repair, RepairView> views) {
     this.repairStore = repairStore;
     this.reversals = reversals;
+    this.second = second;
     this.views = views;
   }
 
@@ -60,7 +65,7 @@ final class RepairOrders {
     }
     boolean wasPlan = repair.phase() == Phase.PLAN;
     approve(repair, limit, money, command.author(), now);
-    if (wasPlan) {
+    if (wasPlan && (repair.approvers.size() == 1 || repair.approvedDraft == null)) {
       repair.approvedDraft = seen;
       repairStore.save(repair);
     }
@@ -123,19 +128,25 @@ final class RepairOrders {
         repair.isWithheld()
             ? RepairProgress.sum(views.apply(repair).partitions(), Tally::relapses)
             : repair.approvedRelapses;
+    boolean joins = joins(repair, author);
+    var standing = ApprovalLimits.of(repair);
+    var asked = new ApprovalLimits(limit, money);
+    ApprovalLimits limits = joins ? asked.lowerOf(standing) : asked;
     if (repair.phase() == Phase.PLAN
         || repair.phase() == Phase.WITHHELD
         || (repair.phase().isApproved()
-            && !(Objects.equals(limit, repair.outsideLimit)
-                && Objects.equals(money, repair.moneyLimit)
-                && relapses == repair.approvedRelapses))) {
+            && (joins || !limits.equals(standing) || relapses != repair.approvedRelapses))) {
+      if (limits.allowMoreThan(standing) || relapses > repair.approvedRelapses) {
+        repair.approvers.clear();
+      }
+      repair.approvers.add(author.principal());
       repair.approvedRelapses = relapses;
-      repair.outsideLimit = limit;
-      repair.moneyLimit = money;
+      repair.outsideLimit = limits.outside();
+      repair.moneyLimit = limits.money();
       repair.record("apply", author, now);
       switch (repair.phase()) {
         case PLAN -> repairStore.approve(repair);
-        case WITHHELD -> repairStore.release(repair);
+        case WITHHELD -> second.release(repair, now);
         default -> {
           repair.hold = repair.isWithheld() ? Repair.Hold.OVER_LIMIT : Repair.Hold.NONE;
           repairStore.save(repair);
@@ -143,6 +154,14 @@ final class RepairOrders {
       }
     }
     return repair;
+  }
+
+  /** Whether an approval seconds somebody else's, which still holds. The lower limit then does. */
+  private boolean joins(Repair repair, Control.Author author) {
+    return second.isLacking(repair)
+        && !repair.approvers.isEmpty()
+        && !repair.approvers.contains(author.principal())
+        && ApprovalLimits.of(repair).excess(views.apply(repair).partitions()) == null;
   }
 
   Repair discard(Control.Discard command, long now) {

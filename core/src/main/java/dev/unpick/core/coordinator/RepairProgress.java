@@ -179,8 +179,7 @@ final class RepairProgress {
    */
   static boolean exceedsApproval(Repair repair, List<RepairView.Share> shares) {
     long outside = sum(shares, Tally::outsideCount);
-    return (repair.outsideLimit != null && outside > repair.outsideLimit)
-        || !RepairView.pastLimit(shares, repair.moneyLimit).isEmpty()
+    return ApprovalLimits.of(repair).excess(shares) != null
         || (outside > 0 && sum(shares, Tally::relapses) > repair.approvedRelapses);
   }
 

@@ -175,7 +175,7 @@ final class RepairQuestions {
     return retained.containsKey(repair.id) && of(repair).stream().anyMatch(Question::holdsEffects);
   }
 
-  Repair close(Control.CloseQuestion command, long now) {
+  Repair close(Control.CloseQuestion command, SecondApproval second, long now) {
     Repair repair = repairStore.findOrThrow(command.question().repair());
     Question question = command.question().among(of(repair));
     if (!question.open()) {
@@ -203,7 +203,7 @@ final class RepairQuestions {
         && repair.phase() == Phase.WITHHELD
         && !hold(repair)
         && isWithinLimit(repair)) {
-      repairStore.release(repair);
+      second.release(repair, now);
     }
     return repair;
   }

@@ -12,9 +12,11 @@ final class Scheduler {
   private static final int MAX_PLANS = 8;
 
   private final RepairStore repairStore;
+  private final SecondApproval second;
   private final Register<PlansTurn> plansTurn;
 
-  Scheduler(Staging staging, RepairStore repairStore) {
+  Scheduler(Staging staging, RepairStore repairStore, SecondApproval second) {
+    this.second = second;
     this.repairStore = repairStore;
     plansTurn = staging.register(Spaces.META, 'P', Codec.json(PlansTurn.class), new PlansTurn());
   }
@@ -28,7 +30,7 @@ final class Scheduler {
       List<Repair> plans = plans();
       plans.forEach(repairStore::draft);
       repairStore.keepDrafts(repair -> repair.equals(next) || plans.contains(repair));
-    } else if (repairStore.mayHaveOutgrown(next)) {
+    } else if (repairStore.mayHaveOutgrown(next) || second.mustSize(next)) {
       repairStore.draft(next);
     } else if (next.phase() == Phase.QUEUED) {
       repairStore.keepDrafts(next::equals);

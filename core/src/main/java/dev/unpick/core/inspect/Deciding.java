@@ -9,6 +9,7 @@ import dev.unpick.model.Hashes;
 import dev.unpick.model.Json;
 import dev.unpick.model.Quota;
 import dev.unpick.model.api.AuditCommand;
+import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.OutboxCommand;
@@ -32,6 +33,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -340,6 +342,7 @@ final class Deciding {
   private Decided resolve(List<String> ids, Map<String, Long> seen) {
     String answer = order.input() == null ? "" : Json.write(order.input());
     Map<Integer, List<String>> shares = byPartition(ids);
+    requireEndorsed(ids, answer);
     Set<Integer> done = Set.of();
     if (order.group() != null && !author.idempotencyKey().isEmpty()) {
       // Every holder notes the order, so that a retry takes none that have joined the group since.
@@ -452,6 +455,17 @@ final class Deciding {
     }
     var note = new AuditCommand.Note(author, "resolve", order.choice() + extent + ": " + what);
     partitions.askAll(List.of(new Leaders.Ask(Catalog.COORDINATOR, note)), Reply.Audit.class);
+  }
+
+  /** Throws if the cluster wants a second operator to give the same order. */
+  private void requireEndorsed(List<String> ids, String answer) {
+    long subject = Hashes.of(0, Json.write(List.of(order.choice(), answer, new TreeSet<>(ids))));
+    boolean mayBeMoney =
+        byPartition(ids).keySet().stream()
+            .flatMap(holder -> partitions.catalog.ofPartition(holder).service().effects().stream())
+            .anyMatch(kind -> kind.amount().isPresent());
+    var endorse = new Command.Endorse(author, subject, ids.size(), mayBeMoney);
+    partitions.askAll(List.of(new Leaders.Ask(Catalog.COORDINATOR, endorse)), Reply.Accepted.class);
   }
 
   private Resolution resolution() {

@@ -27,6 +27,7 @@ public sealed interface Command
         Command.Report,
         Command.ListVerdicts,
         Command.SaveTopology,
+        Command.Endorse,
         Control,
         AuditCommand,
         Query,
@@ -158,4 +159,8 @@ public sealed interface Command
    * {@link Reply.StoredTopology}.
    */
   record SaveTopology(ClusterTopology topology) implements Command {}
+
+  /** Asks whether an order about outside effects, known by a hash, may be carried out now. */
+  record Endorse(Control.Author author, long subject, int effects, boolean mayBeMoney)
+      implements Command {}
 }

@@ -2,6 +2,7 @@ package dev.unpick.node.config;
 
 import dev.unpick.connectors.ConnectorConfig;
 import dev.unpick.model.Catalog;
+import dev.unpick.model.api.ApprovalPolicy;
 import dev.unpick.model.attach.Attached;
 import dev.unpick.sdk.Service;
 import java.net.URI;
@@ -35,6 +36,7 @@ public record Cluster(
     Path secrets,
     boolean tls,
     @Nullable OidcConfig oidc,
+    ApprovalPolicy approvals,
     Duration retention,
     int requestsPerSecond,
     Duration replaceAfter) {
@@ -66,6 +68,7 @@ public record Cluster(
         secrets,
         tls,
         oidc,
+        approvals,
         retention,
         requestsPerSecond,
         replaceAfter);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import dev.unpick.model.Mistakes;
+import dev.unpick.model.api.ApprovalPolicy;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Files;
@@ -106,6 +107,7 @@ public final class ClusterFile {
             folder.resolve(requireNonNullElse(document.secrets(), "secrets")).normalize(),
             requireNonNullElse(document.tls(), !areLocal(nodes)),
             document.oidc(),
+            requireNonNullElse(document.secondApproval(), ApprovalPolicy.NONE),
             Duration.ofDays(retentionDays),
             rate,
             Duration.ofSeconds(replaceAfter));

@@ -2,6 +2,7 @@ package dev.unpick.node.config;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import dev.unpick.connectors.ConnectorConfig;
+import dev.unpick.model.api.ApprovalPolicy;
 import dev.unpick.sdk.Declaration;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,7 @@ record Document(
     @Nullable Integer retentionDays,
     @Nullable Integer replaceAfterSeconds,
     @Nullable OidcConfig oidc,
+    @Nullable ApprovalPolicy secondApproval,
     @Nullable Limits limits) {
 
   record Jar(String path, @Nullable Map<String, String> settings) {}

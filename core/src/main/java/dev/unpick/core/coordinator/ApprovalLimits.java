@@ -1,0 +1,48 @@
+package dev.unpick.core.coordinator;
+
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.api.Tally;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The most outside effects, and the most money, that may leave. Null is no limit.
+ *
+ * @param money by currency. One that is left out has a limit of 0
+ */
+record ApprovalLimits(@Nullable Long outside, @Nullable Map<String, BigDecimal> money) {
+  static ApprovalLimits of(Repair repair) {
+    return new ApprovalLimits(repair.outsideLimit, repair.moneyLimit);
+  }
+
+  /** How a repair is past them, or null. */
+  @Nullable String excess(List<RepairView.Share> shares) {
+    if (outside != null && RepairProgress.sum(shares, Tally::outsideCount) > outside) {
+      return "It has more than " + outside + " outside effects";
+    }
+    List<String> sums = RepairView.pastLimit(shares, money);
+    return sums.isEmpty() ? null : "It moves " + String.join(" and ", sums) + " gross";
+  }
+
+  boolean allowMoreThan(ApprovalLimits other) {
+    return !equals(lowerOf(other));
+  }
+
+  /** Where both have the same, it keeps its own. */
+  ApprovalLimits lowerOf(ApprovalLimits other) {
+    boolean fewer = other.outside != null && (outside == null || other.outside < outside);
+    return new ApprovalLimits(fewer ? other.outside : outside, lowerSums(other.money));
+  }
+
+  private @Nullable Map<String, BigDecimal> lowerSums(@Nullable Map<String, BigDecimal> other) {
+    if (money == null || other == null) {
+      return money == null ? other : money;
+    }
+    var lower = new TreeMap<>(money);
+    lower.replaceAll((currency, most) -> most.min(other.getOrDefault(currency, BigDecimal.ZERO)));
+    return lower;
+  }
+}

@@ -1,0 +1,72 @@
+package dev.unpick.core.coordinator;
+
+import dev.unpick.core.state.Register;
+import dev.unpick.core.state.Staging;
+import dev.unpick.model.api.ApprovalPolicy;
+import dev.unpick.model.api.Command;
+import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.Reply;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.store.Spaces;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * No repair applies an order about outside effects. Past the policy, two operators must give it.
+ */
+final class Endorsements {
+  private static final long LIFE_MICROS = TimeUnit.HOURS.toMicros(1);
+  private static final int MOST = 256;
+
+  /**
+   * @param secondKey the idempotency key with which it was used up, so that only a retry passes
+   */
+  private record Endorsement(
+      long subject, String first, long atMicros, @Nullable String secondKey) {}
+
+  private record Recent(List<Endorsement> newestFirst) {}
+
+  private final ApprovalPolicy policy;
+  private final RepairStore repairStore;
+  private final Register<Recent> recent;
+
+  Endorsements(Staging staging, ApprovalPolicy policy, RepairStore repairStore) {
+    this.policy = policy;
+    this.repairStore = repairStore;
+    recent = staging.register(Spaces.CONTROL, '2', Codec.json(Recent.class), new Recent(List.of()));
+  }
+
+  Reply submit(Command.Endorse order, long now) {
+    if ((policy.outsideEffects() == null || order.effects() <= policy.outsideEffects())
+        && (policy.money() == null || !order.mayBeMoney())) {
+      return new Reply.Accepted();
+    }
+    String author = order.author().principal();
+    String key = order.author().idempotencyKey();
+    Endorsement known =
+        recent.get().newestFirst.stream()
+            .filter(each -> each.subject == order.subject() && now - each.atMicros < LIFE_MICROS)
+            .filter(each -> !repairStore.stateOf(each.first).isBlocked())
+            .findFirst()
+            .orElse(null);
+    if (known != null
+        && !known.first.equals(author)
+        && (known.secondKey == null || (!key.isEmpty() && key.equals(known.secondKey)))) {
+      put(new Endorsement(known.subject, known.first, known.atMicros, key));
+      return new Reply.Accepted();
+    }
+    put(new Endorsement(order.subject(), author, now, null));
+    return Reply.refuse(
+        Problem.CONFLICT,
+        "That is more than one operator may settle. Nothing is decided until another gives the"
+            + " same order about the same effects, within an hour");
+  }
+
+  private void put(Endorsement latest) {
+    Stream<Endorsement> others =
+        recent.get().newestFirst.stream().filter(each -> each.subject != latest.subject);
+    recent.set(new Recent(Stream.concat(Stream.of(latest), others).limit(MOST).toList()));
+  }
+}

@@ -1,0 +1,92 @@
+package dev.unpick.core.coordinator;
+
+import dev.unpick.model.api.ApprovalPolicy;
+import dev.unpick.model.api.Control;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.api.Tally;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a repair that is past the cluster's policy from publishing until two operators have applied
+ * it. The test is made when its turn comes, so it covers every order that queues one.
+ */
+record SecondApproval(ApprovalPolicy policy, RepairStore repairStore) {
+  /** The approval of somebody who has been revoked since does not count. */
+  boolean isLacking(Repair repair) {
+    return !policy.equals(ApprovalPolicy.NONE)
+        && repair.kind == Repair.Kind.ORDERED
+        && repair.approvers.stream().filter(name -> !repairStore.stateOf(name).isBlocked()).count()
+            < 2;
+  }
+
+  /** Whether a repair has to be drafted whole before it may have its turn. */
+  boolean mustSize(Repair repair) {
+    return repair.phase() == Phase.QUEUED
+        && isLacking(repair)
+        && (repair.attempt == null || repair.sizedEpoch != repair.epoch())
+        // Either of these means that it has already published, in a lost history.
+        && !repair.isWithheld()
+        && !repair.endedBefore;
+  }
+
+  /** Call it for each open repair in each step. */
+  void review(Repair repair, @Nullable RepairProgress progress, long now) {
+    if (progress == null || !mustSize(repair) || !repair.equals(repairStore.applying())) {
+      return;
+    }
+    if (progress.hasCaughtUp()) {
+      String excess = excess(progress.shares());
+      if (excess == null) {
+        repair.sizedEpoch = repair.epoch();
+        repairStore.save(repair);
+      } else {
+        ask(repair, excess, now);
+        repairStore.move(repair, Phase.PLAN);
+      }
+    } else if (progress.outage() != null) {
+      ask(repair, "Its size is unknown while a service is away", now);
+      repairStore.move(repair, Phase.PLAN);
+    }
+  }
+
+  /** Whether the outside effects of one that publishes, or has, are more than one may let go. */
+  boolean holds(Repair repair, Supplier<List<RepairView.Share>> shares) {
+    return isLacking(repair) && outsideExcess(shares.get()) != null;
+  }
+
+  /** Lets a published repair's outside effects go, unless that takes another approver. */
+  void release(Repair repair, long now) {
+    if (holds(repair, () -> repair.shares)) {
+      explainHold(repair, repair.shares, now);
+    } else {
+      repairStore.release(repair);
+    }
+  }
+
+  /** Says on its record why it waits, if that is for a second approval. */
+  void explainHold(Repair repair, List<RepairView.Share> shares, long now) {
+    String excess = outsideExcess(shares);
+    if (excess != null && isLacking(repair) && !repair.phase().isStopped()) {
+      ask(repair, excess, now);
+    }
+  }
+
+  private void ask(Repair repair, String why, long now) {
+    String reason = why + ", so two operators must apply it.";
+    repair.record("lapse", new Control.Author("$unpick", reason, ""), now);
+    repairStore.save(repair);
+  }
+
+  private @Nullable String excess(List<RepairView.Share> shares) {
+    Long most = policy.actions();
+    return most != null && RepairProgress.sum(shares, Tally::actionCount) > most
+        ? "It changes more than " + most + " actions"
+        : outsideExcess(shares);
+  }
+
+  private @Nullable String outsideExcess(List<RepairView.Share> shares) {
+    return new ApprovalLimits(policy.outsideEffects(), policy.money()).excess(shares);
+  }
+}
