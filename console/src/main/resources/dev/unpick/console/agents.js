@@ -132,6 +132,8 @@ function revokeCard(principal, { since, until, place, prefix }) {
   const reason = h("input", { name: "reason", required: true, maxlength: 1000 });
   const send = keyedPost("revocations");
   const revoke = async () => {
+    if (since.micros > Date.now() * 1000)
+      throw new Error("“Wrong since” is in the future, so none of its work would be undone.");
     const [service, handler] = place.value.split(".");
     const target = {
       principal,
@@ -154,6 +156,8 @@ function revokeCard(principal, { since, until, place, prefix }) {
       field("Only in", place),
       field("Only keys that start with", prefix, "Empty for all keys."),
       field("Reason", reason),
+      principal === session.identity.principal &&
+        h("p.banner.warn", {}, "This is you. Only another operator could unblock you."),
       h("button.danger", { type: "submit" }, "Block it and draft a plan"),
       h("small", {}, "It is refused from now on. No data changes until you apply the plan."),
     ),

@@ -10,7 +10,11 @@ const joined = (lines, more) => `${lines.trimEnd()}\n${more.trim()}\n`.trimStart
 
 /** Adds a line to the tab's list of amendments, and shows the list. */
 function add(amendment) {
-  const lines = sessionStorage.getItem(draftKey()) ?? "";
+  // A list names each action once, so this takes the place of any earlier line.
+  const lines = (sessionStorage.getItem(draftKey()) ?? "")
+    .split("\n")
+    .filter((line) => !line.includes(`"action":${JSON.stringify(amendment.action)}`))
+    .join("\n");
   sessionStorage.setItem(draftKey(), joined(lines, JSON.stringify(amendment)));
   location.hash = link("amend");
 }

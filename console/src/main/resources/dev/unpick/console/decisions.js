@@ -6,6 +6,7 @@ import { inputEditor, json } from "./editor.js";
 import { capital, count, link, plural, sum, time, words } from "./format.js";
 import { holdScroll, recall, remember } from "./place.js";
 import { openQuestions, questionCard } from "./questions.js";
+import { selection } from "./selection.js";
 import {
   actionName,
   correction,
@@ -136,11 +137,9 @@ function subject(decision, plan) {
 }
 
 function oneByOne(inbox, group) {
+  const ticked = inbox.ticksOf(group.id);
+  const chosen = () => [...ticked.values()];
   const draw = (items) => {
-    const boxes = items.map(() =>
-      h("input", { type: "checkbox", "aria-label": "Select", onchange: () => update() }),
-    );
-    const chosen = () => items.filter((_, index) => boxes[index].checked);
     const act = (option) =>
       decide(
         inbox,
@@ -157,18 +156,18 @@ function oneByOne(inbox, group) {
     const buttons = group.options.map((option) =>
       h("button", { onclick: () => act(option) }, `${label(option.choice, "selected")}…`),
     );
-    const update = () =>
-      buttons.forEach((button) => (button.disabled = !inbox.mayDecide || chosen().length === 0));
-    update();
-    const row = (each, index) =>
+    const { box, tally } = selection(ticked, (size) =>
+      buttons.forEach((button) => (button.disabled = !inbox.mayDecide || size === 0)),
+    );
+    const row = (each) =>
       h(
         "tr",
         {},
-        h("td", {}, boxes[index]),
+        h("td", {}, box(each.id, each)),
         h("td", {}, subject(each, inbox.plan)),
         h("td.wide", {}, evidence(each)),
       );
-    return [h("div.inline", {}, buttons), table(["", "Decision", ""], items.map(row))];
+    return [h("div.inline", {}, buttons, tally), table(["", "Decision", ""], items.map(row))];
   };
   return pager(
     (cursor) => get("decisions", { plan: inbox.plan, group: group.id, cursor, limit: PAGE }),
@@ -226,11 +225,13 @@ function groupCard(inbox, group) {
 function decisionInbox(outcome, plan) {
   const groups = h("div.stack.inbox", {}, empty("Loading…"));
   let shown;
+  const ticks = new Map();
+  const ticksOf = (list) => ticks.get(list) ?? ticks.set(list, new Map()).get(list);
   const find = async () =>
     (await Promise.all([get("decisions/groups", { plan }), openQuestions(plan)])).flat();
   const load = async () => draw(await find());
-  // Drawing it anew would lose what the operator has selected, or is pressing.
-  const inUse = () => groups.inert || groups.matches(":active") || groups.querySelector(":checked");
+  // Drawing it anew would lose what the operator is pressing.
+  const inUse = () => groups.inert || groups.matches(":active");
   groups.update = async () => {
     if (inUse()) return;
     const before = shown;
@@ -246,7 +247,9 @@ function decisionInbox(outcome, plan) {
       groups,
       found.length > 0
         ? found.map((each) =>
-            each.kind ? questionCard(each, () => load().catch(fail)) : groupCard(inbox, each),
+            each.kind
+              ? questionCard(each, ticksOf(each.id), () => load().catch(fail))
+              : groupCard(inbox, each),
           )
         : empty(plan ? "This plan asks no questions." : "Nothing awaits a decision."),
     );
@@ -280,6 +283,7 @@ function decisionInbox(outcome, plan) {
       ),
     );
     holdScroll();
+    ticks.clear();
     groups.inert = true;
     settle(result.repair)
       .then(() => groups.isConnected && load())
@@ -292,6 +296,7 @@ function decisionInbox(outcome, plan) {
   };
   const inbox = {
     plan,
+    ticksOf,
     sending: () => put(outcome),
     decided,
     mayDecide: plan ? session.mayOperate : session.identity.role !== "auditor",

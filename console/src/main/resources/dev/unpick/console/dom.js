@@ -115,7 +115,7 @@ export function confirmWithReason({ title, body, verb, reason = "" }, act) {
       await act(input.value, key);
     } catch (error) {
       // It may have been closed while the order was on its way.
-      if (!dialog.open) show();
+      if (!dialog.open && error.status !== 401) show();
       // Only the very same order finds out what became of the first.
       if (error.inDoubt)
         for (const each of dialog.querySelectorAll("input, textarea, select")) each.disabled = true;
@@ -154,12 +154,20 @@ export function confirmWithReason({ title, body, verb, reason = "" }, act) {
  */
 export function pager(load, draw, whenEmpty, name = "listing") {
   const element = h("div.pager", {}, empty("Loading…"));
-  const show = async (cursors) => {
+  let shown;
+  let turn = 0;
+  const show = async (cursors, onlyIfChanged) => {
+    const own = onlyIfChanged ? turn : ++turn;
     try {
       let page = await load(cursors.at(-1));
       // A node stops searching after a while and says where to go on.
       while (page.items.length === 0 && page.next && element.isConnected)
         page = await load(page.next);
+      const text = JSON.stringify(page);
+      // Drawing it anew would lose what the operator is pressing, or has unfolded.
+      const inUse = element.matches(":active, :has(details[open])");
+      if (own !== turn || (onlyIfChanged && (text === shown || inUse))) return;
+      shown = text;
       const go = (to) => {
         remember(name, to);
         show(to);
@@ -178,9 +186,17 @@ export function pager(load, draw, whenEmpty, name = "listing") {
           h("div.buttons", {}, h("small", {}, `Page ${cursors.length + 1}`), steps),
       );
     } catch (error) {
+      if (onlyIfChanged) throw error;
+      shown = null;
       put(element, problem(error), h("button", { onclick: () => show(cursors) }, "Try again"));
     }
   };
   show(recall(name, []));
-  return element;
+  return Object.assign(element, { update: () => show(recall(name, []), true) });
 }
+
+/** Keeps a page's listings up to date. */
+export const followListings = (page) =>
+  page.every(3000, () =>
+    Promise.all([...document.querySelectorAll(".pager")].map((each) => each.update())),
+  );

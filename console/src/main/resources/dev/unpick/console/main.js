@@ -68,6 +68,7 @@ function signOut(error) {
   session.signOut();
   session.identity = null;
   nav.hidden = true;
+  document.querySelector("dialog")?.close();
   put(who);
   const token = h("input", {
     name: "token",
@@ -106,6 +107,8 @@ async function identify() {
   session.identity = await get("whoami");
   nav.hidden = false;
   const { principal, role } = session.identity;
+  const open = role === "staff" ? ["#/decisions", "#/rows"] : ["#/decisions"];
+  for (const tab of nav.children) tab.hidden = !session.mayInspect && !open.includes(tab.hash);
   put(
     who,
     h("small", {}, `Times in ${zone()}`),

@@ -4,6 +4,7 @@ import { get, post, session } from "./api.js";
 import { confirmWithReason, h, pager, put, table } from "./dom.js";
 import { badge, count, link, moment, plural, time } from "./format.js";
 import { recall, remember } from "./place.js";
+import { selection } from "./selection.js";
 import { actionName } from "./values.js";
 
 const PAGE = 20;
@@ -36,43 +37,35 @@ function close(question, closed) {
   });
 }
 
-function list(question) {
+function list(question, ticked) {
   const draw = (items) => {
-    const chosen = () => [
-      ...new Set(items.filter((_, index) => boxes[index]?.checked).map((item) => item.action)),
-    ];
-    const button = h(
-      "button",
-      { disabled: true, onclick: () => undo(question, chosen()) },
-      "Undo selected…",
-    );
-    const onchange = () => (button.disabled = !session.mayOperate || chosen().length === 0);
-    const boxes = items.map((item) =>
-      item.label && !item.undone
-        ? h("input", { type: "checkbox", "aria-label": "Select", onchange })
-        : null,
+    const onclick = () => undo(question, [...ticked.keys()]);
+    const button = h("button", { onclick }, "Undo selected…");
+    const { box, tally } = selection(
+      ticked,
+      (size) => (button.disabled = !session.mayOperate || size === 0),
     );
     const name = ({ action, label }) =>
       label
         ? h("div.subject", {}, actionName(label), h("small", {}, time(label.atMicros)))
         : action && h("a", { href: link("action", { id: action }) }, action);
-    const row = (item, index) =>
+    const row = (item) =>
       h(
         "tr",
         {},
-        h("td", {}, boxes[index]),
+        h("td", {}, item.label && !item.undone && box(item.action, item)),
         h("td", {}, name(item)),
         h("td.wide", {}, item.likely ? h("b", {}, item.note) : item.note),
         h("td", {}, item.undone && badge("undone")),
       );
-    return [h("div.inline", {}, button), table(["", "Action", "", ""], items.map(row))];
+    return [h("div.inline", {}, button, tally), table(["", "Action", "", ""], items.map(row))];
   };
   const load = (cursor) => get("questions/items", { question: question.id, cursor, limit: PAGE });
   return pager(load, draw, "Nothing is listed.", `page of ${question.id}`);
 }
 
 /** `closed` is called once it has been closed. */
-export function questionCard(question, closed) {
+export function questionCard(question, ticked, closed) {
   const items = h("div");
   const opened = `${question.id} is open`;
   return h(
@@ -90,7 +83,7 @@ export function questionCard(question, closed) {
         "details",
         {
           open: recall(opened, false),
-          ontoggle: (event) => put(items, event.target.open && list(question)),
+          ontoggle: (event) => put(items, event.target.open && list(question, ticked)),
         },
         h(
           "summary",

@@ -4,7 +4,7 @@ import { get, post, session } from "./api.js";
 import { reversalBanner } from "./audit.js";
 import { compensations } from "./compensations.js";
 import { decisionsTab, followDecisions } from "./decisions.js";
-import { card, confirmWithReason, empty, field, h, put, region, table } from "./dom.js";
+import { card, confirmWithReason, empty, field, followListings, h, put, region, table } from "./dom.js";
 import { actionsTab, examplesTab, outsideTab, recordTab, WOULD_SUCCEED } from "./effects.js";
 import {
   badge,
@@ -500,5 +500,6 @@ export async function repairPage(page, { id }) {
     details.checkAge();
   });
   followDecisions(page);
+  followListings(page);
   return [elements, details];
 }

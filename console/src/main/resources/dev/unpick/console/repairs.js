@@ -1,7 +1,7 @@
 // The list of repairs.
 
 import { get } from "./api.js";
-import { h, pager, table } from "./dom.js";
+import { followListings, h, pager, table } from "./dom.js";
 import { badge, count, link, repairTitle, sum, time } from "./format.js";
 import { total } from "./graph.js";
 
@@ -23,7 +23,8 @@ function row(repair) {
   );
 }
 
-export function repairsPage() {
+export function repairsPage(page) {
+  followListings(page);
   const load = async (before) => {
     const { repairs: items } = await get("repairs", { before, limit: PAGE });
     return { items, next: items.length === PAGE && items.at(-1).id };
