@@ -1,5 +1,6 @@
 package dev.unpick.lab.bench;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.annotation.JsonNaming;
 import dev.unpick.client.UnpickClient;
@@ -59,6 +60,7 @@ final class Failover extends Scenario {
   @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
   record Outage(long gapMs, long returnGapMs, double slowestMs, double readyS, double caughtUpS) {}
 
+  @JsonIgnoreProperties(ignoreUnknown = true)
   record Replicas(List<ReplicaStatus> replicas) {}
 
   @Override
