@@ -420,7 +420,7 @@ final class RaftGroup implements ReplicatedLog {
     Message.Appended answer = consensus.append(peer, append);
     if (answer.term() == append.term()) {
       elections.reassure();
-      answer = snapshotter.hear(peer, append, answer);
+      snapshotter.hear(peer, append, answer);
     }
     if (append.records().isEmpty()) {
       applier.start(true);

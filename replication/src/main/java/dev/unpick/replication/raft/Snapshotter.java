@@ -114,24 +114,19 @@ final class Snapshotter {
     return null;
   }
 
-  /** Takes up a leader's offer of a snapshot. Returns the answer to its append. */
-  Message.Appended hear(String leader, Message.Append append, Message.Appended answer) {
+  /** Takes up a leader's offer of a snapshot. */
+  void hear(String leader, Message.Append append, Message.Appended answer) {
     long previous = append.previous().index();
-    long committed = consensus.state().commitIndex();
     if (!append.offersSnapshot()) {
       if (answer.matched() && previous > 0) {
         source.forget();
       }
-    } else if (previous < committed) {
-      // It has installed another replica's snapshot, which was later than the leader's.
-      return new Message.Appended(answer.term(), true, committed);
     } else if (!answer.matched() && !refilling) {
       refilling = true;
       var ask = new Message.AskSnapshot(append.term(), leader, previous);
       // With its term lost in a crash, it could tell an earlier leader that their logs match.
       writes.whenDurable(() -> refill(ask));
     }
-    return answer;
   }
 
   /** One that follows the same leader has the same history, and knows no later commit than it. */
