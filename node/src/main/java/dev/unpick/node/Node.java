@@ -42,6 +42,8 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.LongPredicate;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import org.jspecify.annotations.Nullable;
@@ -102,7 +104,7 @@ public final class Node implements AutoCloseable {
       Cluster cluster, String name, List<Service> services, Runnable beforeHandler)
       throws IOException {
     return start(
-        new LocalRollout(cluster, cluster.nodeOrThrow(name)), name, services, false, beforeHandler);
+        new LocalRollout(cluster, cluster.nodeOrThrow(name)), name, services, _ -> false, beforeHandler);
   }
 
   /**
@@ -112,14 +114,20 @@ public final class Node implements AutoCloseable {
   public static Node startFromJars(Cluster cluster, String name, Runnable beforeHandler)
       throws IOException {
     var rollout = new LocalRollout(cluster, cluster.nodeOrThrow(name));
-    return start(rollout, name, ServiceJar.loadAll(rollout.started().jars()), true, beforeHandler);
+    List<Cluster.Jar> jars = rollout.started().jars();
+    var kept = new KeptCode(cluster.nodeOrThrow(name).data());
+    OptionalLong known = kept.unchanged(jars);
+    // New jars are tried before they are kept, and so are loaded twice.
+    List<Service> services =
+        known.isPresent() ? kept.loadOrThrow(known.getAsLong()) : ServiceJar.loadAll(jars);
+    return start(rollout, name, services, release -> !known.equals(OptionalLong.of(release)), beforeHandler);
   }
 
   private static Node start(
       LocalRollout rollout,
       String name,
       List<Service> services,
-      boolean fromCopy,
+      LongPredicate needsCopy,
       Runnable beforeHandler)
       throws IOException {
     Cluster cluster = rollout.started();
@@ -138,7 +146,7 @@ public final class Node implements AutoCloseable {
     kept.requireKeysOfLast(checked);
     kept.keep(checked.fingerprint(), cluster.jars());
     Catalog catalog =
-        fromCopy
+        needsCopy.test(checked.fingerprint())
             ? checked.with(kept.loadOrThrow(checked.fingerprint()), checked.fingerprint())
             : checked;
     catalog.withKeptCode(kept::load);

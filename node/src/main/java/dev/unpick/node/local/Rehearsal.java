@@ -20,16 +20,12 @@ import dev.unpick.node.config.ClusterFile;
 import dev.unpick.node.config.NodeSpec;
 import dev.unpick.node.config.ProcessLocale;
 import dev.unpick.node.drill.Drill;
+import dev.unpick.node.local.RehearsalServices.Order;
 import dev.unpick.node.services.Fuel;
-import dev.unpick.sdk.Context;
-import dev.unpick.sdk.Endpoint;
-import dev.unpick.sdk.Field;
-import dev.unpick.sdk.Handler;
-import dev.unpick.sdk.Row;
-import dev.unpick.sdk.Service;
-import dev.unpick.sdk.Table;
+import dev.unpick.sdk.ServiceProvider;
 import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
 import java.math.BigDecimal;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -47,7 +43,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The training run behind the {@link StartCache}: three throwaway nodes in one process take writes
- * and repair some. An operator's first repair then runs on code that the JIT already has profiles
+ * and repair some, and one restarts. An operator's first repair then runs on code that the JIT already has profiles
  * of.
  */
 final class Rehearsal {
@@ -57,23 +53,6 @@ final class Rehearsal {
   private static final int ITEMS = 20;
   private static final int CUSTOMERS = 2000;
   private static final Duration PATIENCE = Duration.ofMinutes(1);
-
-  private static final Table ITEM = Table.of("shop", "item");
-  private static final Field<BigDecimal> PRICE = ITEM.decimal("price");
-  private static final Table LINE = Table.of("shop", "line");
-  private static final Field<BigDecimal> AMOUNT = LINE.decimal("amount");
-  private static final Field<String> NAME = LINE.text("name");
-  private static final Table ACCOUNT = Table.of("books", "account");
-  private static final Field<Long> OWED = ACCOUNT.counter("owed");
-  private static final Field<Boolean> HELD = ACCOUNT.flag("held");
-  private static final Endpoint<Order> ORDER =
-      new Endpoint<>("shop", "order", Order.class, "customer");
-  private static final Endpoint<Charge> CHARGE =
-      new Endpoint<>("books", "charge", Charge.class, "customer");
-
-  record Order(String customer, long line, String item) {}
-
-  record Charge(String customer, long cents) {}
 
   private Rehearsal() {}
 
@@ -99,6 +78,7 @@ final class Rehearsal {
   }
 
   private static void run(Path folder) throws IOException {
+    copyServices(folder.resolve("jar"));
     Cluster cluster =
         ClusterFile.read(Files.writeString(folder.resolve("cluster.yaml"), clusterFile()));
     var tokens = new Tokens(cluster.name(), KeyRing.createIfMissing(cluster.secrets()));
@@ -107,7 +87,7 @@ final class Rehearsal {
     var nodes = new ArrayList<Node>();
     try {
       for (NodeSpec spec : cluster.nodes()) {
-        nodes.add(Node.start(cluster, spec.name(), services(), Fuel::refill));
+        nodes.add(Node.startFromJars(cluster, spec.name(), Fuel::refill));
       }
       try (var client =
           Clients.builder(cluster, tokenOf.apply("operator")).connectWithin(PATIENCE).connect()) {
@@ -121,6 +101,9 @@ final class Rehearsal {
         if (!Waiting.until(() -> await(operator.show(id)).settled(), PATIENCE)) {
           throw new LocalFailure("The repair did not end");
         }
+        nodes.removeFirst().close();
+        nodes.add(Node.startFromJars(cluster, cluster.nodes().getFirst().name(), Fuel::refill));
+        Waiting.until(() -> HealthProbe.isReady(cluster, cluster.nodes().getFirst()), PATIENCE);
       }
     } finally {
       nodes.parallelStream().forEach(Node::close);
@@ -144,7 +127,7 @@ final class Rehearsal {
                   .map(
                       order ->
                           client.write(
-                              order.line() % 7 == 0 ? bot : clerk, Request.invoke(ORDER, order)))
+                              order.line() % 7 == 0 ? bot : clerk, Request.invoke(RehearsalServices.ORDER, order)))
                   .toArray(CompletableFuture[]::new)));
       await(client.get(clerk, Request.get("books", "account", "customer0")));
     }
@@ -154,51 +137,45 @@ final class Rehearsal {
     return Json.MAPPER.createObjectNode().put("price", new BigDecimal(amount));
   }
 
-  private static List<Service> services() {
-    return List.of(
-        Service.named("shop")
-            .tables(ITEM, LINE)
-            .handler(Handler.of(ORDER, 1, Rehearsal::order))
-            .build(),
-        Service.named("books")
-            .tables(ACCOUNT)
-            .handler(Handler.of(CHARGE, 1, Rehearsal::charge))
-            .build());
-  }
-
-  private static void order(Context context, Order order) {
-    BigDecimal price = context.lookUp(ITEM, order.item()).get(PRICE);
-    context
-        .row(LINE, order.customer() + "/" + order.line())
-        .insert()
-        .set(AMOUNT, price)
-        .set(NAME, order.item());
-    context.call("charge", CHARGE, new Charge(order.customer(), price.unscaledValue().longValue()));
-  }
-
-  private static void charge(Context context, Charge charge) {
-    Row account = context.row(ACCOUNT, charge.customer());
-    if (!account.exists()) {
-      account.insert();
+  private static void copyServices(Path jar) throws IOException {
+    for (Class<?> type : RehearsalServices.class.getNestMembers()) {
+      String name = type.getName().replace('.', '/') + ".class";
+      Files.createDirectories(jar.resolve(type.getPackageName().replace('.', '/')));
+      try (InputStream bytes = type.getResourceAsStream("/" + name)) {
+        Files.copy(bytes, jar.resolve(name));
+      }
     }
-    account.add(OWED, charge.cents());
-    if (account.atLeast(OWED, 30_000)) {
-      account.set(HELD, true);
-    }
+    Path providers = Files.createDirectories(jar.resolve("META-INF/services"));
+    Files.writeString(
+        providers.resolve(ServiceProvider.class.getName()), RehearsalServices.class.getName());
   }
 
+  /** No effect uses its connectors. They are there so that their classes are loaded. */
   private static String clusterFile() throws IOException {
     var file =
         new StringBuilder(
-            "name: rehearsal\nservices: [{name: shop, partitions: 2}, {name: books}]\nnodes:\n");
+            """
+            name: rehearsal
+            jars: [{path: jar}]
+            services: [{name: shop, partitions: 2}, {name: books}]
+            nodes:
+            """);
+    int ownPort = 0;
     for (int node = 0; node < 3; node++) {
       try (var port = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
           var peerPort = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+        ownPort = port.getLocalPort();
         file.append(
             "  - {name: n%d, port: %d, peerPort: %d}\n"
                 .formatted(node, port.getLocalPort(), peerPort.getLocalPort()));
       }
     }
-    return file.toString();
+    return file
+        + """
+        connectors:
+          mail: {type: smtp, host: 127.0.0.1, port: %d, from: post@rehearsal.invalid}
+          web: {type: http, url: "http://127.0.0.1:%d"}
+        """
+            .formatted(ownPort, ownPort);
   }
 }

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipException;
@@ -136,8 +137,7 @@ public final class KeptCode {
    * note names none.
    */
   public List<Service> lastStarted(long current) throws IOException {
-    Path note = folder.resolve(LAST_STARTED);
-    String name = Files.exists(note) ? Files.readString(note, ISO_8859_1) : "";
+    String name = lastStartedName();
     for (long kept : list()) {
       if (kept != current && Catalog.releaseName(kept).equals(name)) {
         return Objects.requireNonNullElse(load(kept), List.of());
@@ -152,7 +152,24 @@ public final class KeptCode {
     next.services().forEach(service -> service.requireKeysOf(last));
   }
 
-  /** For the release that has just been kept. */
+  /** The jars' release, if this node was last started with it and its copy is sound. */
+  public OptionalLong unchanged(List<Cluster.Jar> jars) throws IOException {
+    try {
+      long release = Fingerprint.of(jars);
+      return Catalog.releaseName(release).equals(lastStartedName()) && isSound(release)
+          ? OptionalLong.of(release)
+          : OptionalLong.empty();
+    } catch (UncheckedIOException _) {
+      return OptionalLong.empty(); // Loading them says which cannot be read.
+    }
+  }
+
+  private String lastStartedName() throws IOException {
+    Path note = folder.resolve(LAST_STARTED);
+    return Files.exists(note) ? Files.readString(note, ISO_8859_1) : "";
+  }
+
+  /** For a release whose copy is sound. */
   public List<Service> loadOrThrow(long fingerprint) throws IOException {
     return ServiceJar.loadAll(unpack(fingerprint));
   }
