@@ -254,9 +254,9 @@ final class MachineDriver {
   }
 
   private void feed(long now) {
-    long untilNanos = System.nanoTime() + feedNanos;
+    long startNanos = System.nanoTime();
     // Messages and requests take turns, so that a flood of one cannot starve the other.
-    while (!isFull() && System.nanoTime() - untilNanos < 0) {
+    while (!isFull() && mayFeedOn(System.nanoTime() - startNanos)) {
       byte[] message = inbox.pollMessage();
       if (message != null) {
         machine.receive(message, now);
@@ -274,6 +274,10 @@ final class MachineDriver {
         return;
       }
     }
+  }
+
+  private boolean mayFeedOn(long spentNanos) {
+    return spentNanos < FEED_NANOS || (spentNanos < feedNanos && inbox.queuedCommands() > 0);
   }
 
   private void submit(Request request, long now) {
