@@ -25,7 +25,10 @@ public final class DrillThread implements AutoCloseable {
   private static final Duration LEADER_POLL = Duration.ofSeconds(2);
   private static final Duration LOAD_POLL = Duration.ofMillis(250);
   private static final Duration CLOSE_PATIENCE = Duration.ofSeconds(1);
-  private static final double BUSY_LOAD = 0.8;
+  private static final double BUSY_LOAD = 0.9;
+
+  /** Leaders go first. A follower cannot see a repair, except by the load. */
+  private static final double FOLLOWER_LOAD = 0.8;
 
   /** A repair has long pauses between its jobs while other nodes are down. */
   private static final Duration AFTER_REPAIR = Duration.ofSeconds(10);
@@ -130,7 +133,7 @@ public final class DrillThread implements AutoCloseable {
   private void giveWay() {
     pause(Duration.ZERO);
     if (System.nanoTime() - loadSeenNanos > LOAD_POLL.toNanos()) {
-      while (repairs.getAsBoolean() || loadSinceLastAsked() > mostLoad) {
+      while (repairs.getAsBoolean() || loadSinceLastAsked() > Math.min(mostLoad, leads.getAsBoolean() ? BUSY_LOAD : FOLLOWER_LOAD)) {
         pause(repairs.getAsBoolean() ? AFTER_REPAIR : LOAD_POLL);
       }
       loadSeenNanos = System.nanoTime();
