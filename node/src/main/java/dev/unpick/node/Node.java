@@ -43,9 +43,9 @@ import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.function.LongPredicate;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -104,7 +104,11 @@ public final class Node implements AutoCloseable {
       Cluster cluster, String name, List<Service> services, Runnable beforeHandler)
       throws IOException {
     return start(
-        new LocalRollout(cluster, cluster.nodeOrThrow(name)), name, services, _ -> false, beforeHandler);
+        new LocalRollout(cluster, cluster.nodeOrThrow(name)),
+        name,
+        services,
+        _ -> false,
+        beforeHandler);
   }
 
   /**
@@ -120,7 +124,8 @@ public final class Node implements AutoCloseable {
     // New jars are tried before they are kept, and so are loaded twice.
     List<Service> services =
         known.isPresent() ? kept.loadOrThrow(known.getAsLong()) : ServiceJar.loadAll(jars);
-    return start(rollout, name, services, release -> !known.equals(OptionalLong.of(release)), beforeHandler);
+    return start(
+        rollout, name, services, release -> !known.equals(OptionalLong.of(release)), beforeHandler);
   }
 
   private static Node start(

@@ -133,7 +133,9 @@ public final class DrillThread implements AutoCloseable {
   private void giveWay() {
     pause(Duration.ZERO);
     if (System.nanoTime() - loadSeenNanos > LOAD_POLL.toNanos()) {
-      while (repairs.getAsBoolean() || loadSinceLastAsked() > Math.min(mostLoad, leads.getAsBoolean() ? BUSY_LOAD : FOLLOWER_LOAD)) {
+      while (repairs.getAsBoolean()
+          || loadSinceLastAsked()
+              > Math.min(mostLoad, leads.getAsBoolean() ? BUSY_LOAD : FOLLOWER_LOAD)) {
         pause(repairs.getAsBoolean() ? AFTER_REPAIR : LOAD_POLL);
       }
       loadSeenNanos = System.nanoTime();

@@ -43,8 +43,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The training run behind the {@link StartCache}: three throwaway nodes in one process take writes
- * and repair some, and one restarts. An operator's first repair then runs on code that the JIT already has profiles
- * of.
+ * and repair some, and one restarts. An operator's first repair then runs on code that the JIT
+ * already has profiles of.
  */
 final class Rehearsal {
   private static final int ORDERS = 20_000;
@@ -127,7 +127,8 @@ final class Rehearsal {
                   .map(
                       order ->
                           client.write(
-                              order.line() % 7 == 0 ? bot : clerk, Request.invoke(RehearsalServices.ORDER, order)))
+                              order.line() % 7 == 0 ? bot : clerk,
+                              Request.invoke(RehearsalServices.ORDER, order)))
                   .toArray(CompletableFuture[]::new)));
       await(client.get(clerk, Request.get("books", "account", "customer0")));
     }

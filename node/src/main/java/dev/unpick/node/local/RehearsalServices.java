@@ -22,8 +22,7 @@ public final class RehearsalServices implements ServiceProvider {
   private static final Table ACCOUNT = Table.of("books", "account");
   private static final Field<Long> OWED = ACCOUNT.counter("owed");
   private static final Field<Boolean> HELD = ACCOUNT.flag("held");
-  static final Endpoint<Order> ORDER =
-      new Endpoint<>("shop", "order", Order.class, "customer");
+  static final Endpoint<Order> ORDER = new Endpoint<>("shop", "order", Order.class, "customer");
   private static final Endpoint<Charge> CHARGE =
       new Endpoint<>("books", "charge", Charge.class, "customer");
 

@@ -68,6 +68,7 @@ public final class SnapshotFetch {
   }
 
   private void fetch(Downloads downloads) throws IOException {
+    long startNanos = System.nanoTime();
     Seal offer = Seal.decode("The peer's snapshot", downloads.read(Seal.FILE));
     var staged = new StagedSnapshot(downloads, offer.files(), staging);
     try (Snapshots.Snapshot own = snapshots.borrowLatest()) {
@@ -86,7 +87,11 @@ public final class SnapshotFetch {
       throw e;
     }
     StagedSnapshot.clear(staging);
-    LOG.info("{}: fetched {} MB for a snapshot", group, downloads.bytes() >> 20);
+    LOG.info(
+        "{}: fetched {} MB for a snapshot in {} ms",
+        group,
+        downloads.bytes() >> 20,
+        (System.nanoTime() - startNanos) / 1_000_000);
   }
 
   private void build(Seal offer, StagedSnapshot staged, Snapshots.@Nullable Snapshot own)
