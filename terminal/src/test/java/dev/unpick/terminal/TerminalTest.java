@@ -47,7 +47,7 @@ class TerminalTest {
         1,
         RepairView.State.APPLYING,
         List.of(),
-        List.of(),
+        List.of(new RepairView.Order("decide", "olga", "a test", 1)),
         1,
         null,
         null,

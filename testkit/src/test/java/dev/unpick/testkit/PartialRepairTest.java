@@ -92,7 +92,7 @@ final class PartialRepairTest {
   }
 
   private void finish(RepairView repair) {
-    bank.start();
+    unpick.cluster().groups().forEach(Group::start);
     unpick.finish(repair);
     unpick.revised().values().forEach(it -> assertThat(it.revisions()).hasSizeLessThan(2));
   }
