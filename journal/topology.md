@@ -58,9 +58,22 @@ Once deployed, always deployed would silently ignore a jar that is replaced as e
 |---|---|---|---|---|---|
 | 154597312943228 | 4 | 13 | 7 | 161 | Right |
 | 96709796482698 | 5 | 16 | 10 | 206 | Right |
+| 33880898364437, five replicas | 4 | 13 | 4 | 125 | Right |
+
+That is too little to put it into CI's short run. The planted faults `silent-zone-is-replaced`, `minority-is-moved` and `rollout-passes-unwell-node` are each caught.
+
+`lab bench heal --no-references --warm-up 20` first ran on a virtual machine of 32 cores whose CPUs waited for their host 40 to 70% as long as they ran. Clients then looked for
+moved replicas only after a second without a leader. One more run met its time limit during the check, and gave no figures.
+
+| `heal_s`, first and second | `healed_mb` | `longest_write_ms` | `repair_s` | Result |
+|---|---|---|---|---|
+| 4.1, 5.0 | 114, 164 | 1,581, at the second death | 7.4 | Right |
+| 6.3, 7.5 | 121, 169 | 979 | 11.9 | Right |
 
 ## What remains
 
 - `Foundings`, `Founders` and `Locator` stay. The first founding has no coordinator to ask, and nodes that have all lost their disks have no copy.
 - Between a newcomer's first vote and the dead member's removal, a group has four voters of which three run. If the newcomer dies in those milliseconds, the group halts until one of the two is back or it is resumed.
 - With `processPerReplica`, no process takes another's replica. Such a cluster heals only onto ordinary nodes.
+- `lab faults` neither joins nodes nor uses `unpick deploy`.
+- One first start of four nodes, on a machine at a load of 42, had a node that logged one line and was not ready after 80 s. Its stacks were not kept. About 110 more starts did not repeat it, so its cause is not known, nor whether it is this work's.
