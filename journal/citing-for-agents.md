@@ -61,4 +61,6 @@ what cannot be kept leaves a gap, which is a receipt that no partition accepts. 
 
 Two conversations that share a principal and send no header can still hide a stale read from each other: one is told, and reads again.
 
+Reads with a read-only token were at first not noted. A harness that read with one token and wrote with another then cited nothing, so now only the role counts.
+
 Once, a node of three was killed under 72 agents, and restarted. All 52 wrong writes of 2,880 were listed. Neither the simulator nor `lab faults` speaks MCP.

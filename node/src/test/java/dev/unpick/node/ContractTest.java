@@ -112,8 +112,8 @@ class ContractTest {
     String token = shop.token("pager", Role.ON_CALL);
     String order = "{\"targets\":[{\"principal\":\"runaway\"}],\"reason\":\"Paged\",\"apply\":%s}";
 
-    assertThat(shop.send(token, "POST", "/v1/revocations", order.formatted(true)).statusCode())
-        .isEqualTo(403);
+    assertThat(shop.send(token, "POST", "/v1/revocations", order.formatted(true)).body())
+        .contains("\"status\":403", "Nobody was blocked");
     assertThat(shop.send(token, "POST", "/v1/revocations", order.formatted(false)).statusCode())
         .isEqualTo(200);
   }
@@ -304,6 +304,8 @@ class ContractTest {
     assertThat(refusal.path("status").asInt()).isBetween(400, 409);
     assertThat(call(operator, "choose", "", "{'winners':['n1'],'reason':'r'}").path("groups"))
         .isEmpty();
+    assertThat(exchange(operator, "choose", "", "{'winners':['n9'],'reason':'r'}").toString())
+        .contains("undrain");
     while (call(operator, "listNodes", "", "").path("version").asLong() == 0) {
       Thread.sleep(50);
     }

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.unpick.client.Operator;
 import dev.unpick.client.UnpickClient;
 import dev.unpick.client.wire.Orders;
+import dev.unpick.knownbugs.KnownBug;
 import dev.unpick.model.Json;
 import dev.unpick.node.auth.Identity;
 import dev.unpick.node.auth.Role;
@@ -87,6 +88,35 @@ class McpCitingTest {
     repair("ham");
 
     assertThat(agent.decisions()).containsExactly(saved, reconsidered);
+  }
+
+  @Test
+  void aReadIsCitedAlsoIfItsTokenCouldNotWrite() throws Exception {
+    spoil("fig");
+    Identity reader =
+        Identity.of("f", Role.AGENT, Duration.ofHours(1)).withScope(Scope.parse("shop:read"));
+    new Model(shop.token(reader), List.of()).readItem("fig");
+    var agent = new Model("f");
+    String write = agent.quote("f1");
+
+    repair("fig");
+
+    assertThat(agent.decisions()).containsExactly(write);
+  }
+
+  @Test
+  void eachConversationThatSharesATaskIsToldOfAStaleRead() throws Exception {
+    spoil("nut");
+    var one = new Model("g");
+    var other = new Model("g");
+    one.readItem("nut");
+    repair("nut");
+
+    assertThat(other.quote("g1")).contains("stale-receipt");
+    other.readItem("bolt");
+
+    String write = one.quote("g2");
+    KnownBug.stillBreaks(() -> assertThat(write).contains("stale-receipt"));
   }
 
   @Test

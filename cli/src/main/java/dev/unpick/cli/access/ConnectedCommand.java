@@ -70,11 +70,10 @@ public abstract class ConnectedCommand extends TerminalCommand {
     if (given != null && principal != null) {
       throw new CommandFailure("A token says who acts, so --as cannot go with one");
     }
-    if (given == null && principal == null) {
-      Optional<SavedLogin> login = SavedLogin.find();
-      if (login.isPresent() && isMeant(login.get())) {
-        return login.get().open();
-      }
+    Optional<SavedLogin> login =
+        given == null && principal == null ? SavedLogin.find() : Optional.empty();
+    if (login.isPresent() && isMeant(login.get())) {
+      return login.get().open();
     }
     if (!urls.isEmpty()) {
       if (given == null) {
@@ -84,6 +83,9 @@ public abstract class ConnectedCommand extends TerminalCommand {
       return Connection.open(urls, authority, given.strip());
     }
     Cluster cluster = cluster();
+    if (login.isPresent() && login.get().isSignedBy(cluster)) {
+      return Connection.open(cluster, login.get().unexpiredToken());
+    }
     return given == null
         ? Connection.asOperator(cluster, principal)
         : Connection.open(cluster, given.strip());

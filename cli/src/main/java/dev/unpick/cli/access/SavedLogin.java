@@ -1,6 +1,9 @@
 package dev.unpick.cli.access;
 
 import dev.unpick.model.Json;
+import dev.unpick.node.auth.KeyRing;
+import dev.unpick.node.auth.Tokens;
+import dev.unpick.node.config.Cluster;
 import dev.unpick.terminal.CommandFailure;
 import java.io.IOException;
 import java.net.URI;
@@ -34,11 +37,20 @@ record SavedLogin(List<URI> urls, @Nullable String authority, String token, Stri
     return nodes.stream().map(node -> node.resolve("/")).anyMatch(urls::contains);
   }
 
+  /** A person may have signed on through a proxy, or under another name for the same nodes. */
+  boolean isSignedBy(Cluster cluster) {
+    return new Tokens(cluster.name(), KeyRing.open(cluster.secrets())).hasSigned(token);
+  }
+
   Connection open() {
+    return Connection.open(urls, authority == null ? null : Path.of(authority), unexpiredToken());
+  }
+
+  String unexpiredToken() {
     if (Instant.parse(expires).isBefore(Instant.now())) {
       throw new CommandFailure("Your sign-on ended at " + expires + ". Run unpick login");
     }
-    return Connection.open(urls, authority == null ? null : Path.of(authority), token);
+    return token;
   }
 
   private static Path folder() {

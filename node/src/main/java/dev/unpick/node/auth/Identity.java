@@ -153,10 +153,6 @@ public record Identity(Caller caller, Role role, Scope scope, Instant expires) {
     return may(permission) && (changes ? scope.writes(service) : scope.reads(service));
   }
 
-  public boolean mayChangeAnything() {
-    return may(Permission.WRITE) && !scope.isReadOnly();
-  }
-
   public boolean mayInvoke(String service, String handler, boolean readOnly) {
     return (may(Permission.WRITE) && scope.calls(service, handler))
         || (readOnly && may(Permission.READ, service));

@@ -64,10 +64,6 @@ public record Scope(Set<String> readable, Set<String> writable, Set<String> call
         || callable.stream().anyMatch(right -> serviceOf(right).equals(service));
   }
 
-  boolean isReadOnly() {
-    return writable.isEmpty() && callable.isEmpty();
-  }
-
   /** The services that it spells out. */
   public Stream<String> services() {
     return Stream.concat(readable.stream(), callable.stream().map(Scope::serviceOf))

@@ -136,6 +136,16 @@ public final class Tokens {
     return now.isBefore(expires) ? null : "expired at " + expires;
   }
 
+  /** Whether one of these keys has signed a token, however long ago. */
+  public boolean hasSigned(String token) {
+    try {
+      var _ = reader.read(token);
+      return true;
+    } catch (RefusedException _) {
+      return false;
+    }
+  }
+
   /** When a holder of the keys made a verified token, or else the distant past. */
   public Instant madeAt(String token) {
     try {

@@ -99,6 +99,13 @@ final class AdminRoutes {
     if (order.winners().isEmpty()) {
       throw new IllegalArgumentException("winners must name one node or more");
     }
+    for (String winner : order.winners()) {
+      if (cluster.get().nodes().stream().noneMatch(node -> node.name().equals(winner))) {
+        throw new RefusedException(
+            Problem.NOT_FOUND,
+            "The cluster has no node " + winner + ". If it was removed, undrain it first");
+      }
+    }
     audit.admit(exchange, order.reason(), "choose", "the history of " + winners);
     List<GroupSpec> all = cluster.get().groups();
     var settled = new LinkedHashMap<String, Replicas>();

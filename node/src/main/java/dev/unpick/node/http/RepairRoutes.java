@@ -4,6 +4,7 @@ import dev.unpick.client.RefusedException;
 import dev.unpick.client.wire.Orders;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Control;
+import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.history.Ruling;
@@ -43,8 +44,10 @@ final class RepairRoutes {
 
   private RepairView revoke(Exchange exchange) {
     Orders.Revoke order = exchange.body(Orders.Revoke.class);
-    if (Boolean.TRUE.equals(order.apply())) {
-      exchange.identity().require(Permission.OPERATE);
+    if (Boolean.TRUE.equals(order.apply()) && !exchange.identity().may(Permission.OPERATE)) {
+      throw new RefusedException(
+          Problem.FORBIDDEN,
+          "Nobody was blocked, since only an operator may apply. Revoke without apply");
     }
     Admission.checkLength("targets", order.targets().size(), Orders.MAX_NAMES);
     if (order.targets().isEmpty()) {

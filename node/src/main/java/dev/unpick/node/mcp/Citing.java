@@ -21,6 +21,7 @@ import dev.unpick.model.api.Reply;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Bundle;
 import dev.unpick.node.auth.Identity;
+import dev.unpick.node.auth.Permission;
 import dev.unpick.node.replica.Groups;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -66,7 +67,8 @@ final class Citing {
   /** Runs a read or a write, and blocks. */
   Reply execute(Agent agent, int group, Command command) {
     String task = agent.task();
-    if (task == null || !agent.identity().mayChangeAnything()) {
+    // Its scope does not matter, since the task may write with another token.
+    if (task == null || !agent.identity().may(Permission.WRITE)) {
       return send(group, command);
     }
     boolean isRead =

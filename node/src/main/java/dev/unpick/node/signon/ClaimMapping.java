@@ -12,6 +12,7 @@ import dev.unpick.node.config.OidcConfig;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /** Finds the principal, the role and the scope in a provider's claims. */
 final class ClaimMapping {
@@ -26,7 +27,7 @@ final class ClaimMapping {
     }
     for (OidcConfig.Group group : groups) {
       try {
-        var _ = member("anybody", group);
+        var _ = member("anybody", group).labelled(labels(group, _ -> "any"));
       } catch (IllegalArgumentException e) {
         throw new IllegalArgumentException(
             "oidc.groups, " + group.name() + ": " + e.getMessage(), e);
@@ -57,15 +58,18 @@ final class ClaimMapping {
     if (name.equals("email") && !claims.path("email_verified").asBoolean(true)) {
       throw forbid("The provider has not verified the token's email address");
     }
-    List<String> labels =
-        requireNonNullElse(group.labelClaims(), List.<String>of()).stream()
-            .map(label -> label + "=" + text(claims, label))
-            .toList();
+    List<String> labels = labels(group, label -> text(claims, label));
     try {
       return member(principal, group).labelled(labels).until(expires);
     } catch (IllegalArgumentException e) {
       throw forbid("The token's claims cannot be used. " + e.getMessage());
     }
+  }
+
+  private static List<String> labels(OidcConfig.Group group, UnaryOperator<String> valueOf) {
+    return requireNonNullElse(group.labelClaims(), List.<String>of()).stream()
+        .map(claim -> claim.replaceFirst(".*[/:]", "") + "=" + valueOf.apply(claim))
+        .toList();
   }
 
   private static String text(JsonNode claims, String name) {

@@ -54,6 +54,15 @@ class TokensTest {
         .hasMessageContaining(why);
   }
 
+  @Test
+  void itKnowsItsOwnExpiredTokensFromThoseOfANamesake() {
+    String token = tokens.mint(agent.until(now.minusSeconds(60)));
+    var namesake = new Tokens("shop", KeyRing.createIfMissing(secrets.resolve("other")));
+
+    assertThat(tokens.hasSigned(token)).isTrue();
+    assertThat(namesake.hasSigned(token)).isFalse();
+  }
+
   private static Identity via(String delegator, Identity identity) {
     var caller = new Caller(identity.principal(), List.of(delegator));
     return new Identity(caller, identity.role(), identity.scope(), identity.expires());
