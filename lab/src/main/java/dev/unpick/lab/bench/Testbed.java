@@ -263,6 +263,11 @@ public final class Testbed implements AutoCloseable {
     return operatorClient().inspect();
   }
 
+  /** Its listings do not wait for groups that are down. */
+  public Inspector inspector(Consumer<List<String>> onMissing) {
+    return operatorClient().inspect(operatorToken(), onMissing);
+  }
+
   /** A row's fields, or null if it does not exist. */
   public @Nullable ObjectNode read(Table table, String key) {
     var request = Request.get(table.service(), table.name(), key);

@@ -1,16 +1,15 @@
 package dev.unpick.lab.faults;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.unpick.client.RefusedException;
 import dev.unpick.lab.bench.Figures;
 import dev.unpick.lab.bench.Testbed;
+import dev.unpick.lab.load.Span;
 import dev.unpick.model.ActionId;
-import dev.unpick.model.Catalog;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.view.EffectFilter;
 import dev.unpick.model.view.Page;
+import dev.unpick.model.view.TimeRange;
 import dev.unpick.node.config.GroupSpec;
-import dev.unpick.node.config.NodeSpec;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -28,14 +27,12 @@ final class OutageCheck {
   private static final Set<String> REACH_QUOTES = Set.of("orders", "carrier", Couriers.NAME);
 
   private final Testbed bed;
-  private final NodeApi api;
   private final Board board;
   private final Logbook logbook;
   private final LongAdder quotes = new LongAdder();
 
-  OutageCheck(Testbed bed, NodeApi api, Board board, Logbook logbook) {
+  OutageCheck(Testbed bed, Board board, Logbook logbook) {
     this.bed = bed;
-    this.api = api;
     this.board = board;
     this.logbook = logbook;
   }
@@ -53,20 +50,18 @@ final class OutageCheck {
   }
 
   private void checkListing(List<GroupSpec> down) {
-    NodeSpec node = bed.cluster().groups().get(Catalog.COORDINATOR).replicas().getFirst();
-    var answers = new ArrayList<NodeApi.Answer>();
-    Loops.await(
-        () -> {
-          answers.add(api.get(node, "/v1/principals", bed.operatorToken()));
-          return !answers.getLast().equals(NodeApi.Answer.NONE);
-        },
-        PATIENCE);
-    NodeApi.Answer answer = answers.getLast();
-    List<String> named =
-        answer.body().at("/partial/missing").valueStream().map(JsonNode::asText).toList();
-    if (!named.containsAll(down.stream().map(GroupSpec::name).toList())) {
-      logbook.violation(
-          Violation.HELD_UP_BY_OUTAGES, "A listing names only " + named + ": " + answer);
+    long start = Span.nowMicros();
+    var named = new ArrayList<String>();
+    try {
+      bed.inspector(named::addAll).principals("", TimeRange.ALL);
+    } catch (RefusedException refusal) {
+      logbook.note("A listing was refused: " + refusal.refusal());
+    }
+    String seen = "After %s s a listing lacked %s".formatted(Span.since(start).seconds(), named);
+    if (named.containsAll(down.stream().map(GroupSpec::name).toList())) {
+      logbook.note(seen);
+    } else {
+      logbook.violation(Violation.HELD_UP_BY_OUTAGES, seen);
     }
   }
 
