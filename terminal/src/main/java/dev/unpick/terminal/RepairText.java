@@ -288,9 +288,7 @@ public final class RepairText {
               .formatted(Words.time(repair.expiredBeforeMicros())));
     }
     if (repair.partitions().stream().anyMatch(share -> share.uncounted() != null)) {
-      lines.add(
-          "A resume made it start again. What it had published by then is listed, but not"
-              + " counted.");
+      lines.add("Its listings may have more than it counts, from before a resume.");
     }
     if (summary.relapses() > 0) {
       lines.add(

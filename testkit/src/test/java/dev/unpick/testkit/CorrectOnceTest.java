@@ -136,14 +136,18 @@ final class CorrectOnceTest {
     assertThat(shop.corrections("ann")).containsExactly(ALL_RIGHT + 11_000);
   }
 
-  @Test
-  void alsoThoseOfARepairThatTheCoordinatorHasLost() {
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void alsoThoseOfARepairThatTheCoordinatorHasLost(boolean numberIsTaken) {
     shop.overpay("ann");
     Group coordinator = unpick.cluster().coordinator();
     Group.Point point = coordinator.point();
     unpick.revoke("bot");
     coordinator.goBackTo(point);
     coordinator.start();
+    if (numberIsTaken) {
+      assertThat(unpick.startRevoking("nobody").id()).isEqualTo(1);
+    }
     unpick.advance(Duration.ofSeconds(5));
 
     shop.operator.release(1, new ReleaseOrder("urgent", null, null));

@@ -105,6 +105,9 @@ final class Repair {
    */
   boolean endedBefore;
 
+  /** A lost repair had its number, so partitions list that one's work under it too. */
+  boolean hasLostNamesake;
+
   /** The stopped repair that a take-back reverses, or the redo that a probe follows. */
   @Nullable Long follows;
 

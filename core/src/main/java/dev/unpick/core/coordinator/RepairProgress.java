@@ -189,7 +189,8 @@ final class RepairProgress {
 
   List<RepairView.Share> shares() {
     var shares = new ArrayList<RepairView.Share>();
-    Boolean uncounted = (repair.redo != null && repair.kind != Repair.Kind.REDO) ? true : null;
+    boolean startedAgain = repair.redo != null && repair.kind != Repair.Kind.REDO;
+    Boolean uncounted = (startedAgain || repair.hasLostNamesake) ? true : null;
     for (int partition : reports.partitions()) {
       Report.Progress progress = reports.of(partition, repair.epoch());
       if (progress != null) {

@@ -43,7 +43,7 @@ final class Questions {
     boolean open = listing == null || listing.isOpen();
     Entry carrier = reconciler.carrierOf(entry);
     Run.Effect sent = listing == null ? null : takenBack(listing);
-    if (sent != null && open && !sent.reference().equals(subject.reference())) {
+    if (sent != null && open && !Review.addresseeOf(sent).equals(Review.addresseeOf(subject))) {
       sent = null; // The question is about what goes to somebody else.
     }
     if (sent == null && (open || entry.left)) {

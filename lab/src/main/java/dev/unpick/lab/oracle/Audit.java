@@ -133,7 +133,7 @@ final class Audit {
 
   private boolean isUnrecordedFact(Subject subject) {
     return !subject.action().run().isDone()
-        && world.catalog.ofPartition(subject.partition()).service().handlers().stream()
+        && world.catalog().ofPartition(subject.partition()).service().handlers().stream()
             .anyMatch(it -> it.isFact() && it.endpoint().name().equals(subject.action().handler()));
   }
 

@@ -226,6 +226,7 @@ final class Trial {
   private Judgement doubt(Cause cause) {
     Judgement withCode = doubt(cause, code -> code.assuming(Presence.LOADED));
     return Runs.sameResults(withCode.run(), subject.recorded().current())
+            && withCode.awaitsDecision() == subject.recorded().standing().awaitsDecision()
         ? withCode
         : doubt(cause, code -> code.assuming(Presence.MISSING));
   }

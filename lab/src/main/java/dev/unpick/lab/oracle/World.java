@@ -25,7 +25,7 @@ final class World {
     }
   }
 
-  final Catalog catalog;
+  private final Catalog catalog;
   private final Watched watched;
   private final List<Rows> rows;
   private final Lookback lookback;

@@ -216,6 +216,8 @@ final class StateFollowsOrders {
       group.resumeFrom(pasts.anyPoint(group, dice));
     }
     victims.forEach(Group::start);
+    // If the message that tells of the loss is dropped, all is quiet until it is sent again.
+    cluster.timeline().runFor(Duration.ofSeconds(10));
     comeToRest();
     orders.subList(lost, orders.size()).forEach(order -> apply(send(order)));
   }

@@ -200,7 +200,7 @@ public record RepairView(
    * One partition's part, as of its last report.
    *
    * @param epoch the draft that it reports on, which queries about a plan name
-   * @param uncounted true if it may have published more, before a resume made it start again
+   * @param uncounted true if its listings may have more, from before a resume
    */
   public record Share(int partition, long epoch, Tally tally, @Nullable Boolean uncounted) {}
 }
