@@ -98,6 +98,7 @@ class CommandsInAnOutageTest {
       assertThat(incomplete("revoke", "bot", "--reason=Wrong").at("/actions/undone").asInt())
           .isEqualTo(1);
       incomplete("decision", "list", "--plan=2");
+      incomplete("repair", "cost", "2");
       assertThat(approve(2).get("state").asText()).isEqualTo("applying");
       incomplete("revoke", "other", "--reason=Wrong");
       assertThat(approve(3).get("state").asText()).isEqualTo("waiting");

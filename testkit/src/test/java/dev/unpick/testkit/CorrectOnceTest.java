@@ -2,6 +2,7 @@ package dev.unpick.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.unpick.knownbugs.KnownBug;
 import dev.unpick.model.history.Status;
 import dev.unpick.model.view.EffectFilter;
 import dev.unpick.model.view.OutsideCount;
@@ -194,5 +195,19 @@ final class CorrectOnceTest {
 
     shop.answer("send");
     assertThat(shop.corrections("ann")).containsExactly("paid 500");
+  }
+
+  @Test
+  void andTheCustomersOtherCorrectionsWaitForTheAnswer() {
+    shop.overpay("ann");
+    shop.refuseDebitsOf("ann");
+    unpick.revoke("bot");
+    List.of("rerun", "leave", "leave").forEach(shop::answer);
+    assertThat(shop.onlyGroup().id()).isEqualTo("tells-of-left:notify:mail");
+
+    shop.answer("send");
+
+    assertThat(String.join(", ", shop.corrections("ann"))).isEqualTo(ALL_RIGHT + 2000);
+    KnownBug.stillBreaks(() -> assertThat(shop.corrections("ann")).hasSize(1));
   }
 }

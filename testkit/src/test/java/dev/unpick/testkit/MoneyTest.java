@@ -70,7 +70,7 @@ final class MoneyTest {
     overpayByCredit("ann");
     unpick.plan("bot");
 
-    assertThatThrownBy(() -> approve("EUR", "89.99")).hasMessageContaining("EUR 90.00");
+    assertThatThrownBy(() -> approve("EUR", "89.99")).hasMessageContaining("EUR 90.00 gross, past the limit of EUR 89.99");
     assertThatThrownBy(() -> approve("USD", "1000")).hasMessageContaining("EUR 90.00");
     unpick.finish(approve("EUR", "90"));
   }
@@ -137,5 +137,23 @@ final class MoneyTest {
     unpick.reinstate("bot");
 
     assertThat(shop.debts()).isZero();
+  }
+
+  @Test
+  void whatWasLeftStillCountsWhileALaterRepairAsksAboutIt() {
+    shop.refund.adjustedBy(
+        (sent, right) -> new Refunds.Amount(sent.customer(), right.cents() - sent.cents()));
+    unpick.as("other").call(shop.credit, new Refunds.Amount("ann", 1000));
+    overpayByCredit("ann");
+    shop.refuseDebitsOf("ann");
+    unpick.revoke("bot");
+    shop.answer("leave");
+
+    RepairView later = unpick.revoke("other");
+
+    assertThat(shop.payments("ann")).containsExactly(10_500L);
+    assertThat(shop.operator.cost(later.id()).kinds().getFirst().unfinished().net())
+        .isEqualByComparingTo("-10");
+    assertThat(refunds().left().net()).isEqualByComparingTo("-90");
   }
 }

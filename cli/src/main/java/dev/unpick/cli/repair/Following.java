@@ -68,8 +68,8 @@ public record Following(Terminal terminal, Connection connection, long id) {
     RepairSummary summary = connection.inspector().summary(id);
     List<OutsideCount> statuses = statuses(summary);
     terminal.say(RepairText.summary(summary, statuses));
-    if (summary.repair().state() == RepairView.State.PLANNED
-        && summary.withoutExamples().isEmpty()) {
+    if (summary.repair().lacksOnlyTheAbsent() || (summary.repair().state() == RepairView.State.PLANNED
+        && summary.withoutExamples().isEmpty())) {
       sayMoney();
     }
     boolean effectsWait = statuses.stream().anyMatch(it -> it.count(Status.AWAITING_DECISION) > 0);
@@ -103,7 +103,7 @@ public record Following(Terminal terminal, Connection connection, long id) {
 
   private void sayMoney() {
     try {
-      String money = CostText.money(connection.inspector().cost(id));
+      String money = CostText.money(connection.listings().cost(id));
       if (!money.isEmpty()) {
         terminal.say("\n" + money);
       }

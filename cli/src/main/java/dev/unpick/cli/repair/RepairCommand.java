@@ -144,7 +144,7 @@ public final class RepairCommand {
   static final class Cost extends OneRepair {
     @Override
     protected Object run(Terminal terminal, Connection connection) {
-      RepairCost cost = connection.inspector().cost(id);
+      RepairCost cost = connection.listings().cost(id);
       terminal.say(CostText.whole(cost));
       return cost;
     }

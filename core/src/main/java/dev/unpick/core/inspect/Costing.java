@@ -16,6 +16,7 @@ import java.util.function.Predicate;
 /** Gathers a {@link RepairCost} from the partitions. */
 final class Costing {
   private final Partitions partitions;
+  private final Gathering gathering;
   private final RepairView view;
   private final Query.Repair repair;
   private final List<RepairCost.OfKind> kinds = new ArrayList<>();
@@ -23,15 +24,17 @@ final class Costing {
   Costing(Partitions partitions, RepairView view) {
     this.partitions = partitions;
     this.view = view;
+    gathering = new Gathering(partitions);
     repair = new Query.Repair(view.id(), true);
   }
 
   RepairCost gather() {
-    if (view.state() == RepairView.State.WAITING || view.state() == RepairView.State.DRAFTING) {
+    if (view.state() == RepairView.State.WAITING || (view.state() == RepairView.State.DRAFTING && !view.lacksOnlyTheAbsent())) {
       throw new Refusal(Problem.UNDER_REPAIR, "Plan " + view.id() + " is still being drafted");
     }
+    gathering.lacksTheAbsent(view);
     var items = new ArrayList<RepairCost.Item>();
-    partitions.readAll(
+    gathering.readAll(
         where(
             share ->
                 !share.tally().money().isEmpty()
@@ -44,12 +47,12 @@ final class Costing {
           items.addAll(part.largest());
         });
     boolean isWhole = partitions.all().stream().noneMatch(this::movesMoney) || addUndecided();
-    return new RepairCost(
+    return gathering.wholeOrThrow(new RepairCost(
         view.id(),
         RepairCost.addUp(kinds),
         RepairCost.largestOf(items),
         Sum.byName(view.partitions().stream().map(share -> share.tally().counters())),
-        isWhole);
+        isWhole));
   }
 
   private List<Integer> where(Predicate<RepairView.Share> wanted) {
@@ -73,16 +76,23 @@ final class Costing {
     IntToLongFunction idIn =
         partition -> last.containsKey(partition) ? last.get(partition).search() : 0;
     while (!search.unanswered().isEmpty()) {
+      // New leads bring a silent partition back into the search.
+      List.copyOf(search.skipped()).forEach(search::skip);
       var steps = search.unanswered();
       List<Integer> asked = List.copyOf(steps.keySet());
       var answers =
-          partitions.askEach(
+          gathering.askAll(Partitions.asks(
               asked,
-              each -> new Query.SumUndecided(repair, idIn.applyAsLong(each), steps.get(each)),
+              each -> new Query.SumUndecided(repair, idIn.applyAsLong(each), steps.get(each))),
               Query.Undecided.class);
       for (int i = 0; i < asked.size(); i++) {
-        last.put(asked.get(i), answers.get(i));
-        search.take(asked.get(i), answers.get(i).result());
+        Query.Undecided answer = answers.get(i);
+        if (answer == null) {
+          search.skip(asked.get(i));
+        } else {
+          last.put(asked.get(i), answer);
+          search.take(asked.get(i), answer.result());
+        }
       }
     }
     partitions.tryAll(

@@ -76,7 +76,12 @@ final class Deciding {
   Decided carryOut() {
     validate();
     plan = order.plan() == null ? null : partitions.repair(order.plan());
-    Query.Selection selection = inbox.select(new DecisionFilter(order.plan(), order.group(), null));
+    var gathering = new Gathering(partitions);
+    Query.Selection selection = inbox.select(new DecisionFilter(order.plan(), order.group(), null), gathering);
+    if (cascades()) {
+      // It ends only in a whole plan, which cannot be applied before that.
+      gathering.requireAll();
+    }
     List<String> ids = order.ids();
     if (outside && ids != null && order.seen() == null) {
       // The outbox checks these itself, and also takes word about effects that are not parked.

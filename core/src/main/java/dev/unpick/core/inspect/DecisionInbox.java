@@ -132,15 +132,8 @@ final class DecisionInbox {
     return viewer.reaches(partitions.service(partition));
   }
 
-  /** A plan's decisions are taken only once it is whole. */
-  Query.Selection select(DecisionFilter filter) {
-    var gathering = new Gathering(partitions);
-    Query.Selection selection = select(filter, gathering);
-    gathering.requireAll();
-    return selection;
-  }
-
-  private Query.Selection select(DecisionFilter filter, Gathering gathering) {
+  /** The gathering hears of the partitions that a plan lacks. */
+  Query.Selection select(DecisionFilter filter, Gathering gathering) {
     if (viewer.ownOnly()) {
       if (filter.plan() != null) {
         throw new Refusal(Problem.FORBIDDEN, "Only operators and auditors see plans");
@@ -156,8 +149,8 @@ final class DecisionInbox {
 
   private Query.Repair draftOf(long plan, Gathering gathering) {
     RepairView view = partitions.repair(plan);
-    if (view.outage() != null && view.lacksOnlyTheAbsent()) {
-      view.outage().absent().forEach(group -> gathering.lacks(group, "The plan waits for it."));
+    if (view.lacksOnlyTheAbsent()) {
+      gathering.lacksTheAbsent(view);
       return new Query.Repair(plan, true);
     }
     return switch (view.state()) {

@@ -7,6 +7,7 @@ import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Query;
 import dev.unpick.model.api.Query.Listing;
 import dev.unpick.model.api.Refusal;
+import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -40,8 +41,13 @@ final class Gathering {
     }
   }
 
-  void lacks(String group, String detail) {
-    silent.putIfAbsent(group, new Partitions.Silent(group, detail));
+  /** Their part of a repair is missing, whether or not they are asked. */
+  void lacksTheAbsent(RepairView repair) {
+    if (repair.outage() != null) {
+      for (String group : repair.outage().absent()) {
+        silent.putIfAbsent(group, new Partitions.Silent(group, "Repair " + repair.id() + " waits for it"));
+      }
+    }
   }
 
   /** Side by side. A silent group's answer is null. */
