@@ -123,7 +123,8 @@ class CommandsInAnOutageTest {
   }
 
   private JsonNode exits(int code, String... arguments) {
-    var all = Stream.concat(Stream.of(arguments), Stream.of("--json"));
+    var all =
+        Stream.concat(Stream.of(arguments), Stream.of("--json", "--cluster=" + cluster.file()));
     Ran ran = CommandsTest.run(cluster.file(), all.toArray(String[]::new));
     assertThat(ran.exitCode()).as("%s: %s", List.of(arguments), ran).isEqualTo(code);
     return ran.json();

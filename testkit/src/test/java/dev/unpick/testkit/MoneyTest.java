@@ -70,7 +70,8 @@ final class MoneyTest {
     overpayByCredit("ann");
     unpick.plan("bot");
 
-    assertThatThrownBy(() -> approve("EUR", "89.99")).hasMessageContaining("EUR 90.00 gross, past the limit of EUR 89.99");
+    assertThatThrownBy(() -> approve("EUR", "89.99"))
+        .hasMessageContaining("EUR 90.00 gross, past the limit of EUR 89.99");
     assertThatThrownBy(() -> approve("USD", "1000")).hasMessageContaining("EUR 90.00");
     unpick.finish(approve("EUR", "90"));
   }

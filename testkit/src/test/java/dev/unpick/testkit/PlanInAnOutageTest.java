@@ -82,6 +82,7 @@ final class PlanInAnOutageTest {
   void aCascadeIsRefused() {
     DecisionOrder order = DecisionOrder.ofGroup("undo", "wrong", APPROVALS).onPlan(1L).cascading();
 
-    assertThatThrownBy(() -> shop.operator.decide(order)).hasMessageContaining("did not answer: Repair 1 waits for it");
+    assertThatThrownBy(() -> shop.operator.decide(order))
+        .hasMessageContaining("did not answer: Repair 1 waits for it");
   }
 }

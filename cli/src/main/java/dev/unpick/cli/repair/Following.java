@@ -68,8 +68,9 @@ public record Following(Terminal terminal, Connection connection, long id) {
     RepairSummary summary = connection.inspector().summary(id);
     List<OutsideCount> statuses = statuses(summary);
     terminal.say(RepairText.summary(summary, statuses));
-    if (summary.repair().lacksOnlyTheAbsent() || (summary.repair().state() == RepairView.State.PLANNED
-        && summary.withoutExamples().isEmpty())) {
+    if (summary.repair().lacksOnlyTheAbsent()
+        || (summary.repair().state() == RepairView.State.PLANNED
+            && summary.withoutExamples().isEmpty())) {
       sayMoney();
     }
     boolean effectsWait = statuses.stream().anyMatch(it -> it.count(Status.AWAITING_DECISION) > 0);

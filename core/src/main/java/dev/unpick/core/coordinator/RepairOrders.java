@@ -83,11 +83,15 @@ final class RepairOrders {
         "The plan counts no money, so that limit would check nothing. A kind's worth counts in"
             + " plans that are drafted after it is deployed");
     List<String> past = RepairView.pastLimit(plan.partitions(), limit);
-    List<String> allowed = limit.entrySet().stream().map(it -> it.getKey() + " " + it.getValue()).sorted().toList();
+    List<String> allowed =
+        limit.entrySet().stream().map(it -> it.getKey() + " " + it.getValue()).sorted().toList();
     require(
         past.isEmpty(),
         Problem.CONFLICT,
-        "The plan moves " + String.join(" and ", past) + " gross, past the limit of " + (allowed.isEmpty() ? "0" : String.join(" and ", allowed)));
+        "The plan moves "
+            + String.join(" and ", past)
+            + " gross, past the limit of "
+            + (allowed.isEmpty() ? "0" : String.join(" and ", allowed)));
   }
 
   private static void requireSeen(Repair plan, @Nullable Integer ordersSeen) {

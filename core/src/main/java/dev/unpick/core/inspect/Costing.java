@@ -29,7 +29,8 @@ final class Costing {
   }
 
   RepairCost gather() {
-    if (view.state() == RepairView.State.WAITING || (view.state() == RepairView.State.DRAFTING && !view.lacksOnlyTheAbsent())) {
+    if (view.state() == RepairView.State.WAITING
+        || (view.state() == RepairView.State.DRAFTING && !view.lacksOnlyTheAbsent())) {
       throw new Refusal(Problem.UNDER_REPAIR, "Plan " + view.id() + " is still being drafted");
     }
     gathering.lacksTheAbsent(view);
@@ -47,12 +48,13 @@ final class Costing {
           items.addAll(part.largest());
         });
     boolean isWhole = partitions.all().stream().noneMatch(this::movesMoney) || addUndecided();
-    return gathering.wholeOrThrow(new RepairCost(
-        view.id(),
-        RepairCost.addUp(kinds),
-        RepairCost.largestOf(items),
-        Sum.byName(view.partitions().stream().map(share -> share.tally().counters())),
-        isWhole));
+    return gathering.wholeOrThrow(
+        new RepairCost(
+            view.id(),
+            RepairCost.addUp(kinds),
+            RepairCost.largestOf(items),
+            Sum.byName(view.partitions().stream().map(share -> share.tally().counters())),
+            isWhole));
   }
 
   private List<Integer> where(Predicate<RepairView.Share> wanted) {
@@ -81,9 +83,10 @@ final class Costing {
       var steps = search.unanswered();
       List<Integer> asked = List.copyOf(steps.keySet());
       var answers =
-          gathering.askAll(Partitions.asks(
-              asked,
-              each -> new Query.SumUndecided(repair, idIn.applyAsLong(each), steps.get(each))),
+          gathering.askAll(
+              Partitions.asks(
+                  asked,
+                  each -> new Query.SumUndecided(repair, idIn.applyAsLong(each), steps.get(each))),
               Query.Undecided.class);
       for (int i = 0; i < asked.size(); i++) {
         Query.Undecided answer = answers.get(i);

@@ -77,7 +77,8 @@ final class Deciding {
     validate();
     plan = order.plan() == null ? null : partitions.repair(order.plan());
     var gathering = new Gathering(partitions);
-    Query.Selection selection = inbox.select(new DecisionFilter(order.plan(), order.group(), null), gathering);
+    Query.Selection selection =
+        inbox.select(new DecisionFilter(order.plan(), order.group(), null), gathering);
     if (cascades()) {
       // It ends only in a whole plan, which cannot be applied before that.
       gathering.requireAll();

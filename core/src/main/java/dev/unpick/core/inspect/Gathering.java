@@ -45,7 +45,8 @@ final class Gathering {
   void lacksTheAbsent(RepairView repair) {
     if (repair.outage() != null) {
       for (String group : repair.outage().absent()) {
-        silent.putIfAbsent(group, new Partitions.Silent(group, "Repair " + repair.id() + " waits for it"));
+        silent.putIfAbsent(
+            group, new Partitions.Silent(group, "Repair " + repair.id() + " waits for it"));
       }
     }
   }

@@ -341,7 +341,8 @@ public final class Outbox {
   public boolean isLeftWrong(EffectId id) {
     Entry entry = book.find(id);
     return entry != null
-        && reconciler.family.of(entry).stream().anyMatch(it -> (it.left || it.question == Cause.LEFT_BEFORE) && !it.isRight());
+        && reconciler.family.of(entry).stream()
+            .anyMatch(it -> (it.left || it.question == Cause.LEFT_BEFORE) && !it.isRight());
   }
 
   public Holds holds() {
