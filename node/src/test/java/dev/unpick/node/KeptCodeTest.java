@@ -429,6 +429,13 @@ class KeptCodeTest {
       new LocalRollout(own, node).keepUp(rollout, () -> {}, withdrawn::add);
       assertThat(Fingerprint.of(new LocalRollout(own, node).started().jars())).isEqualTo(release);
 
+      String mail =
+          "\nconnectors: {post: {type: smtp, host: localhost, port: 1, from: a@example.com}}\n";
+      Cluster halfEdited =
+          ClusterFile.parse(own.file(), (Files.readString(own.file()) + mail).getBytes(UTF_8));
+      assertThatThrownBy(() -> new LocalRollout(halfEdited, node))
+          .hasMessageContaining("jars from before");
+
       Cluster edited = withFee.apply(70);
       var later = new LocalRollout(edited, node);
       later.keepUp(rollout, () -> {}, withdrawn::add);

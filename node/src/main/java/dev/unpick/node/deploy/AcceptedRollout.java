@@ -25,14 +25,41 @@ import java.util.Optional;
  *
  * @param replaced the {@link #contentsOf contents} of the machine's own file at the time
  */
-public record AcceptedRollout(Rollout rollout, long replaced) {
+public record AcceptedRollout(Rollout rollout, List<Long> replaced) {
   private static final String FILE = "deployed.json";
+  private static final List<String> PARTS = List.of("jars", "services", "connectors");
 
-  /** A number that changes with all that a rollout replaces. */
-  static long contentsOf(Cluster cluster) {
-    return Hashes.of(
-        Fingerprint.of(cluster.jars()),
-        Json.write(List.of(cluster.services(), cluster.connectors())));
+  /** A hash of each of the parts that a rollout replaces. */
+  static List<Long> contentsOf(Cluster cluster) {
+    return contentsOf(Fingerprint.of(cluster.jars()), cluster);
+  }
+
+  private static List<Long> contentsOf(long release, Cluster cluster) {
+    return List.of(
+        release,
+        Hashes.of(0, Json.write(cluster.services())),
+        Hashes.of(0, Json.write(cluster.connectors())));
+  }
+
+  /**
+   * Whether the machine's own parts are as they were.
+   *
+   * @throws IllegalArgumentException if an edit to one would take back the deployment of another
+   */
+  boolean holdsFor(Cluster own, Path data) {
+    List<Long> now = contentsOf(own);
+    if (now.equals(replaced)) {
+      return true;
+    }
+    List<Long> deployed = contentsOf(rollout.release(), over(own, rollout, data));
+    for (int part = 0; part < PARTS.size(); part++) {
+      if (now.get(part).equals(replaced.get(part)) && !now.get(part).equals(deployed.get(part))) {
+        throw new IllegalArgumentException(
+            "%s or its jars have changed, but it still has the %s from before the last deployment. Give this machine all that was deployed, or take the change back and make it with `unpick deploy`"
+                .formatted(own.file(), PARTS.get(part)));
+      }
+    }
+    return false;
   }
 
   static Optional<AcceptedRollout> read(Path data) throws IOException {
@@ -53,7 +80,7 @@ public record AcceptedRollout(Rollout rollout, long replaced) {
   /** What a node would start with. Its jars need not be unpacked. */
   public static Cluster applyTo(Cluster own, NodeSpec node) throws IOException {
     return read(node.data())
-        .filter(it -> it.replaced == contentsOf(own))
+        .filter(it -> it.holdsFor(own, node.data()))
         .map(it -> over(own, it.rollout, node.data()))
         .orElse(own);
   }

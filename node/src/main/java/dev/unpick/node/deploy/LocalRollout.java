@@ -14,6 +14,7 @@ import dev.unpick.node.services.ServiceJar;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +29,7 @@ public final class LocalRollout {
   private final KeptCode kept;
   private final Installation installation;
 
-  private final long runningContents;
+  private final List<Long> runningContents;
   private final Cluster started;
   private final CompletableFuture<Boolean> restartDue = new CompletableFuture<>();
   private volatile Cluster own;
@@ -47,9 +48,8 @@ public final class LocalRollout {
     this.self = self;
     kept = new KeptCode(self.data());
     installation = new Installation(own);
-    long ownContents = AcceptedRollout.contentsOf(own);
     AcceptedRollout accepted = AcceptedRollout.read(self.data()).orElse(null);
-    if (accepted != null && accepted.replaced() == ownContents) {
+    if (accepted != null && accepted.holdsFor(own, self.data())) {
       LOG.info(
           "Running the jars, services and connectors that were deployed, and not those in {}",
           own.file());
@@ -59,7 +59,7 @@ public final class LocalRollout {
       outdated = accepted == null ? null : accepted.rollout();
       started = own;
     }
-    runningContents = running == null ? ownContents : AcceptedRollout.contentsOf(started);
+    runningContents = AcceptedRollout.contentsOf(started);
   }
 
   /** What the node starts with. */
@@ -144,7 +144,7 @@ public final class LocalRollout {
   }
 
   private boolean accept(Rollout wanted, Consumer<Rollout> withdraw) throws IOException {
-    boolean runsIt = AcceptedRollout.contentsOf(unpack(wanted)) == runningContents;
+    boolean runsIt = AcceptedRollout.contentsOf(unpack(wanted)).equals(runningContents);
     if (!runsIt && wanted.equals(outdated)) {
       // Otherwise a node with an empty disk would go back to it.
       withdraw.accept(wanted);
