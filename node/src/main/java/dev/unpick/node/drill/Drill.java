@@ -28,7 +28,7 @@ import java.util.stream.IntStream;
 
 /**
  * Rounds in which a bot spoils a {@link Shop}'s prices, trade goes on, and the bot is revoked. The
- * leaders change in the middle of each repair.
+ * leaders change in the middle of the first repair.
  */
 public final class Drill implements AutoCloseable {
   private static final int ORDERS = 300;
@@ -69,8 +69,10 @@ public final class Drill implements AutoCloseable {
     var revocation = new Ruling.Revoke(bot, since, Long.MAX_VALUE);
     RepairView repair = order(new Control.Revoke(author, List.of(revocation), atOnce));
     long id = repair.id();
-    IntStream.range(0, STEPS_BEFORE_FAILOVER).forEach(_ -> stage.step());
-    stage.changeLeaders();
+    if (round == 1) {
+      IntStream.range(0, STEPS_BEFORE_FAILOVER).forEach(_ -> stage.step());
+      stage.changeLeaders();
+    }
     stage.runUntil(
         () -> {
           repeat(REQUESTS_PER_STEP / 5, this::quote);

@@ -41,6 +41,9 @@ public final class DrillThread implements AutoCloseable {
   /** The optimising compiler takes a method only after it has run many thousand times. */
   private static final int OPTIMISING_ROUNDS = 40;
 
+  /** Each round leaves decisions open, which make the later ones on its stores slower. */
+  private static final int ROUNDS_PER_DRILL = 6;
+
   private final Settings settings;
   private final Path folder;
   private final Runnable warmUp;
@@ -101,7 +104,9 @@ public final class DrillThread implements AutoCloseable {
         HeapPages.populate(this::giveWay);
       }
       if (!option("TieredStopAtLevel").equals("1")) {
-        practise(1, OPTIMISING_ROUNDS);
+        for (int round = 1; round < OPTIMISING_ROUNDS; round += ROUNDS_PER_DRILL) {
+          practise(round, Math.min(round + ROUNDS_PER_DRILL, OPTIMISING_ROUNDS));
+        }
       }
       LOG.info("The drill is done, so a first repair will run on compiled code");
     } catch (CancellationException _) {
