@@ -58,7 +58,8 @@ their day. The current ones are in [performance](../docs/performance.md).
 | [A loss is a question](a-loss-is-a-question.md) | The double payment after a restore, serial numbers, and why the probe went |
 | [News of moved effects](news-of-moved-effects.md) | How a bounce or a late report follows an effect to another action |
 | [Elections](elections.md) | Telling a dead leader from a slow one |
-| [Catching up](catching-up.md) | Why skipping files by name copied the whole store, and the scrub |
+| [Writes through kills](writes-through-kills.md) | Why kills delayed groups that had lost nothing |
+| [Catching up](catching-up.md) | Why skipping files by name copied the whole store, the scrub, and refills that outlast their source |
 | [The cost of an entry](cheap-entries.md) | Cold caches, links without Vert.x, the shared log, fixed threads, and what is left |
 | [Many partitions](many-partitions.md) | Sleeping groups, and what a node does once for all its replicas |
 | [The topology](topology.md) | Healing, draining and balancing by a planner that holds only wishes |

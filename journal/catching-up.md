@@ -45,3 +45,26 @@ Old history is seldom cached.
 A fault run left a refilled replica catching up for three minutes beside a healthy leader. It had fetched a snapshot from the previous leader, newer than
 the new leader's. It accepted the older one, could not match the entries after it, and was sent it again. A leader now takes a new snapshot when a follower
 accepts the same one twice. Our first test copied a whole folder and passed without the fix: the follower must have the snapshot and no log.
+
+## A refill that never ended
+
+Five replicas held 266 MB, a wiped one wrote 10 MB/s, and its peers restarted in turn, each every 20 s. At eb0069d9 it had fetched 812 MB after 94 s, had begun again
+11 times, and had not ended. Each new leader offered files of its own, and all others were deleted.
+
+| Option | |
+|---|---|
+| Keep fetched history, and graft the next source's onto it | Built. Not enough: the rows are about half of this store, and still come whole from each source |
+| Fetch rows by key range from any replica | Ranges would be of different moments, and need a log that reaches back to the first. Not built |
+| The source keeps one snapshot across its restarts | No leader's log reaches back to it by the end, so a second whole copy follows. Not built |
+| Stay with one source, whoever leads, and take its latest snapshot each time | Its later snapshots share most files, so each round is shorter. Built |
+
+A follower lends its snapshot only while it follows the same leader in the same term, and has applied an entry of that term. So it cannot be of another history.
+The refill waits for an absent source for as long as it has run, from 2 to 60 s, and so waits longer after each change. A source that stays away costs the rows, and the history file that was under way.
+
+The same scenario now ends after 44 s with 277 MB fetched, where an undisturbed copy needs 27 s. That is one run, on five shared cores.
+A file that has arrived whole is marked so, since each new attempt used to write its last 17 MB again, and read all of it.
+
+We expected MicroRaft to refuse an offer that ends before the follower's snapshot, in an earlier term, and wrote a case for that. Removing it failed no test: the library accepts such an offer.
+
+**A copy is short of half the disk's speed.** On 32 quiet cores, a node that had just started fetched and checked 806 MB over loopback in 2.7 s, or 0.3 GB/s. `dd` wrote and synced 1.5 GB/s there.
+That is one run, with no profile. One thread fetches, syncs and checks each file in turn, so fetching several at once is the thing to try.
