@@ -87,6 +87,8 @@ final class Messenger {
               through = silent.contains(to) ? Math.min(through, links.provenTo(to)) : through;
               while (!log.spans.isEmpty() && log.spans.getFirst().through() <= through) {
                 log.forgotten = log.spans.removeFirst().through();
+                // Or the next leader would hold the frontier until the peer has confirmed it.
+                logs.setLazily(logs.get());
               }
             });
   }
