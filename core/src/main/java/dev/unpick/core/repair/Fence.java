@@ -58,6 +58,7 @@ final class Fence {
 
   private long until;
   private boolean inherited;
+  private boolean outage;
 
   private record Switched(long cells, Position last) {}
 
@@ -84,6 +85,7 @@ final class Fence {
     }
     until = now + LEASE_MICROS;
     inherited = false;
+    outage = drive.outage() != null;
   }
 
   /**
@@ -100,7 +102,10 @@ final class Fence {
    */
   boolean stops(Action action, Run run, Taint taint, boolean amended, long now) {
     boolean request = action.origin() instanceof Origin.Request;
-    boolean narrow = (taint.delaysSwitch() || amended) && isFrontierNear();
+    // In an outage the frontier would not pass this call, so its key would miss its turn for long.
+    boolean narrow =
+        ((taint.delaysSwitch() || amended) && isFrontierNear())
+            || (outage && !request && taint.meetsDueKey(frontier.get()));
     boolean wide =
         (taint.isWrong() || amended || (request && taint.isCirculating())) && isWide(now);
     boolean stops =
