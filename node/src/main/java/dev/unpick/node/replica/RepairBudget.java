@@ -18,6 +18,9 @@ final class RepairBudget {
    */
   private static final long TOLERATED_NANOS = 6_000_000;
 
+  /** A node that starts amid a repair is slow anyway, with its cold code and its backlog. */
+  static final long STARTING_NANOS = 30_000_000_000L;
+
   private static final double TOLERATED_RATIO = 1.5;
   private static final double SHRINK = 0.7;
   private static final double GROW = 1.15;
@@ -29,12 +32,14 @@ final class RepairBudget {
 
   private final int mostCores;
   private final double floorCores;
+ private final long startedAt;
   private volatile double cores;
   private long periodEnd;
   private long lastJobAt;
   private long servedNanos;
   private int served;
   private double usualNanos;
+ private long usualPeriods;
 
   /** When the jobs so far would have been done, on as many cores as were allowed. */
   private long paidUntil;
@@ -42,6 +47,7 @@ final class RepairBudget {
   RepairBudget(int mostCores, double floorCores, long now) {
     this.mostCores = mostCores;
     this.floorCores = floorCores;
+ startedAt = now;
     cores = mostCores;
     periodEnd = now + PERIOD_NANOS;
     lastJobAt = now - QUIET_NANOS;
@@ -82,11 +88,14 @@ final class RepairBudget {
       return;
     }
     double mean = (double) servedNanos / Math.max(1, served);
-    if (isInUse(now)) {
+    if (isInUse(now) && usualPeriods < SMOOTHING && now - startedAt < STARTING_NANOS) {
+      cores = mostCores;
+    } else if (isInUse(now)) {
       boolean delayed = mean > TOLERATED_RATIO * usualNanos + TOLERATED_NANOS;
       cores = Math.clamp(cores * (delayed ? SHRINK : GROW), floorCores, mostCores);
     } else {
-      usualNanos += served == 0 ? 0 : (mean - usualNanos) / SMOOTHING;
+      usualPeriods += served == 0 ? 0 : 1;
+ usualNanos += served == 0 ? 0 : (mean - usualNanos) / SMOOTHING;
       cores = mostCores;
     }
     servedNanos = 0;
