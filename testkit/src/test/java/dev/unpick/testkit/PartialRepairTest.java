@@ -46,6 +46,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -82,6 +83,18 @@ final class PartialRepairTest {
 
   private void run(int millis) {
     unpick.cluster().timeline().runFor(Duration.ofMillis(millis));
+  }
+
+  private void delayJobs(IntToLongFunction micros) {
+    unpick
+        .cluster()
+        .setConditions(
+            new Conditions() {
+              @Override
+              public long jobDelay(int group) {
+                return micros.applyAsLong(group);
+              }
+            });
   }
 
   private RepairView revokeWithoutTheBank() {
@@ -277,6 +290,35 @@ final class PartialRepairTest {
   }
 
   @Test
+  void callsThatPiledUpDoNotKeepAFinalKeyFromSwitchingWhileAnotherServiceIsAway() {
+    bot.set(HELD, "a", 7L);
+    bot.call(MOVE, new In("a", 10));
+    bot.set(LIMIT, "a", 500L);
+    delayJobs(_ -> 200_000);
+    RepairView repair = unpick.startRevoking("bot");
+    while (unpick.show(repair).frontierMicros() < repair.createdMicros() + 100_000) {
+      run(10);
+    }
+    shop.stop(0);
+    send(bank, INVOICE, new ArrayList<>());
+    shop.holdRepair(true);
+    Network.Hold calls = unpick.cluster().network().hold((from, to) -> from == 2 && to == 1);
+    run(10);
+    bank.stop(0);
+    shop.start();
+    run(2000);
+
+    calls.release();
+    run(10);
+    shop.holdRepair(false);
+    run(2000);
+
+    assertThat(unpick.get(STOCK, "a")).isEqualTo(5);
+    assertThat(unpick.show(repair).fences()).isEqualTo(1);
+    finish(repair);
+  }
+
+  @Test
   void aHeldCellIsNeverFenced() {
     bot.set(PRICE, "a/1", 20L);
     ann.call(CHECKOUT, new In("a", 0));
@@ -318,17 +360,12 @@ final class PartialRepairTest {
     RepairView repair = unpick.startRevoking("bot");
     run(50);
     var replies = new ArrayList<Reply>();
-    unpick
-        .cluster()
-        .setConditions(
-            new Conditions() {
-              @Override
-              public long jobDelay(int group) {
-                unpick.cluster().setConditions(Conditions.CALM);
-                unpick.cluster().timeline().after(0, () -> send(shop, VISIT, replies));
-                return 50_000;
-              }
-            });
+    delayJobs(
+        _ -> {
+          unpick.cluster().setConditions(Conditions.CALM);
+          unpick.cluster().timeline().after(0, () -> send(shop, VISIT, replies));
+          return 50_000;
+        });
     run(3000);
 
     assertThat(replies).hasExactlyElementsOfTypes(Reply.Done.class);
@@ -377,6 +414,24 @@ final class PartialRepairTest {
 
     assertThat(unpick.revised()).containsOnlyKeys(checkout);
     finish(repair);
+  }
+
+  @Test
+  void aNewLeaderDoesNotWaitForAPeerThatTookItsMessagesAndFinished() {
+    bot.set(RATE, "a", 9L);
+    ann.call(QUOTE, new In("a", 3));
+    bot.set(LIMIT, "a", 500L);
+    delayJobs(group -> group == bank.number() ? 1_000_000 : 0);
+    RepairView repair = unpick.startRevoking("bot");
+    run(1800);
+    Group post = unpick.cluster().group(3);
+    keepCalling(post, INSURE, 1);
+
+    shop.stop(0);
+    post.restart();
+    run(5000);
+
+    assertThat(unpick.show(repair).state()).isEqualTo(RepairView.State.DONE);
   }
 
   @Test

@@ -32,14 +32,14 @@ final class RepairBudget {
 
   private final int mostCores;
   private final double floorCores;
- private final long startedAt;
+  private final long startedAt;
   private volatile double cores;
   private long periodEnd;
   private long lastJobAt;
   private long servedNanos;
   private int served;
   private double usualNanos;
- private long usualPeriods;
+  private long usualPeriods;
 
   /** When the jobs so far would have been done, on as many cores as were allowed. */
   private long paidUntil;
@@ -47,7 +47,7 @@ final class RepairBudget {
   RepairBudget(int mostCores, double floorCores, long now) {
     this.mostCores = mostCores;
     this.floorCores = floorCores;
- startedAt = now;
+    startedAt = now;
     cores = mostCores;
     periodEnd = now + PERIOD_NANOS;
     lastJobAt = now - QUIET_NANOS;
@@ -95,7 +95,7 @@ final class RepairBudget {
       cores = Math.clamp(cores * (delayed ? SHRINK : GROW), floorCores, mostCores);
     } else {
       usualPeriods += served == 0 ? 0 : 1;
- usualNanos += served == 0 ? 0 : (mean - usualNanos) / SMOOTHING;
+      usualNanos += served == 0 ? 0 : (mean - usualNanos) / SMOOTHING;
       cores = mostCores;
     }
     servedNanos = 0;

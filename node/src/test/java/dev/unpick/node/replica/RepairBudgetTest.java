@@ -45,6 +45,16 @@ class RepairBudgetTest {
   }
 
   @Test
+  void aNodeThatStartsAmidARepairBlamesItOnlyOnceItHasWarmedUp() {
+    serve(50, true);
+    assertThat(budget.cores()).isEqualTo(CORES);
+
+    now += RepairBudget.STARTING_NANOS;
+    serve(50, true);
+    assertThat(budget.cores()).isEqualTo(FLOOR_CORES);
+  }
+
+  @Test
   void oneSlowRequestAmongManyDoesNotShrinkIt() {
     serve(2, false);
     for (int period = 0; period < 100; period++) {
@@ -60,6 +70,7 @@ class RepairBudgetTest {
 
   @Test
   void atTheFloorJobsStillGetTheirShare() {
+    serve(2, false);
     serve(50, true);
     long start = now;
     for (int job = 0; job < 1000; job++) {
@@ -74,6 +85,7 @@ class RepairBudgetTest {
 
   @Test
   void aJobThatWasHeldUpDoesNotSilenceTheNext() {
+    serve(2, false);
     serve(50, true);
     budget.spent(60_000 * MILLISECOND, now);
 
