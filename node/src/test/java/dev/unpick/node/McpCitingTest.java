@@ -91,6 +91,21 @@ class McpCitingTest {
   }
 
   @Test
+  void aProgramMayPassItsOwnReceipts() throws Exception {
+    spoil("gin");
+    var agent = new Model("h", "Unpick-Cite", "receipts");
+    String receipt = agent.readItem("gin").get("receipt").asText();
+    String write =
+        agent.write(
+            "sales-edit",
+            "'op':'insert','table':'quotes','key':'h1','receipts':['" + receipt + "']");
+
+    repair("gin");
+
+    assertThat(agent.decisions()).containsExactly(write);
+  }
+
+  @Test
   void aReadIsCitedAlsoIfItsTokenCouldNotWrite() throws Exception {
     spoil("fig");
     Identity reader =
