@@ -20,5 +20,6 @@ every page. So a request probes all groups only once one query is 200 ms late. A
 was heard from in the last two seconds: a busy cluster should not give partial listings.
 
 On three local nodes, ten listings took from 0.03 to 1.9 s just after one was paused or killed. That was a busy machine, and each ran once.
+With 24 nodes under load on three cores, where live writes already had a p99 of seconds, the listing of principals took from 1.8 to 15 s.
 
 The command line gives a plan two more seconds before it shows it as incomplete, so that an election does not change a script's exit code.

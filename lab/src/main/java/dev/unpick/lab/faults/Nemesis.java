@@ -170,7 +170,8 @@ final class Nemesis {
     if (hasHung()) {
       return;
     }
-    String service = serviceOf(Loops.pick(all.subList(1, all.size()), random));
+    String service =
+        outageCheck.choose(all.stream().skip(1).map(Nemesis::serviceOf).toList(), random);
     List<GroupSpec> down = all.stream().filter(it -> serviceOf(it).equals(service)).toList();
     List<NodeSpec> nodes = down.stream().flatMap(group -> group.replicas().stream()).toList();
     count(Fault.LONG_OUTAGE.toString(), Fault.LONG_OUTAGE + " of " + service);

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.random.RandomGenerator;
 
 /** What must go on working while one whole service is down, and nothing else is. */
 final class OutageCheck {
@@ -35,6 +36,13 @@ final class OutageCheck {
     this.bed = bed;
     this.board = board;
     this.logbook = logbook;
+  }
+
+  /** Until it has seen quotes published, it takes a service whose outage can show that. */
+  String choose(List<String> services, RandomGenerator random) {
+    boolean any = quotes.sum() > 0;
+    return Loops.pick(
+        services.stream().filter(it -> any || !REACH_QUOTES.contains(it)).toList(), random);
   }
 
   void run(String service, List<GroupSpec> down) {
