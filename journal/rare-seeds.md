@@ -75,7 +75,9 @@ So the question names the repair, and the checker demands that.
 | Seed | Root | Rule |
 |---|---|---|
 | 66005314 | A repair that a resume made start again counted only its last attempt, and listings skipped each partition with no count | A count that may be short rules out no partition |
-| 66002868, 70000562 | Nobody could release the effects of a repair that the coordinator had lost, or see them once a new one had its number | The same |
+| 66002868, 70000562, 70007121 | Nobody could release the effects of a repair that the coordinator had lost, or see them once a new one had its number | The same |
+| 70008633 | A restored partition published before its first directive, when its outbox had not been told of the loss, and sent a correction again | The outbox keeps no copy of what is in question |
+| 70009690 | A receiver's answer was dropped while its effect moved and its release was missing, so a result ran without it | It is kept until the code says otherwise |
 | 66001096 | A round moved the messages of a stopped repair after its take-back, so a right mail was corrected and sent again | A round passes over a dropped change |
 | 68002427 | An effect was closed when it handed over, and then had to reverse what it was handed | It stays open while a round may hand it anything |
 | 66000708 | A question about a mail showed one to another recipient as sent | |
@@ -86,7 +88,7 @@ So the question names the repair, and the checker demands that.
 | 61011352 | Live traffic kept a repair's queue full, so it never took its messages | They get a turn whenever the queue has turned over |
 
 The checkers now wait for a review that is being resent (66004849), know that an effect which was with a person does not wait (68001131),
-give a loss time to be noticed (69005696), try both kept runs where a jar came or went (886585494029),
+give a loss time to be noticed (69005696), let a keep of a patched action outlast the return of its own jar (886585494029),
 let a second reinstatement outlast the stop of a first (69000476), and let a fact that first runs in a repair depend on more than it read (68003148).
 
 ## Open

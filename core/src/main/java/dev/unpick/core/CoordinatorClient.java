@@ -99,7 +99,7 @@ final class CoordinatorClient {
     withheld = staging.register(Spaces.META, 'W', Codec.NUMBERS, List.of());
     outbox.withhold(withheld.get());
     outbox.releaseCorrections(repairs.standing().released());
-    outbox.mayHaveLeftThrough(parts.loss().inQuestionThrough());
+    outbox.mayHaveLeftThrough(parts.loss()::inQuestionThrough);
   }
 
   /**
@@ -203,7 +203,6 @@ final class CoordinatorClient {
     storedCallees = directive.callees();
     furthestClock = directive.furthestClock();
     parts.loss().follow(mandate);
-    outbox.mayHaveLeftThrough(parts.loss().inQuestionThrough());
     earlierFailures.directed();
     if (isEnlisted()) {
       obeyed.setLazily(directive.version());

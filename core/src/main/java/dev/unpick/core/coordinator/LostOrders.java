@@ -50,8 +50,8 @@ final class LostOrders {
     boolean published = theirs.lastDone() > repairStore.coordinatorState().lastDone;
     report.withheld().forEach(this::keepWithheld);
     for (Repair repair : repairStore.open()) {
-      if (repair.id > common.lastRepair() && repair.id <= footing.obeyed().mark()) {
-        repair.hasLostNamesake = true;
+      if (repair.id <= footing.obeyed().mark()) {
+        repair.mayHaveRunBefore = true;
         repairStore.save(repair);
       }
       if (repair.id <= Math.min(common.lastRepair(), footing.obeyed().mark())

@@ -105,8 +105,8 @@ final class Repair {
    */
   boolean endedBefore;
 
-  /** A lost repair had its number, so partitions list that one's work under it too. */
-  boolean hasLostNamesake;
+  /** Partitions may list work under its number that a lost history has published. */
+  boolean mayHaveRunBefore;
 
   /** The stopped repair that a take-back reverses, or the redo that a probe follows. */
   @Nullable Long follows;

@@ -190,7 +190,7 @@ final class RepairProgress {
   List<RepairView.Share> shares() {
     var shares = new ArrayList<RepairView.Share>();
     boolean startedAgain = repair.redo != null && repair.kind != Repair.Kind.REDO;
-    Boolean uncounted = (startedAgain || repair.hasLostNamesake) ? true : null;
+    Boolean uncounted = (startedAgain || repair.mayHaveRunBefore) ? true : null;
     for (int partition : reports.partitions()) {
       Report.Progress progress = reports.of(partition, repair.epoch());
       if (progress != null) {

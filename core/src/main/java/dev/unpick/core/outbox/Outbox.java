@@ -32,6 +32,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -255,7 +256,7 @@ public final class Outbox {
   /** What publishing one changed, new or vanished effect would mean now. Changes nothing. */
   public Tally.Outside forecast(
       Action action, Run.@Nullable Effect before, Run.@Nullable Effect after, long now) {
-    return changes.forecast(action, before, after, rounds.doubtedThrough, now);
+    return changes.forecast(action, before, after, rounds.inQuestionThrough.getAsLong(), now);
   }
 
   /**
@@ -323,8 +324,8 @@ public final class Outbox {
    * So may whatever repairs change of the actions up to a clock value. It is not stored, so tell
    * each new leader before it publishes.
    */
-  public void mayHaveLeftThrough(long clock) {
-    rounds.doubtedThrough = clock;
+  public void mayHaveLeftThrough(LongSupplier clock) {
+    rounds.inQuestionThrough = clock;
   }
 
   /** A partition of the service may have lost its part of the netting of the epochs up to one. */

@@ -43,8 +43,11 @@ final class Questions {
     boolean open = listing == null || listing.isOpen();
     Entry carrier = reconciler.carrierOf(entry);
     Run.Effect sent = listing == null ? null : takenBack(listing);
-    if (sent != null && open && !Review.addresseeOf(sent).equals(Review.addresseeOf(subject))) {
-      sent = null; // The question is about what goes to somebody else.
+    if (sent != null
+        && open
+        && (entry.question == Cause.LATE
+            || !Review.addresseeOf(sent).equals(Review.addresseeOf(subject)))) {
+      sent = null; // The question is about a new message, not the one that was taken back.
     }
     if (sent == null && (open || entry.left)) {
       sent =

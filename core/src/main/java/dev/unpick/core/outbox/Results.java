@@ -48,7 +48,8 @@ final class Results {
    * over.
    */
   boolean keepsAnswer(Entry entry) {
-    return (!entry.listings.isEmpty() && kinds.resultOfHeld(entry) != null)
+    return (!entry.listings.isEmpty()
+            && (kinds.resultOfHeld(entry) != null || kinds.lacksReleaseOfHeld(entry)))
         || isYetToRun(entry)
         || awaitsCode(entry);
   }

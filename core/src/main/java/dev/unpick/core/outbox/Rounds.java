@@ -7,6 +7,7 @@ import dev.unpick.model.api.EffectId;
 import dev.unpick.model.codec.Codec;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The epochs whose changed effects are still to be netted, oldest first, and how far each is. */
@@ -76,7 +77,7 @@ final class Rounds {
   private final Register<State> state;
 
   /** What the next changes pass on to their rounds. */
-  long doubtedThrough;
+  LongSupplier inQuestionThrough = () -> 0;
 
   Rounds(Staging staging, int self) {
     this.self = self;
@@ -86,6 +87,7 @@ final class Rounds {
   /** Notes that a repair has changed an effect here. */
   void changed(long epoch, long repair) {
     Round round = open(epoch);
+    long doubtedThrough = inQuestionThrough.getAsLong();
     if (round.repair != repair || round.doubtedThrough < doubtedThrough) {
       round.repair = repair;
       round.doubtedThrough = Math.max(round.doubtedThrough, doubtedThrough);

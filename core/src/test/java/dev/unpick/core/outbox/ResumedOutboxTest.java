@@ -203,7 +203,7 @@ class ResumedOutboxTest {
     lost.repair(id, effect(SMS, "ann", "7"));
     Attempt rebooking = lost.next();
     rig.delivered(stands);
-    rig.outbox.mayHaveLeftThrough(id.action().position().clock());
+    rig.outbox.mayHaveLeftThrough(id.action().position()::clock);
     rig.repair(id, effect(SMS, "ann", "7"));
     rig.soon();
     say(Resolution.HAPPENED);

@@ -122,7 +122,8 @@ final class Trial {
         || !claimed.kept()
         || subject.recorded().standing().isExecuted()
         || (claimed.cause() != Cause.HANDLER_MISSING
-            && code(input).presence() == Presence.LOADED)) {
+            && code(input).presence() == Presence.LOADED
+            && !mayHaveLackedItsOwnCode(claimed))) {
       return null;
     }
     return Stream.of(
@@ -132,6 +133,11 @@ final class Trial {
         .filter(Judgement::kept)
         .findFirst()
         .orElse(null);
+  }
+
+  /** Its patch is in doubt, and the recorded run is what it keeps without the code of its time. */
+  private boolean mayHaveLackedItsOwnCode(Doubt claimed) {
+    return hasOrderedCode() && claimed.cause() == causeAfter(code(input).run(input, List.of()));
   }
 
   private @Nullable Cause causeWithoutRunning() {
@@ -226,7 +232,6 @@ final class Trial {
   private Judgement doubt(Cause cause) {
     Judgement withCode = doubt(cause, code -> code.assuming(Presence.LOADED));
     return Runs.sameResults(withCode.run(), subject.recorded().current())
-            && withCode.awaitsDecision() == subject.recorded().standing().awaitsDecision()
         ? withCode
         : doubt(cause, code -> code.assuming(Presence.MISSING));
   }

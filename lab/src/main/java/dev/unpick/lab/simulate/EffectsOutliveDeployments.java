@@ -83,6 +83,7 @@ record EffectsOutliveDeployments(
   private boolean isNeeded(EffectView asked, List<EffectView> all, int partition) {
     return switch (asked.cause()) {
       case LATE, OUTCOME_UNKNOWN -> true;
+      case TELLS_OF_LEFT -> !left.isEmpty();
       // A person's word moves with its effect, under a reference that the taker wanted.
       case LEFT_BEFORE ->
           left.stream()
