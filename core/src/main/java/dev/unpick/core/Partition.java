@@ -196,7 +196,7 @@ final class Partition implements Machine, Outbox.Host, Repairs.Host {
   private Reply read(Command.Get get, long now) {
     Caller reader = get.reader();
     if (reader != null && reader.isAmong(coordinatorClient::isBlocked)) {
-      return Reply.refuse(Problem.REVOKED, reader.principal() + " is revoked");
+      return reader.revoked();
     }
     return reading.get(get, now);
   }

@@ -7,6 +7,7 @@ import dev.unpick.core.state.Staging;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Cells;
 import dev.unpick.model.RowRef;
+import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Receipt;
@@ -134,7 +135,7 @@ public final class Requests {
     if (reply == null
         && (isBlocked.test(request.origin.principal())
             || request.origin.via().stream().anyMatch(isBlocked))) {
-      reply = Reply.refuse(Problem.REVOKED, request.origin.principal() + " is revoked");
+      reply = new Caller(request.origin.principal(), request.origin.via()).revoked();
     }
     if (reply == null) {
       reply =

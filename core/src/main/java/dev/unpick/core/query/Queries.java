@@ -105,7 +105,7 @@ public final class Queries {
       Evidence evidence, Query.Selection selection, Function<OpenDecisions, Reply> question) {
     Caller asker = selection.asker();
     return asker != null && asker.isAmong(blocked)
-        ? Reply.refuse(Problem.REVOKED, asker.principal() + " is revoked")
+        ? asker.revoked()
         : question.apply(new OpenDecisions(evidence, selection));
   }
 }

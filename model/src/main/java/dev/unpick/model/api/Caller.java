@@ -24,4 +24,11 @@ public record Caller(String principal, List<String> via) {
   public boolean isAmong(Predicate<String> principals) {
     return principals.test(principal) || via.stream().anyMatch(principals);
   }
+
+  /** What it is told while it is blocked. */
+  public Reply revoked() {
+    List<String> labels = Labels.among(via);
+    String others = labels.isEmpty() ? "" : Labels.after(", or one of its labels", labels) + ",";
+    return Reply.refuse(Problem.REVOKED, principal + others + " is revoked");
+  }
 }

@@ -144,7 +144,7 @@ public sealed interface Command
   record Vouch(Caller caller) implements Command {
     public Reply answer(Predicate<String> isBlocked) {
       return caller.isAmong(isBlocked)
-          ? Reply.refuse(Problem.REVOKED, caller.principal() + " is revoked")
+          ? caller.revoked()
           : new Reply.Accepted();
     }
   }
