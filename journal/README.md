@@ -117,4 +117,5 @@ their day. The current ones are in [performance](../docs/performance.md).
 | [Caveats](caveats.md) | Each warning and default reread, and the clock that could expire all history |
 | [A design review](design-review.md) | One write and one repair, followed through the code |
 | [Reviews from the docs](strangers-review.md) | Three services written from the docs alone, a reading of the code, and every procedure in the docs |
+| [An incident from the manual](incident-trial.md) | 500 agents on a bad model, with an outage and kills, checked against the provider and the mail |
 | [Attaching PostgreSQL](attaching-postgres.md) | Triggers against logical decoding, four ways to undo, and a transaction as an action |

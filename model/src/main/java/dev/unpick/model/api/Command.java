@@ -143,9 +143,7 @@ public sealed interface Command
   /** Asks any group whether a caller is in good standing. Answered with {@link Reply.Accepted}. */
   record Vouch(Caller caller) implements Command {
     public Reply answer(Predicate<String> isBlocked) {
-      return caller.isAmong(isBlocked)
-          ? caller.revoked()
-          : new Reply.Accepted();
+      return caller.isAmong(isBlocked) ? caller.revoked() : new Reply.Accepted();
     }
   }
 

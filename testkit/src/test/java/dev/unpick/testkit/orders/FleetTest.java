@@ -30,7 +30,8 @@ final class FleetTest {
     unpick.revoke("model=v7");
 
     assertThat(existing("a7", "b7", "a6")).containsExactly("a6");
-    assertThatThrownBy(() -> insert("c7", "c", "model=v7")).hasMessageContaining("c, or one of its labels (model=v7), is revoked");
+    assertThatThrownBy(() -> insert("c7", "c", "model=v7"))
+        .hasMessageContaining("c, or one of its labels (model=v7), is revoked");
     insert("b8", "b", "model=v8", "prompt=1");
     unpick.reinstate("model=v7");
     assertThat(existing("a7", "b7", "a6", "b8", "c7")).containsExactly("a7", "b7", "a6", "b8");
