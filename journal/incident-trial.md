@@ -55,3 +55,11 @@ None of these is a wrong answer, and none has a test.
 - `decision list --group` printed no `--seen` mark for outside effects, though a second question needs one. The plain listing prints only its first group's, and `--json` has them all.
 - `repair cost` prints `25,000.00`, which `--max` refuses in Java's words. A plan's next steps offer `--limit` and no `--max`.
 - A refund that is left wrong counts as `re-executed` in `repair show`. Only `repair cost` says that it was left.
+
+## A fault run that is not explained
+
+After these fixes, a short `lab faults` run (seed 150045446118963, on three cores of an overloaded machine) reported `lost_orders: Order 27: Apply 25 went to repair 25, and is in null`.
+It was interrupted at 260 s, its folder was not kept, and it was not repeated. The fixes change only a message in approvals.
+
+An approval that changes nothing is acknowledged and leaves no record (`RepairOrders.approve`), while `Commander.audit` demands one for each. A second approval of a
+repair that the run last saw as `needs-approval` would therefore give this line. That is a guess from the code. A lost order has not been ruled out.
