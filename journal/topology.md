@@ -59,6 +59,7 @@ Once deployed, always deployed would silently ignore a jar that is replaced as e
 | 154597312943228 | 4 | 13 | 7 | 161 | Right |
 | 96709796482698 | 5 | 16 | 10 | 206 | Right |
 | 33880898364437, five replicas | 4 | 13 | 4 | 125 | Right |
+| 50074079681570 | 7 | 19 | 10 | 184 | Right |
 
 That is too little to put it into CI's short run. The planted faults `silent-zone-is-replaced`, `minority-is-moved` and `rollout-passes-unwell-node` are each caught.
 
@@ -69,6 +70,10 @@ moved replicas only after a second without a leader. One more run met its time l
 |---|---|---|---|---|
 | 4.1, 5.0 | 114, 164 | 1,581, at the second death | 7.4 | Right |
 | 6.3, 7.5 | 121, 169 | 979 | 11.9 | Right |
+
+Three later runs had a quiet host, and clients that ask for routes as soon as they lose a leader. They include other work on failover, so none of these was measured by itself.
+All were right: `heal_s` 3.0 to 3.1, `longest_write_ms` 360, 287 and 238, and `repair_s` 4.4 to 4.7. That is 37 to 57 MB/s, far below the disk's speed.
+These stores are too small to tell a move's fixed steps from its copying, and larger ones were not run.
 
 ## What remains
 
