@@ -199,7 +199,9 @@ final class Dispatcher {
       reconciler.abandon(entry, now);
       return !growth.isFull();
     }
-    if ((entry.stage == Stage.WITHHELD || entry.stage == Stage.WAITING)
+    // A decision's delay must not turn the correction of what a receiver has into its withdrawal.
+    boolean waitedAsNew = entry.stage == Stage.WAITING && entry.corrected() == null;
+    if ((entry.stage == Stage.WITHHELD || waitedAsNew)
         && !reconciler.isWithheld(entry)
         && hasBecomeLate(entry, now)) {
       entry.question = Cause.LATE;

@@ -432,4 +432,20 @@ class CompensationTest {
     assertThat(rig.soon()).isEmpty();
     assertThat(rig.view(id).cause()).isEqualTo(Cause.NO_COMPENSATION);
   }
+
+  @Test
+  void aCorrectionThatHasWaitedForHoursIsStillACorrection() {
+    EffectId mail = rig.delivered(effect(MAIL, "ann", "1"));
+    rig.outbox
+        .holds()
+        .reviewed(Review.Kind.DECISIONS, new Review(9, Review.Extent.TOO_FAR, Map.of(), Map.of()));
+    rig.repair(mail, null);
+    rig.repair(mail, effect(MAIL, "ann", "2"));
+    assertThat(rig.soon()).isEmpty();
+    assertThat(rig.after(Duration.ofHours(2))).isEmpty();
+
+    rig.outbox.holds().release(rig.repair, false);
+
+    assertThat(text(rig.next().payload())).isEqualTo("1>2");
+  }
 }
