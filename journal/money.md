@@ -6,6 +6,7 @@ A plan said "410 refunds compensated". They came to 5,353,560 cents, and as much
 
 A limit needs a sum at the coordinator while the repair publishes, so partitions count gross and net as they draft, in their tallies. Counters are counted there too, since a scan would read every revised action.
 The largest items cannot be counted so, because a redraft takes items out again. `repair cost` scans the actions whose effects changed. `lab faults` checks that the two agree, and the simulator checks the tallies against history.
+`lab bench operator --json` times the scan on the full night, as `plan_cost_ms` and `done_cost_ms`. Those have yet to be read, and so has what the counting adds to a repair.
 
 What a decision hides is not known until it is made. The plan shows what the effects are worth that it [could change](correcting-once.md).
 
