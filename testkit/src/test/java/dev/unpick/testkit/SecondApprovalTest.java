@@ -93,6 +93,16 @@ class SecondApprovalTest {
   }
 
   @Test
+  void anApprovalThatChangesNothingIsOnRecordToo_butItsRepeatIsNot() {
+    RepairView done = apply("bob", apply("bob", apply("ann", unpick.plan("bot"))));
+
+    assertThat(done.orders())
+        .filteredOn(order -> order.command().equals("apply"))
+        .extracting(RepairView.Order::principal)
+        .containsExactly("ann", "bob");
+  }
+
+  @Test
   void aLargerRepairChangesNothingUntilSomebodyElseAppliesIt_butBlocksAtOnce() {
     bot(take, 4);
 

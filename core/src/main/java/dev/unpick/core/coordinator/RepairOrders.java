@@ -157,8 +157,16 @@ final class RepairOrders {
           repairStore.save(repair);
         }
       }
+    } else if (!isRepeat(repair, author)) {
+      repair.record("apply", author, now);
+      repairStore.save(repair);
     }
     return repair;
+  }
+
+  private static boolean isRepeat(Repair repair, Control.Author author) {
+    return repair.orders.stream()
+        .anyMatch(order -> order.equals(new RepairView.Order("apply", author.principal(), author.reason(), order.atMicros())));
   }
 
   /** Whether an approval seconds somebody else's, which still holds. The lower limit then does. */
