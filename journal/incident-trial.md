@@ -63,3 +63,5 @@ It was interrupted at 260 s, its folder was not kept, and it was not repeated. T
 
 An approval that changes nothing is acknowledged and leaves no record (`RepairOrders.approve`), while `Commander.audit` demands one for each. A second approval of a
 repair that the run last saw as `needs-approval` would therefore give this line. That is a guess from the code. A lost order has not been ruled out.
+
+Such an approval is now recorded too, unless it repeats the same person and reason. That this was the cause is not proven.
