@@ -99,9 +99,10 @@ let a second reinstatement outlast the stop of a first (69000476), and let a fac
 - **`WorkIsLinear`** (61002227, 63005674, 63014124): the known square of a deep chain's positions.
 - **Plans of many amendments on hot rows are drafted again and again** (65004993, 68001978). Three of them took 220,000 executions for 3,000 actions. They end, and are right.
 - **A replaced effect's status** does not follow its taker's. [Refused compensations](refused-compensations.md) says what that needs.
-- **The 18,000 seeds from 70000000**, at c2d50f27, had 14 failures. Eight are mended above. These are not:
+- **The 20,000 seeds from 70000000**, at c2d50f27, had 15 failures. Eight are mended above. These are not:
   - 70016438. A take-back comes between the give and the take of a stopped repair's round. The taker sets the booking aside, and no later round is offered it, so it is voided and sent again.
     It needs the open rounds to list what is set aside.
+  - 70019300. A compensation left while an open decision could change it again. It is not traced.
   - 70013155. A patch's effect is asked about as `kind-missing`. The root is not found.
   - 70013363 and 70014504 wait for an absent service that cannot reach them, and 70003749 and 70010989 exceed a bound on work. Their roots are not found.
 - Seeds 1019, 1168 and 1271 pass at cd759d96, the commit that noted them. They had failed on uncommitted code. What they showed fits 61006355, 62000146 and 63007799.
