@@ -58,3 +58,7 @@ Four turns would need a returning service to hold all its backlog until it has t
 - **Repairs side by side, and bulk drafting.** `core.reach` reads no store and knows no epoch. `HeldCells.take` wants a key's actions in order, which a one-pass draft has anyway. `Report.survey` assumes that one epoch applies.
 - **A gap.** A call that exists only in a replay, and that no release of its time takes, runs the first later one that does. If that is deployed during the outage and declares more, an action can be published twice. So a published action is judged again if its input or reads do change.
 - Learned reads are never forgotten, and all answers of a service count as one field. Both only hold more than they must.
+
+## A healthy cluster
+
+`night --history 0 --no-references` on 32 cores, in turns, all right: 4.2, 4.9 and 5.2 s at `72556fbc`, against 4.5, 5.1 and 8.7 s at `eb0069d9`. The host held up the last pair.

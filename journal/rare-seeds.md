@@ -106,3 +106,14 @@ let a second reinstatement outlast the stop of a first (69000476), and let a fac
   - 70013155. A patch's effect is asked about as `kind-missing`. The root is not found.
   - 70013363 and 70014504 wait for an absent service that cannot reach them, and 70003749 and 70010989 exceed a bound on work. Their roots are not found.
 - Seeds 1019, 1168 and 1271 pass at cd759d96, the commit that noted them. They had failed on uncommitted code. What they showed fits 61006355, 62000146 and 63007799.
+
+## Checks that are wider than their reasons
+
+A second reading of the changed checks found these, and they are not yet narrowed.
+
+- `TELLS_OF_LEFT` passes once anything at all was left.
+- `ProviderCheck.spared` is never used up.
+- `LostRevisions` needs no question about the loss if the coordinator went back.
+- `Trial` tries a run with missing code, with no evidence that it was missing.
+- `StateFollowsOrders` keeps its workload away from a known issue.
+- `OutageCheck` gives a listing 30 s. It gave 3 s, and failed on an overloaded machine. The promise is 2 s.

@@ -32,6 +32,8 @@ All runs had 32 cores to themselves, `--history 0 --no-references`, and **each r
 | 3 | Set 2's first, cheaper restarts, and a stricter budget (not kept) ‡ | 12.7% | 3,949 | 0.30 | 43.9 |
 | 3 | The same ‡ | 11.2% | 2,179 | 0.10 | 43.9 |
 
+**One run at `e6b1e9fd`, which also publishes during outages, had not ended when it was stopped after 100 s.** It had published 75,339 of 311,008 actions. That is not traced.
+
 A run takes four minutes, so most changes were not timed apart. Each has only the evidence in its row.
 
 | Change | By itself |
@@ -53,7 +55,7 @@ One machine of 32 cores, three processes, one run of each, and all were right.
 | `live --rate 100000 --warm-up 30`: `peak_rate` | 196,875 | **159,375** |
 
 Near the peak the nodes took about three cores more, whatever the rate. That fits three drills that were still running: with the quick compiler, the 21st round took 2.9 s of CPU, against 0.9 s at eb0069d9.
-Changing leaders in each round was 0.7 s of that, and most of the rest grew with the rounds before. The drill now changes leaders once, and takes new stores every six rounds. The rate was not measured again.
+Changing leaders in each round was 0.7 s of that, and most of the rest grew with the rounds before. The drill now changes leaders once, and takes new stores every six rounds. One more run, with no old one beside it, then gave 178,125.
 
 ## What is left
 
