@@ -6,8 +6,7 @@
   <version>0.5.0</version>
   <packaging>pom</packaging>
   <modules>
-    <module>knownbugs</module>
-    <module>ports</module>
+    <module>testsupport</module>
     <module>sdk</module>
     <module>model</module>
     <module>core</module>

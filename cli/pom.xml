@@ -13,8 +13,7 @@
     <dependency><groupId>dev.unpick</groupId><artifactId>unpick-lab</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>org.apache.commons</groupId><artifactId>commons-csv</artifactId><version>1.14.1</version></dependency>
     <dependency><groupId>dev.unpick</groupId><artifactId>unpick-attach</artifactId><version>${project.version}</version></dependency>
-    <dependency><groupId>dev.unpick</groupId><artifactId>unpick-knownbugs</artifactId><version>${project.version}</version><scope>test</scope></dependency>
-    <dependency><groupId>dev.unpick</groupId><artifactId>unpick-ports</artifactId><version>${project.version}</version><scope>test</scope></dependency>
+    <dependency><groupId>dev.unpick</groupId><artifactId>unpick-testsupport</artifactId><version>${project.version}</version><scope>test</scope></dependency>
   </dependencies>
   <build><plugins>
     <plugin><artifactId>maven-assembly-plugin</artifactId><version>3.8.0</version>

@@ -5,6 +5,6 @@
   <artifactId>unpick-testkit</artifactId>
   <dependencies>
     <dependency><groupId>dev.unpick</groupId><artifactId>unpick-core</artifactId><version>${project.version}</version></dependency>
-    <dependency><groupId>dev.unpick</groupId><artifactId>unpick-knownbugs</artifactId><version>${project.version}</version><scope>test</scope></dependency>
+    <dependency><groupId>dev.unpick</groupId><artifactId>unpick-testsupport</artifactId><version>${project.version}</version><scope>test</scope></dependency>
   </dependencies>
 </project>

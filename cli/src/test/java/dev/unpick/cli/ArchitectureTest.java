@@ -2,6 +2,7 @@ package dev.unpick.cli;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.base.DescribedPredicate;
@@ -36,8 +37,7 @@ class ArchitectureTest {
   /** What each part may use. A part names only those above it, so there can be no cycle. */
   private static final List<String> LAYERS =
       List.of(
-          "knownbugs:",
-          "ports:",
+          "testsupport:",
           "sdk:",
           "model: sdk",
           "core: sdk model",
@@ -104,6 +104,11 @@ class ArchitectureTest {
         .dependOnClassesThat()
         .resideInAnyPackage(forbidden)
         .check(ALL);
+  }
+
+  @Test
+  void theEnginesPackagesFormNoCycle() {
+    slices().matching("dev.unpick.(core**)").should().beFreeOfCycles().check(ALL);
   }
 
   @Test

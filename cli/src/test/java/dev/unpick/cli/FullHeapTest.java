@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.unpick.node.NodeMain;
 import dev.unpick.node.local.LocalCluster;
 import dev.unpick.node.local.LocalNode;
-import dev.unpick.ports.Ports;
+import dev.unpick.testsupport.Ports;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -10,7 +10,7 @@ import dev.unpick.model.Limits;
 import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.Attempt.Verb;
 import dev.unpick.model.api.Outcome;
-import dev.unpick.ports.Ports;
+import dev.unpick.testsupport.Ports;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.net.InetAddress;

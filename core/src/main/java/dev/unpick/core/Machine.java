@@ -1,15 +1,7 @@
 package dev.unpick.core;
 
-import dev.unpick.core.coordinator.Coordinator;
-import dev.unpick.core.partition.Parts;
-import dev.unpick.core.partition.Workers;
-import dev.unpick.core.revocation.GossipPeers;
-import dev.unpick.core.state.Staging;
-import dev.unpick.core.state.ValueFormat;
-import dev.unpick.core.upgrade.Upgrade;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Command;
-import dev.unpick.model.store.Store;
 import java.util.List;
 
 /**
@@ -22,38 +14,6 @@ import java.util.List;
  * have none: they only apply batches.
  */
 public interface Machine {
-  /**
-   * Starts leading a group. The store holds every batch that earlier leaders committed.
-   *
-   * @param term higher than that of every earlier machine of this group
-   * @throws IllegalStateException if the catalog contradicts what the store was written with, or
-   *     the store has a later format
-   */
-  static Machine open(
-      int group, Catalog catalog, Settings settings, Store store, long term, long now) {
-    return open(group, catalog, settings, store, term, now, Workers.INLINE);
-  }
-
-  /** The same, with somewhere else than its own thread to run a repair's jobs. */
-  static Machine open(
-      int group,
-      Catalog catalog,
-      Settings settings,
-      Store store,
-      long term,
-      long now,
-      Workers workers) {
-    if (!ValueFormat.isOutdated(store)) {
-      return group == Catalog.COORDINATOR
-          ? new Coordinator(catalog, settings, store, term, now)
-          : new Partition(Parts.open(group, term, catalog, settings, store, workers), now);
-    }
-    var conversion = new Staging(store, term, settings.cacheEntries());
-    Upgrade.stage(group, catalog, conversion);
-    return new Upgrading(
-        conversion, start -> open(group, catalog, settings, store, term, start, workers));
-  }
-
   /**
    * Says when the group last went on from a log that may have been too short, or 0. The host calls
    * it before anything else. The first leader after that may lack work whose outside effects have

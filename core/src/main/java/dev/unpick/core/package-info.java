@@ -1,4 +1,4 @@
-/** The partition and the coordinator as pure state machines: input in, batches and outputs out. */
+/** What a host sees of a group's pure state machine: input in, batches and outputs out. */
 @NullMarked
 package dev.unpick.core;
 

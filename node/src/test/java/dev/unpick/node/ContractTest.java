@@ -12,7 +12,7 @@ import dev.unpick.node.auth.Identity;
 import dev.unpick.node.auth.PeerProof;
 import dev.unpick.node.auth.Role;
 import dev.unpick.node.auth.Scope;
-import dev.unpick.ports.Ports;
+import dev.unpick.testsupport.Ports;
 import io.modelcontextprotocol.json.McpJsonDefaults;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;

@@ -9,7 +9,7 @@ import dev.unpick.client.DeviceSignOn;
 import dev.unpick.client.wire.SignOn;
 import dev.unpick.model.Json;
 import dev.unpick.node.auth.Role;
-import dev.unpick.ports.Ports;
+import dev.unpick.testsupport.Ports;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;

@@ -10,7 +10,7 @@ import dev.unpick.client.UnpickClient;
 import dev.unpick.client.wire.Orders;
 import dev.unpick.client.wire.Webhooks;
 import dev.unpick.node.auth.Role;
-import dev.unpick.ports.Ports;
+import dev.unpick.testsupport.Ports;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

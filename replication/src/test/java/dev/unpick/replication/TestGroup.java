@@ -2,9 +2,9 @@ package dev.unpick.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.unpick.ports.Ports;
 import dev.unpick.replication.link.Address;
 import dev.unpick.replication.link.LinkConfig;
+import dev.unpick.testsupport.Ports;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,6 +2,7 @@ package dev.unpick.testkit;
 
 import dev.unpick.core.Machine;
 import dev.unpick.core.Ready;
+import dev.unpick.core.machine.Machines;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Problem;
@@ -124,7 +125,7 @@ public final class Group {
               catalog,
               workers -> {
                 Machine machine =
-                    Machine.open(
+                    Machines.open(
                         number,
                         catalog,
                         cluster.settings(),

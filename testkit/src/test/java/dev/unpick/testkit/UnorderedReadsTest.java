@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.core.exec.StatefulHandlerCheck;
 import dev.unpick.core.exec.Watched;
-import dev.unpick.knownbugs.KnownBug;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Command;
@@ -16,6 +15,7 @@ import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Row;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
+import dev.unpick.testsupport.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.unpick.core.Settings;
 import dev.unpick.core.inspect.Viewer;
-import dev.unpick.knownbugs.KnownBug;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Caller;
@@ -22,6 +21,7 @@ import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Rejection;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
+import dev.unpick.testsupport.KnownBug;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.cli.mirror.TestPostgres;
 import dev.unpick.lab.attach.AttachBench;
-import dev.unpick.ports.Ports;
+import dev.unpick.testsupport.Ports;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.stream.IntStream;

@@ -7,7 +7,7 @@ import dev.unpick.core.link.Delivery;
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.core.partition.Parts;
-import dev.unpick.core.recovery.Reruns;
+import dev.unpick.core.partition.Reruns;
 import dev.unpick.core.recovery.SentCalls;
 import dev.unpick.core.repair.Repairs;
 import dev.unpick.model.Position;

@@ -13,7 +13,6 @@ import dev.unpick.core.link.Delivery;
 import dev.unpick.core.link.Links;
 import dev.unpick.core.link.Outputs;
 import dev.unpick.core.question.QuestionLists;
-import dev.unpick.core.recovery.LastLoss;
 import dev.unpick.core.revocation.RevocationLog;
 import dev.unpick.core.state.Clock;
 import dev.unpick.core.state.Staging;

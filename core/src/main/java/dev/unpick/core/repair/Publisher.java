@@ -2,7 +2,7 @@ package dev.unpick.core.repair;
 
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.core.partition.Parts;
-import dev.unpick.core.recovery.Reruns;
+import dev.unpick.core.partition.Reruns;
 import dev.unpick.core.replay.FinalRows;
 import dev.unpick.core.replay.JobResources;
 import dev.unpick.core.replay.JobStore;

@@ -1,5 +1,6 @@
 package dev.unpick.core.replay;
 
+import dev.unpick.core.exec.CallPlaces;
 import dev.unpick.model.Position;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;

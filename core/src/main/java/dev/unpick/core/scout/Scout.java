@@ -1,11 +1,11 @@
 package dev.unpick.core.scout;
 
 import dev.unpick.core.Settings;
+import dev.unpick.core.exec.CallPlaces;
 import dev.unpick.core.exec.Executor;
 import dev.unpick.core.exec.Program;
 import dev.unpick.core.exec.Source;
 import dev.unpick.core.exec.Suspended;
-import dev.unpick.core.replay.CallPlaces;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Deployment;
 import dev.unpick.model.Limits;

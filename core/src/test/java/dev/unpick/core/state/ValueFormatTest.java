@@ -8,6 +8,7 @@ import dev.unpick.core.Machine;
 import dev.unpick.core.Output;
 import dev.unpick.core.Ready;
 import dev.unpick.core.Settings;
+import dev.unpick.core.machine.Machines;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Command;
@@ -39,7 +40,7 @@ class ValueFormatTest {
     var first = new Batch.Put(Spaces.META, MARKER, Codec.NUMBER.encode(1L));
     store.apply(new Batch(1, 0, List.of(first), List.of(), List.of(), 0));
     Machine machine =
-        Machine.open(Catalog.COORDINATOR, new Catalog(), Settings.defaults("test"), store, 1, 0);
+        Machines.open(Catalog.COORDINATOR, new Catalog(), Settings.defaults("test"), store, 1, 0);
     machine.submit(7, new Command.Vouch(Caller.of("ann")), 0);
 
     for (long format = 1; format < ValueFormat.CURRENT; format++) {

@@ -4,6 +4,7 @@ import dev.unpick.core.Machine;
 import dev.unpick.core.Output;
 import dev.unpick.core.Ready;
 import dev.unpick.core.Settings;
+import dev.unpick.core.machine.Machines;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.Command;
@@ -40,7 +41,7 @@ final class LoadingGroup {
   LoadingGroup(BulkLoader loader, int group, Catalog catalog, Settings settings, DiskStore store) {
     this.loader = loader;
     this.store = store;
-    this.machine = Machine.open(group, catalog, settings, store, TERM, loader.now());
+    this.machine = Machines.open(group, catalog, settings, store, TERM, loader.now());
     this.thread =
         Thread.ofPlatform()
             .name("load " + catalog.groupName(group))

@@ -2,6 +2,7 @@ package dev.unpick.lab.simulate;
 
 import dev.unpick.core.Machine;
 import dev.unpick.core.Output;
+import dev.unpick.core.machine.Machines;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
@@ -144,7 +145,7 @@ final class Repairs {
     Group group = cluster.coordinator();
     long now = group.wallClock();
     Machine reader =
-        Machine.open(group.number(), cluster.catalog(), cluster.settings(), group.store(), 0, now);
+        Machines.open(group.number(), cluster.catalog(), cluster.settings(), group.store(), 0, now);
     questions.forEach(question -> reader.submit(0, question, now));
     return reader.drain(now).outputs().stream()
         .filter(Output.Respond.class::isInstance)

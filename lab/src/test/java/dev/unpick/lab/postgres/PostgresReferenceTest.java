@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.unpick.lab.tidewell.Firm;
-import dev.unpick.ports.Ports;
+import dev.unpick.testsupport.Ports;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

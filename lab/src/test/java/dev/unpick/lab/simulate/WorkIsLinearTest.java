@@ -2,7 +2,7 @@ package dev.unpick.lab.simulate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.unpick.knownbugs.KnownBug;
+import dev.unpick.testsupport.KnownBug;
 import java.util.ArrayList;
 import java.util.Set;
 import org.junit.jupiter.api.Test;

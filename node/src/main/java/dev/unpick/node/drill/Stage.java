@@ -4,6 +4,7 @@ import dev.unpick.core.Machine;
 import dev.unpick.core.Output;
 import dev.unpick.core.Ready;
 import dev.unpick.core.Settings;
+import dev.unpick.core.machine.Machines;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.Command;
@@ -74,7 +75,7 @@ final class Stage implements AutoCloseable {
     machines.clear();
     for (int group = 0; group < proposed.length; group++) {
       proposed[group] = null;
-      machines.add(Machine.open(group, catalog, settings, stores.get(group), term, now));
+      machines.add(Machines.open(group, catalog, settings, stores.get(group), term, now));
     }
   }
 

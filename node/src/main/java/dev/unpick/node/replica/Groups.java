@@ -1,6 +1,6 @@
 package dev.unpick.node.replica;
 
-import dev.unpick.core.Machine;
+import dev.unpick.core.machine.Machines;
 import dev.unpick.core.topology.MemberChange;
 import dev.unpick.core.topology.NodeReport;
 import dev.unpick.model.api.Caller;
@@ -32,7 +32,7 @@ public interface Groups extends AutoCloseable {
    * @throws IOException if the port or the data folder is taken
    */
   static Groups open(GroupsConfig config) throws IOException {
-    return new HostedGroups(config, Machine::open, InstantSource.system());
+    return new HostedGroups(config, Machines::open, InstantSource.system());
   }
 
   /**

@@ -1,7 +1,7 @@
 package dev.unpick.node.replica;
 
 import dev.unpick.core.Machine;
-import dev.unpick.core.revocation.Gossip;
+import dev.unpick.core.link.Gossip;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Command;

@@ -2,6 +2,7 @@ package dev.unpick.node.replica;
 
 import dev.unpick.core.Machine;
 import dev.unpick.core.Settings;
+import dev.unpick.core.machine.Machines;
 import dev.unpick.core.partition.Workers;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.store.Store;
@@ -39,7 +40,7 @@ record Services(
     double replicasPerCore,
     IntFunction<CompletableFuture<Survey>> survey) {
 
-  /** {@link Machine#open}, or a test's stand-in. */
+  /** {@link Machines#open}, or a test's stand-in. */
   interface Machines {
     Machine open(
         int group,

@@ -1,6 +1,6 @@
 package dev.unpick.node.transport;
 
-import dev.unpick.core.revocation.GossipPeers;
+import dev.unpick.core.GossipPeers;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;

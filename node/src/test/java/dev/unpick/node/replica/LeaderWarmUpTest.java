@@ -6,6 +6,7 @@ import dev.unpick.core.Machine;
 import dev.unpick.core.Output;
 import dev.unpick.core.Ready;
 import dev.unpick.core.Settings;
+import dev.unpick.core.machine.Machines;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Command;
@@ -42,7 +43,7 @@ class LeaderWarmUpTest {
     catalog.add(Service.named("cafe").tables(TAB).handler(open).build(), 1);
     var store = new MemoryStore();
     Supplier<Machine> machines =
-        () -> Machine.open(1, catalog, Settings.defaults("test"), store, 1, NOW);
+        () -> Machines.open(1, catalog, Settings.defaults("test"), store, 1, NOW);
     Machine leader = machines.get();
     leader.submit(
         1, new Command.Invoke(Caller.of("till"), "k", "open", "{\"key\":\"a\"}", List.of()), NOW);
@@ -50,7 +51,7 @@ class LeaderWarmUpTest {
         firstAction(
             leader,
             store,
-            Machine.open(0, catalog, Settings.defaults("test"), new MemoryStore(), 1, NOW));
+            Machines.open(0, catalog, Settings.defaults("test"), new MemoryStore(), 1, NOW));
 
     store.apply(first);
     leader.committed(first.id());

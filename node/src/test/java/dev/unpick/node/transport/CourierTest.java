@@ -2,12 +2,12 @@ package dev.unpick.node.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.unpick.ports.Ports;
 import dev.unpick.replication.link.Address;
 import dev.unpick.replication.link.Detours;
 import dev.unpick.replication.link.Lane;
 import dev.unpick.replication.link.LinkConfig;
 import dev.unpick.replication.link.Links;
+import dev.unpick.testsupport.Ports;
 import java.io.IOException;
 import java.time.InstantSource;
 import java.util.List;

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.unpick.ports.Ports;
+import dev.unpick.testsupport.Ports;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.net.InetAddress;

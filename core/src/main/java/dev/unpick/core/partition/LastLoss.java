@@ -1,0 +1,81 @@
+package dev.unpick.core.partition;
+
+import dev.unpick.core.control.HistoryLost;
+import dev.unpick.core.control.Lineage;
+import dev.unpick.core.state.Register;
+import dev.unpick.core.state.Staging;
+import dev.unpick.model.Limits;
+import dev.unpick.model.api.DatedKeys;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.store.Spaces;
+import java.util.concurrent.TimeUnit;
+
+/** What a partition has last lost of its history, and whether a person has dealt with that. */
+public final class LastLoss {
+  private static final long KEY_LIFETIME_MICROS =
+      TimeUnit.MICROSECONDS.convert(Limits.IDEMPOTENCY_LIFETIME);
+
+  /** A key that is dated later than this from now has come from a clock that proves nothing. */
+  private static final long CLOCKS_APART_MICROS = 2_000_000;
+
+  /** When it was found, or 0. Each loss has a later time than the one before. */
+  private final Register<Long> foundAt;
+
+  /** That of the last loss whose question is closed. */
+  private final Register<Long> closed;
+
+  /** It covers all the losses since that one. */
+  private final Register<HistoryLost> lost;
+
+  /** The clock value of the last action that may have run before, in what is lost. */
+  private final Register<Long> lastRerun;
+
+  public LastLoss(Staging staging) {
+    foundAt = staging.register(Spaces.PACKETS, 'S', Codec.NUMBER, 0L);
+    closed = staging.register(Spaces.PACKETS, 'D', Codec.NUMBER, 0L);
+    lost = staging.register(Spaces.PACKETS, 'B', HistoryLost.CODEC, HistoryLost.NONE);
+    lastRerun = staging.register(Spaces.PACKETS, 'r', Codec.NUMBER, 0L);
+  }
+
+  public void add(HistoryLost found, long now) {
+    lost.set(isOpen() ? found.plus(lost.get()) : found);
+    foundAt.set(Math.max(foundAt.get() + 1, now));
+  }
+
+  void ranAgain(long clock) {
+    lastRerun.set(clock);
+  }
+
+  public long foundAt() {
+    return foundAt.get();
+  }
+
+  public HistoryLost get() {
+    return lost.get();
+  }
+
+  /** Takes the coordinator's word, unless that has yet to hear of this loss. */
+  public void follow(Lineage.Mandate mandate) {
+    if (mandate.lossFoundAt() == foundAt.get() && mandate.lossIsOpen() != isOpen()) {
+      closed.set(mandate.lossIsOpen() ? 0 : foundAt.get());
+    }
+  }
+
+  private boolean isOpen() {
+    return closed.get() < foundAt.get();
+  }
+
+  /** Whatever a repair wants for the actions up to this clock value may have left already. Or 0. */
+  public long inQuestionThrough() {
+    return isOpen() ? Math.max(lost.get().untilClock(), lastRerun.get()) : 0;
+  }
+
+  /** Whether a client's request may be the repeat of one that ran in what is lost. */
+  public boolean mayHaveUsed(String idempotencyKey, long now) {
+    if (idempotencyKey.isEmpty() || !isOpen() || now - foundAt.get() > KEY_LIFETIME_MICROS) {
+      return false;
+    }
+    long made = DatedKeys.microsOf(idempotencyKey);
+    return made <= foundAt.get() || made > now + CLOCKS_APART_MICROS;
+  }
+}
