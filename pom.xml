@@ -20,6 +20,7 @@
     <module>console</module>
     <module>node</module>
     <module>testkit</module>
+    <module>oracle</module>
     <module>examples/tidewell</module>
     <module>examples/tpcc</module>
     <module>lab</module>

@@ -50,10 +50,11 @@ class ArchitectureTest {
           "attach: sdk model terminal postgres",
           "console:",
           "testkit: sdk model core",
+          "oracle: sdk model",
           "examples: sdk",
           "node: sdk model core storage replication connectors client console",
           "lab: sdk model core storage replication connectors client terminal testkit examples"
-              + " node postgres attach",
+              + " node postgres attach oracle",
           "cli: sdk model client terminal node postgres attach lab");
 
   /** As {@code Owner.method}: the ways to learn the time, or chance, or to wait. */
@@ -140,7 +141,7 @@ class ArchitectureTest {
   void theOracleUsesNothingOfTheEngine() {
     noClasses()
         .that()
-        .resideInAPackage("dev.unpick.lab.oracle..")
+        .resideInAPackage("dev.unpick.oracle..")
         .should()
         .transitivelyDependOnClassesThat()
         .resideInAPackage("dev.unpick.core..")

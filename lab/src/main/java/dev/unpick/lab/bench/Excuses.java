@@ -1,9 +1,9 @@
 package dev.unpick.lab.bench;
 
 import dev.unpick.core.outbox.Cause;
-import dev.unpick.lab.oracle.Oracle;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.history.Run;
+import dev.unpick.oracle.Oracle;
 import dev.unpick.sdk.Compensation;
 import dev.unpick.sdk.EffectKind;
 import java.time.temporal.ChronoUnit;

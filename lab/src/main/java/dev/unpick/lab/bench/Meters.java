@@ -2,10 +2,10 @@ package dev.unpick.lab.bench;
 
 import dev.unpick.lab.load.LoadGenerator;
 import dev.unpick.lab.load.Span;
-import dev.unpick.lab.oracle.UnaffectedValues;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.store.Store;
 import dev.unpick.node.config.NodeSpec;
+import dev.unpick.oracle.UnaffectedValues;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ForkJoinPool;

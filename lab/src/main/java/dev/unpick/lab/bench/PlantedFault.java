@@ -1,7 +1,5 @@
 package dev.unpick.lab.bench;
 
-import dev.unpick.lab.oracle.Forgery;
-import dev.unpick.lab.oracle.UnaffectedValues.Sighting;
 import dev.unpick.lab.standin.Received;
 import dev.unpick.model.Cells;
 import dev.unpick.model.RowRef;
@@ -13,6 +11,8 @@ import dev.unpick.model.store.Archive;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
+import dev.unpick.oracle.Forgery;
+import dev.unpick.oracle.UnaffectedValues.Sighting;
 import dev.unpick.terminal.CommandFailure;
 import java.util.ArrayList;
 import java.util.HashSet;

@@ -2,13 +2,13 @@ package dev.unpick.lab.simulate;
 
 import dev.unpick.core.revocation.RevocationLog;
 import dev.unpick.core.state.Staging;
-import dev.unpick.lab.oracle.GivenOrder;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Archive;
 import dev.unpick.model.store.MemoryStore;
+import dev.unpick.oracle.GivenOrder;
 import dev.unpick.testkit.MemoryCluster;
 import java.util.ArrayList;
 import java.util.Comparator;

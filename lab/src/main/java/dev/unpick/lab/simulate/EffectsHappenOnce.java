@@ -1,7 +1,6 @@
 package dev.unpick.lab.simulate;
 
 import dev.unpick.core.outbox.Outbox;
-import dev.unpick.lab.oracle.Oracle;
 import dev.unpick.lab.standin.OutsideAudit;
 import dev.unpick.lab.standin.Received;
 import dev.unpick.model.Catalog;
@@ -10,6 +9,7 @@ import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.view.Decision;
+import dev.unpick.oracle.Oracle;
 import dev.unpick.testkit.MemoryCluster;
 import java.util.ArrayList;
 import java.util.HashSet;

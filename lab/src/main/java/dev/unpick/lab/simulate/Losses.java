@@ -1,6 +1,5 @@
 package dev.unpick.lab.simulate;
 
-import dev.unpick.lab.oracle.LostHistory;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.EffectId;
@@ -13,6 +12,7 @@ import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Write;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.oracle.LostHistory;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;

@@ -1,7 +1,5 @@
 package dev.unpick.lab.simulate;
 
-import dev.unpick.lab.oracle.UnaffectedValues;
-import dev.unpick.lab.oracle.UnaffectedValues.Sighting;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.RepairView;
@@ -11,6 +9,8 @@ import dev.unpick.model.codec.Keys;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.node.http.Exchange;
+import dev.unpick.oracle.UnaffectedValues;
+import dev.unpick.oracle.UnaffectedValues.Sighting;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,7 +1,6 @@
 package dev.unpick.lab.simulate;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.unpick.lab.oracle.GivenOrder;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Caller;
@@ -16,6 +15,7 @@ import dev.unpick.model.view.DecisionRecord;
 import dev.unpick.model.view.Inspector;
 import dev.unpick.model.view.Page;
 import dev.unpick.model.view.Paging;
+import dev.unpick.oracle.GivenOrder;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

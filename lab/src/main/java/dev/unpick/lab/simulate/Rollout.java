@@ -1,12 +1,12 @@
 package dev.unpick.lab.simulate;
 
-import dev.unpick.lab.oracle.Oracle.Presence;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.codec.HistoryCodec;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Releases;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.oracle.Oracle.Presence;
 import dev.unpick.testkit.Group;
 import dev.unpick.testkit.MemoryCluster;
 import java.util.ArrayList;

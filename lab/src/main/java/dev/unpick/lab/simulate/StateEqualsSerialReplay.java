@@ -1,9 +1,9 @@
 package dev.unpick.lab.simulate;
 
-import dev.unpick.lab.oracle.Oracle;
-import dev.unpick.lab.oracle.Report;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.RepairView;
+import dev.unpick.oracle.Oracle;
+import dev.unpick.oracle.Report;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

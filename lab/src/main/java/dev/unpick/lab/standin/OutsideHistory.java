@@ -1,6 +1,5 @@
 package dev.unpick.lab.standin;
 
-import dev.unpick.lab.oracle.Oracle;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.RepairView;
@@ -9,6 +8,7 @@ import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.store.Archive;
 import dev.unpick.model.store.Store;
+import dev.unpick.oracle.Oracle;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.lab.load.Span;
-import dev.unpick.lab.oracle.UnaffectedValues;
 import dev.unpick.lab.tidewell.Firm;
 import dev.unpick.model.Json;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.store.Store;
+import dev.unpick.oracle.UnaffectedValues;
 import dev.unpick.sdk.Context;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Field;

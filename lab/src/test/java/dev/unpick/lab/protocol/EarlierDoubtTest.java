@@ -3,7 +3,6 @@ package dev.unpick.lab.protocol;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.unpick.lab.oracle.Forgery;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.codec.HistoryCodec;
@@ -12,6 +11,7 @@ import dev.unpick.model.history.Doubt;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.oracle.Forgery;
 import dev.unpick.sdk.Context;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Field;

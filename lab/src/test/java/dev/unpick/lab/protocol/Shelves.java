@@ -2,8 +2,8 @@ package dev.unpick.lab.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.unpick.lab.oracle.Oracle;
 import dev.unpick.model.Catalog;
+import dev.unpick.oracle.Oracle;
 import dev.unpick.sdk.Context;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Field;

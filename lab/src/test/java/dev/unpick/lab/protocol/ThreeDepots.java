@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.unpick.core.Settings;
-import dev.unpick.lab.oracle.Oracle;
-import dev.unpick.lab.oracle.Report;
 import dev.unpick.lab.protocol.Depot.Amount;
 import dev.unpick.lab.protocol.Depot.At;
 import dev.unpick.lab.protocol.Depot.Via;
@@ -20,6 +18,8 @@ import dev.unpick.model.api.Reply;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.store.Store;
+import dev.unpick.oracle.Oracle;
+import dev.unpick.oracle.Report;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.testkit.Actor;
 import dev.unpick.testkit.Group;

@@ -6,8 +6,6 @@ import static dev.unpick.lab.protocol.Shelves.SHELF;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.core.Settings;
-import dev.unpick.lab.oracle.UnaffectedValues;
-import dev.unpick.lab.oracle.UnaffectedValues.Sighting;
 import dev.unpick.lab.protocol.Shelves.Visit;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Value;
@@ -16,6 +14,8 @@ import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Receipt;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
+import dev.unpick.oracle.UnaffectedValues;
+import dev.unpick.oracle.UnaffectedValues.Sighting;
 import dev.unpick.testkit.Group;
 import dev.unpick.testkit.TestCluster;
 import java.time.Duration;

@@ -2,11 +2,11 @@ package dev.unpick.lab.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.unpick.lab.oracle.Oracle;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.Status;
+import dev.unpick.oracle.Oracle;
 import dev.unpick.sdk.Context;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Field;

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.core.outbox.EffectView;
 import dev.unpick.core.outbox.Outbox;
-import dev.unpick.lab.oracle.Oracle;
 import dev.unpick.lab.standin.OutsideAudit;
 import dev.unpick.lab.standin.Received;
 import dev.unpick.model.Json;
@@ -15,6 +14,7 @@ import dev.unpick.model.api.Outcome;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.store.Store;
+import dev.unpick.oracle.Oracle;
 import dev.unpick.sdk.EffectKind;
 import dev.unpick.sdk.Mail;
 import dev.unpick.testkit.Actor;

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.core.inspect.Inspection;
 import dev.unpick.core.inspect.Viewer;
-import dev.unpick.lab.oracle.Oracle;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.view.Amendment;
@@ -18,6 +17,7 @@ import dev.unpick.model.view.DecisionOrder;
 import dev.unpick.model.view.Inspector;
 import dev.unpick.model.view.Page;
 import dev.unpick.model.view.QuestionItem;
+import dev.unpick.oracle.Oracle;
 import dev.unpick.testkit.Group;
 import dev.unpick.testkit.MemoryCluster;
 import dev.unpick.testkit.TestCluster;

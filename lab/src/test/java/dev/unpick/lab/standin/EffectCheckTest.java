@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.core.outbox.Cause;
 import dev.unpick.core.outbox.EffectView;
-import dev.unpick.lab.oracle.Oracle;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Attempt.Verb;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Status;
+import dev.unpick.oracle.Oracle;
 import dev.unpick.sdk.EffectKind;
 import dev.unpick.sdk.Mail;
 import dev.unpick.sdk.Service;

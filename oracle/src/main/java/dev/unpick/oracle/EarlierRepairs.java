@@ -1,0 +1,110 @@
+package dev.unpick.oracle;
+
+import dev.unpick.model.Catalog;
+import dev.unpick.model.Position;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.history.Revised;
+import dev.unpick.model.history.Revision;
+import dev.unpick.model.store.Store;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Judges what an earlier repair published, by a replay under the rulings up to and including its
+ * own. Actions that ran after it are replayed too. They go unjudged, and cannot change the verdict,
+ * since nothing that it revised depends on them.
+ */
+final class EarlierRepairs {
+  /** Each replay holds every row. */
+  private static final int MAX_AT_ONCE = 4;
+
+  private final Catalog catalog;
+  private final List<Store> stores;
+  private final List<RepairView> repairs;
+  private final Deployed deployed;
+  private final Rulings all;
+  private final Findings findings;
+
+  /** A partition's history up to a position, without the revisions of later repairs. */
+  private record AsOf(Feed feed, Rulings rulings, Position last) implements Replay.Source {
+    @Override
+    public int partition() {
+      return feed.partition();
+    }
+
+    @Override
+    public @Nullable Revised next() {
+      for (Revised entry = feed.next();
+          entry != null && !last.isBefore(entry.action().position());
+          entry = feed.next()) {
+        if (entry.revisions().isEmpty()) {
+          return entry;
+        }
+        List<Revision> known =
+            entry.revisions().stream().filter(one -> rulings.order(one.repair()) > 0).toList();
+        if (!known.isEmpty() || entry.action().position().isLive()) {
+          return new Revised(entry.action(), known, null);
+        }
+      }
+      return null;
+    }
+  }
+
+  EarlierRepairs(
+      Catalog catalog,
+      List<Store> stores,
+      List<RepairView> repairs,
+      Deployed deployed,
+      Rulings all,
+      Findings findings) {
+    this.findings = findings;
+    this.all = all;
+    this.catalog = catalog;
+    this.stores = stores;
+    this.repairs = repairs;
+    this.deployed = deployed;
+  }
+
+  Report check(Map<Long, Position> lastPositions) {
+    try (var readers = Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors());
+        var replays = Executors.newFixedThreadPool(MAX_AT_ONCE)) {
+      Watched watched = Watched.in(stores, Oracle.WINDOW_ACTIONS, readers);
+      repairs.stream()
+          .filter(repair -> lastPositions.containsKey(repair.id()))
+          .map(
+              repair -> {
+                Position last = lastPositions.getOrDefault(repair.id(), Position.END);
+                return CompletableFuture.runAsync(
+                    () -> check(repair, last, watched, readers), replays);
+              })
+          .toList()
+          .forEach(CompletableFuture::join);
+    }
+    return findings.report(0, 0, 0);
+  }
+
+  private void check(RepairView repair, Position last, Watched watched, Executor readers) {
+    Rulings rulings = all.asOf(repair);
+    var world = new World(catalog, watched.afresh());
+    // The replay of all the rulings has judged the live calls.
+    var calls = new Calls(catalog, new Findings(), null);
+    var judge = new Judge(world, rulings, deployed, false);
+    Predicate<Revised> published =
+        entry ->
+            !entry.revisions().isEmpty() && entry.revisions().getLast().repair() == repair.id();
+    var audit = new Audit(world, rulings, deployed, published, findings);
+    new Replay(catalog, calls, audit, _ -> {})
+        .run(
+            IntStream.range(0, stores.size())
+                .mapToObj(index -> new Feed(index + 1, stores.get(index), readers))
+                .map(feed -> new AsOf(feed, rulings, last))
+                .toList(),
+            new Player(world, judge, audit)::play);
+  }
+}

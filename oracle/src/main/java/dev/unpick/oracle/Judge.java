@@ -1,0 +1,80 @@
+package dev.unpick.oracle;
+
+import dev.unpick.model.history.Doubt;
+import dev.unpick.model.history.Doubt.Cause;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** The rules that say what becomes of one action, given the world just before it. */
+final class Judge {
+  private final World world;
+  private final Rulings rulings;
+  private final Deployed deployed;
+  private final boolean thorough;
+  private final RestoredRows restoredRows;
+
+  /** By partition and key, where a thorough replay has met a revised action. */
+  private final Set<List<Object>> revisedKeys = new HashSet<>();
+
+  Judge(World world, Rulings rulings, Deployed deployed, boolean thorough) {
+    this.world = world;
+    this.rulings = rulings;
+    this.deployed = deployed;
+    this.thorough = thorough;
+    restoredRows = new RestoredRows(world, rulings, deployed);
+  }
+
+  /** Call it once for each action, in the order of its partition. */
+  Judgement judge(Subject here) {
+    Subject subject = rulings.moves.whole(here, rulings);
+    if (thorough && !subject.recorded().revisions().isEmpty()) {
+      revisedKeys.add(List.of(subject.partition(), subject.action().key()));
+    }
+    Judgement right = weigh(subject);
+    Orders.Standing orders = orders(subject);
+    if (right.cause() == null && !right.run().isCancelled() && orders.isAsked()) {
+      Doubt asked = subject.recorded().standing().doubt();
+      boolean kept = asked != null && orders.keeps(asked.seen());
+      return new Judgement(
+          right.run(), Cause.RUN_LOST, kept, right.wouldSucceed(), right.executed());
+    }
+    if (right.cause() != null
+        || !right.run().isDone()
+        || right.run().changesNothing()
+        || orders.isReplaced()
+        || !rulings.mayHaveSlipped(subject.action())) {
+      return right;
+    }
+    boolean kept = orders.keeps(subject.id().position().hash());
+    return new Judgement(
+        right.run(), Cause.MAYBE_SLIPPED, kept, right.wouldSucceed(), right.executed());
+  }
+
+  private Judgement weigh(Subject subject) {
+    Judgement replayed = replay(subject);
+    Judgement right = replayed.cause() == null ? restoredRows.weigh(subject, replayed) : replayed;
+    return EarlierFixes.weigh(subject, orders(subject), right, rulings);
+  }
+
+  private Judgement replay(Subject subject) {
+    if (subject.offered() == null
+        || rulings.isRevoked(subject.action())
+        || orders(subject).isCancelled()) {
+      return Judgement.CANCELLED;
+    }
+    var trial = new Trial(world, rulings, deployed, subject);
+    if (!trial.isAsRecorded()) {
+      return trial.replay();
+    }
+    return trial.asRecorded(
+        thorough
+            ? trial.repeat(
+                revisedKeys.contains(List.of(subject.partition(), subject.action().key())))
+            : subject.action().run());
+  }
+
+  private Orders.Standing orders(Subject subject) {
+    return rulings.verdicts.about(subject.id());
+  }
+}

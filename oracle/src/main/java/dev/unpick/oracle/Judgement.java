@@ -1,0 +1,31 @@
+package dev.unpick.oracle;
+
+import dev.unpick.model.history.Doubt;
+import dev.unpick.model.history.Run;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the replay makes of one action.
+ *
+ * @param run the results that count
+ * @param cause why it could not be replayed safely, if so
+ * @param kept whether a decision to keep it holds
+ * @param wouldSucceed for a request that stays refused; null if there is no telling
+ * @param executed whether the run's reads are those of a real execution at this position
+ */
+record Judgement(
+    Run run,
+    Doubt.@Nullable Cause cause,
+    boolean kept,
+    @Nullable Boolean wouldSucceed,
+    boolean executed) {
+  static final Judgement CANCELLED = of(Run.CANCELLED);
+
+  static Judgement of(Run run) {
+    return new Judgement(run, null, false, false, true);
+  }
+
+  boolean awaitsDecision() {
+    return cause != null && !kept;
+  }
+}

@@ -1,0 +1,378 @@
+package dev.unpick.oracle;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.unpick.model.ActionId;
+import dev.unpick.model.Json;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.history.Revision;
+import dev.unpick.model.history.Ruling;
+import dev.unpick.model.history.Ruling.Choice;
+import dev.unpick.model.history.Selector;
+import dev.unpick.model.history.Snapshot;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What people have ordered about single actions. Of a stop or a reopening it takes only which
+ * repair was named, and none of the verdicts that the engine derives from that.
+ */
+final class Orders {
+  private static final class Order {
+    final long repair;
+    final GivenOrder given;
+    final Ruling.Verdict verdict;
+    final boolean amendment;
+
+    /** The answers that were given to its action while it was revoked or reopened. */
+    final List<Order> overruledBy = new ArrayList<>(0);
+
+    /** The reopenings of it whose authors are revoked. */
+    final Set<Long> revokedTakers = new HashSet<>();
+
+    boolean revoked;
+
+    Order(long repair, GivenOrder given) {
+      this.repair = repair;
+      this.given = given;
+      verdict = given.verdict();
+      amendment = given.amendment();
+    }
+
+    boolean answers() {
+      return !amendment && !is(Choice.ANSWERED) && !is(Choice.ASK);
+    }
+
+    boolean is(Choice choice) {
+      return verdict.choice() == choice;
+    }
+
+    boolean givesInput() {
+      return reruns() && !verdict.input().isEmpty();
+    }
+
+    boolean reruns() {
+      return !is(Choice.KEEP) && !is(Choice.UNDO) && !is(Choice.ASK);
+    }
+  }
+
+  /** The orders that stand about one action, oldest first. */
+  static final class Standing {
+    private final List<Order> orders;
+
+    private Standing(List<Order> orders) {
+      this.orders = orders;
+    }
+
+    private int last(Predicate<Order> test) {
+      int index = orders.size() - 1;
+      while (index >= 0 && !test.test(orders.get(index))) {
+        index--;
+      }
+      return index;
+    }
+
+    /** How many of them give it an input. A rebooking ends those before it. */
+    int inputs() {
+      return givers().size();
+    }
+
+    private List<Order> givers() {
+      int answer = Math.max(0, last(order -> order.is(Choice.ANSWERED)));
+      return orders.stream().skip(answer).filter(Order::givesInput).toList();
+    }
+
+    /** The same with only the oldest of those. */
+    Standing withInputs(int count) {
+      List<Order> taken = givers().subList(0, count);
+      return new Standing(
+          orders.stream().filter(order -> !order.givesInput() || taken.contains(order)).toList());
+    }
+
+    Standing withoutRuns() {
+      return new Standing(orders.stream().filter(order -> !order.verdict.runs()).toList());
+    }
+
+    /**
+     * What the last to give it an input or a run saw of it. An order that stores nothing has seen
+     * what its repair found, if that is among the revisions.
+     */
+    @Nullable Snapshot saw(List<Revision> revisions) {
+      int index = last(Order::reruns);
+      if (index < 0 || orders.get(index).verdict.saw() != null) {
+        return index < 0 ? null : orders.get(index).verdict.saw();
+      }
+      for (Revision revision : revisions) {
+        if (revision.repair() == orders.get(index).repair && revision.offered() != null) {
+          return new Snapshot(revision.offered(), revision.run().reads());
+        }
+      }
+      return null;
+    }
+
+    private int undo() {
+      int undo = last(order -> order.is(Choice.UNDO));
+      int back =
+          last(
+              order ->
+                  (order.is(Choice.EDIT) && order.amendment)
+                      || (order.is(Choice.REPLACE) && order.givesInput())
+                      || (order.is(Choice.KEEP) && order.verdict.seen() == 0));
+      return undo > back ? undo : -1;
+    }
+
+    boolean isCancelled() {
+      int answer = last(order -> order.is(Choice.ANSWERED));
+      return undo() >= 0 || (answer >= 0 && !orders.get(answer).givesInput());
+    }
+
+    boolean isReplaced() {
+      int answer = last(order -> order.is(Choice.ANSWERED));
+      return last(Order::givesInput) >= Math.max(0, answer);
+    }
+
+    String input(String offered) {
+      int answer = last(order -> order.is(Choice.ANSWERED));
+      String input = answer < 0 ? offered : orders.get(answer).verdict.input();
+      for (Order order : orders.subList(answer + 1, orders.size())) {
+        if (order.is(Choice.EDIT)) {
+          JsonNode changes = Json.read(order.verdict.input(), JsonNode.class);
+          input = Json.write(changed(Json.read(input, JsonNode.class), changes));
+        } else if (order.is(Choice.REPLACE) && order.givesInput()) {
+          input = order.verdict.input();
+        }
+      }
+      return input;
+    }
+
+    /** Whether a person has given it an input or a run. */
+    boolean isRetriedByHand() {
+      return last(order -> order.reruns() && !order.is(Choice.ANSWERED)) >= 0;
+    }
+
+    /** Whether a loss has put it to a person. */
+    boolean isAsked() {
+      return last(order -> order.is(Choice.ASK)) > last(Order::givesInput);
+    }
+
+    boolean isLetRun() {
+      return last(order -> order.is(Choice.REPLACE) && !order.givesInput()) >= 0;
+    }
+
+    /** The clock value whose code a decision lets it run, or 0. */
+    long codeClock() {
+      int run = last(order -> order.is(Choice.REPLACE) && order.verdict.seen() != 0);
+      return run < 0 ? 0 : orders.get(run).verdict.seen();
+    }
+
+    boolean keeps(long seen) {
+      return last(order -> order.is(Choice.KEEP) && order.verdict.seen() == seen)
+          > last(order -> order.reruns() || (order.is(Choice.KEEP) && order.verdict.seen() == 0));
+    }
+
+    /**
+     * Whether these are just the questions that are kept. An earlier release held only the last.
+     */
+    boolean keepsJust(List<Long> seen, boolean onlyLast) {
+      return seen.stream().allMatch(each -> each == 0 || keeps(each))
+          && (onlyLast
+              || orders.stream()
+                  .filter(order -> order.is(Choice.KEEP) && keeps(order.verdict.seen()))
+                  .allMatch(order -> seen.contains(order.verdict.seen())));
+    }
+  }
+
+  private static final Standing NONE = new Standing(List.of());
+
+  private final Map<ActionId, List<Order>> given = new HashMap<>();
+
+  /** By repair, those that are taking its decisions back. */
+  private final Map<Long, Set<Long>> takers = new HashMap<>();
+
+  /** By take-back, the clock value below which history had expired. */
+  private final Map<Long, Long> horizons = new HashMap<>();
+
+  private final LongPredicate isOfEarlierRelease;
+
+  /** A repair names it only if its own rulings reach back that far. */
+  private long horizon;
+
+  private final Moves moves;
+
+  private final RevokedAuthors authors = new RevokedAuthors();
+  private final BiPredicate<@Nullable Selector, ActionId> selects;
+
+  /** By reopened repair. */
+  private final Map<Long, List<RepairView>> reopenings = new HashMap<>();
+
+  /** The orders whose authors are known. */
+  private final List<Order> signed = new ArrayList<>();
+
+  Orders(
+      Moves moves,
+      BiPredicate<@Nullable Selector, ActionId> selects,
+      LongPredicate isOfEarlierRelease) {
+    this.isOfEarlierRelease = isOfEarlierRelease;
+    this.moves = moves;
+    this.selects = selects;
+  }
+
+  /** Those that a repair has on its own record, which does not say who gave each. */
+  static List<GivenOrder> recordedIn(RepairView repair) {
+    var orders = new ArrayList<GivenOrder>();
+    long amendments = 0;
+    for (Ruling ruling : repair.rulings()) {
+      if (ruling instanceof Ruling.Amend page) {
+        amendments = page.actions();
+      } else if (ruling instanceof Ruling.Verdict verdict) {
+        orders.add(new GivenOrder(verdict, amendments-- > 0, List.of(), 0, 0));
+      }
+    }
+    return orders;
+  }
+
+  /** Call it for each repair that is done, in the order of publishing. */
+  void add(RepairView repair, List<GivenOrder> orders) {
+    horizon = Math.max(horizon, repair.expiredBeforeMicros());
+    var named = new HashSet<String>();
+    for (Ruling ruling : repair.rulings()) {
+      switch (ruling) {
+        case Ruling.TakeBack back -> takeBack(repair, back);
+        case Ruling.OnPrincipal ruled -> {
+          authors.add(repair.id(), ruled);
+          if (!(ruled instanceof Ruling.Unblock)) {
+            named.add(ruled.principal());
+          }
+        }
+
+        default -> {}
+      }
+    }
+    for (Order order : signed) {
+      if (!Collections.disjoint(named, order.given.names())
+          && order.verdict.action().position().clock() >= horizon) {
+        order.revoked = isRevoked(order);
+      }
+    }
+    if (!named.isEmpty() && !reopenings.isEmpty()) {
+      given.values().stream()
+          .flatMap(List::stream)
+          .filter(order -> order.verdict.action().position().clock() >= horizon)
+          .forEach(order -> reviewReopenings(order, named));
+    }
+    orders.forEach(each -> add(new Order(repair.id(), each)));
+  }
+
+  private void reviewReopenings(Order order, Set<String> named) {
+    for (RepairView reopening : reopenings.getOrDefault(order.repair, List.of())) {
+      RepairView.Order by = reopening.orders().getFirst();
+      if (named.contains(by.principal())) {
+        var signed =
+            new GivenOrder(
+                order.verdict, false, List.of(by.principal()), by.atMicros(), reopening.id());
+        order.revokedTakers.remove(reopening.id());
+        if (isRevoked(new Order(reopening.id(), signed))) {
+          order.revokedTakers.add(reopening.id());
+        }
+      }
+    }
+  }
+
+  private void add(Order order) {
+    if (Set.of(Choice.RETRY, Choice.TAKE_BACK, Choice.RESTORE, Choice.REVIEW)
+        .contains(order.verdict.choice())) {
+      return;
+    }
+    List<Order> all =
+        given.computeIfAbsent(moves.nameOf(order.verdict.action()), _ -> new ArrayList<>());
+    for (Order earlier : all) {
+      if ((earlier.revoked || (isTakenBack(earlier) && !isOfEarlierRelease.test(order.repair)))
+          && earlier.answers()
+          && order.answers()) {
+        earlier.overruledBy.add(order);
+      }
+    }
+    all.add(order);
+    if (!order.given.names().isEmpty()) {
+      order.revoked = isRevoked(order);
+      signed.add(order);
+    }
+  }
+
+  private boolean isRevoked(Order order) {
+    return !authors
+        .revoking(order.given, only -> selects.test(only, order.verdict.action()))
+        .isEmpty();
+  }
+
+  private void takeBack(RepairView repair, Ruling.TakeBack back) {
+
+    if (!back.stopped() && !isOfEarlierRelease.test(repair.id())) {
+      reopenings.computeIfAbsent(back.repair(), _ -> new ArrayList<>()).add(repair);
+    }
+    horizons.put(repair.id(), repair.expiredBeforeMicros());
+    takers.computeIfAbsent(back.repair(), _ -> new HashSet<>()).add(repair.id());
+  }
+
+  private boolean stands(Order order) {
+    return !order.revoked
+        && !isTakenBack(order)
+        && order.overruledBy.stream().noneMatch(this::stands);
+  }
+
+  private boolean isTakenBack(Order order) {
+    long clock = order.verdict.action().position().clock();
+    // Up to release 0.4.0, a take-back left the decisions to replace and to run.
+    boolean lasted = order.reruns() && !order.amendment;
+    return !takers.getOrDefault(order.repair, Set.of()).stream()
+        .allMatch(
+            taker ->
+                takers.containsKey(taker)
+                    || order.revokedTakers.contains(taker)
+                    || clock < horizons.getOrDefault(taker, 0L)
+                    || (lasted && isOfEarlierRelease.test(taker)));
+  }
+
+  Standing about(ActionId action) {
+    List<Order> all = given.isEmpty() ? null : given.get(moves.nameOf(action));
+    return all == null ? NONE : new Standing(all.stream().filter(this::stands).toList());
+  }
+
+  boolean names(ActionId action) {
+    return !given.isEmpty() && given.containsKey(moves.nameOf(action));
+  }
+
+  private static JsonNode changed(JsonNode old, JsonNode changes) {
+    if (!changes.isObject() || !old.isContainerNode() || (old.isArray() && changes.isEmpty())) {
+      return changes;
+    }
+    if (old.isArray() && changes.has("was")) {
+      if (changes.get("was").size() != old.size()) {
+        throw new IllegalStateException("The oracle cannot follow an item to another place");
+      }
+      return changed(old, ((ObjectNode) changes.deepCopy()).without("was"));
+    }
+    for (var change : changes.properties()) {
+      if (old instanceof ObjectNode members) {
+        members.set(change.getKey(), changed(old.path(change.getKey()), change.getValue()));
+      } else if (change.getKey().matches("[0-9]{1,9}")
+          && old.has(Integer.parseInt(change.getKey()))) {
+        int place = Integer.parseInt(change.getKey());
+        ((ArrayNode) old).set(place, changed(old.get(place), change.getValue()));
+      } else {
+        return changes;
+      }
+    }
+    return old;
+  }
+}

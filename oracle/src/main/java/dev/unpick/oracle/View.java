@@ -1,0 +1,85 @@
+package dev.unpick.oracle;
+
+import dev.unpick.model.Cells;
+import dev.unpick.model.Position;
+import dev.unpick.model.RowRef;
+import dev.unpick.model.Value;
+import dev.unpick.model.history.Reads;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * What one execution in a partition finds: what the first of some earlier reads tells, and
+ * otherwise the world as it is.
+ */
+record View(World world, int partition, List<Reads> earlier) {
+  Cells row(RowRef row) {
+    Cells cells = world.rows(partition).get(row);
+    for (Reads reads : earlier.reversed()) {
+      for (Reads.Local read : reads.rows()) {
+        cells = read.row().equals(row) ? overlaid(cells, read.mask(), read.values()) : cells;
+      }
+    }
+    return cells;
+  }
+
+  boolean atLeast(RowRef row, int cell, long floor) {
+    for (Reads reads : earlier) {
+      Reads.Guard guard = reads.guardImplying(row, cell, floor);
+      Value value = reads.cell(row, cell);
+      if (guard != null) {
+        return guard.held();
+      } else if (value != null) {
+        return value.count() >= floor;
+      }
+    }
+    return world.rows(partition).get(row).get(cell).count() >= floor;
+  }
+
+  /**
+   * The keys with {@code from <= key < to}, as far as a scan needs them. An earlier scan hides
+   * those of the same start in the reads behind it.
+   *
+   * @param end where the scan would end, if there were just these keys
+   */
+  List<String> keys(int table, String from, String to, Function<List<String>, String> end) {
+    return earlier.stream()
+        .map(
+            reads ->
+                reads.scans().stream()
+                    .filter(it -> it.table() == table && it.from().equals(from))
+                    .toList())
+        .filter(scans -> !scans.isEmpty())
+        .limit(1)
+        .flatMap(List::stream)
+        .map(Runs::withTodaysEnd)
+        .filter(scan -> end.apply(below(scan.keys(), to)).compareTo(scan.to()) <= 0)
+        .map(scan -> below(scan.keys(), to))
+        .findFirst()
+        .orElseGet(() -> world.rows(partition).keys(table, from, to));
+  }
+
+  static List<String> below(List<String> sorted, String end) {
+    return sorted.stream().takeWhile(key -> key.compareTo(end) < 0).toList();
+  }
+
+  Cells lookUp(int owner, RowRef row, Position point) {
+    Cells cells = world.at(owner, row, point);
+    for (Reads reads : earlier.reversed()) {
+      for (Reads.Remote read : reads.remotes()) {
+        if (!read.cited() && read.partition() == owner && read.row().equals(row)) {
+          cells = overlaid(cells, read.mask(), read.values());
+        }
+      }
+    }
+    return cells;
+  }
+
+  private static Cells overlaid(Cells row, long mask, Cells values) {
+    Cells result = row;
+    for (long rest = mask; rest != 0; rest &= rest - 1) {
+      result = result.with(Cells.first(rest), values.get(Cells.first(rest)));
+    }
+    return result;
+  }
+}
