@@ -322,6 +322,16 @@ public final class DiskStore implements Store, AutoCloseable {
     }
   }
 
+  /** Whether look-ups in the index have lately waited for the disk. Any thread may ask. */
+  public boolean isIndexCold() {
+    return history.isIndexCold();
+  }
+
+  /** Reads what a search for these terms would, into the system's cache. Any thread may call. */
+  public void prefetch(long[] terms, long afterClock) {
+    history.prefetch(terms, afterClock);
+  }
+
   private final class SharedReader implements StoreReader {
     private final History.Reader records;
 

@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** What waits for a leader's thread. Any thread adds. It takes nothing unless it is open. */
@@ -28,6 +29,7 @@ final class Inbox {
   private int commands;
   private final WaitingRoom.Line commandBytes;
   private final WaitingRoom.Line messageBytes;
+  private Function<List<? extends Command>, CompletableFuture<?>> prefetch = _ -> KeyPrefetch.NONE;
   private boolean open;
   private boolean takesRequests;
   private boolean wakeOwner;
@@ -48,7 +50,8 @@ final class Inbox {
       if (commands < MAX_COMMANDS && commandBytes.admit(request.roughBytes)) {
         commands += request.size();
         requests.add(request);
-        wake();
+        request.prefetched = prefetch.apply(batch);
+        var _ = request.prefetched.whenComplete((_, _) -> wake());
         return request.result;
       }
     }
@@ -65,7 +68,20 @@ final class Inbox {
     return open;
   }
 
+  /** From now on, a request is held back until what this starts for it has ended. */
+  synchronized void prefetchWith(Function<List<? extends Command>, CompletableFuture<?>> starter) {
+    prefetch = starter;
+  }
+
   synchronized @Nullable Request pollRequest() {
+    return hasReadyRequest() ? removeFirst() : null;
+  }
+
+  private boolean hasReadyRequest() {
+    return !requests.isEmpty() && requests.getFirst().prefetched.isDone();
+  }
+
+  private synchronized @Nullable Request removeFirst() {
     Request request = requests.poll();
     if (request != null) {
       commands -= request.size();
@@ -86,8 +102,9 @@ final class Inbox {
     return commands;
   }
 
+  /** Whether there is nothing to poll now. */
   synchronized boolean isEmpty() {
-    return requests.isEmpty() && messages.isEmpty();
+    return !hasReadyRequest() && messages.isEmpty();
   }
 
   /** Has the next arrival wake the owner, unless something is waiting already. */
@@ -115,12 +132,12 @@ final class Inbox {
     synchronized (this) {
       takesRequests = false;
     }
-    for (Request request; (request = pollRequest()) != null; ) {
+    for (Request request; (request = removeFirst()) != null; ) {
       request.result.completeExceptionally(new LocalReplica.NotLeaderException());
     }
   }
 
-  private void wake() {
+  private synchronized void wake() {
     if (wakeOwner) {
       wakeOwner = false;
       owner.run();

@@ -6,6 +6,7 @@ import dev.unpick.core.state.Staging;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Attempt;
 import dev.unpick.model.store.Batch;
+import dev.unpick.storage.DiskStore;
 import dev.unpick.storage.error.StoreException;
 import java.time.Duration;
 import java.util.List;
@@ -156,6 +157,8 @@ final class Leadership {
       driver =
           new MachineDriver(
               machine, this, inbox, services.clock(), services.workers().budget(), batchTimer);
+      DiskStore store = replica.store();
+      inbox.prefetchWith(batch -> KeyPrefetch.start(store, batch, services.clock().micros()));
       inbox.open();
       awaitsActivation = machine.awaitsActivation();
       if (awaitsActivation) {

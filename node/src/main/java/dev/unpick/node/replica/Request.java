@@ -18,6 +18,7 @@ final class Request {
   final CompletableFuture<List<Reply>> result = new CompletableFuture<>();
   final long arrivedNanos = System.nanoTime();
   final long roughBytes;
+  CompletableFuture<?> prefetched = KeyPrefetch.NONE;
   private final @Nullable Reply[] replies;
   private final ReplySink each;
   private int unanswered;

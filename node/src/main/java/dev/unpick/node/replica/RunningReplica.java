@@ -5,7 +5,6 @@ import dev.unpick.core.revocation.RevocationCopy;
 import dev.unpick.core.revocation.RevocationLog;
 import dev.unpick.model.Quota;
 import dev.unpick.model.store.Batch;
-import dev.unpick.model.store.Store;
 import dev.unpick.node.replica.ReplicaStatus.State;
 import dev.unpick.replication.CorruptionException;
 import dev.unpick.replication.LogListener;
@@ -15,6 +14,7 @@ import dev.unpick.replication.ReplicatedLog;
 import dev.unpick.replication.Whereabouts;
 import dev.unpick.replication.disk.Durable;
 import dev.unpick.storage.Checkpoint;
+import dev.unpick.storage.DiskStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -140,7 +140,7 @@ final class RunningReplica implements AutoCloseable {
     return Integer.parseInt(name.substring(PREFIX.length()));
   }
 
-  Store store() {
+  DiskStore store() {
     return store.get();
   }
 

@@ -7,7 +7,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Reads and checks the {@link Frames} of one file, for one thread. It reads rather than maps,
@@ -29,14 +29,14 @@ public final class FrameReader implements AutoCloseable {
   private final FileChannel channel;
   private final long size;
   private final byte[] window;
-  private final Consumer<Path> whenCold;
+  private final Predicate<Path> whenCold;
   private long windowOffset;
   private int windowLength;
   private long coldNanos;
   private int coldStreak;
   private boolean reportedCold;
 
-  private FrameReader(Path path, int windowBytes, Consumer<Path> whenCold) {
+  private FrameReader(Path path, int windowBytes, Predicate<Path> whenCold) {
     this.path = path;
     this.whenCold = whenCold;
     window = new byte[windowBytes];
@@ -52,15 +52,16 @@ public final class FrameReader implements AutoCloseable {
 
   /** For going through a file roughly from start to end. */
   public static FrameReader sequential(Path path) {
-    return new FrameReader(path, SEQUENTIAL_WINDOW_BYTES, _ -> {});
+    return new FrameReader(path, SEQUENTIAL_WINDOW_BYTES, _ -> true);
   }
 
   /**
    * For look-ups.
    *
-   * @param whenCold told once, if so many reads wait for the disk that reading it all would pay
+   * @param whenCold told, until it says yes, that so many reads wait for the disk that reading it
+   *     all would pay
    */
-  public static FrameReader scattered(Path path, Consumer<Path> whenCold) {
+  public static FrameReader scattered(Path path, Predicate<Path> whenCold) {
     return new FrameReader(path, SCATTERED_WINDOW_BYTES, whenCold);
   }
 
@@ -122,6 +123,11 @@ public final class FrameReader implements AutoCloseable {
     noteWait(System.nanoTime() - start);
   }
 
+  /** Whether the last few reads have mostly waited for the disk. */
+  public boolean isCold() {
+    return coldStreak >= MIN_COLD_READS / 4;
+  }
+
   public void check(byte[] bytes, int start, int payloadLength, long fileOffset) {
     int stored = Bytes.getInt(bytes, start + payloadLength);
     if (stored != Frames.checksum(bytes, start, payloadLength, fileOffset)) {
@@ -151,12 +157,13 @@ public final class FrameReader implements AutoCloseable {
   private void noteWait(long nanos) {
     if (nanos < COLD_READ_NANOS) {
       coldStreak = Math.max(0, coldStreak - 1);
-    } else if (!reportedCold) {
-      coldStreak += 2;
+    } else {
+      coldStreak = Math.min(coldStreak + 2, 2 * MIN_COLD_READS);
       coldNanos += nanos;
-      if (coldStreak >= 2 * MIN_COLD_READS && coldNanos * BYTES_PER_NANO_WAITED >= size) {
-        reportedCold = true;
-        whenCold.accept(path);
+      if (!reportedCold
+          && coldStreak >= 2 * MIN_COLD_READS
+          && coldNanos * BYTES_PER_NANO_WAITED >= size) {
+        reportedCold = whenCold.test(path);
       }
     }
   }

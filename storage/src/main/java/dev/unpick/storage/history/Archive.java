@@ -11,8 +11,6 @@ import java.util.concurrent.CompletableFuture;
  * share one thread, so a checkpoint holds exactly what was handed over before it.
  */
 final class Archive {
-  private static final int WARMING_THREADS = 2;
-
   final FileSet<Segment> segments;
   final FileSet<IndexRun> runs;
 
@@ -20,10 +18,10 @@ final class Archive {
   Lookups lookups;
 
   final FileReaders others;
+  final ColdReads coldReads;
 
   private final Path folder;
   private volatile long filterBytes;
-  private final Background.Lane warming;
 
   private final SegmentSealer sealer;
   private final Background.Lane sealing;
@@ -37,15 +35,15 @@ final class Archive {
   Archive(Path folder, HistoryState state, History.Budget budget, Background background) {
     this.folder = folder;
     filterBytes = budget.filterBytes();
-    warming = background.lane("warm", WARMING_THREADS);
-    lookups = new Lookups(budget.cacheBytes(), warming);
+    coldReads = new ColdReads(background);
+    lookups = new Lookups(budget.cacheBytes(), coldReads);
     sealer = new SegmentSealer(folder, background.lane("train", 1));
     sealing = background.lane("seal", 1);
     upkeep = background.lane("upkeep", 1);
     // Closing is quick while the file has a name. Freeing its blocks is what takes long.
     others =
         new FileReaders(
-            budget.cacheBytes(), warming, file -> upkeep.run(() -> Folders.delete(file.path)));
+            budget.cacheBytes(), coldReads, file -> upkeep.run(() -> Folders.delete(file.path)));
     expireBefore = state.expireBefore();
     segments =
         new FileSet<>(
@@ -71,7 +69,7 @@ final class Archive {
   void resize(History.Budget budget) {
     filterBytes = budget.filterBytes();
     lookups.close();
-    lookups = new Lookups(budget.cacheBytes(), warming);
+    lookups = new Lookups(budget.cacheBytes(), coldReads);
     others.resize(budget.cacheBytes());
     loadFilters();
   }

@@ -1,6 +1,5 @@
 package dev.unpick.storage.history;
 
-import dev.unpick.storage.file.Background;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -38,9 +37,9 @@ final class FileReaders {
     }
   }
 
-  FileReaders(long ownersCacheBytes, Background.Lane warming, Consumer<HistoryFile> delete) {
+  FileReaders(long ownersCacheBytes, ColdReads coldReads, Consumer<HistoryFile> delete) {
     this.ownersCacheBytes = ownersCacheBytes;
-    factory = () -> new Lookups(Math.min(CACHE_BYTES, this.ownersCacheBytes), warming);
+    factory = () -> new Lookups(Math.min(CACHE_BYTES, this.ownersCacheBytes), coldReads);
     this.delete = delete;
   }
 

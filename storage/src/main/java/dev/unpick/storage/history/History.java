@@ -219,6 +219,24 @@ public final class History implements AutoCloseable {
     return found < expireBefore ? Store.NONE : found;
   }
 
+  public boolean isIndexCold() {
+    return archive.coldReads.areRecent();
+  }
+
+  /** For any thread. */
+  public void prefetch(long[] terms, long afterClock) {
+    Lookups lookups = archive.others.lend();
+    lookups.warmsFiles = false;
+    try {
+      for (long term : terms) {
+        var _ = nextFiled(archive.runs.files(), TermCursor.keyOf(term), -1, afterClock, lookups);
+      }
+    } finally {
+      lookups.warmsFiles = true;
+      archive.others.takeBack(lookups);
+    }
+  }
+
   /** For another thread than the owner. It must be closed. */
   public final class Reader implements AutoCloseable {
     private final Lookups lookups = archive.others.lend();

@@ -1,10 +1,6 @@
 package dev.unpick.storage.history;
 
-import dev.unpick.storage.file.Background;
 import dev.unpick.storage.file.FrameReader;
-import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
@@ -14,31 +10,35 @@ final class Lookups {
   private static final int BYTES_PER_ROOT = 192;
   private static final int BYTES_PER_NODE = 1200;
 
-  private static final int WARMING_READ_BYTES = 256 << 10;
-
   /** By run and key. Most have an entry or two. */
   private final ReadCache<Node> roots;
 
   /** By file and pointer. Most are full. */
   final ReadCache<Node> nodes;
 
-  /** Takes a file at most once each time that it is opened. */
-  private final Background.Lane warming;
+  private final ColdReads coldReads;
+
+  /** Off while it reads for live writes, which touch too little of a file for that to pay. */
+  boolean warmsFiles = true;
 
   final RecordFinder records;
   private final Map<IndexRun, RunReader> runs = new HashMap<>();
 
-  Lookups(long cacheBytes, Background.Lane warming) {
+  Lookups(long cacheBytes, ColdReads coldReads) {
     roots = new ReadCache<>((int) (cacheBytes / 2 / BYTES_PER_ROOT) + 1);
     nodes = new ReadCache<>((int) (cacheBytes / 2 / BYTES_PER_NODE) + 1);
     records = new RecordFinder(this, cacheBytes);
-    this.warming = warming;
+    this.coldReads = coldReads;
   }
 
   Node root(IndexRun run, long key) {
     Node root = roots.get(run.id, key);
     if (root == null) {
-      root = reader(run).find(key);
+      RunReader reader = reader(run);
+      root = reader.find(key);
+      if (reader.isCold()) {
+        coldReads.note();
+      }
       roots.put(run.id, key, root);
     }
     return root;
@@ -77,18 +77,13 @@ final class Lookups {
   }
 
   FrameReader open(Path path) {
-    return FrameReader.scattered(path, cold -> warming.run(() -> warm(cold)));
-  }
-
-  /** Brings a file into the system's cache, where a repair would wait for it a page at a time. */
-  private static void warm(Path path) {
-    try (var channel = FileChannel.open(path)) {
-      var buffer = ByteBuffer.allocate(WARMING_READ_BYTES);
-      while (channel.read(buffer) >= 0) {
-        buffer.clear();
-      }
-    } catch (IOException _) {
-      // The file was merged away. Any other trouble is for the read that needs it to report.
-    }
+    return FrameReader.scattered(
+        path,
+        cold -> {
+          if (warmsFiles) {
+            coldReads.warmSoon(cold);
+          }
+          return warmsFiles;
+        });
   }
 }

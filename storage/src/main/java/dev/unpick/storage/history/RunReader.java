@@ -47,6 +47,10 @@ final class RunReader implements AutoCloseable {
     }
   }
 
+  boolean isCold() {
+    return file.isCold();
+  }
+
   Node node(long pointer) {
     return codec.node(file.frame(pointer));
   }
