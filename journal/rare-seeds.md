@@ -46,6 +46,7 @@ it can have counted any distance, and the second cannot know how far. Only a bou
 | 63007733, 63008506 | A result outlived its booking, if its effect was with a person while its repair was withheld | Such an effect waits as withheld |
 | 94000697, 63007134 | An order that names ids was carried out for some, if a colleague answered one between its two reads | All or none |
 | 61005008 | While its release was missing, a payment went to a later one that could not read it | It waits |
+| 70013155 | A patch ends at its deployment by the service's fastest clock. On a slower partition it also covered an action from after a rollback, and no release since then declared the mended code's kind | If no release since an action declares a kind, the last one before it counts |
 | 95000648, and 9 of the 29 | Just after its code came back, a step in doubt was shown as `no-compensation` | It is `kind-missing` until it goes on |
 
 ## The checks were wrong
@@ -103,7 +104,6 @@ let a second reinstatement outlast the stop of a first (69000476), and let a fac
   - 70016438. A take-back comes between the give and the take of a stopped repair's round. The taker sets the booking aside, and no later round is offered it, so it is voided and sent again.
     It needs the open rounds to list what is set aside.
   - 70019300. A compensation left while an open decision could change it again. It is not traced.
-  - 70013155. A patch's effect is asked about as `kind-missing`. The root is not found.
   - 70013363 and 70014504 wait for an absent service that cannot reach them, and 70003749 and 70010989 exceed a bound on work. Their roots are not found.
 - Seeds 1019, 1168 and 1271 pass at cd759d96, the commit that noted them. They had failed on uncommitted code. What they showed fits 61006355, 62000146 and 63007799.
 

@@ -10,8 +10,10 @@ import dev.unpick.core.inspect.Viewer;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Attempt;
+import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Outcome;
 import dev.unpick.model.api.Problem;
+import dev.unpick.model.history.Ruling;
 import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.DecisionGroup;
 import dev.unpick.model.view.EffectFilter;
@@ -340,6 +342,24 @@ final class EffectsThroughDeploymentsTest {
     unpick.patch(sell, 1, 2);
 
     assertThat(heard(unpick)).containsExactly("post 100", "post 7");
+  }
+
+  @Test
+  void aPatchsEffectLeavesThoughItsReleaseWasRolledBackBeforeTheAction() {
+    Service faulty = shop(pay("bank", "pay"));
+    var unpick = start(faulty);
+    unpick.deploy(shop(pay("post", "note")), ledger);
+    long mended = unpick.cluster().catalog().fingerprint();
+    unpick.deploy(faulty, ledger);
+    sell(unpick, "ann");
+    // A patch reaches to the deployment by the fastest clock among its service's partitions.
+    long fastest = unpick.cluster().group(1).wallClock() + 1_000_000;
+    var patch = new Ruling.Patch("shop", "sell", 1, 1, mended, 0, Long.MAX_VALUE, fastest);
+
+    unpick.apply(unpick.order(new Control.Patch(unpick.author(), patch)));
+
+    assertThat(questions(unpick)).isEmpty();
+    assertThat(heard(unpick)).containsExactly("bank 100", "bank -100", "post 100");
   }
 
   @Test

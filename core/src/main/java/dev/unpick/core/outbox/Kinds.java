@@ -151,10 +151,11 @@ final class Kinds {
    * worked out counts as one of {@link Amount#UNKNOWN}, so that no limit lets it pass unseen.
    */
   @Nullable Amount amountOf(Position action, Run.Effect effect) {
-    if (declarations(since(action), effect.kind()).allMatch(it -> it.kind.amount().isEmpty())) {
+    Declared own = firstSince(action, effect.kind());
+    if (Stream.concat(Stream.ofNullable(own), declarations(since(action), effect.kind()))
+        .allMatch(it -> it.kind.amount().isEmpty())) {
       return null;
     }
-    Declared own = firstSince(action, effect.kind());
     Declared declared =
         own == null ? null : newest(action, effect, own, it -> it.kind.amount().isPresent());
     try {
@@ -297,10 +298,7 @@ final class Kinds {
 
   /** The last declaration of a kind that was ever active here. */
   @Nullable EffectKind<?> latest(String kind) {
-    return declarations(releases.get().activations().reversed(), kind)
-        .findFirst()
-        .map(Declared::kind)
-        .orElse(null);
+    return last(kind).map(Declared::kind).orElse(null);
   }
 
   private @Nullable Declared asSent(Entry entry, Run.Effect effect) {
@@ -320,15 +318,24 @@ final class Kinds {
     return sent != null ? sent : firstSince(entry.position(), effect.kind());
   }
 
-  /** Mended code may have requested a kind that its action's own release lacks. */
+  /**
+   * Mended code may have requested a kind that its action's own release lacks. It may even have
+   * been rolled back before the action, since a patch ends by the service's fastest clock.
+   */
   private @Nullable Declared firstSince(Position action, String kind) {
+    boolean hasAll = true;
     for (Activation activation : since(action)) {
       Declared declared = in(activation, kind);
       if (declared != null) {
         return declared;
       }
+      hasAll &= catalog.copyOf(activation) != null;
     }
-    return null;
+    return hasAll ? last(kind).orElse(null) : null;
+  }
+
+  private Optional<Declared> last(String kind) {
+    return declarations(releases.get().activations().reversed(), kind).findFirst();
   }
 
   private Declared newest(
