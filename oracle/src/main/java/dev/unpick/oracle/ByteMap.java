@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class ByteMap {
   private static final int HEADER = 3 * Integer.BYTES;
   private static final int FIRST_CHUNK = 1 << 12;
-  private static final int LARGEST_CHUNK = 1 << 24;
+  private static final int LARGEST_CHUNK = 1 << 20;
 
   private final List<ByteBuffer> chunks = new ArrayList<>();
 
@@ -23,6 +23,12 @@ final class ByteMap {
   private long[] slots = new long[64];
 
   private int size;
+  private long chunkBytes;
+
+  /** How much of the heap it fills. */
+  long bytes() {
+    return chunkBytes + (long) Long.BYTES * slots.length;
+  }
 
   byte @Nullable [] get(byte[] key) {
     long address = slots[find(key, hash(key)) + 1];
@@ -99,6 +105,7 @@ final class ByteMap {
     if (chunks.isEmpty() || chunks.getLast().remaining() < needed) {
       int usual = chunks.isEmpty() ? FIRST_CHUNK : 2 * chunks.getLast().capacity();
       chunks.add(ByteBuffer.allocate(Math.max(needed, Math.min(usual, LARGEST_CHUNK))));
+      chunkBytes += chunks.getLast().capacity();
     }
     ByteBuffer chunk = chunks.getLast();
     int at = chunk.position();

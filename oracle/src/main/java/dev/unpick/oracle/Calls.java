@@ -55,6 +55,7 @@ final class Calls {
   private final Catalog catalog;
   private final Findings findings;
   private final @Nullable LostHistory lost;
+  private final Exemptions exemptions;
   private final Map<Lane, ArrayDeque<Sent>> lanes = new HashMap<>();
   private final PriorityQueue<Created> created =
       new PriorityQueue<>(Comparator.comparing((Created call) -> call.action.position()));
@@ -65,7 +66,9 @@ final class Calls {
           Comparator.comparing((Action call) -> originOf(call).parent())
               .thenComparingInt(call -> originOf(call).index()));
 
-  Calls(Catalog catalog, Findings findings, @Nullable LostHistory lost) {
+  Calls(Catalog catalog, Findings findings, @Nullable LostHistory lost, Exemptions exemptions) {
+    this.exemptions = exemptions;
+    orphans.addAll(exemptions.orphans());
     this.lost = lost;
     this.catalog = catalog;
     this.findings = findings;
@@ -175,12 +178,22 @@ final class Calls {
   }
 
   private void enqueue(int partition, Sent sent) {
+    if (isUnsettled(sent.call)) {
+      return;
+    }
     var lane = new Lane(partition, sent.call.service(), sent.call.key());
     lanes.computeIfAbsent(lane, _ -> new ArrayDeque<>(2)).add(sent);
   }
 
+  private boolean isUnsettled(Call call) {
+    return exemptions.isUnsettled(catalog.targetOf(call), call.key());
+  }
+
   /** A predecessor that has already run is not needed: it ran before the parent. */
   private void create(int source, Action parent, Call call, @Nullable Sent predecessor) {
+    if (isUnsettled(call)) {
+      return;
+    }
     int index = call.index();
     Deployment service = catalog.serviceOrThrow(call.service());
     Handler<?> handler = service.latest(call.handler());
@@ -213,7 +226,20 @@ final class Calls {
   }
 
   /** The input that a recorded call's parent now gives it, or null if it gives none. */
-  @Nullable String arrive(int partition, Action action, Origin.Called origin) {
+  @Nullable String offerTo(int partition, Revised call, Origin.Called origin) {
+    Action action = call.action();
+    if (exemptions.isUnsettled(partition, action.key())) {
+      return call.offered();
+    }
+    Sent sent = action.position().isLive() ? arrive(partition, action, origin) : null;
+    if (exemptions.hasExpiredParent(action)
+        || (sent != null && exemptions.mayBeAheadOfParent(action, sent.call))) {
+      return call.offered();
+    }
+    return sent == null ? null : sent.input;
+  }
+
+  private @Nullable Sent arrive(int partition, Action action, Origin.Called origin) {
     sendOrphansBefore(action.position());
     Deployment service = catalog.ofPartition(partition);
     var lane = new Lane(origin.source(), service.name(), action.key());
@@ -233,7 +259,7 @@ final class Calls {
       lanes.remove(lane);
     }
     sent.followers.forEach(follower -> follower.accept(action.position()));
-    return sent.input;
+    return sent;
   }
 
   private static @Nullable Sent find(ArrayDeque<Sent> waiting, Action action, Origin.Called by) {

@@ -9,19 +9,17 @@ import dev.unpick.model.RowRef;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Write;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.function.Supplier;
 
 /** The cells that affected actions wrote, which tells a wrong repair from one that strayed. */
 final class Closure {
-  private record Place(int partition, RowRef row) {}
 
   private final Catalog catalog;
   private final Findings findings;
-  private final Map<Place, Long> closureCells = new HashMap<>();
+  private final SpillMap closureCells;
 
-  Closure(Catalog catalog, Findings findings) {
+  Closure(Catalog catalog, Findings findings, Scratch scratch) {
+    closureCells = new SpillMap(scratch, scratch.tableBytes());
     this.catalog = catalog;
     this.findings = findings;
   }
@@ -35,17 +33,16 @@ final class Closure {
     writes.addAll(right.run().writes());
     subject.earlier().revisions().forEach(revision -> writes.addAll(revision.run().writes()));
     for (Write write : writes) {
-      closureCells.merge(
-          new Place(subject.partition(), write.row()),
-          write.setMask() | write.addMask(),
-          (one, other) -> one | other);
+      closureCells.addBits(
+          new PartitionRow(subject.partition(), write.row()).toBytes(),
+          write.setMask() | write.addMask());
     }
   }
 
   /** Any thread may call it, once the replay has ended. */
-  void wrongRow(int partition, RowRef row, Cells stored, Cells right) {
+  synchronized void wrongRow(int partition, RowRef row, Cells stored, Cells right) {
     long wrong = stored.differences(right);
-    long outside = wrong & ~closureCells.getOrDefault(new Place(partition, row), 0L);
+    long outside = wrong & ~closureCells.bits(new PartitionRow(partition, row).toBytes());
     Supplier<String> example =
         () ->
             "%s %s holds %s, not %s"

@@ -45,6 +45,7 @@ record Code(
   }
 
   private Execution execution(List<Reads> earlier) {
+    deployed.beforeCode();
     return new Execution(
         new View(world, subject.partition(), earlier),
         subject,

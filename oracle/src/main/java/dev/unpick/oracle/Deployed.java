@@ -42,8 +42,14 @@ final class Deployed {
   private final List<List<AddedFields.Addition>> added = new ArrayList<>();
   private final List<Long> numberedThrough = new ArrayList<>();
   private final BiFunction<Long, Long, Presence> copies;
+  private final Runnable beforeCode;
 
-  Deployed(Catalog catalog, List<Store> stores, BiFunction<Long, Long, Presence> copies) {
+  Deployed(
+      Catalog catalog,
+      List<Store> stores,
+      BiFunction<Long, Long, Presence> copies,
+      Runnable beforeCode) {
+    this.beforeCode = beforeCode;
     this.catalog = catalog;
     this.stores = stores;
     this.copies = copies;
@@ -245,7 +251,13 @@ final class Deployed {
     return null;
   }
 
-  private static boolean fits(Handler<?> handler, String input) {
+  /** Call it before each piece of a service's code. */
+  void beforeCode() {
+    beforeCode.run();
+  }
+
+  private boolean fits(Handler<?> handler, String input) {
+    beforeCode();
     try {
       Json.read(input, handler.endpoint().input());
       return true;

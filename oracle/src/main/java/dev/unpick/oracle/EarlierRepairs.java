@@ -1,18 +1,16 @@
 package dev.unpick.oracle;
 
-import dev.unpick.model.Catalog;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;
-import dev.unpick.model.store.Store;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,8 +22,7 @@ final class EarlierRepairs {
   /** Each replay holds every row. */
   private static final int MAX_AT_ONCE = 4;
 
-  private final Catalog catalog;
-  private final List<Store> stores;
+  private final Survey survey;
   private final List<RepairView> repairs;
   private final Deployed deployed;
   private final Rulings all;
@@ -57,31 +54,22 @@ final class EarlierRepairs {
   }
 
   EarlierRepairs(
-      Catalog catalog,
-      List<Store> stores,
-      List<RepairView> repairs,
-      Deployed deployed,
-      Rulings all,
-      Findings findings) {
+      Survey survey, List<RepairView> repairs, Deployed deployed, Rulings all, Findings findings) {
     this.findings = findings;
     this.all = all;
-    this.catalog = catalog;
-    this.stores = stores;
+    this.survey = survey;
     this.repairs = repairs;
     this.deployed = deployed;
   }
 
-  Report check(Map<Long, Position> lastPositions) {
-    try (var readers = Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors());
-        var replays = Executors.newFixedThreadPool(MAX_AT_ONCE)) {
-      Watched watched = Watched.in(stores, Oracle.WINDOW_ACTIONS, readers);
+  Report check(Map<Long, Position> lastPositions, ThreadFactory threads, Executor readers) {
+    try (var replays = Executors.newFixedThreadPool(MAX_AT_ONCE, threads)) {
       repairs.stream()
           .filter(repair -> lastPositions.containsKey(repair.id()))
           .map(
               repair -> {
                 Position last = lastPositions.getOrDefault(repair.id(), Position.END);
-                return CompletableFuture.runAsync(
-                    () -> check(repair, last, watched, readers), replays);
+                return CompletableFuture.runAsync(() -> check(repair, last, readers), replays);
               })
           .toList()
           .forEach(CompletableFuture::join);
@@ -89,22 +77,22 @@ final class EarlierRepairs {
     return findings.report(0, 0, 0);
   }
 
-  private void check(RepairView repair, Position last, Watched watched, Executor readers) {
+  private void check(RepairView repair, Position last, Executor readers) {
     Rulings rulings = all.asOf(repair);
-    var world = new World(catalog, watched.afresh());
+    World world = survey.newWorld(readers);
     // The replay of all the rulings has judged the live calls.
-    var calls = new Calls(catalog, new Findings(), null);
+    Calls calls = survey.newCalls(new Findings(), null);
     var judge = new Judge(world, rulings, deployed, false);
     Predicate<Revised> published =
         entry ->
             !entry.revisions().isEmpty() && entry.revisions().getLast().repair() == repair.id();
     var audit = new Audit(world, rulings, deployed, published, findings);
-    new Replay(catalog, calls, audit, _ -> {})
+    new Replay(survey.newSerials(), calls, audit, _ -> {})
         .run(
-            IntStream.range(0, stores.size())
-                .mapToObj(index -> new Feed(index + 1, stores.get(index), readers))
+            survey.histories().feeds(readers).stream()
                 .map(feed -> new AsOf(feed, rulings, last))
                 .toList(),
-            new Player(world, judge, audit)::play);
+            new Player(world, judge, audit, subject -> survey.exemptions().of(subject) != null)
+                ::play);
   }
 }

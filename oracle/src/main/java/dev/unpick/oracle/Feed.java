@@ -21,12 +21,13 @@ final class Feed implements Replay.Source {
 
   private final int partition;
   private final Store store;
+  private final long fromClock;
   private final Executor reader;
 
   // The reader's side. Only one page is being read at a time.
   private final ArrayDeque<Revised> revised = new ArrayDeque<>();
   private @Nullable Iterator<Revised> moreRevised;
-  private long lastClock = -1;
+  private long lastClock;
   private long recordsRead;
 
   // The consumer's side.
@@ -34,7 +35,9 @@ final class Feed implements Replay.Source {
   private List<Revised> page = List.of();
   private int index;
 
-  Feed(int partition, Store store, Executor reader) {
+  Feed(int partition, Store store, long fromClock, Executor reader) {
+    this.fromClock = fromClock;
+    lastClock = fromClock - 1;
     this.partition = partition;
     this.store = store;
     this.reader = reader;
@@ -85,7 +88,7 @@ final class Feed implements Replay.Source {
     recordsRead += actions.size();
     if (actions.isEmpty()) {
       takeRevisedBefore(Position.END, merged);
-      if (recordsRead != store.recordCount()) {
+      if (fromClock == 0 && recordsRead != store.recordCount()) {
         throw new IllegalStateException(
             "Partition %d has recorded %d actions, but only %d can be read"
                 .formatted(partition, store.recordCount(), recordsRead));
@@ -120,8 +123,11 @@ final class Feed implements Replay.Source {
     if (moreRevised == null) {
       moreRevised = new Archive(store).revised();
     }
-    if (revised.isEmpty() && moreRevised.hasNext()) {
-      revised.add(moreRevised.next());
+    while (revised.isEmpty() && moreRevised.hasNext()) {
+      Revised next = moreRevised.next();
+      if (next.action().position().clock() >= fromClock) {
+        revised.add(next);
+      }
     }
     return revised.peek();
   }

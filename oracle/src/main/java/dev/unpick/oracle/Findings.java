@@ -1,10 +1,12 @@
 package dev.unpick.oracle;
 
+import dev.unpick.model.history.Revised;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,8 @@ final class Findings {
   }
 
   private final Map<Kind, Long> counts = new EnumMap<>(Kind.class);
+  private final Map<Oracle.Exemption, Long> exempt = new EnumMap<>(Oracle.Exemption.class);
+  private final Map<Long, Long> exemptByRepair = new TreeMap<>();
   private final List<String> examples = new ArrayList<>();
 
   private final @Nullable Consumer<String> listener;
@@ -56,6 +60,17 @@ final class Findings {
     }
   }
 
+  /** Counts an action as not judged, if there is a reason. Returns whether there is. */
+  boolean exempt(Revised action, Oracle.@Nullable Exemption reason) {
+    if (reason != null) {
+      synchronized (this) {
+        exempt.merge(reason, 1L, Long::sum);
+        action.revisions().forEach(each -> exemptByRepair.merge(each.repair(), 1L, Long::sum));
+      }
+    }
+    return reason != null;
+  }
+
   synchronized boolean isEmpty() {
     return counts.isEmpty();
   }
@@ -73,6 +88,8 @@ final class Findings {
         actions,
         changedActions,
         decisions,
+        Map.copyOf(exempt),
+        Map.copyOf(exemptByRepair),
         List.copyOf(examples));
   }
 

@@ -5,7 +5,7 @@ import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Reads;
 import java.util.List;
 
-/** What resumes and restores have lost, as only a simulator knows it. */
+/** What resumes and restores have lost. */
 public interface LostHistory {
   /** Whether it is a live action that was lost, or a call that only a replay of one made. */
   boolean has(Position action);

@@ -10,16 +10,18 @@ import dev.unpick.model.store.Store;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Replays every partition's whole history in position order, and compares each action and each cell
- * with what the engine made of it.
+ * Replays every partition's history in position order, and compares each action and each cell with
+ * what the engine made of it.
  *
  * <p>The replay is that of all the rulings together. From the engine's record of earlier repairs it
  * takes only what cannot be computed: the reads that a decider saw, and newly issued serial
@@ -45,8 +47,20 @@ public final class Oracle {
     EITHER
   }
 
-  /** Enough to keep the threads busy between meetings, and few enough to hold in memory. */
-  static final int WINDOW_ACTIONS = 200_000;
+  /** Why an action is taken as the engine has it. */
+  public enum Exemption {
+    /** It read a value, or had a caller or a place, in history that has expired. */
+    EXPIRED_SOURCE,
+    /** A repair that is not done has changed its key, or one that it read or was called from. */
+    UNDER_REPAIR,
+    /** It is a transaction of an attached database, and has no handler to replay. */
+    ATTACHED
+  }
+
+  /** Enough to keep the threads busy between meetings. */
+  private static final int MOST_WINDOW_ACTIONS = 200_000;
+
+  private static final int BYTES_PER_WINDOW_ACTION = 1024;
 
   private final Catalog catalog;
   private final List<Store> stores;
@@ -55,26 +69,34 @@ public final class Oracle {
   private Function<RepairView, List<GivenOrder>> ordersOf = Orders::recordedIn;
   private long lastOfEarlierRelease;
   private @Nullable LostHistory lost;
-  private Consumer<Effect> effects = _ -> {};
+  private @Nullable Consumer<Effect> effects;
   private BiFunction<Long, Long, Presence> presence = (_, _) -> Presence.LOADED;
   private Consumer<List<String>> firstErrors = _ -> {};
   private @Nullable Consumer<String> everyError;
   private boolean thorough;
   private boolean callsInFlight;
+  private long fromClock;
+  private List<Store> baseline;
+  private Set<Long> unfinishedRepairs = Set.of();
+
+  private Scratch scratch = Scratch.unlimited();
+  private ThreadFactory threadFactory = Executors.defaultThreadFactory();
+  private Runnable beforeCode = () -> {};
 
   private Oracle(Catalog catalog, List<Store> stores, List<RepairView> repairs) {
     this.catalog = catalog;
     this.stores = stores;
     this.repairs = repairs;
+    baseline = stores;
     moves = new Moves(stores);
   }
 
   /**
-   * An oracle for stores that nothing else is using, and in which no history has expired.
+   * An oracle for stores that nothing else is using.
    *
    * @param stores one replica of each partition, from partition 1 on
    * @param repairs as {@code Control.Show} gives them whole, in any order. Plans and discarded ones
-   *     are ignored, and none may be partly published
+   *     are ignored
    */
   public static Oracle of(Catalog catalog, List<? extends Store> stores, List<RepairView> repairs) {
     if (stores.size() != catalog.partitionCount()) {
@@ -108,8 +130,7 @@ public final class Oracle {
 
   /**
    * Judges what is left of a history. Calls may have lost their parents, readers may be asked about
-   * what they saw, and a repair may have come to an action twice. Only for use with {@link
-   * #thoroughly}.
+   * what they saw, and a repair may have come to an action twice.
    */
   public Oracle afterLosing(LostHistory history) {
     lost = history;
@@ -137,6 +158,42 @@ public final class Oracle {
     return this;
   }
 
+  /**
+   * Starts the replay at a clock value, before which history may have expired.
+   *
+   * @param source the stores that the starting rows are {@linkplain StartingRows derived} from: the
+   *     same, or better an earlier copy of the first of them. No repair may be partly published in
+   *     a copy, or have changed an action before that value since
+   */
+  public Oracle startingAt(long clock, List<? extends Store> source) {
+    fromClock = clock;
+    baseline = List.copyOf(source);
+    return this;
+  }
+
+  /** Allows for repairs that may be partly published, by leaving out what they have reached. */
+  public Oracle beside(Set<Long> publishing) {
+    unfinishedRepairs = Set.copyOf(publishing);
+    return this;
+  }
+
+  /** Bounds its memory. By default all rows are in the heap. */
+  public Oracle within(Scratch room) {
+    scratch = room;
+    return this;
+  }
+
+  /**
+   * For services' code that is metered. The calling thread must be fit to run it too.
+   *
+   * @param refill run before each piece of that code
+   */
+  public Oracle metered(ThreadFactory threads, Runnable refill) {
+    threadFactory = threads;
+    beforeCode = refill;
+    return this;
+  }
+
   /** Hears the first errors as soon as they are seen, since counting them all takes much longer. */
   public Oracle onFirstErrors(Consumer<List<String>> listener) {
     firstErrors = listener;
@@ -151,19 +208,26 @@ public final class Oracle {
 
   public Report check() {
     if (thorough) {
-      return checkSerially(Runnable::run);
+      return checkSerially();
     }
-    try (var threads = Executors.newFixedThreadPool(stores.size())) {
-      var seen = new ArrayList<Effect>();
-      Report report = checkInParallel(WINDOW_ACTIONS, seen::add, threads);
-      if (report.isClean()) {
-        seen.forEach(effects);
-        return report;
+    try (var threads = Executors.newFixedThreadPool(stores.size(), threadFactory)) {
+      Survey survey = survey(windowActions(), threads);
+      if (lost == null) {
+        var seen = new ArrayList<Effect>();
+        Report report = checkInParallel(survey, effects == null ? _ -> {} : seen::add, threads);
+        if (report.isClean()) {
+          seen.forEach(effectsVisitor());
+          return report;
+        }
+        firstErrors.accept(report.examples());
       }
-      seen.clear();
-      firstErrors.accept(report.examples());
-      return checkSerially(threads);
+      return checkSerially(survey, threads);
     }
+  }
+
+  /** The same result, by the calling thread alone. */
+  public Report checkSerially() {
+    return checkSerially(survey(windowActions(), Runnable::run), Runnable::run);
   }
 
   /**
@@ -172,44 +236,46 @@ public final class Oracle {
    * @param lastPositions how far to check, by the repair's id
    */
   public Report checkEarlier(Map<Long, Position> lastPositions) {
-    return new EarlierRepairs(
-            catalog,
-            stores,
-            repairs,
-            new Deployed(catalog, stores, presence),
-            rulings(),
-            new Findings(everyError))
-        .check(lastPositions);
+    try (var readers = Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors())) {
+      return new EarlierRepairs(
+              survey(windowActions(), readers),
+              repairs,
+              deployed(),
+              rulings(),
+              new Findings(everyError))
+          .check(lastPositions, threadFactory, readers);
+    }
   }
 
   /** Only a clean report is exact. */
   Report checkInParallel(int windowActions, Consumer<Effect> visitor, Executor threads) {
+    return checkInParallel(survey(windowActions, threads), visitor, threads);
+  }
+
+  private Report checkInParallel(Survey survey, Consumer<Effect> visitor, Executor threads) {
     var findings = new Findings();
-    var world = new World(catalog, Watched.in(stores, windowActions, threads));
     Rulings rulings = rulings();
     return new ParallelReplay(
-            stores, world, view -> player(view, rulings, findings), findings, threads)
+            survey, view -> player(survey, view, rulings, findings), findings, threads)
         .check(visitor, callsInFlight);
   }
 
-  Report checkSerially(Executor readers) {
+  private Report checkSerially(Survey survey, Executor readers) {
     var findings = new Findings(everyError);
-    var world = new World(catalog, Watched.in(stores, WINDOW_ACTIONS, readers));
-    Player player = player(world, rulings(), findings);
-    var closure = new Closure(catalog, findings);
-    var feeds = new ArrayList<Feed>();
-    stores.forEach(store -> feeds.add(new Feed(feeds.size() + 1, store, readers)));
-    var calls = new Calls(catalog, findings, lost);
-    var replay = new Replay(catalog, calls, player.audit(), effects);
-    replay.run(
-        feeds,
-        subject -> {
-          Judgement right = player.play(orphaned(subject));
-          closure.addIfAffected(subject, right);
-          return right;
-        });
+    World world = survey.newWorld(readers);
+    Player player = player(survey, world, rulings(), findings);
+    var closure = new Closure(catalog, findings, scratch);
+    Calls calls = survey.newCalls(findings, lost);
+    new Replay(survey.newSerials(), calls, player.audit(), effectsVisitor())
+        .run(
+            survey.histories().feeds(readers),
+            subject -> {
+              Judgement right = player.play(orphaned(subject));
+              closure.addIfAffected(subject, right);
+              return right;
+            });
     calls.checkAllRan(callsInFlight);
-    world.compareWith(stores, readers, closure::wrongRow);
+    survey.compare(world, readers, closure::wrongRow);
     return Audit.report(findings, List.of(player.audit()));
   }
 
@@ -223,15 +289,39 @@ public final class Oracle {
         : subject;
   }
 
+  private int windowActions() {
+    return Math.clamp(scratch.tableBytes() / BYTES_PER_WINDOW_ACTION, 1, MOST_WINDOW_ACTIONS);
+  }
+
+  private Survey survey(int windowActions, Executor readers) {
+    return Survey.of(
+        catalog,
+        new Histories(stores, fromClock),
+        new Histories(baseline, fromClock),
+        unfinishedRepairs,
+        windowActions,
+        scratch,
+        readers);
+  }
+
+  private Consumer<Effect> effectsVisitor() {
+    return effects == null ? _ -> {} : effects;
+  }
+
+  private Deployed deployed() {
+    return new Deployed(catalog, stores, presence, beforeCode);
+  }
+
   private Rulings rulings() {
     return new Rulings(catalog, repairs, moves, ordersOf, lastOfEarlierRelease, lost);
   }
 
-  private Player player(World world, Rulings rulings, Findings findings) {
-    var deployed = new Deployed(catalog, stores, presence);
+  private Player player(Survey survey, World world, Rulings rulings, Findings findings) {
+    Deployed deployed = deployed();
     return new Player(
         world,
         new Judge(world, rulings, deployed, thorough),
-        new Audit(world, rulings, deployed, _ -> true, findings));
+        new Audit(world, rulings, deployed, _ -> true, findings),
+        subject -> findings.exempt(subject.recorded(), survey.exemptions().of(subject)));
   }
 }

@@ -6,7 +6,6 @@ import static dev.unpick.oracle.Findings.Kind.WRONG_STATUS;
 
 import dev.unpick.model.ActionId;
 import dev.unpick.model.history.Revised;
-import dev.unpick.model.store.Store;
 import dev.unpick.oracle.PartitionReplay.Played;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -35,7 +34,7 @@ final class ParallelReplay {
     }
   }
 
-  private final List<Store> stores;
+  private final Survey survey;
   private final World world;
   private final Findings findings;
   private final Executor threads;
@@ -43,17 +42,12 @@ final class ParallelReplay {
 
   /** There must be a thread for each store, since they wait for each other. */
   ParallelReplay(
-      List<Store> stores,
-      World world,
-      Function<World, Player> players,
-      Findings findings,
-      Executor threads) {
-    this.stores = stores;
-    this.world = world;
+      Survey survey, Function<World, Player> players, Findings findings, Executor threads) {
+    this.survey = survey;
+    world = survey.newWorld(threads);
     this.findings = findings;
     this.threads = threads;
-    for (Store store : stores) {
-      var feed = new Feed(partitions.size() + 1, store, Runnable::run);
+    for (Feed feed : survey.histories().feeds(Runnable::run)) {
       partitions.add(new PartitionReplay(feed, world, players, partitions, findings));
     }
   }
@@ -61,8 +55,8 @@ final class ParallelReplay {
   /** Stops at the first window with a finding. */
   Report check(Consumer<Oracle.Effect> effects, boolean callsInFlight) {
     List<Audit> audits = partitions.stream().map(PartitionReplay::audit).toList();
-    var calls = new Calls(world.catalog(), findings, null);
-    var serial = new Replay(world.catalog(), calls, audits.getFirst(), effects);
+    Calls calls = survey.newCalls(findings, null);
+    var serial = new Replay(survey.newSerials(), calls, audits.getFirst(), effects);
     List<List<Played>> previous = List.of();
     for (long end : world.watched().windowEnds()) {
       List<CompletableFuture<List<Played>>> playing =
@@ -71,7 +65,10 @@ final class ParallelReplay {
               .toList();
       putInOrder(serial, previous);
       previous = playing.stream().map(CompletableFuture::join).toList();
-      Feed.onEach(stores, threads, (number, _) -> partitions.get(number - 1).checkTrustedReads());
+      Feed.onEach(
+          survey.histories().stores(),
+          threads,
+          (number, _) -> partitions.get(number - 1).checkTrustedReads());
       world.watched().passed(end);
       if (!findings.isEmpty()) {
         return Audit.report(findings, audits);
@@ -79,8 +76,7 @@ final class ParallelReplay {
     }
     putInOrder(serial, previous);
     calls.checkAllRan(callsInFlight);
-    world.compareWith(
-        stores, threads, (_, row, _, _) -> findings.add(WRONG_CELL, 1, row::toString));
+    survey.compare(world, threads, (_, row, _, _) -> findings.add(WRONG_CELL, 1, row::toString));
     return Audit.report(findings, audits);
   }
 

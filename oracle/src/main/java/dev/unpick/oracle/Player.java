@@ -1,10 +1,21 @@
 package dev.unpick.oracle;
 
-/** Takes one action at a time through a world: judges it, audits its record, and applies it. */
-record Player(World world, Judge judge, Audit audit) {
+import java.util.function.Predicate;
+
+/**
+ * Takes one action at a time through a world: judges it, audits its record, and applies it.
+ *
+ * @param isExempt asked once about each. One that is exempt is applied as the engine has it
+ */
+record Player(World world, Judge judge, Audit audit, Predicate<Subject> isExempt) {
   Judgement play(Subject subject) {
-    Judgement right = judge.judge(subject);
-    audit.check(subject, right);
+    Judgement right;
+    if (isExempt.test(subject)) {
+      right = Judgement.of(subject.recorded().current());
+    } else {
+      right = judge.judge(subject);
+      audit.check(subject, right);
+    }
     world.apply(subject.partition(), subject.action().position(), right.run());
     return right;
   }

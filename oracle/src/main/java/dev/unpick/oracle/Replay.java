@@ -1,6 +1,5 @@
 package dev.unpick.oracle;
 
-import dev.unpick.model.Catalog;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.history.Action;
@@ -38,9 +37,9 @@ final class Replay {
   private final Consumer<Oracle.Effect> effects;
   private final PriorityQueue<Head> heads = new PriorityQueue<>();
 
-  Replay(Catalog catalog, Calls calls, Audit audit, Consumer<Oracle.Effect> effects) {
+  Replay(Serials serials, Calls calls, Audit audit, Consumer<Oracle.Effect> effects) {
     this.calls = calls;
-    this.serials = new Serials(catalog);
+    this.serials = serials;
     this.audit = audit;
     this.effects = effects;
   }
@@ -91,7 +90,7 @@ final class Replay {
     }
     String offered = action.run().input();
     if (action.origin() instanceof Origin.Called origin) {
-      offered = head.position.isLive() ? calls.arrive(partition, action, origin) : null;
+      offered = calls.offerTo(partition, head.entry, origin);
     }
     return new Subject(partition, head.entry, offered);
   }

@@ -2,6 +2,7 @@ package dev.unpick.oracle;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.List;
+import java.util.Map;
 
 /**
  * What the {@link Oracle} found. The first eight counts are errors.
@@ -18,6 +19,8 @@ import java.util.List;
  * @param actions how many were replayed
  * @param changedActions how many repairs have revised
  * @param decisions how many rightly await a decision
+ * @param exempt how many more were taken as the engine has them
+ * @param exemptByRepair how many of those each repair has revised
  * @param examples the first few errors, in serial order
  */
 public record Report(
@@ -32,6 +35,8 @@ public record Report(
     long actions,
     long changedActions,
     long decisions,
+    Map<Oracle.Exemption, Long> exempt,
+    Map<Long, Long> exemptByRepair,
     List<String> examples) {
   public long errors() {
     return wrongCells

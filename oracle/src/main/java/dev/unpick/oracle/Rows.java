@@ -7,17 +7,17 @@ import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One partition's rows as far as the replay has come. */
 final class Rows {
-  private static final int RECENT = 4096;
+  private static final int MOST_RECENT = 4096;
+
+  /** A row with more text than this is held only in its encoded form. */
+  private static final int RECENT_CHARS = 1024;
+
   private static final byte[] COMPARED = {};
 
   /** Hears of a stored row that differs from the replay's. */
@@ -31,6 +31,7 @@ final class Rows {
     private final byte[] key;
     private Cells cells = Cells.EMPTY;
     private boolean changed;
+    private boolean large;
 
     private Recent(RowRef row) {
       this.row = row;
@@ -39,40 +40,43 @@ final class Rows {
   }
 
   private final Deployment service;
-  private final ByteMap encoded = new ByteMap();
-  private final @Nullable Recent[] recent = new Recent[RECENT];
+  private final SpillMap encoded;
+  private final @Nullable Recent[] recent;
+  private final ScannableKeys scannable;
 
-  /** The sorted keys of scannable tables, by table and partition key. */
-  private final Map<RowRef, List<String>> scannable = new HashMap<>();
-
-  Rows(Deployment service) {
+  Rows(Deployment service, Scratch scratch, long memoryBytes) {
     this.service = service;
+    encoded = new SpillMap(scratch, memoryBytes / 2);
+    scannable = new ScannableKeys(scratch, memoryBytes / 4);
+    recent =
+        new Recent
+            [Integer.highestOneBit(Math.clamp(memoryBytes / 4 / RECENT_CHARS, 1, MOST_RECENT))];
   }
 
   Cells get(RowRef row) {
-    return load(row).cells;
+    Recent entry = load(row);
+    dropIfLarge(entry);
+    return entry.cells;
   }
 
   void put(RowRef row, Cells cells) {
     Recent entry = load(row);
     if (entry.cells.exists() != cells.exists() && service.table(row.table()).isScannable()) {
-      List<String> keys =
-          scannable.computeIfAbsent(family(row.table(), row.key()), _ -> new ArrayList<>(2));
       if (cells.exists()) {
-        keys.add(rank(keys, row.key()), row.key());
+        scannable.add(row);
       } else {
-        keys.remove(rank(keys, row.key()));
+        scannable.remove(row);
       }
     }
     entry.cells = cells;
     entry.changed = true;
+    entry.large = cells.chars() > RECENT_CHARS;
+    dropIfLarge(entry);
   }
 
   /** The keys with {@code from <= key < to}: a view, to be used before the next write. */
   List<String> keys(int table, String from, String to) {
-    List<String> keys = scannable.getOrDefault(family(table, from), List.of());
-    int first = rank(keys, from);
-    return keys.subList(first, Math.max(first, rank(keys, to)));
+    return scannable.between(table, from, to);
   }
 
   /** Compares every row in both directions. These rows are of no further use afterwards. */
@@ -95,13 +99,25 @@ final class Rows {
         });
   }
 
+  private int slotOf(RowRef row) {
+    return ((row.hashCode() * 0x9E3779B9) >>> 16) & (recent.length - 1);
+  }
+
+  private void dropIfLarge(Recent entry) {
+    if (entry.large) {
+      save(entry);
+      recent[slotOf(entry.row)] = null;
+    }
+  }
+
   private Recent load(RowRef row) {
-    int slot = ((row.hashCode() * 0x9E3779B9) >>> 16) & (RECENT - 1);
+    int slot = slotOf(row);
     Recent entry = recent[slot];
     if (entry == null || !entry.row.equals(row)) {
       save(entry);
       entry = new Recent(row);
       entry.cells = decode(encoded.get(entry.key));
+      entry.large = entry.cells.chars() > RECENT_CHARS;
       recent[slot] = entry;
     }
     return entry;
@@ -115,15 +131,5 @@ final class Rows {
 
   private static Cells decode(byte @Nullable [] bytes) {
     return bytes == null ? Cells.EMPTY : Codec.CELLS.decode(bytes);
-  }
-
-  private static RowRef family(int table, String key) {
-    return new RowRef(table, RowRef.partitionKey(key));
-  }
-
-  /** How many of the sorted keys are below a key. */
-  private static int rank(List<String> keys, String key) {
-    int found = Collections.binarySearch(keys, key);
-    return found < 0 ? -found - 1 : found;
   }
 }

@@ -71,7 +71,7 @@ public final class UnaffectedValues {
 
   /** The sightings that were wrong, found on this thread. */
   public List<String> wrong(List<? extends Store> stores, List<RepairView> repairs) {
-    return audit(stores, repairs, Runnable::run).wrong;
+    return audit(stores, repairs, 0, Runnable::run).wrong;
   }
 
   /**

@@ -1,103 +1,117 @@
 package dev.unpick.oracle;
 
 import dev.unpick.model.Cells;
+import dev.unpick.model.Hashes;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Run;
-import dev.unpick.model.store.Store;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The rows and answers that some action read at an earlier point, with their pasts. The replay
- * keeps the past of these alone, and only as far back as a later action will look. That costs one
+ * keeps the past of little else, and only as far back as a later action will look. That costs one
  * more pass over the history, and saves keeping every version.
  */
 final class Watched {
   /** The history is summed up in stretches of at most this many actions of one partition. */
   private static final int LONGEST_STRETCH = 1024;
 
+  /** A run counts as one more action for each so many characters. */
+  private static final int CHARS_PER_ACTION = 1024;
+
+  private static final int STRIPES = 64;
+
+  private final Scratch scratch;
   private final int windowActions;
   private final int stretch;
-  private final List<Map<RowRef, Past>> rows;
-  private final Set<Position> answers = ConcurrentHashMap.newKeySet();
+  private final BloomFilter wanted;
 
   /** By the clock at which a stretch ends, the earliest point that was read in it or later. */
-  private final NavigableMap<Long, Position> earliestReads = new ConcurrentSkipListMap<>();
+  private final NavigableMap<Long, Position> earliestReads;
 
+  private final List<Pasts> stripes;
   private volatile Position horizon = Position.START;
 
-  private Watched(int partitions, int windowActions) {
+  private Watched(
+      Scratch scratch,
+      int windowActions,
+      BloomFilter wanted,
+      NavigableMap<Long, Position> earliestReads) {
+    this.scratch = scratch;
     this.windowActions = windowActions;
+    this.wanted = wanted;
+    this.earliestReads = earliestReads;
     stretch = Math.min(windowActions, LONGEST_STRETCH);
-    rows = Stream.<Map<RowRef, Past>>generate(ConcurrentHashMap::new).limit(partitions).toList();
+    stripes =
+        Stream.generate(() -> new Pasts(scratch, scratch.pastBytes() / STRIPES))
+            .limit(STRIPES)
+            .toList();
   }
 
-  static Watched in(List<Store> stores, int windowActions, Executor readers) {
-    var watched = new Watched(stores.size(), windowActions);
-    Feed.onEach(
-        stores,
-        readers,
-        (partition, store) -> watched.survey(new Feed(partition, store, Runnable::run)));
-    Position earliest = Position.END;
-    for (long end : watched.earliestReads.descendingKeySet()) {
-      earliest = watched.earliestReads.merge(end, earliest, Position::min);
-    }
-    return watched;
+  /** Watches nothing until each partition has had its {@link #survey}. */
+  Watched(Scratch scratch, int windowActions, long actions) {
+    this(
+        scratch,
+        windowActions,
+        new BloomFilter(actions / 4, scratch.tableBytes()),
+        new ConcurrentSkipListMap<>());
   }
 
-  /** The same rows with no past yet, for another replay of the same history. */
+  /** The same rows with no past yet, for one replay of the history that was surveyed. */
   Watched afresh() {
-    var copy = new Watched(rows.size(), windowActions);
-    for (int index = 0; index < rows.size(); index++) {
-      for (RowRef row : rows.get(index).keySet()) {
-        copy.rows.get(index).put(row, new Past());
-      }
+    var fromEach = new TreeMap<>(earliestReads);
+    Position earliest = Position.END;
+    for (long end : earliestReads.descendingKeySet()) {
+      earliest = fromEach.merge(end, earliest, Position::min);
     }
-    copy.answers.addAll(answers);
-    copy.earliestReads.putAll(earliestReads);
-    return copy;
+    return new Watched(scratch, windowActions, wanted, fromEach);
   }
 
-  private void survey(Feed feed) {
+  /** Reads one partition's history, and shows it to a visitor too. */
+  void survey(Feed feed, Consumer<Revised> visitor) {
     Position earliest = Position.END;
     long clock = 0;
     long count = 0;
     for (Revised entry = feed.next(); entry != null; entry = feed.next()) {
+      visitor.accept(entry);
       clock = entry.action().position().clock();
       earliest = add(entry.action().run(), earliest);
+      count += weight(entry.action().run());
       for (Revision revision : entry.revisions()) {
         earliest = add(revision.run(), earliest);
+        count += weight(revision.run());
       }
-      if (++count % stretch == 0) {
+      if (count >= stretch) {
         earliestReads.merge(clock, earliest, Position::min);
         earliest = Position.END;
+        count = 0;
       }
     }
     earliestReads.merge(clock, earliest, Position::min);
+  }
+
+  private static long weight(Run run) {
+    return 1 + (run.input().length() + run.outputChars() + run.loadedChars()) / CHARS_PER_ACTION;
   }
 
   private Position add(Run run, Position earliestSoFar) {
     Position earliest = earliestSoFar;
     for (Reads.Remote remote : run.reads().remotes()) {
       earliest = Position.min(earliest, remote.point());
-      Map<RowRef, Past> known = rows.get(remote.partition() - 1);
-      // Asking first keeps the readers of a hot row from queueing on its lock.
-      if (!known.containsKey(remote.row())
-          && known.putIfAbsent(remote.row(), new Past()) == null
-          && remote.row().table() == RowRef.ANSWERS) {
-        answers.add(Position.parse(remote.row().key()));
+      wanted.add(hash(remote.partition(), remote.row()));
+      if (remote.row().table() == RowRef.ANSWERS) {
+        wanted.add(Position.parse(remote.row().key()).hash());
       }
     }
     return earliest;
@@ -127,20 +141,29 @@ final class Watched {
     if (point.isBefore(horizon)) {
       throw new IllegalStateException("The past of " + row + " at " + point + " is forgotten");
     }
-    Past past = rows.get(partition - 1).get(row);
-    return past == null ? null : past.at(point);
+    Pasts pasts = stripeOf(partition, row);
+    return pasts == null ? null : pasts.at(new PartitionRow(partition, row), point);
   }
 
   void written(int partition, RowRef row, Position position, Cells cells) {
-    Past past = rows.get(partition - 1).get(row);
-    if (past != null) {
-      past.add(position, cells, horizon);
+    Pasts pasts = stripeOf(partition, row);
+    if (pasts != null) {
+      pasts.add(new PartitionRow(partition, row), position, cells, horizon);
     }
   }
 
   void answered(int partition, Position action, Run run) {
-    if (answers.contains(action)) {
+    if (wanted.mayHave(action.hash())) {
       written(partition, RowRef.answerOf(action), action, run.answerCells());
     }
+  }
+
+  private @Nullable Pasts stripeOf(int partition, RowRef row) {
+    long hash = hash(partition, row);
+    return wanted.mayHave(hash) ? stripes.get(Math.floorMod(hash, STRIPES)) : null;
+  }
+
+  private static long hash(int partition, RowRef row) {
+    return Hashes.of(Hashes.of(partition, row.table()), row.key());
   }
 }

@@ -31,12 +31,17 @@ final class World {
   private final Lookback lookback;
 
   /** For a replay in serial order, where a row that is not watched is always read as it is now. */
-  World(Catalog catalog, Watched watched) {
+  World(Catalog catalog, Watched watched, Scratch scratch) {
     this.catalog = catalog;
     this.watched = watched;
     this.rows =
         IntStream.rangeClosed(1, catalog.partitionCount())
-            .mapToObj(partition -> new Rows(catalog.ofPartition(partition)))
+            .mapToObj(
+                partition ->
+                    new Rows(
+                        catalog.ofPartition(partition),
+                        scratch,
+                        scratch.rowBytes() / catalog.partitionCount()))
             .toList();
     this.lookback =
         (partition, row, point) -> {
@@ -111,6 +116,12 @@ final class World {
       }
     }
     return true;
+  }
+
+  /** Gives a row the cells that it had before the first action of the replay. */
+  void start(int partition, RowRef row, Cells cells) {
+    rows(partition).put(row, cells);
+    watched.written(partition, row, Position.START, cells);
   }
 
   void apply(int partition, Position position, Run run) {

@@ -95,7 +95,7 @@ final class ParallelReplayTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 3, 1000})
   void passesARightRepairWithTheSerialCounts(int window) {
-    assertThat(check(window)).isEqualTo(oracle().checkSerially(Runnable::run));
+    assertThat(check(window)).isEqualTo(oracle().checkSerially());
     assertThat(check(window).isClean()).isTrue();
     assertThat(check(window).changedActions()).isEqualTo(5);
   }

@@ -1,0 +1,138 @@
+package dev.unpick.oracle;
+
+import dev.unpick.model.history.Action;
+import dev.unpick.model.attach.Attached;
+import dev.unpick.model.history.Call;
+import dev.unpick.model.Catalog;
+import java.util.Collection;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import dev.unpick.model.Hashes;
+import dev.unpick.model.codec.Keys;
+import org.jspecify.annotations.Nullable;
+import dev.unpick.model.history.Origin;
+import dev.unpick.model.Position;
+import java.util.Queue;
+import dev.unpick.model.history.Reads;
+import dev.unpick.model.history.Revised;
+import dev.unpick.model.history.Revision;
+import dev.unpick.model.RowRef;
+import dev.unpick.model.history.Run;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * What a replay must take as recorded, since the stores lack what it would be judged by. A first
+ * pass {@linkplain #note notes} every action. Any thread may use it.
+ */
+final class Exemptions {
+  private final Catalog catalog;
+  private final long fromClock;
+  private final Set<Long> unfinishedRepairs;
+
+  /** The keys, and the answers, that those have changed or are about to. */
+  private final SpillMap unsettled;
+
+  private final BloomFilter mayBeUnsettled;
+  private final boolean[] attached;
+  private final Queue<Action> orphans = new ConcurrentLinkedQueue<>();
+
+  Exemptions(Catalog catalog, Histories histories, Set<Long> unfinishedRepairs, Scratch scratch) {
+    this.catalog = catalog;
+    fromClock = histories.fromClock();
+    this.unfinishedRepairs = unfinishedRepairs;
+    unsettled = new SpillMap(scratch, scratch.tableBytes());
+    mayBeUnsettled = new BloomFilter(unfinishedRepairs.isEmpty() ? 0 : histories.actionsEver(), scratch.tableBytes());
+    attached = new boolean[catalog.partitionCount() + 1];
+    catalog.services().forEach(it -> attached[it.firstPartition()] = Attached.is(it.service()));
+  }
+
+  void note(int partition, Revised entry) {
+    Action action = entry.action();
+    if (action.position().isLive() && hasExpiredParent(action)) {
+      orphans.add(action);
+    }
+    Revision latest = entry.latest();
+    if (latest != null && entry.revisions().stream().anyMatch(it -> unfinishedRepairs.contains(it.repair()))) {
+      unsettle(partition, action.key());
+      unsettle(partition, RowRef.answerOf(action.position()).key());
+      runsOf(entry)
+          .flatMap(run -> run.calls().stream())
+          .forEach(call -> unsettle(catalog.targetOf(call), call.key()));
+    }
+  }
+
+  private static Stream<Run> runsOf(Revised entry) {
+    return Stream.concat(Stream.of(entry.action().run()), entry.revisions().stream().map(Revision::run));
+  }
+
+  private void unsettle(int partition, String key) {
+    long hash = Hashes.of(partition, key);
+    mayBeUnsettled.add(hash);
+    synchronized (unsettled) {
+      unsettled.put(Keys.of(hash), new byte[0]);
+    }
+  }
+
+  /** Whether a partition key's actions and rows may disagree, with each other or with callers. */
+  boolean isUnsettled(int partition, String key) {
+    if (unfinishedRepairs.isEmpty()) {
+      return false;
+    }
+    long hash = Hashes.of(partition, RowRef.partitionKey(key));
+    if (!mayBeUnsettled.mayHave(hash)) {
+      return false;
+    }
+    synchronized (unsettled) {
+      return unsettled.get(Keys.of(hash)) != null;
+    }
+  }
+
+  /** A call that waits runs as a repair has corrected it, maybe before its parent has switched. */
+  boolean mayBeAheadOfParent(Action call, Call sent) {
+    return !unfinishedRepairs.isEmpty() && !call.run().input().equals(sent.input());
+  }
+
+  boolean hasExpiredParent(Action action) {
+    return action.origin() instanceof Origin.Called call && call.parent().clock() < fromClock;
+  }
+
+  /** The live calls whose parents have expired. */
+  Collection<Action> orphans() {
+    return orphans;
+  }
+
+  /** Why an action cannot be judged, or null if it can. */
+  Oracle.@Nullable Exemption of(Subject subject) {
+    Action action = subject.action();
+    if (attached[subject.partition()]) {
+      return Oracle.Exemption.ATTACHED;
+    }
+    if (fromClock == 0 && unfinishedRepairs.isEmpty()) {
+      return null;
+    }
+    if (isUnsettled(subject.partition(), action.key())) {
+      return Oracle.Exemption.UNDER_REPAIR;
+    }
+    if (action.codeClock() < fromClock || hasExpiredParent(action)) {
+      return Oracle.Exemption.EXPIRED_SOURCE;
+    }
+    Oracle.Exemption found = of(action.run());
+    for (Revision revision : subject.recorded().revisions()) {
+      found = found == null ? of(revision.run()) : found;
+    }
+    return found;
+  }
+
+  private Oracle.@Nullable Exemption of(Run run) {
+    for (Reads.Remote read : run.reads().remotes()) {
+      if (isUnsettled(read.partition(), read.row().key())) {
+        return Oracle.Exemption.UNDER_REPAIR;
+      }
+      boolean isAnswer = read.row().table() == RowRef.ANSWERS;
+      if ((isAnswer ? Position.parse(read.row().key()) : read.point()).clock() < fromClock) {
+        return Oracle.Exemption.EXPIRED_SOURCE;
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,13 @@
+package dev.unpick.oracle;
+
+import dev.unpick.model.codec.Encoder;
+import dev.unpick.model.codec.Keys;
+import dev.unpick.model.RowRef;
+
+/** A row, and the partition that holds it. */
+record PartitionRow(int partition, RowRef row) {
+  /** No row's bytes are the start of another's. */
+  byte[] toBytes() {
+    return new Encoder().number(partition).bytes(Keys.of(row)).toBytes();
+  }
+}
