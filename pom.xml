@@ -21,6 +21,7 @@
     <module>node</module>
     <module>testkit</module>
     <module>oracle</module>
+    <module>verify</module>
     <module>examples/tidewell</module>
     <module>examples/tpcc</module>
     <module>lab</module>

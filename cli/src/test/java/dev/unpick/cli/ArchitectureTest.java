@@ -53,9 +53,10 @@ class ArchitectureTest {
           "oracle: sdk model",
           "examples: sdk",
           "node: sdk model core storage replication connectors client console",
+          "verify: sdk model core storage client oracle node",
           "lab: sdk model core storage replication connectors client terminal testkit examples"
-              + " node postgres attach oracle",
-          "cli: sdk model client terminal node postgres attach lab");
+              + " node postgres attach oracle verify",
+          "cli: sdk model client terminal node postgres attach verify lab");
 
   /** As {@code Owner.method}: the ways to learn the time, or chance, or to wait. */
   private static final Pattern IMPURE_CALL =

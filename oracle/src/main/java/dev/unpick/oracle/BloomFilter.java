@@ -12,13 +12,16 @@ final class BloomFilter {
 
   /** It takes a word for each hash that is expected, as far as the memory goes. */
   BloomFilter(long expected, long memoryBytes) {
-    words = new AtomicLongArray(Math.clamp(Math.min(expected, memoryBytes / Long.BYTES), 1, MOST_WORDS));
+    words =
+        new AtomicLongArray(
+            Math.clamp(Math.min(expected, memoryBytes / Long.BYTES), 1, MOST_WORDS));
   }
 
   void add(long hash) {
     // Asking first keeps those who add one hash from fighting over its word.
     if (!mayHave(hash)) {
-      words.accumulateAndGet(wordOf(hash), Hashes.filterBits(hash, BITS_PER_HASH), (old, bits) -> old | bits);
+      words.accumulateAndGet(
+          wordOf(hash), Hashes.filterBits(hash, BITS_PER_HASH), (old, bits) -> old | bits);
     }
   }
 

@@ -1,24 +1,24 @@
 package dev.unpick.oracle;
 
-import dev.unpick.model.history.Action;
-import dev.unpick.model.attach.Attached;
-import dev.unpick.model.history.Call;
 import dev.unpick.model.Catalog;
-import java.util.Collection;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import dev.unpick.model.Hashes;
-import dev.unpick.model.codec.Keys;
-import org.jspecify.annotations.Nullable;
-import dev.unpick.model.history.Origin;
 import dev.unpick.model.Position;
-import java.util.Queue;
+import dev.unpick.model.RowRef;
+import dev.unpick.model.attach.Attached;
+import dev.unpick.model.codec.Keys;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Call;
+import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;
-import dev.unpick.model.RowRef;
 import dev.unpick.model.history.Run;
+import java.util.Collection;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a replay must take as recorded, since the stores lack what it would be judged by. A first
@@ -41,7 +41,9 @@ final class Exemptions {
     fromClock = histories.fromClock();
     this.unfinishedRepairs = unfinishedRepairs;
     unsettled = new SpillMap(scratch, scratch.tableBytes());
-    mayBeUnsettled = new BloomFilter(unfinishedRepairs.isEmpty() ? 0 : histories.actionsEver(), scratch.tableBytes());
+    mayBeUnsettled =
+        new BloomFilter(
+            unfinishedRepairs.isEmpty() ? 0 : histories.actionsEver(), scratch.tableBytes());
     attached = new boolean[catalog.partitionCount() + 1];
     catalog.services().forEach(it -> attached[it.firstPartition()] = Attached.is(it.service()));
   }
@@ -52,7 +54,8 @@ final class Exemptions {
       orphans.add(action);
     }
     Revision latest = entry.latest();
-    if (latest != null && entry.revisions().stream().anyMatch(it -> unfinishedRepairs.contains(it.repair()))) {
+    if (latest != null
+        && entry.revisions().stream().anyMatch(it -> unfinishedRepairs.contains(it.repair()))) {
       unsettle(partition, action.key());
       unsettle(partition, RowRef.answerOf(action.position()).key());
       runsOf(entry)
@@ -62,7 +65,8 @@ final class Exemptions {
   }
 
   private static Stream<Run> runsOf(Revised entry) {
-    return Stream.concat(Stream.of(entry.action().run()), entry.revisions().stream().map(Revision::run));
+    return Stream.concat(
+        Stream.of(entry.action().run()), entry.revisions().stream().map(Revision::run));
   }
 
   private void unsettle(int partition, String key) {

@@ -1,11 +1,11 @@
 package dev.unpick.oracle;
 
-import java.util.function.Consumer;
-import java.util.concurrent.Executor;
-import java.util.stream.IntStream;
-import java.util.List;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.store.Store;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * The partitions' stores, from partition 1 on, and where a replay of them starts.
@@ -18,11 +18,11 @@ record Histories(List<Store> stores, long fromClock) {
   }
 
   /** How many were recorded, the expired ones included. */
-long actionsEver() {
-return stores.stream().mapToLong(Store::recordCount).sum();
-}
+  long actionsEver() {
+    return stores.stream().mapToLong(Store::recordCount).sum();
+  }
 
-Feed feed(int partition, Executor reader) {
+  Feed feed(int partition, Executor reader) {
     return new Feed(partition, stores.get(partition - 1), fromClock, reader);
   }
 

@@ -1,8 +1,8 @@
 package dev.unpick.oracle;
 
+import dev.unpick.model.RowRef;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.codec.Keys;
-import dev.unpick.model.RowRef;
 
 /** A row, and the partition that holds it. */
 record PartitionRow(int partition, RowRef row) {

@@ -1,14 +1,14 @@
 package dev.unpick.oracle;
 
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
 import dev.unpick.model.Cells;
+import dev.unpick.model.Position;
 import dev.unpick.model.codec.Codec;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import dev.unpick.model.Position;
 
 /** The versions of some rows that somebody may still ask for. Any thread may use it. */
 final class Pasts {
@@ -72,7 +72,8 @@ final class Pasts {
     if (past.lastSpilled == null) {
       past.lastSpilled = spilledBefore(row, Position.END);
     }
-    return (past.lastSpilled.written.isBefore(point) ? past.lastSpilled : spilledBefore(row, point)).cells;
+    return (past.lastSpilled.written.isBefore(point) ? past.lastSpilled : spilledBefore(row, point))
+        .cells;
   }
 
   /** Adds a row's newest version, and drops those that were replaced before the horizon. */
@@ -105,7 +106,9 @@ final class Pasts {
     rows.forEach(
         (row, past) -> {
           for (Version version : past.versions) {
-            spilled.put(key(row, version.written.clock(), ++versionsSpilled), Version.CODEC.encode(version));
+            spilled.put(
+                key(row, version.written.clock(), ++versionsSpilled),
+                Version.CODEC.encode(version));
           }
         });
     spilled.flush();
@@ -124,6 +127,10 @@ final class Pasts {
 
   private static byte[] key(PartitionRow row, long clock, long number) {
     byte[] prefix = row.toBytes();
-    return ByteBuffer.allocate(prefix.length + 2 * Long.BYTES).put(prefix).putLong(~clock).putLong(~number).array();
+    return ByteBuffer.allocate(prefix.length + 2 * Long.BYTES)
+        .put(prefix)
+        .putLong(~clock)
+        .putLong(~number)
+        .array();
   }
 }

@@ -1,15 +1,15 @@
 package dev.unpick.oracle;
 
-import java.util.ArrayList;
+import dev.unpick.model.RowRef;
 import dev.unpick.model.codec.Codec;
-import java.util.Collections;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
-import java.util.HashMap;
 import dev.unpick.model.codec.Keys;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import dev.unpick.model.RowRef;
 
 /** The keys of one partition's rows that exist in scannable tables, sorted by partition key. */
 final class ScannableKeys {

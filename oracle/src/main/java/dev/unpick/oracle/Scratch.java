@@ -1,22 +1,21 @@
 package dev.unpick.oracle;
 
+import dev.unpick.model.Quota;
+import dev.unpick.model.store.Batch;
+import dev.unpick.model.store.MemoryStore;
+import dev.unpick.model.store.Store;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
-import dev.unpick.model.store.Batch;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import java.util.List;
-import dev.unpick.model.store.MemoryStore;
-import org.jspecify.annotations.Nullable;
-import dev.unpick.model.Quota;
-import dev.unpick.model.store.Store;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** How much of the heap a replay may fill, and the stores that take the rest. */
 public final class Scratch {
-  
 
   private static final int BATCH_BYTES = 256 << 10;
 
@@ -36,11 +35,11 @@ public final class Scratch {
   }
 
   /** Everything stays in memory. */
-static Scratch unlimited() {
-return new Scratch(Long.MAX_VALUE, 1, _ -> new MemoryStore());
-}
+  static Scratch unlimited() {
+    return new Scratch(Long.MAX_VALUE, 1, _ -> new MemoryStore());
+  }
 
-/** For all partitions' rows together. */
+  /** For all partitions' rows together. */
   long rowBytes() {
     return memoryBytes / 2;
   }
@@ -106,10 +105,17 @@ return new Scratch(Long.MAX_VALUE, 1, _ -> new MemoryStore());
       unwritten = new ArrayList<>();
       unwrittenBytes = 0;
       used |=
-          !puts.isEmpty() && shared.with(
-              store ->
-                  store.apply(
-                      new Batch(store.lastBatch() + 1, store.lastBatch(), puts, List.of(), List.of(), 0)));
+          !puts.isEmpty()
+              && shared.with(
+                  store ->
+                      store.apply(
+                          new Batch(
+                              store.lastBatch() + 1,
+                              store.lastBatch(),
+                              puts,
+                              List.of(),
+                              List.of(),
+                              0)));
     }
 
     byte @Nullable [] get(byte[] key) {
@@ -119,11 +125,16 @@ return new Scratch(Long.MAX_VALUE, 1, _ -> new MemoryStore());
     /** The entries with {@code from <= key < to}, which are loaded a page at a time. */
     Stream<Store.Entry> entries(byte[] from, byte @Nullable [] to, int pageSize) {
       Function<byte[], List<Store.Entry>> pageFrom =
-          start -> used ? shared.with(store -> store.scan(number, start, to, Quota.page(pageSize))) : List.of();
+          start ->
+              used
+                  ? shared.with(store -> store.scan(number, start, to, Quota.page(pageSize)))
+                  : List.of();
       return Stream.iterate(
               pageFrom.apply(from),
               page -> !page.isEmpty(),
-              page -> pageFrom.apply(Arrays.copyOf(page.getLast().key(), page.getLast().key().length + 1)))
+              page ->
+                  pageFrom.apply(
+                      Arrays.copyOf(page.getLast().key(), page.getLast().key().length + 1)))
           .flatMap(List::stream);
     }
   }

@@ -1,8 +1,8 @@
 package dev.unpick.oracle;
 
-import java.util.function.BiConsumer;
-import java.nio.ByteBuffer;
 import dev.unpick.model.codec.Keys;
+import java.nio.ByteBuffer;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A map from bytes to bytes that moves its entries to disk whenever it outgrows its memory. */

@@ -1,22 +1,38 @@
 package dev.unpick.oracle;
 
 import dev.unpick.model.Catalog;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
-import java.util.Set;
 
 /** What a first pass over the histories has found, and the parts of a replay that rest on it. */
-record Survey(Catalog catalog, Histories histories, Histories baseline, Watched watched, Exemptions exemptions, Scratch scratch) {
+record Survey(
+    Catalog catalog,
+    Histories histories,
+    Histories baseline,
+    Watched watched,
+    Exemptions exemptions,
+    Scratch scratch) {
   /**
    * @param baseline gives the starting rows, if history has expired
    */
-  static Survey of(Catalog catalog, Histories histories, Histories baseline, Set<Long> unfinishedRepairs, int windowActions, Scratch scratch, Executor readers) {
+  static Survey of(
+      Catalog catalog,
+      Histories histories,
+      Histories baseline,
+      Set<Long> unfinishedRepairs,
+      int windowActions,
+      Scratch scratch,
+      Executor readers) {
     var watched = new Watched(scratch, windowActions, histories.actionsEver());
     var exemptions = new Exemptions(catalog, histories, unfinishedRepairs, scratch);
     Feed.onEach(
         histories.stores(),
         readers,
-        (partition, _) -> watched.survey(histories.feed(partition, Runnable::run), entry -> exemptions.note(partition, entry)));
+        (partition, _) ->
+            watched.survey(
+                histories.feed(partition, Runnable::run),
+                entry -> exemptions.note(partition, entry)));
     return new Survey(catalog, histories, baseline, watched, exemptions, scratch);
   }
 
@@ -29,7 +45,8 @@ record Survey(Catalog catalog, Histories histories, Histories baseline, Watched 
           readers,
           (partition, store) -> {
             synchronized (store) {
-              StartingRows.forEach(baseline, partition, scratch, (row, cells) -> world.start(partition, row, cells));
+              StartingRows.forEach(
+                  baseline, partition, scratch, (row, cells) -> world.start(partition, row, cells));
             }
           });
     }

@@ -71,7 +71,7 @@ public final class UnaffectedValues {
 
   /** The sightings that were wrong, found on this thread. */
   public List<String> wrong(List<? extends Store> stores, List<RepairView> repairs) {
-    return audit(stores, repairs, 0, Runnable::run).wrong;
+    return audit(stores, repairs, Runnable::run).wrong;
   }
 
   /**
@@ -97,7 +97,7 @@ public final class UnaffectedValues {
   }
 
   private static void follow(int partition, Store store, Map<Place, RowHistory> rows) {
-    var feed = new Feed(partition, store, Runnable::run);
+    var feed = new Feed(partition, store, 0, Runnable::run);
     for (Revised action = feed.next(); action != null; action = feed.next()) {
       for (RowRef row : rowsWritten(action)) {
         RowHistory history = rows.get(new Place(partition, row));

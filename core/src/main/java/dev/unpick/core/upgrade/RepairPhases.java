@@ -26,6 +26,11 @@ final class RepairPhases {
 
   private RepairPhases() {}
 
+  /** The last repair that has been converted. */
+  static Register<Long> converted(Staging staging) {
+    return staging.register(Spaces.META, '&', Codec.NUMBER, 0L);
+  }
+
   /** Returns whether more is left for another batch. */
   static boolean convertSome(int group, Staging staging) {
     byte[] stored = staging.store().get(Spaces.META, BOOKS);
@@ -33,7 +38,7 @@ final class RepairPhases {
       return false;
     }
     ObjectNode coordinatorState = JSON.decode(stored);
-    Register<Long> converted = staging.register(Spaces.META, '&', Codec.NUMBER, 0L);
+    Register<Long> converted = converted(staging);
     for (long id = converted.get() + 1; id <= coordinatorState.path("lastRepair").asLong(); id++) {
       byte[] old = Objects.requireNonNull(staging.store().get(Spaces.REPAIRS, Keys.of(id)));
       staging.put(
@@ -43,6 +48,7 @@ final class RepairPhases {
         return true;
       }
     }
+    converted.set(coordinatorState.path("lastRepair").asLong());
     List<Long> active =
         LISTS.stream().flatMap(list -> ids(coordinatorState, list).stream()).toList();
     staging.put(

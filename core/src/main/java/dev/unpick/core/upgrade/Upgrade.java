@@ -4,6 +4,7 @@ import dev.unpick.core.partition.Parts;
 import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.ValueFormat;
 import dev.unpick.model.Catalog;
+import dev.unpick.model.store.Store;
 import java.util.List;
 
 /**
@@ -31,6 +32,11 @@ public final class Upgrade {
   /** No action of format 1 has a later clock value. It is 0 in a store that never had any. */
   static long lastClock(Parts parts) {
     return parts.code().releases().numberedThrough();
+  }
+
+  /** The last repair that an earlier release recorded in a coordinator's store, or 0. */
+  public static long lastEarlierRepair(Store store) {
+    return RepairPhases.converted(new Staging(store, 0, 1)).get();
   }
 
   /** Adds the next step to the open batch. A format's last step raises the store's format. */

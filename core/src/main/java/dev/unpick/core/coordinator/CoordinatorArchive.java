@@ -1,0 +1,70 @@
+package dev.unpick.core.coordinator;
+
+import dev.unpick.core.state.Staging;
+import dev.unpick.model.history.Ruling;
+import dev.unpick.model.history.VerdictLog;
+import dev.unpick.model.store.Store;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/** What no query shows of a coordinator's store, for tools that read a copy of it. */
+public final class CoordinatorArchive {
+  private static final int CACHE_ENTRIES = 64;
+
+  /**
+   * A decision or an amendment, and on whose authority it was given.
+   *
+   * @param names its author, and the principals and grants behind that. None if that was not noted
+   * @param lastRepair the last that there was then
+   */
+  public record SignedVerdict(
+      Ruling.Verdict verdict,
+      boolean amendment,
+      List<String> names,
+      long atMicros,
+      long lastRepair) {}
+
+  private final RepairStore repairs;
+
+  public CoordinatorArchive(Store store) {
+    repairs = new RepairStore(new Staging(store, 0, CACHE_ENTRIES));
+  }
+
+  public long lastRepair() {
+    return repairs.coordinatorState().lastRepair;
+  }
+
+  /** The clock value before which history is past repair, or 0. */
+  public long horizon() {
+    return repairs.coordinatorState().horizon;
+  }
+
+  /** Whether a repair only stands for one whose record a resume has lost. */
+  public boolean isLost(long repair) {
+    return repairs.findOrThrow(repair).kind == Repair.Kind.LOST;
+  }
+
+  /** Those that a repair's own orders gave, without any that only recall earlier ones. */
+  public List<SignedVerdict> verdicts(long id) {
+    Repair repair = repairs.findOrThrow(id);
+    var all = new ArrayList<SignedVerdict>();
+    for (int index = 0; index < repair.rulings.size(); index++) {
+      Ruling ruling = repair.rulings.get(index);
+      if (ruling.verdicts() > 0) {
+        Authority by =
+            Objects.requireNonNullElse(repair.authorityOf(index), new Authority(List.of(), 0, 0));
+        for (VerdictLog.Entry entry : repairs.verdicts().at(repair, index, _ -> "")) {
+          all.add(
+              new SignedVerdict(
+                  entry.verdict(),
+                  ruling instanceof Ruling.Amend,
+                  by.names(),
+                  by.atMicros(),
+                  by.lastRepair()));
+        }
+      }
+    }
+    return all;
+  }
+}

@@ -1,0 +1,76 @@
+package dev.unpick.verify;
+
+import dev.unpick.model.api.RepairView;
+import dev.unpick.oracle.Oracle;
+import dev.unpick.oracle.Report;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+
+/** Puts into words what a verification has not shown. */
+record Caveats(ClusterCopy copy, RepairView repair, RevisionScan own, Report replay) {
+  private static final List<String> ALWAYS_TRUSTED =
+      List.of(
+          "The stores hold the requests and the orders as they were given",
+          "An action whose input and reads are unchanged had the results that it recorded",
+          "Receivers did what they confirmed, and only once",
+          "Unpick's own code decodes the stores, the orders and the effects' statuses");
+
+  /** What could hide an error of this very repair. */
+  List<String> gaps(boolean startIsSure, boolean replacedAreChecked) {
+    var gaps = new ArrayList<String>();
+    add(
+        gaps,
+        exempt(Oracle.Exemption.UNDER_REPAIR),
+        "Actions left out, with their rows, since the repairs "
+            + copy.publishing()
+            + " were being published");
+    if (copy.firstClock() > 0) {
+      long counted = repair.partitions().stream().mapToLong(it -> it.tally().actionCount()).sum();
+      add(gaps, counted - own.actionCount(), "Actions of this repair that have expired");
+    }
+    add(gaps, own.expiredEffects, "Outside effects whose statuses have expired");
+    add(
+        gaps,
+        replay.exemptByRepair().getOrDefault(repair.id(), 0L),
+        "Actions of this repair that could not be replayed");
+    add(
+        gaps,
+        replacedAreChecked ? 0 : own.replaced,
+        "Actions that were checked only as later repairs left them");
+    if (!startIsSure) {
+      gaps.add(
+          "History has expired, and there is no copy from shortly before the repair. A wrong cell"
+              + " would go unnoticed if no retained action sets or reads it");
+    }
+    return gaps;
+  }
+
+  List<String> trusted() {
+    var trusted = new ArrayList<>(ALWAYS_TRUSTED);
+    if (copy.firstClock() > 0) {
+      trusted.add("Expired history left the right rows");
+    }
+    add(trusted, exempt(Oracle.Exemption.EXPIRED_SOURCE), "Actions that rest on expired history");
+    add(trusted, exempt(Oracle.Exemption.ATTACHED), "Transactions of attached databases");
+    add(trusted, own.withoutCode, "Actions whose code the nodes said was missing");
+    add(
+        trusted,
+        copy.lastRepairOfEarlierRelease(),
+        "Repairs of earlier releases, whose questions stand as they asked them");
+    if (copy.hasLostHistory()) {
+      trusted.add("Callers and values that are not on record were lost in a resume");
+    }
+    return trusted;
+  }
+
+  private long exempt(Oracle.Exemption reason) {
+    return replay.exempt().getOrDefault(reason, 0L);
+  }
+
+  private static void add(List<String> list, long count, String what) {
+    if (count > 0) {
+      list.add(String.format(Locale.ROOT, "%s: %,d", what, count));
+    }
+  }
+}

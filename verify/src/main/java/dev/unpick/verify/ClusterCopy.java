@@ -1,0 +1,157 @@
+package dev.unpick.verify;
+
+import dev.unpick.core.Machine;
+import dev.unpick.core.Output;
+import dev.unpick.core.Settings;
+import dev.unpick.core.coordinator.CoordinatorArchive;
+import dev.unpick.core.machine.Machines;
+import dev.unpick.core.state.ValueFormat;
+import dev.unpick.core.upgrade.Upgrade;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.Limits;
+import dev.unpick.model.api.Control;
+import dev.unpick.model.api.Question;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.api.Reply;
+import dev.unpick.model.history.Ruling;
+import dev.unpick.model.store.Store;
+import dev.unpick.oracle.GivenOrder;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+
+/** Every group's store as of one moment, which nothing else is using. */
+public final class ClusterCopy {
+  private final Instant time;
+  private final Catalog catalog;
+  private final Store coordinator;
+  private final List<Store> partitions;
+  private final CoordinatorArchive archive;
+  private final List<RepairView> repairs;
+
+  /**
+   * @param groups by number, the coordinator first
+   */
+  public ClusterCopy(Instant time, Catalog catalog, List<? extends Store> groups) {
+    if (groups.stream().anyMatch(ValueFormat::isOutdated)) {
+      throw new VerifyException(
+          "At " + time + " the cluster was still converting its data after an upgrade");
+    }
+    this.time = time;
+    this.catalog = catalog;
+    coordinator = groups.getFirst();
+    partitions = List.copyOf(groups.subList(1, groups.size()));
+    archive = new CoordinatorArchive(coordinator);
+    repairs = readRepairs();
+  }
+
+  /** A machine whose batches are never applied changes nothing. */
+  private List<RepairView> readRepairs() {
+    long now = ChronoUnit.MICROS.between(Instant.EPOCH, time);
+    Machine reader =
+        Machines.open(Catalog.COORDINATOR, catalog, Settings.defaults(""), coordinator, 0, now);
+    for (long id = 1; id <= archive.lastRepair(); id++) {
+      reader.submit(id, new Control.ListRepairs(id + 1, 1), now);
+    }
+    var all = new ArrayList<RepairView>();
+    for (Output output : reader.drain(now).outputs()) {
+      if (output instanceof Output.Respond answer && answer.reply() instanceof Reply.Repairs page) {
+        all.addAll(page.repairs());
+      }
+    }
+    return List.copyOf(all);
+  }
+
+  public Instant time() {
+    return time;
+  }
+
+  public Catalog catalog() {
+    return catalog;
+  }
+
+  /** From partition 1 on. */
+  List<Store> partitions() {
+    return partitions;
+  }
+
+  /** Their decisions and amendments are in {@link #orders}. */
+  public List<RepairView> repairs() {
+    return repairs;
+  }
+
+  /** Throws unless all its values had been published. */
+  RepairView doneRepair(long id) {
+    if (id < 1 || id > repairs.size()) {
+      throw new VerifyException("There was no repair %d at %s".formatted(id, time));
+    }
+    RepairView repair = repairs.get((int) id - 1);
+    if (repair.doneMicros() == 0 || repair.state() == RepairView.State.APPLYING) {
+      throw new VerifyException(
+          "Repair %d was not done at %s, so it cannot be verified".formatted(id, time));
+    }
+    return repair;
+  }
+
+  /** The repairs that may be partly published. */
+  Set<Long> publishing() {
+    return repairs.stream()
+        .filter(
+            repair ->
+                repair.doneMicros() == 0
+                    && repair.order() != 0
+                    && repair.state() != RepairView.State.DISCARDED)
+        .map(RepairView::id)
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  List<GivenOrder> orders(RepairView repair) {
+    return archive.verdicts(repair.id()).stream()
+        .map(
+            it ->
+                new GivenOrder(
+                    it.verdict(),
+                    it.amendment()
+                        || it.verdict().equals(Ruling.Verdict.cancel(it.verdict().action())),
+                    it.names(),
+                    it.atMicros(),
+                    it.lastRepair()))
+        .toList();
+  }
+
+  long lastRepairOfEarlierRelease() {
+    return Upgrade.lastEarlierRepair(coordinator);
+  }
+
+  /** Whether a resume has ever left a group with less than the others had heard from it. */
+  boolean hasLostHistory() {
+    return repairs.stream()
+        .flatMap(repair -> repair.questions().stream())
+        .anyMatch(question -> question.kind() == Question.Kind.HISTORY_LOST);
+  }
+
+  /**
+   * The repairs whose orders the coordinator has lost, and that may have changed what is retained.
+   */
+  public List<Long> lostRepairs() {
+    return repairs.stream()
+        .filter(it -> archive.isLost(it.id()) && it.createdMicros() >= firstClock())
+        .map(RepairView::id)
+        .toList();
+  }
+
+  /** Actions before this clock value are past repair, and in no listing. */
+  long horizon() {
+    return archive.horizon();
+  }
+
+  /** Every partition has its actions from this clock value on. It is 0 if none has expired. */
+  long firstClock() {
+    return Math.max(0, horizon() - TimeUnit.MICROSECONDS.convert(Limits.RECEIPT_LIFETIME));
+  }
+}

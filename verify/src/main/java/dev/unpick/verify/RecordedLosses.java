@@ -1,0 +1,55 @@
+package dev.unpick.verify;
+
+import dev.unpick.model.Position;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Origin;
+import dev.unpick.model.history.Reads;
+import dev.unpick.model.store.Archive;
+import dev.unpick.model.store.Store;
+import dev.unpick.oracle.LostHistory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** What resumes have lost, as far as the stores show it: the callers that are not on record. */
+final class RecordedLosses implements LostHistory {
+  private static final int PAGE = 4096;
+
+  private final List<Store> stores;
+  private final long firstClock;
+  private final List<Action> orphans = new ArrayList<>();
+
+  RecordedLosses(ClusterCopy copy) {
+    stores = copy.partitions();
+    firstClock = copy.firstClock();
+    for (Store store : stores) {
+      var archive = new Archive(store);
+      Stream.iterate(
+              archive.actions(firstClock - 1, PAGE),
+              page -> !page.isEmpty(),
+              page -> archive.actions(page.getLast().position().clock(), PAGE))
+          .flatMap(List::stream)
+          .filter(it -> it.origin() instanceof Origin.Called call && has(call.parent()))
+          .forEach(orphans::add);
+    }
+  }
+
+  @Override
+  public boolean has(Position action) {
+    Position root = action.name();
+    Store store = stores.get(root.partition() - 1);
+    synchronized (store) {
+      return root.clock() >= firstClock && store.record(root.clock()) == null;
+    }
+  }
+
+  @Override
+  public boolean mayHaveShown(Reads.Remote read) {
+    return true;
+  }
+
+  @Override
+  public List<Action> orphans() {
+    return orphans;
+  }
+}

@@ -1,0 +1,117 @@
+package dev.unpick.verify;
+
+import dev.unpick.model.api.RepairView;
+import dev.unpick.oracle.Oracle;
+import dev.unpick.oracle.Report;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Has the oracle judge a copy of a cluster, and says what that shows about one repair. */
+public final class RepairVerifier {
+  private final ClusterCopy copy;
+  private final RepairView repair;
+  private final ClusterCopy baseline;
+
+  /**
+   * @param earlier a copy from before the repair, which is of use once history has expired
+   * @throws VerifyException if the copy cannot show anything about that repair
+   */
+  public RepairVerifier(ClusterCopy copy, long repair, @Nullable ClusterCopy earlier) {
+    this.copy = copy;
+    this.repair = copy.doneRepair(repair);
+    if (!copy.lostRepairs().isEmpty()) {
+      throw new VerifyException(
+          "A resume of the coordinator has lost the orders of the repairs %s, so history cannot be replayed under them"
+              .formatted(copy.lostRepairs()));
+    }
+    baseline = earlier != null && canStartFrom(earlier) ? earlier : copy;
+  }
+
+  /** What was past repair in that copy has not changed since. */
+  private boolean canStartFrom(ClusterCopy earlier) {
+    return copy.firstClock() <= earlier.horizon()
+        && earlier.publishing().isEmpty()
+        && earlier.repairs().stream()
+            .noneMatch(it -> it.id() == repair.id() && it.doneMicros() != 0);
+  }
+
+  /** An oracle for this copy, which the caller may give threads and memory. */
+  public Oracle oracle() {
+    Oracle oracle =
+        Oracle.of(copy.catalog(), copy.partitions(), copy.repairs())
+            .withOrders(copy::orders)
+            .upgradedAfter(copy.lastRepairOfEarlierRelease())
+            .withDeployments((_, _) -> Oracle.Presence.EITHER)
+            .withCallsInFlight()
+            .startingAt(copy.firstClock(), baseline.partitions())
+            .beside(copy.publishing());
+    return copy.hasLostHistory() ? oracle.afterLosing(new RecordedLosses(copy)) : oracle;
+  }
+
+  /** Runs that oracle. */
+  public Verification verify(Oracle oracle) {
+    var own = new RevisionScan(copy, repair.id());
+    Report now = oracle.check();
+    // Later repairs may have changed what starting rows of the same copy rest on.
+    boolean startIsSure = copy.firstClock() == 0 || !baseline.equals(copy);
+    List<Report> reports =
+        own.replaced > 0 && startIsSure && !copy.hasLostHistory()
+            ? List.of(now, oracle.checkEarlier(Map.of(repair.id(), own.lastReplaced)))
+            : List.of(now);
+    List<Verification.Check> checks = checks(reports, own);
+    var caveats = new Caveats(copy, repair, own, now);
+    List<String> gaps = caveats.gaps(startIsSure, reports.size() > 1);
+    Verification.Result ifClean =
+        gaps.isEmpty() ? Verification.Result.VERIFIED : Verification.Result.INCOMPLETE;
+    return new Verification(
+        repair.id(),
+        checks.stream().anyMatch(check -> check.errors() > 0) ? Verification.Result.WRONG : ifClean,
+        repair.orders(),
+        copy.time(),
+        copy.firstClock() == 0 ? null : Instant.EPOCH.plus(copy.firstClock(), ChronoUnit.MICROS),
+        copy.firstClock() == 0 ? null : baseline.time(),
+        now.actions(),
+        copy.repairs().stream().filter(it -> it.doneMicros() != 0).count(),
+        own.actions,
+        own.effects,
+        checks,
+        gaps,
+        caveats.trusted(),
+        Stream.concat(reports.stream().flatMap(it -> it.examples().stream()), own.examples.stream())
+            .distinct()
+            .toList());
+  }
+
+  private static List<Verification.Check> checks(List<Report> reports, RevisionScan own) {
+    ToLongFunction<ToLongFunction<Report>> sum = count -> reports.stream().mapToLong(count).sum();
+    return List.of(
+        new Verification.Check(
+            "state", "Stored state equals the serial replay", sum.applyAsLong(Report::wrongCells)),
+        new Verification.Check(
+            "closure",
+            "Nothing outside the closure has changed",
+            sum.applyAsLong(Report::changedOutsideClosure)),
+        new Verification.Check(
+            "actions",
+            "Every affected action is listed, with the right status",
+            sum.applyAsLong(
+                it ->
+                    it.unlistedEffects()
+                        + it.wrongStatuses()
+                        + it.needlessDecisions()
+                        + it.missingDecisions())),
+        new Verification.Check(
+            "records",
+            "Recorded reads and results are the replay's",
+            sum.applyAsLong(Report::wrongRecords)),
+        new Verification.Check(
+            "calls", "No call ran twice or out of order", sum.applyAsLong(Report::brokenCalls)),
+        new Verification.Check(
+            "effects", "Every changed outside effect has a status", own.effectsWithoutStatus));
+  }
+}

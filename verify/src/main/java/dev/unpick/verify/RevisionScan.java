@@ -1,0 +1,100 @@
+package dev.unpick.verify;
+
+import dev.unpick.core.outbox.EffectView;
+import dev.unpick.core.outbox.Outbox;
+import dev.unpick.model.ActionId;
+import dev.unpick.model.Position;
+import dev.unpick.model.api.EffectId;
+import dev.unpick.model.history.Revised;
+import dev.unpick.model.history.Revision;
+import dev.unpick.model.history.Run;
+import dev.unpick.model.history.Status;
+import dev.unpick.model.store.Archive;
+import dev.unpick.model.store.Store;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Goes over what one repair has published, and finds each outside effect that it changed. */
+final class RevisionScan {
+  private static final int MOST_EXAMPLES = 10;
+
+  private final ClusterCopy copy;
+  private final long repair;
+
+  final Map<Status, Long> actions = new EnumMap<>(Status.class);
+  final Map<Status, Long> effects = new EnumMap<>(Status.class);
+  final List<String> examples = new ArrayList<>();
+  long effectsWithoutStatus;
+  long expiredEffects;
+  long withoutCode;
+
+  /** How many of its revisions later repairs have replaced, and where the last of those is. */
+  long replaced;
+
+  Position lastReplaced = Position.START;
+
+  RevisionScan(ClusterCopy copy, long repair) {
+    this.copy = copy;
+    this.repair = repair;
+    IntStream.rangeClosed(1, copy.partitions().size()).parallel().forEach(this::scan);
+  }
+
+  long actionCount() {
+    return actions.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  private void scan(int partition) {
+    Store store = copy.partitions().get(partition - 1);
+    Outbox outbox = Outbox.reading(store, copy.catalog(), partition);
+    new Archive(store)
+        .forEachRevised(
+            entry -> {
+              var id = new ActionId(partition, entry.action().position());
+              Run before = entry.action().run();
+              for (Revision revision : entry.revisions()) {
+                if (revision.repair() == repair && id.position().clock() >= copy.firstClock()) {
+                  countAction(entry, revision);
+                  for (String name : changedEffects(before, revision.run())) {
+                    var effect = new EffectId(id, name);
+                    countEffect(effect, outbox.find(repair, effect));
+                  }
+                }
+                before = revision.run();
+              }
+            });
+  }
+
+  private static List<String> changedEffects(Run before, Run after) {
+    var changed = new LinkedHashSet<>(before.effects());
+    for (Run.Effect effect : after.effects()) {
+      if (!changed.remove(effect)) {
+        changed.add(effect);
+      }
+    }
+    return changed.stream().map(Run.Effect::name).distinct().toList();
+  }
+
+  private synchronized void countAction(Revised entry, Revision revision) {
+    actions.merge(revision.status(), 1L, Long::sum);
+    withoutCode += revision.awaitsCode() ? 1 : 0;
+    if (entry.revisions().getLast().repair() != repair) {
+      replaced++;
+      lastReplaced = Position.max(lastReplaced, entry.action().position());
+    }
+  }
+
+  private synchronized void countEffect(EffectId effect, @Nullable EffectView listed) {
+    if (listed != null) {
+      effects.merge(listed.status(), 1L, Long::sum);
+    } else if (effect.action().position().clock() < copy.horizon()) {
+      expiredEffects++;
+    } else if (effectsWithoutStatus++ < MOST_EXAMPLES) {
+      examples.add("unlisted_effect: " + effect + " has changed, and has no status");
+    }
+  }
+}

@@ -1,0 +1,222 @@
+package dev.unpick.verify;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.unpick.model.Position;
+import dev.unpick.model.codec.HistoryCodec;
+import dev.unpick.model.codec.Keys;
+import dev.unpick.model.history.Revised;
+import dev.unpick.model.history.Revision;
+import dev.unpick.model.history.Status;
+import dev.unpick.model.store.Archive;
+import dev.unpick.model.store.Batch;
+import dev.unpick.model.store.MemoryStore;
+import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Store;
+import dev.unpick.oracle.Forgery;
+import dev.unpick.oracle.Scratch;
+import dev.unpick.testkit.TestCluster;
+import dev.unpick.verify.Verification.Result;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+final class RepairVerifierTest {
+  private final Shop shop = new Shop();
+  private final TestCluster unpick = shop.unpick;
+
+  private static Verification verify(ClusterCopy copy, @Nullable ClusterCopy earlier) {
+    var verifier = new RepairVerifier(copy, 1, earlier);
+    return verifier.verify(verifier.oracle());
+  }
+
+  private static List<String> failed(Verification found) {
+    assertThat(found.result()).isEqualTo(Result.WRONG);
+    return found.checks().stream()
+        .filter(it -> it.errors() > 0)
+        .map(Verification.Check::name)
+        .toList();
+  }
+
+  private void repair() {
+    shop.damage();
+    unpick.revoke("bot");
+  }
+
+  private static Revised firstRevised(Store store) {
+    return new Archive(store).revised().next();
+  }
+
+  @Test
+  void aRightRepairIsVerified() {
+    repair();
+
+    Verification found = verify(shop.copy(), null);
+
+    assertThat(found.result()).isEqualTo(Result.VERIFIED);
+    assertThat(found.replayedActions()).isEqualTo(12);
+    assertThat(found.actions()).isEqualTo(Map.of(Status.UNDONE, 1L, Status.RE_EXECUTED, 2L));
+    assertThat(found.effects()).isEqualTo(Map.of(Status.COMPENSATED, 1L));
+  }
+
+  @Test
+  void onlyARepairThatIsDoneCanBe() {
+    assertThatThrownBy(() -> verify(shop.copy(), null)).hasMessageContaining("no repair 1");
+    shop.damage();
+    unpick.plan("bot");
+    assertThatThrownBy(() -> verify(shop.copy(), null)).hasMessageContaining("was not done");
+  }
+
+  @Test
+  void aCellOutsideTheClosureHasChanged() {
+    repair();
+    assertThat(failed(verify(shop.copyWith(shop.price, "salt", 6), null)))
+        .containsExactly("state", "closure");
+  }
+
+  @Test
+  void aReExecutionWasSkipped() {
+    repair();
+    ClusterCopy copy =
+        shop.copy(
+            Shop.SHOP,
+            store -> List.of(Forgery.forgetting(store, firstRevised(store).action().position())));
+    assertThat(failed(verify(copy, null))).contains("actions");
+  }
+
+  @Test
+  void anEffectHasNoStatus() {
+    repair();
+    ClusterCopy copy =
+        shop.copy(
+            Shop.SHOP,
+            store ->
+                store.scan(Spaces.OUTBOX, new byte[0], null, 100).stream()
+                    .map(entry -> new Batch.Put(Spaces.OUTBOX, entry.key(), null))
+                    .toList());
+    assertThat(failed(verify(copy, null))).containsExactly("effects");
+  }
+
+  @Test
+  void aWrongResultThatALaterRepairHasReplaced() {
+    repair();
+    unpick.reinstate("bot");
+    assertThat(verify(shop.copy(), null).result()).isEqualTo(Result.VERIFIED);
+
+    ClusterCopy copy =
+        shop.copy(
+            Shop.SHOP,
+            store -> {
+              Revised right = firstRevised(store);
+              Revision first = right.revisions().getFirst();
+              var wrong =
+                  new Revised(
+                      right.action(),
+                      List.of(
+                          first.with(first.run().withWrites(List.of())),
+                          right.revisions().getLast()),
+                      null);
+              Position position = right.action().position();
+              return List.of(
+                  Forgery.forgetting(store, position),
+                  new Batch.Put(
+                      Spaces.REVISED, Keys.of(position), HistoryCodec.REVISED.encode(wrong)));
+            });
+
+    assertThat(failed(verify(copy, null))).containsExactly("records");
+  }
+
+  @Test
+  void onceHistoryHasExpiredAnEarlierCopyShowsWhatTheRepairChanged() {
+    shop.letHistoryExpire();
+    ClusterCopy before = shop.copy();
+    repair();
+
+    Verification found = verify(shop.copy(), before);
+
+    assertThat(found.result()).isEqualTo(Result.VERIFIED);
+    assertThat(found.replayedActions()).isEqualTo(7);
+    assertThat(found.startingRowsAsOf()).isEqualTo(before.time());
+    assertThat(failed(verify(shop.copyWith(shop.price, "salt", 6), before)))
+        .containsExactly("state", "closure");
+    assertThat(failed(verify(shop.copyWith(shop.owed, "bob", 6), before))).containsExactly("state");
+  }
+
+  @Test
+  void withoutOneItSaysWhatItCannotShow() {
+    shop.letHistoryExpire();
+    repair();
+
+    Verification found = verify(shop.copy(), shop.copy());
+
+    assertThat(found.result()).isEqualTo(Result.INCOMPLETE);
+    assertThat(found.gaps()).singleElement().asString().contains("no copy from shortly before");
+    assertThat(failed(verify(shop.copyWith(shop.amount, "bob/1", 1), null)))
+        .containsExactly("state");
+  }
+
+  @Test
+  void aCopyIsNoStartOnceWhatFollowedItHasExpired() {
+    ClusterCopy before = shop.copy();
+    repair();
+    shop.letHistoryExpire();
+
+    Verification found = verify(shop.copy(), before);
+
+    assertThat(found.result()).isEqualTo(Result.INCOMPLETE);
+    assertThat(found.gaps()).contains("Actions of this repair that have expired: 3");
+  }
+
+  @Test
+  void anOpenPlanChangesNothing() {
+    repair();
+    unpick.plan("ann");
+    assertThat(verify(shop.copy(), null).result()).isEqualTo(Result.VERIFIED);
+  }
+
+  @Test
+  void whatAnotherRepairIsPublishingIsLeftOutAndTheRestIsChecked() {
+    repair();
+    unpick.as("other").set(shop.price, "jam", 2L);
+    shop.ann.call(shop.buy, new Shop.Order("eve", "jam"));
+    var right = new ArrayList<ClusterCopy>();
+    var wrong = new ArrayList<ClusterCopy>();
+    unpick
+        .cluster()
+        .onCommit(
+            (_, _) -> {
+              right.add(shop.copy());
+              wrong.add(shop.copyWith(shop.owed, "bob", 6));
+            });
+
+    unpick.revoke("other");
+
+    assertThat(right.stream().map(copy -> verify(copy, null).result()))
+        .containsOnly(Result.VERIFIED, Result.INCOMPLETE)
+        .endsWith(Result.VERIFIED);
+    assertThat(wrong)
+        .allSatisfy(copy -> assertThat(failed(verify(copy, null))).containsExactly("state"));
+  }
+
+  @Test
+  void whatOutgrowsItsMemoryGoesToScratchStores() {
+    for (int round = 0; round < 60; round++) {
+      shop.ann.set(shop.price, "jam", (long) round);
+      shop.ann.call(shop.buy, new Shop.Order(round % 2 == 0 ? "bob" : "eve", "jam"));
+    }
+    repair();
+    for (ClusterCopy copy : List.of(shop.copy(), shop.copyWith(shop.amount, "eve/3", 99))) {
+      var disk = new MemoryStore();
+      var verifier = new RepairVerifier(copy, 1, null);
+
+      Verification found =
+          verifier.verify(verifier.oracle().within(new Scratch(1024, 1, _ -> disk)));
+
+      assertThat(found).isEqualTo(verify(copy, null));
+      assertThat(disk.lastBatch()).isGreaterThan(60);
+    }
+  }
+}
