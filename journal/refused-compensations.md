@@ -29,4 +29,7 @@ An effect that passed to another action, to be replaced there, was `undone` at o
 message back, a queue for the wait, and a rule for each resume that loses either side. That was designed and not built. It is `re-executed` instead, which already meant
 "something may stand", and the taker's listing has the outcome.
 
+That left a refunded charge listed as `re-executed` for good, so it is now built (`ReplacedEffects`). A first version kept `re-executed` until the word came, which needs no queue and no rule for
+losses. `RandomOutboxTest` refused it at seed 5: a closed status is final. So the giver's status follows its taker's, in the queue of what waits for a decision, and gives up when its history or a sibling's is lost.
+
 The mail about a refused payment is in [Correcting once](correcting-once.md).

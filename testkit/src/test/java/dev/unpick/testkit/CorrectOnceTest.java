@@ -8,7 +8,6 @@ import dev.unpick.model.view.OutsideCount;
 import dev.unpick.model.view.OutsideEffect;
 import dev.unpick.model.view.Page;
 import dev.unpick.model.view.ReleaseOrder;
-import dev.unpick.testsupport.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -197,17 +196,20 @@ final class CorrectOnceTest {
     assertThat(shop.corrections("ann")).containsExactly("paid 500");
   }
 
-  @Test
-  void andTheCustomersOtherCorrectionsWaitForTheAnswer() {
+  @ParameterizedTest
+  @CsvSource({"send, '" + ALL_RIGHT + "2000'", "leave, 'r1 is worth 1000, r2 is worth 1000'"})
+  void andTheCustomersOtherCorrectionsWaitForTheAnswer(String choice, String correction) {
     shop.overpay("ann");
     shop.refuseDebitsOf("ann");
     unpick.revoke("bot");
     List.of("rerun", "leave", "leave").forEach(shop::answer);
     assertThat(shop.onlyGroup().id()).isEqualTo("tells-of-left:notify:mail");
+    unpick.cluster().groups().forEach(Group::restart);
+    unpick.advance(Duration.ofSeconds(5));
+    assertThat(shop.corrections("ann")).isEmpty();
 
-    shop.answer("send");
+    shop.answer(choice);
 
-    assertThat(String.join(", ", shop.corrections("ann"))).isEqualTo(ALL_RIGHT + 2000);
-    KnownBug.stillBreaks(() -> assertThat(shop.corrections("ann")).hasSize(1));
+    assertThat(shop.corrections("ann")).containsExactly(correction);
   }
 }

@@ -5,6 +5,7 @@ import dev.unpick.core.control.Version;
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.core.outbox.Review;
 import dev.unpick.core.partition.Parts;
+import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.EffectId;
@@ -13,7 +14,9 @@ import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Run;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a partition's part in the coordinator's reviews, and tells the outbox what they found. */
@@ -68,7 +71,11 @@ public final class PartitionReviews {
           .reviewed(
               scope.kind(),
               new Review(
-                  scope.epoch(), end.extent(), review.found.actions, review.found.addressees));
+                  scope.epoch(),
+                  end.extent(),
+                  review.found.actions,
+                  review.found.addressees,
+                  review.found.tellingOfLeft));
     }
   }
 
@@ -77,7 +84,7 @@ public final class PartitionReviews {
   }
 
   private Open begin(ReviewMessage.Scope scope) {
-    var found = new Found(new HashMap<>(), new HashMap<>());
+    var found = new Found(parts.id(), new HashMap<>(), new HashMap<>(), new HashMap<>());
     var search =
         new DependentSearch(
             parts,
@@ -92,13 +99,22 @@ public final class PartitionReviews {
     return new Open(scope.id(), search, found);
   }
 
-  private record Found(Map<Position, Lead.Source> actions, Map<String, Lead.Source> addressees) {
+  private record Found(
+      int partition,
+      Map<Position, Lead.Source> actions,
+      Map<String, Lead.Source> addressees,
+      Map<String, Set<EffectId>> tellingOfLeft) {
     void add(Revised action, Lead.Source source) {
       for (Run.Effect effect : DependentSearch.effectsOf(action).toList()) {
         // Nobody is asked about a message while another step may still change the answer.
         actions.merge(
             action.action().position(), source, (first, next) -> first.left() ? next : first);
-        if (!source.left()) {
+        if (source.left()) {
+          tellingOfLeft
+              .computeIfAbsent(Review.addresseeOf(effect), _ -> new LinkedHashSet<>())
+              .add(
+                  new EffectId(new ActionId(partition, action.action().position()), effect.name()));
+        } else {
           addressees.putIfAbsent(Review.addresseeOf(effect), source);
         }
       }

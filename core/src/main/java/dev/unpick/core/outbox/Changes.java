@@ -5,6 +5,7 @@ import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.Tally;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Run;
+import dev.unpick.model.history.Status;
 import dev.unpick.sdk.Compensation;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,7 @@ record Changes(
     Run.Effect subject = Objects.requireNonNull(before == null ? after : before);
     Entry entry = book.spelledOut(idOf(action, subject), before);
     lostSteps.beforeChange(entry, clock.read(now));
+    listings.replaced(entry, Status.RE_EXECUTED);
     entry.key = action.key();
     entry.wanted = after;
     entry.epoch = epoch;

@@ -180,6 +180,12 @@ final class Entry {
   /** By key, what its whole {@link Family} has handed over, if it is the origin. */
   Map<String, Move> moves = Map.of();
 
+  /** The {@link ReplacedEffects} that await its word. */
+  List<Move> givers = List.of();
+
+  /** Whose word it awaits, if it is one of those. */
+  @Nullable EffectId taker;
+
   List<EffectView.Decision> decisions = List.of();
 
   // Where the book has filed it, so that the book can take it out again.

@@ -36,7 +36,10 @@ final class EntryCodec {
           (out, entry) -> new EntryCodec(entry.id).write(out, entry),
           in -> new EntryCodec(ID.reader().apply(in)).read(in));
 
-  private static final int FORMAT = 5;
+  private static final int FORMAT = 6;
+
+  /** It lacks the effects that it replaces. */
+  private static final int FIFTH_FORMAT = 5;
 
   /** It lacks where what it held has moved to, and what resumes have put in doubt. */
   private static final int FOURTH_FORMAT = 4;
@@ -110,6 +113,7 @@ final class EntryCodec {
     out.map(entry.moves, Encoder::text, MOVE.writer());
     out.count(entry.resumes).number(entry.unsureSinceMicros);
     out.list(entry.detours, (o, goal) -> effect(o, goal.orElse(null)));
+    out.list(entry.givers, MOVE.writer()).optional(entry.taker, ID.writer());
   }
 
   private Entry read(Decoder in) {
@@ -183,6 +187,10 @@ final class EntryCodec {
       entry.resumes = in.count();
       entry.unsureSinceMicros = in.number();
       entry.detours = in.list(i -> Optional.ofNullable(effect(i)));
+    }
+    if (format > FIFTH_FORMAT) {
+      entry.givers = in.list(MOVE.reader());
+      entry.taker = in.optional(ID.reader());
     }
     return entry;
   }

@@ -168,7 +168,9 @@ final class Handovers {
             .dropWhile(it -> it.repair() != round.repair)
             .anyMatch(it -> it.right() != null);
     if (!round.byPayload && !isOnlyAWord && giver.isRight() && !mayTake) {
-      listings.replaced(giver);
+      giver.taker = match.taker();
+      holding.givers =
+          Entry.plus(holding.givers, new Entry.Move(giver.id, round.pass(), round.repair));
     }
     reconciler.reconcile(giver, now);
     return holding;
@@ -278,6 +280,7 @@ final class Handovers {
       holding.release = kinds.releaseOf(entry, entry.subject());
     }
     entry.leftOld = false;
+    entry.givers = List.of();
     entry.held = null;
     entry.answer = "";
     entry.operation = null;
@@ -289,10 +292,12 @@ final class Handovers {
     taker.release = holding.release;
     taker.question = holding.question == null ? taker.question : holding.question;
     copy(holding, taker);
+    reconciler.replacedEffects.takenOver(taker);
   }
 
   /** The keys stay as the receiver knows them, under numbers that the target has not used. */
   private void copy(Entry from, Entry to) {
+    to.givers = from.givers;
     if (from.held != null) {
       to.held = to.named(from.held);
       to.heldOperation = to.inherit(from.sendKey(cluster, from.heldOperation));

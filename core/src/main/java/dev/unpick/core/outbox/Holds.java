@@ -12,6 +12,7 @@ import dev.unpick.model.history.Status;
 import dev.unpick.sdk.Compensation;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -180,7 +181,7 @@ public final class Holds {
     } else {
       hold =
           source == null
-              ? null
+              ? behindQuestion(entry, review)
               : new Hold(Stage.PARKED, "A person has left %s as it is".formatted(source.id()));
     }
     return hold == null || isReleased(entry, kind) ? null : hold;
@@ -193,6 +194,29 @@ public final class Holds {
     return shared != null && entry.held != null && isMessage(entry)
         ? shared
         : review.sources().get(entry.position());
+  }
+
+  /** It also waits for the answer about another of their corrections that tells of a left step. */
+  private @Nullable Hold behindQuestion(Entry entry, Review review) {
+    if (entry.held == null || review.tellingOfLeft().isEmpty()) {
+      return null;
+    }
+    for (EffectId id : review.tellingOfLeft().getOrDefault(entry.addressee(), Set.of())) {
+      Entry other = store.find(id);
+      if (other != null && other.held != null && awaitsAnswer(other)) {
+        return new Hold(
+            Stage.WAITING,
+            "Waits for the decision about %s, which has the same recipient".formatted(other.id));
+      }
+    }
+    return null;
+  }
+
+  /** The question about a message that tells of a left step may be yet to come. */
+  private boolean awaitsAnswer(Entry message) {
+    return message.stage == Stage.PARKED
+        ? message.question == Cause.TELLS_OF_LEFT
+        : mayWait(message) && !isReleased(message, Review.Kind.STEPS);
   }
 
   private boolean isReleased(Entry entry, Review.Kind kind) {
@@ -212,6 +236,9 @@ public final class Holds {
 
   /** What people are told of an entry that waits here. */
   String reason(Entry entry) {
+    if (entry.taker != null) {
+      return "Waits for the outside effect %s, which replaces it".formatted(entry.taker);
+    }
     Hold hold = of(entry);
     return hold == null || hold.stage == Stage.PARKED ? UNREVIEWED : hold.reason;
   }
@@ -229,6 +256,8 @@ public final class Holds {
             set, entry.id, entry.stage == Stage.WAITING && listing.status() == Status.PENDING);
       }
     }
+    Lead.Source source = review(Review.Kind.STEPS).sources().get(entry.position());
+    hasNews |= entry.stage != before && source != null && source.left();
     boolean isStep = (entry.operation != null || !entry.isRight()) && !isMessage(entry);
     boolean wasStep = steps.set(true, entry.id, isStep);
     stepsEnded += wasStep && (!isStep || entry.stage == Stage.SETTLED) ? 1 : 0;

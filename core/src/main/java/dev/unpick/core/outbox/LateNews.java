@@ -3,6 +3,7 @@ package dev.unpick.core.outbox;
 import dev.unpick.core.outbox.Entry.Move;
 import dev.unpick.core.outbox.NettingMessage.News;
 import dev.unpick.model.api.Attempt;
+import dev.unpick.model.history.Status;
 import java.util.List;
 
 /**
@@ -14,6 +15,7 @@ import java.util.List;
 record LateNews(
     String cluster,
     OutboxStore book,
+    Listings listings,
     Mailboxes mailboxes,
     Reconciler reconciler,
     DerivedEntries derivedEntries,
@@ -29,7 +31,17 @@ record LateNews(
     NOT_LOST,
 
     /** A compensation of what was sent under the key has failed. */
-    FAILED
+    FAILED,
+    /** The effect that replaces this one has taken back what it sent. */
+    TAKEN_BACK,
+    /** That effect has found that nothing had arrived. */
+    NEVER_ARRIVED,
+    /** That effect wants it after all, or a person has left it. */
+    STANDS,
+    /** That effect is the one that sends this news. */
+    TAKEN_OVER,
+    /** That effect awaits a decision. */
+    ASKED
   }
 
   /** The receiver has carried out an attempt at an operation that its entry no longer has. */
@@ -63,7 +75,8 @@ record LateNews(
     Entry entry = book.find(news.move().to());
     if (entry == null || entry.implied) {
       // It has expired. The effect that heard the news still knows enough to ask a person.
-      if (news.move().pass() != RETURNED && news.kind() != Kind.CARRIED_OUT) {
+      boolean asks = news.kind() == Kind.NOT_LOST || news.kind() == Kind.FAILED;
+      if (news.move().pass() != RETURNED && asks) {
         passOn(news, new Move(news.about().id, RETURNED, 0));
       }
       return;
@@ -77,11 +90,24 @@ record LateNews(
     switch (news.kind()) {
       case CARRIED_OUT -> complete(origin, news, now);
       case NOT_LOST -> writeOffs.ask(origin, news.about(), reconciler, now);
+      case TAKEN_BACK -> followTaker(entry, news, Status.COMPENSATED, now);
+      case NEVER_ARRIVED -> followTaker(entry, news, Status.UNDONE, now);
+      case STANDS -> followTaker(entry, news, Status.RE_EXECUTED, now);
+      case TAKEN_OVER -> followTaker(entry, news, Status.PENDING, now);
+      case ASKED -> followTaker(entry, news, Status.AWAITING_DECISION, now);
       case FAILED -> {
         Entry.Listing listing = news.about().listings.getFirst();
         long repair = news.move().pass() == RETURNED ? listing.repair() : news.move().repair();
         derivedEntries.openFailed(entry, news.key(), news.about(), repair, now);
       }
+    }
+  }
+
+  private void followTaker(Entry giver, News news, Status status, long now) {
+    if (giver.taker != null && giver.movedBy == news.move().repair()) {
+      giver.taker = news.about().id;
+      listings.replaced(giver, status);
+      reconciler.reconcile(giver, now);
     }
   }
 

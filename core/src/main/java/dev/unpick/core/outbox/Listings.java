@@ -132,9 +132,15 @@ final class Listings {
     return raise(listing, status);
   }
 
-  /** Another action is to replace what an entry had sent. That may fail, so it is not undone. */
-  void replaced(Entry entry) {
-    entry.listings = entry.listings.stream().map(it -> raise(it, Status.RE_EXECUTED)).toList();
+  /** Raises an entry's status, if it is one of the {@link ReplacedEffects}. */
+  void replaced(Entry entry, Status outcome) {
+    if (entry.taker != null) {
+      entry.taker = outcome.rank() > Status.AWAITING_DECISION.rank() ? null : entry.taker;
+      entry.listings =
+          entry.listings.stream()
+              .map(it -> raise(it, it.takenBack() == null ? outcome : Status.COMPENSATED))
+              .toList();
+    }
   }
 
   private Entry.Listing raise(Entry.Listing listing, Status status) {

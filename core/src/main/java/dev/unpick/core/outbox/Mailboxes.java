@@ -66,6 +66,12 @@ final class Mailboxes {
     return links;
   }
 
+  /** Whether something has yet to reach a peer, or news to be read here. */
+  boolean hasUndelivered() {
+    return range(NEWS).first < range(NEWS).end
+        || ranges.get().keySet().stream().anyMatch(peer -> links.backlogTo(peer) > 0);
+  }
+
   void send(int to, NettingMessage message) {
     List<NettingMessage> page = outgoing.computeIfAbsent(to, _ -> new ArrayList<>());
     page.add(message);

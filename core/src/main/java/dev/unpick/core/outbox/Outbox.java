@@ -112,6 +112,7 @@ public final class Outbox {
     awaitingResults = staging.register(OutboxStore.QUEUES, 'W', Codec.NUMBERS, List.of());
     rounds = new Rounds(staging, partition);
     results = new Results(kinds, host);
+    mailboxes = new Mailboxes(staging, post, partition);
     var writeOffs = new WriteOffs(settings.cluster(), book, listings);
     reconciler =
         new Reconciler(
@@ -124,13 +125,14 @@ public final class Outbox {
             writeOffs,
             new Holds(staging, partition, book, kinds, rounds, Attached.is(service.service())),
             new LeftEffects(staging, kinds, results),
+            new ReplacedEffects(listings, rounds, mailboxes),
             rounds,
             releasedEpoch,
             awaitingResults);
-    mailboxes = new Mailboxes(staging, post, partition);
     var derivedEntries = new DerivedEntries(book, listings, reconciler);
     var news =
-        new LateNews(settings.cluster(), book, mailboxes, reconciler, derivedEntries, writeOffs);
+        new LateNews(
+            settings.cluster(), book, listings, mailboxes, reconciler, derivedEntries, writeOffs);
     var handovers =
         new Handovers(
             settings.cluster(), kinds, book, listings, reconciler, derivedEntries, results);
@@ -330,7 +332,10 @@ public final class Outbox {
 
   /** A partition of the service may have lost its part of the netting of the epochs up to one. */
   public void abandonNetting(long epoch) {
-    rounds.abandonThrough(epoch);
+    if (!rounds.isAbandoned(epoch)) {
+      rounds.abandonThrough(epoch);
+      dispatcher.wake(Stage.WAITING);
+    }
   }
 
   /** The money that an action's effect moves, if its kind declares any. */
@@ -419,7 +424,10 @@ public final class Outbox {
   /** Effects of repairs that are neither settled, nor pending at a receiver, nor with a person. */
   public long unanswered() {
     boolean mayRise =
-        rounds.due() != null || mayFreeSome() || holds().isOutdated(Review.Kind.STEPS);
+        rounds.due() != null
+            || mailboxes.hasUndelivered()
+            || mayFreeSome()
+            || holds().isOutdated(Review.Kind.STEPS);
     return book.unanswered() + (mayRise ? 1 : 0);
   }
 
@@ -430,7 +438,7 @@ public final class Outbox {
 
   /** The oldest action whose history an open effect still needs, or {@link Position#END}. */
   public Position pin() {
-    if (!rounds.isEmpty() || !earlierCorrections.isDone()) {
+    if (!rounds.isEmpty() || mailboxes.hasUndelivered() || !earlierCorrections.isDone()) {
       return Position.START;
     }
     return book.heads(lanes.count(), _ -> true).stream()

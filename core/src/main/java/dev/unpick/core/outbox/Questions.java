@@ -181,10 +181,11 @@ final class Questions {
     return mayHaveFailed(entry).isEmpty() ? List.of() : List.of(FAILED);
   }
 
-  /** The listings whose compensation was confirmed, and has not been said to have failed. */
+  /** The listings whose own compensation was confirmed, and has not been said to have failed. */
   List<Entry.Listing> mayHaveFailed(Entry entry) {
     return entry.listings.stream()
-        .filter(it -> it.status() == Status.COMPENSATED && !reconciler.family.hasFailed(entry, it))
+        .filter(it -> it.status() == Status.COMPENSATED && it.takenBack() != null)
+        .filter(it -> !reconciler.family.hasFailed(entry, it))
         .toList();
   }
 

@@ -3,6 +3,7 @@ package dev.unpick.core.outbox;
 import dev.unpick.core.state.Register;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.Outcome;
+import dev.unpick.model.history.Run;
 import dev.unpick.sdk.Compensation;
 import dev.unpick.sdk.EffectKind;
 import java.util.ArrayList;
@@ -36,6 +37,7 @@ final class Reconciler {
   private final Register<List<Long>> awaitingResults;
 
   final Holds holds;
+  final ReplacedEffects replacedEffects;
   final Family family;
   final Corrections corrections;
 
@@ -52,6 +54,7 @@ final class Reconciler {
       WriteOffs writeOffs,
       Holds holds,
       LeftEffects leftEffects,
+      ReplacedEffects replacedEffects,
       Rounds rounds,
       Register<Long> releasedEpoch,
       Register<List<Long>> awaitingResults) {
@@ -59,6 +62,7 @@ final class Reconciler {
     this.rounds = rounds;
     this.holds = holds;
     this.leftEffects = leftEffects;
+    this.replacedEffects = replacedEffects;
     this.cluster = cluster;
     this.kinds = kinds;
     this.book = book;
@@ -102,9 +106,11 @@ final class Reconciler {
     return entry.sendKey(cluster, listing.takenBackOperation());
   }
 
-  /** The receiver's answer to what an entry holds, if a result has a use for it. */
-  String answerOf(Entry entry) {
-    return results.keepsAnswer(entry) ? results.answer(entry) : "";
+  /** See {@link Entry#compensated}. The caller reconciles the entry. */
+  void compensated(
+      Entry entry, Run.@Nullable Effect held, String key, Predicate<Entry.Listing> credited) {
+    entry.compensated(held, key, results.keepsAnswer(entry) ? results.answer(entry) : "", credited);
+    replacedEffects.takenBack(entry);
   }
 
   /** Whether a person has said that a carrier's operation is not to be tried again. */
@@ -185,10 +191,10 @@ final class Reconciler {
               member.received(operation.subject, operation.number, answer);
             } else if (operation.isAdjustment()) {
               member.held = operation.subject;
-              member.compensated(null, key, answerOf(member), creditedBy(member));
+              compensated(member, null, key, creditedBy(member));
               member.received(Objects.requireNonNull(operation.target), operation.number, answer);
             } else {
-              member.compensated(operation.target, key, answerOf(member), creditedBy(member));
+              compensated(member, operation.target, key, creditedBy(member));
             }
           });
       member.operation = null;
@@ -287,7 +293,7 @@ final class Reconciler {
     if (operation == null && entry.isRight()) {
       // A person's word against sending outlasts the repairs that need nothing sent.
       entry.question = entry.question == Cause.LEFT_BEFORE ? entry.question : null;
-      return Stage.SETTLED;
+      return replacedEffects.awaitsTaker(entry) ? Stage.WAITING : Stage.SETTLED;
     }
     if (operation == null && entry.left) {
       return Stage.SETTLED;
@@ -462,6 +468,7 @@ final class Reconciler {
     listings.update(entry);
     holds.filed(entry, before);
     leftEffects.tell(entry);
+    replacedEffects.filed(entry);
     boolean unanswered =
         moving
             && stage != Stage.WITHHELD

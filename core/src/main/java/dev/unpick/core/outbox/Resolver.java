@@ -388,8 +388,7 @@ final class Resolver {
           reconciler.isCorrected(entry)
               ? reconciler.corrections.note(entry, key, entry.corrected())
               : null;
-      entry.compensated(
-          told == null ? null : told.after(), key, reconciler.answerOf(entry), _ -> true);
+      reconciler.compensated(entry, told == null ? null : told.after(), key, _ -> true);
       if (told != null) {
         reconciler.corrections.makeUp(entry, told, now);
       }

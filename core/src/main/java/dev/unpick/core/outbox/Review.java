@@ -1,9 +1,11 @@
 package dev.unpick.core.outbox;
 
 import dev.unpick.model.Position;
+import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.Lead;
 import dev.unpick.model.history.Run;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Which of a partition's changed effects hang on something that is still open.
@@ -11,13 +13,15 @@ import java.util.Map;
  * @param epoch it speaks for the changes up to this one
  * @param sources by action, one of the things that it hangs on
  * @param addressees the same by kind and reference, for effects that have not changed too
+ * @param tellingOfLeft by kind and reference, the effects that hang on a step which was left
  */
 public record Review(
     long epoch,
     Extent extent,
     Map<Position, Lead.Source> sources,
-    Map<String, Lead.Source> addressees) {
-  static final Review NONE = new Review(-1, Extent.WHOLE, Map.of(), Map.of());
+    Map<String, Lead.Source> addressees,
+    Map<String, Set<EffectId>> tellingOfLeft) {
+  static final Review NONE = new Review(-1, Extent.WHOLE, Map.of(), Map.of(), Map.of());
 
   public static String addresseeOf(Run.Effect effect) {
     return effect.kind() + " " + effect.reference();

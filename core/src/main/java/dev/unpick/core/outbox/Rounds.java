@@ -110,23 +110,25 @@ final class Rounds {
     }
   }
 
-  /** A peer may have lost its part of the rounds up to an epoch. It may be said again. */
+  /** A peer may have lost its part of the rounds up to an epoch. */
   void abandonThrough(long epoch) {
-    if (epoch > state.get().abandonedThrough) {
-      state.get().abandonedThrough = epoch;
-      state.get().open.stream()
-          .filter(this::isAbandoned)
-          .forEach(
-              round -> {
-                round.step = Step.OFFER_CHANGED;
-                round.cursor = null;
-              });
-      save();
-    }
+    state.get().abandonedThrough = epoch;
+    state.get().open.stream()
+        .filter(this::isAbandoned)
+        .forEach(
+            round -> {
+              round.step = Step.OFFER_CHANGED;
+              round.cursor = null;
+            });
+    save();
   }
 
   boolean isAbandoned(Round round) {
-    return round.epoch <= state.get().abandonedThrough;
+    return isAbandoned(round.epoch);
+  }
+
+  boolean isAbandoned(long epoch) {
+    return epoch <= state.get().abandonedThrough;
   }
 
   /** Whether mailboxes may have messages that no round will read. */

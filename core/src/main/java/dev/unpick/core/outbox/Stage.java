@@ -39,7 +39,7 @@ enum Stage {
   BEHIND,
   /** The {@link Review} that says whether it has to wait. */
   AWAITING_REVIEW,
-  /** A decision or another effect, as {@link Holds} says. */
+  /** A decision or another effect, as {@link Holds} or {@link ReplacedEffects} says. */
   WAITING;
 
   /** The queues of a lane, in the order in which they are served. */

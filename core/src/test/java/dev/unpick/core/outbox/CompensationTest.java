@@ -438,7 +438,9 @@ class CompensationTest {
     EffectId mail = rig.delivered(effect(MAIL, "ann", "1"));
     rig.outbox
         .holds()
-        .reviewed(Review.Kind.DECISIONS, new Review(9, Review.Extent.TOO_FAR, Map.of(), Map.of()));
+        .reviewed(
+            Review.Kind.DECISIONS,
+            new Review(9, Review.Extent.TOO_FAR, Map.of(), Map.of(), Map.of()));
     rig.repair(mail, null);
     rig.repair(mail, effect(MAIL, "ann", "2"));
     assertThat(rig.soon()).isEmpty();

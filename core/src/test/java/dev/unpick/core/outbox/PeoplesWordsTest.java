@@ -15,7 +15,6 @@ import dev.unpick.model.api.OutboxCommand.Resolution;
 import dev.unpick.model.api.Outcome;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.history.Status;
-import dev.unpick.testsupport.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -458,7 +457,8 @@ class PeoplesWordsTest {
     rig.answer(rig.next(), Outcome.done(""));
 
     assertThat(rig.view(clerks).status()).isEqualTo(Status.COMPENSATED);
-    KnownBug.stillBreaks(() -> assertThat(rig.view(bots).status()).isEqualTo(Status.COMPENSATED));
+    assertThat(rig.view(bots).status()).isEqualTo(Status.COMPENSATED);
+    assertThat(rig.view(bots).resolutions()).isEmpty();
   }
 
   @Test
@@ -470,9 +470,30 @@ class PeoplesWordsTest {
 
     rig.answer(rig.next(), REFUSED);
 
-    assertThat(rig.view(bots).status()).isEqualTo(Status.RE_EXECUTED);
+    assertThat(rig.view(bots).status()).isEqualTo(Status.PENDING);
+    assertThat(rig.soon()).isEmpty();
+    assertThat(rig.view(bots).status()).isEqualTo(Status.AWAITING_DECISION);
     assertThat(rig.view(bots).note()).contains(clerks.toString());
     assertThat(rig.view(clerks).status()).isEqualTo(Status.AWAITING_DECISION);
     assertThat(text(rig.view(clerks).sent())).isEqualTo("999");
+
+    rig.resolve(Resolution.LEAVE, rig.view(clerks));
+    rig.resolve(Resolution.LEAVE, rig.view(clerks));
+    assertThat(rig.soon()).isEmpty();
+    assertThat(rig.view(bots).status()).isEqualTo(Status.RE_EXECUTED);
+  }
+
+  @Test
+  void norDoesItWaitForAWordThatMayBeLost() {
+    EffectId bots = rig.delivered(effect(CHARGE, "ann", "999"));
+    EffectId clerks = rig.request(null);
+    rig.repair(bots, null);
+    rig.revise(clerks, effect(CHARGE, "ann", "10"));
+    rig.answer(rig.next(), REFUSED);
+
+    rig.outbox.abandonNetting(rig.repair);
+
+    assertThat(rig.soon()).isEmpty();
+    assertThat(rig.view(bots).status()).isEqualTo(Status.RE_EXECUTED);
   }
 }

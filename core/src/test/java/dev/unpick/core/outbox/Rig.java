@@ -138,7 +138,8 @@ final class Rig implements Outbox.Host {
     for (Review.Kind kind : Review.Kind.values()) {
       outbox
           .holds()
-          .reviewed(kind, new Review(Long.MAX_VALUE, Review.Extent.WHOLE, Map.of(), Map.of()));
+          .reviewed(
+              kind, new Review(Long.MAX_VALUE, Review.Extent.WHOLE, Map.of(), Map.of(), Map.of()));
     }
   }
 
