@@ -23,6 +23,12 @@ The coordinator passes leads between partitions (`core.dependents`). It searches
 
 A void that took over ten minutes used to lead to two corrections. Its own customer's mail now waits for as long as it takes.
 
+## A partition that is down
+
+A search gave up on a partition after 30 s, and effects that were not waiting yet left. With the approval's partition down just as the repair ended, the customer got
++20,000, -20,000 and +11,000 again. Now such a search holds everything, like one that has run out of memory. A partition that is down holds nothing if it had no source and no lead goes there.
+That rested on its last report, of which a new coordinator had a copy from before the repair. So a report is now stored whenever it says otherwise about its sources.
+
 ## What it costs
 
 In `unpick demo`, 175 actions and 206 bookings await decisions, and 332 of about 4,700 compensations wait for them. A repair counts as settled without those, so times to settle are not comparable with earlier ones.

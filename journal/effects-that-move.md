@@ -41,6 +41,20 @@ Only this was built. The others were dropped on paper.
 | Leave an operation in doubt where it is, and let the survivor wait | A second repair then needs chains of such promises. Moving the operation ends each round clean. It loses a late report of the old attempt. |
 | Go on without a sibling that is down | That is the fault again. Only siblings that changed effects are waited for. A filter of their references in their reports would narrow it further, and is not built. |
 
+## Late rounds
+
+A round runs while later repairs publish, and a stop's take-back nearly always meets the stopped repair's round. Three seeds (66001096, 70016438, 70019300) had one root:
+the take-back closed the statuses of an unsent change at once, though its round could still move the effect. A right booking was voided and sent again, and a message that
+arrived at a closed entry was corrected without waiting for a decision.
+
+| Option | |
+|---|---|
+| A round passes over a dropped change (built first) | The drop can come between the give and the take. It also loses a move whose other half a later repair makes |
+| Let no repair publish while a round is open (argued) | One sibling that is down would stop all repairs |
+| A round has the same outcome whenever it runs (**chosen**) | It goes only by what its own repair wanted. A change is dropped in the round of the repair that changes it back. What an entry sets aside is listed in all its later repairs |
+
+`LateRoundsTest` holds that as a law over random moves. With the first option it failed at its 4th and its 35th seed, where the simulator had needed 20,000.
+
 ## Cost
 
 `OutboxBenchmark`, 100,000 changed postings in one partition, for each effect. Its times were too noisy to use.

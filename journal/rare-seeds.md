@@ -79,7 +79,7 @@ So the question names the repair, and the checker demands that.
 | 66002868, 70000562, 70007121 | Nobody could release the effects of a repair that the coordinator had lost, or see them once a new one had its number | The same |
 | 70008633 | A restored partition published before its first directive, when its outbox had not been told of the loss, and sent a correction again | The outbox keeps no copy of what is in question |
 | 70009690 | A receiver's answer was dropped while its effect moved and its release was missing, so a result ran without it | It is kept until the code says otherwise |
-| 66001096 | A round moved the messages of a stopped repair after its take-back, so a right mail was corrected and sent again | A round passes over a dropped change |
+| 66001096 | A round moved the messages of a stopped repair after its take-back, so a right mail was corrected and sent again | A round passed over a dropped change. That was [wrong too](effects-that-move.md#late-rounds) |
 | 68002427 | An effect was closed when it handed over, and then had to reverse what it was handed | It stays open while a round may hand it anything |
 | 66000708 | A question about a mail showed one to another recipient as sent | |
 | 66003448 | A fix by hand was only a decision, which a reinstatement ended though what it fixed stayed undone | A repair that brings an add back goes by the sum of all repairs |
@@ -100,10 +100,7 @@ let a second reinstatement outlast the stop of a first (69000476), and let a fac
 - **`WorkIsLinear`** (61002227, 63005674, 63014124): the known square of a deep chain's positions.
 - **Plans of many amendments on hot rows are drafted again and again** (65004993, 68001978). Three of them took 220,000 executions for 3,000 actions. They end, and are right.
 - **A replaced effect's status** does not follow its taker's. [Refused compensations](refused-compensations.md) says what that needs.
-- **The 20,000 seeds from 70000000**, at c2d50f27, had 15 failures. Eight are mended above. These are not:
-  - 70016438. A take-back comes between the give and the take of a stopped repair's round. The taker sets the booking aside, and no later round is offered it, so it is voided and sent again.
-    It needs the open rounds to list what is set aside.
-  - 70019300. A compensation left while an open decision could change it again. It is not traced.
+- **The 20,000 seeds from 70000000**, at c2d50f27, had 15 failures. Eight are mended above, and two in [late rounds](effects-that-move.md#late-rounds). These are not:
   - 70013363 and 70014504 wait for an absent service that cannot reach them, and 70003749 and 70010989 exceed a bound on work. Their roots are not found.
 - Seeds 1019, 1168 and 1271 pass at cd759d96, the commit that noted them. They had failed on uncommitted code. What they showed fits 61006355, 62000146 and 63007799.
 

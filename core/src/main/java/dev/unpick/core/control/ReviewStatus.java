@@ -21,6 +21,11 @@ public record ReviewStatus(boolean wanted, Part decisions, Part steps, long step
               it.steps.write(it.decisions.write(out.flag(it.wanted))).number(it.stepsEnded),
           in -> new ReviewStatus(in.flag(), Part.read(in), Part.read(in), in.number()));
 
+  public boolean hasSameSources(ReviewStatus other) {
+    return decisions.hasSources == other.decisions.hasSources
+        && steps.hasSources == other.steps.hasSources;
+  }
+
   /**
    * One kind of review.
    *

@@ -144,6 +144,10 @@ final class Reports {
       if (report.callees() != null && !report.callees().equals(callees(partition))) {
         callees.put(partition, report.callees());
       }
+      // The next leader's reviews go by that, if the partition is down by then.
+      if (last != null && !report.reviews().hasSameSources(last.reviews())) {
+        stored.put(partition, report);
+      }
       if (report.drafts().stream().anyMatch(draft -> draft.applying() && draft.isIdle())) {
         unsaved.add(partition);
       }

@@ -43,12 +43,7 @@ record Changes(
         entry.question = Cause.LATE;
       }
     }
-    boolean mayChangeBack =
-        reconciler.hasUnsentWithheldChange(entry) && entry.listing(repair) == null;
     listings.open(entry, repair, subject);
-    if (mayChangeBack) {
-      listings.dropIfChangedBack(entry);
-    }
     derivedEntries.reopen(entry, repair, clock.read(now));
     reconciler.reconcile(entry, clock.read(now));
   }

@@ -97,8 +97,8 @@ record DerivedEntries(OutboxStore book, Listings listings, Reconciler reconciler
       if (family().isOneMessage(origin, offshoot)
           || (reconciler.isCorrected(offshoot) && offshoot.isOfFailure())) {
         followCorrection(origin, offshoot, repair, now);
-      } else if (offshoot.left || offshoot.stage == Stage.PARKED) {
-        // Netting gives it to the origin if that wants it again. Otherwise a person is asked.
+      } else {
+        // Netting gives it to the origin if that wants it again.
         relist(origin, offshoot, repair);
         reconciler.reconcile(offshoot, now);
       }

@@ -4,6 +4,7 @@ import dev.unpick.model.Position;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Status;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -402,6 +403,20 @@ final class Entry {
       }
     }
     return null;
+  }
+
+  /** A repair's listing and all later ones. */
+  List<Listing> listingsFrom(long repair) {
+    return listings.stream().dropWhile(it -> it.repair() != repair).toList();
+  }
+
+  /** Whether a listing is of one of some repairs, and nothing has left or moved for it. */
+  boolean isUnsent(int index, Collection<Long> repairs) {
+    Listing listing = listings.get(index);
+    return listingsServed <= index
+        && listing.mayBeCompensated()
+        && repairs.contains(listing.repair())
+        && movedBy != listing.repair();
   }
 
   static <T> List<T> plus(List<T> list, T item) {

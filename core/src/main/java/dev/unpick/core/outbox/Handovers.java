@@ -5,7 +5,6 @@ import dev.unpick.core.outbox.NettingMessage.Match;
 import dev.unpick.core.outbox.Rounds.Round;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.history.Run;
-import dev.unpick.model.history.Status;
 import java.util.Collection;
 import java.util.List;
 import java.util.TreeMap;
@@ -64,7 +63,7 @@ final class Handovers {
       return null;
     }
     Run.Effect had = had(entry, byPayload);
-    return (entry.left && !byPayload) || fits(had, wanted(entry, round), byPayload) ? null : had;
+    return (entry.left && !byPayload) || fits(had, round.wanted(entry), byPayload) ? null : had;
   }
 
   /** What an entry once wanted, and has only a person's word against sending, if anything. */
@@ -73,12 +72,12 @@ final class Handovers {
       return null;
     }
     Run.Effect left = entry.listings.getLast().subject();
-    return fits(left, wanted(entry, round), false) ? null : left;
+    return fits(left, round.wanted(entry), false) ? null : left;
   }
 
   /** What an entry wants and does not have, if anything. */
   Run.@Nullable Effect need(Entry entry, Round round, boolean byPayload) {
-    Run.Effect wanted = wanted(entry, round);
+    Run.Effect wanted = round.wanted(entry);
     boolean takesNoTwin =
         entry.linkedTo != null && (entry.held != null || entry.question == Cause.TAKEN_BACK_TWICE);
     return entry.left
@@ -92,16 +91,6 @@ final class Handovers {
   /** Whether a lost history may have taken its next steps. A twin would take it at its word. */
   private static boolean mayHaveGoneOn(Entry entry) {
     return entry.question == Cause.MAYBE_SENT || entry.isUnsure() || !entry.detours.isEmpty();
-  }
-
-  /** A later epoch may have changed it again, and is not done yet. */
-  private static Run.@Nullable Effect wanted(Entry entry, Round round) {
-    Entry.Listing listing = entry.listing(round.repair);
-    // If the round's change was dropped it keeps what it has, but may take what is on its way.
-    boolean isDropped = listing != null && listing.status() == Status.UNDONE && entry.held != null;
-    return listing == null || isDropped || entry.epoch <= round.epoch
-        ? entry.wanted
-        : listing.right();
   }
 
   /** What is being taken back can be nobody's twin, but it must go before another is sent. */
@@ -163,10 +152,7 @@ final class Handovers {
             + match.taker();
     giver.movedBy = round.repair;
     // It may yet be handed what it wants in this round, or in a later one that is done already.
-    boolean mayTake =
-        giver.listings.stream()
-            .dropWhile(it -> it.repair() != round.repair)
-            .anyMatch(it -> it.right() != null);
+    boolean mayTake = giver.listingsFrom(round.repair).stream().anyMatch(it -> it.right() != null);
     if (!round.byPayload && !isOnlyAWord && giver.isRight() && !mayTake) {
       giver.taker = match.taker();
       holding.givers =
@@ -321,7 +307,11 @@ final class Handovers {
   private void setAside(Entry holding, Entry origin, Round round, long now) {
 
     Entry spare = spare(holding, origin, "#replaced-" + round.pass(), round.repair);
-    spare.epoch = round.epoch;
+    // A later repair may want it back.
+    origin
+        .listingsFrom(round.repair)
+        .forEach(it -> listings.open(spare, it.repair(), spare.subject()));
+    spare.epoch = Math.max(round.epoch, origin.epoch);
     if (round.doubts(origin) && spare.question == null) {
       spare.question = Cause.MAYBE_SENT;
     }

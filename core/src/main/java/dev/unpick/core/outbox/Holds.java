@@ -175,8 +175,11 @@ public final class Holds {
           new Hold(
               Stage.WAITING,
               "Waits, since too much hangs on open decisions to tell whether it does");
-    } else if (waits
-        && (review.epoch() < rounds.lastDone() || review.extent() == Review.Extent.PARTIAL)) {
+    } else if (review.extent() == Review.Extent.PARTIAL) {
+      hold =
+          new Hold(
+              Stage.WAITING, "Waits for a partition that is down, and may have what it hangs on");
+    } else if (waits && review.epoch() < rounds.lastDone()) {
       hold = new Hold(Stage.WAITING, UNREVIEWED);
     } else {
       hold =

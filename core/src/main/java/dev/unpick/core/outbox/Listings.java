@@ -69,24 +69,33 @@ final class Listings {
   }
 
   /**
-   * Drops the unsent change before the one just listed, if this only changes it back. Unless an
-   * earlier step is still to be taken, nothing is sent for either.
+   * Drops a withheld repair's unsent change, if a round's repair only changes it back. Unless an
+   * earlier step is still to be taken, nothing is sent for either. That is known only once the
+   * earlier rounds are over, since they may yet move the effect.
    */
-  void dropIfChangedBack(Entry entry) {
+  boolean dropIfChangedBack(Entry entry, Rounds.Round round) {
+    Entry.Listing own = entry.listing(round.repair);
+    int dropped = own == null ? -1 : entry.listings.indexOf(own) - 1;
+    if (dropped < 0 || !entry.isUnsent(dropped, round.withheld)) {
+      return false;
+    }
     var all = new ArrayList<>(entry.listings);
-    int dropped = all.size() - 2;
     Entry.Listing change = all.get(dropped);
     Run.Effect before = change.subject().equals(change.right()) ? null : change.subject();
-    if (Objects.equals(before, entry.wanted)) {
-      all.set(dropped, raise(change, Status.UNDONE));
-      if (entry.isRight() && !entry.isUnderWay()) {
-        all.set(dropped + 1, raise(all.getLast(), Status.UNDONE));
+    if (!Objects.equals(before, round.wanted(entry))) {
+      return false;
+    }
+    all.set(dropped, raise(change, Status.UNDONE));
+    if (Objects.equals(before, entry.held) && !entry.isUnderWay()) {
+      all.set(dropped + 1, raise(all.get(dropped + 1), Status.UNDONE));
+      if (dropped + 2 == all.size()) {
         entry.moved =
             "Nothing went out. It only drops what repair %d had not sent"
                 .formatted(change.repair());
       }
-      entry.listings = List.copyOf(all);
     }
+    entry.listings = List.copyOf(all);
+    return true;
   }
 
   /**

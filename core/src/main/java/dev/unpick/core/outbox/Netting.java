@@ -121,6 +121,9 @@ final class Netting {
             : listings.page(round.repair, round.cursor, PAGE);
     for (EffectId id : page) {
       Entry entry = book.findOrDelivered(id);
+      if (!parked && round.byPayload && listings.dropIfChangedBack(entry, round)) {
+        book.save(entry);
+      }
       if (!parked && (round.doubts(entry) || abandoned)) {
         doubt(entry);
       }

@@ -243,7 +243,7 @@ public final class Outbox {
       long repair,
       long epoch,
       long now) {
-    rounds.changed(epoch, repair);
+    rounds.changed(epoch, repair, reconciler.withheld);
     var fresh = LinkedHashMap.<String, Run.Effect>newLinkedHashMap(after.size());
     after.forEach(effect -> fresh.put(effect.name(), effect));
     for (Run.Effect old : before) {

@@ -364,19 +364,8 @@ final class Reconciler {
 
   /** Its last repair may yet be stopped, and no status that had closed could open again. */
   private boolean mayBeRightOnlyForNow(Entry entry) {
-    return entry.listings.size() > 1 && entry.isRight() && hasUnsentWithheldChange(entry);
-  }
-
-  /**
-   * Whether the last repair to change an entry is withheld, and nothing has left or moved for it.
-   */
-  boolean hasUnsentWithheldChange(Entry entry) {
-    Entry.Listing last =
-        entry.listingsServed < entry.listings.size() ? entry.listings.getLast() : null;
-    return last != null
-        && last.mayBeCompensated()
-        && withheld.contains(last.repair())
-        && entry.movedBy != last.repair();
+    int last = entry.listings.size() - 1;
+    return last > 0 && entry.isRight() && entry.isUnsent(last, withheld);
   }
 
   boolean isWithheld(Entry entry) {

@@ -5,8 +5,11 @@ import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.codec.Codec;
+import dev.unpick.model.history.Run;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +55,9 @@ final class Rounds {
     /** So may those of the actions up to this clock value. */
     long doubtedThrough;
 
+    /** The repairs that were withheld while it was published. */
+    Set<Long> withheld = new TreeSet<>();
+
     boolean hasBegun;
 
     /** How many peers' messages have been passed over up to its beginning. */
@@ -59,6 +65,15 @@ final class Rounds {
 
     boolean doubts(Entry entry) {
       return doubted || entry.position().clock() <= doubtedThrough;
+    }
+
+    /**
+     * What its repair wanted. Later ones may have been published in part, and each has a round of
+     * its own.
+     */
+    Run.@Nullable Effect wanted(Entry entry) {
+      Entry.Listing listing = entry.listing(repair);
+      return listing == null || entry.epoch <= epoch ? entry.wanted : listing.right();
     }
 
     long pass() {
@@ -85,10 +100,12 @@ final class Rounds {
   }
 
   /** Notes that a repair has changed an effect here. */
-  void changed(long epoch, long repair) {
+  void changed(long epoch, long repair, List<Long> withheld) {
     Round round = open(epoch);
     long doubtedThrough = inQuestionThrough.getAsLong();
-    if (round.repair != repair || round.doubtedThrough < doubtedThrough) {
+    if (round.withheld.addAll(withheld)
+        || round.repair != repair
+        || round.doubtedThrough < doubtedThrough) {
       round.repair = repair;
       round.doubtedThrough = Math.max(round.doubtedThrough, doubtedThrough);
       save();
