@@ -10,7 +10,6 @@ import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
-import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.lang.ArchRule;
 import dev.unpick.node.auth.Identity;
 import dev.unpick.node.local.CurrentCluster;
@@ -31,7 +30,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class ArchitectureTest {
   private static final JavaClasses ALL =
       new ClassFileImporter()
-          .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+          .withImportOption(location -> !location.contains("/test-classes/"))
           .importPackages("dev.unpick");
 
   /** What each part may use. A part names only those above it, so there can be no cycle. */
@@ -110,7 +109,11 @@ class ArchitectureTest {
 
   @Test
   void theEnginesPackagesFormNoCycle() {
-    slices().matching("dev.unpick.(core**)").should().beFreeOfCycles().check(ALL);
+    slices()
+        .matching("dev.unpick.(**)")
+        .should()
+        .beFreeOfCycles()
+        .check(ALL.that(JavaClass.Predicates.resideInAPackage("dev.unpick.core..")));
   }
 
   @Test
