@@ -62,6 +62,11 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.group }} has calls that do not run"}
+      - alert: UnpickPrincipalThrottled
+        expr: unpick_throttled_principals > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} holds back a principal that floods it"}
       - alert: UnpickDatabaseAhead
         expr: max without (instance) (unpick_attached_lag_seconds) >= 60
         for: 1m

@@ -64,6 +64,7 @@ their day. The current ones are in [performance](../docs/performance.md).
 | [The cost of an entry](cheap-entries.md) | Cold caches, links without Vert.x, the shared log, fixed threads, and what is left |
 | [Many partitions](many-partitions.md) | Sleeping groups, and what a node does once for all its replicas |
 | [The topology](topology.md) | Healing, draining and balancing by a planner that holds only wishes |
+| [Floods](floods.md) | Keeping one principal from delaying the others |
 | [Pacing entries](pacing-entries.md) | How often a leader writes to its log |
 | [The history store](history-store.md) | Segments, index runs, and reading against mapping |
 

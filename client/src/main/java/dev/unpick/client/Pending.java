@@ -46,8 +46,10 @@ final class Pending<T> {
     notBefore = now + ThreadLocalRandom.current().nextLong(pause / 2, pause);
   }
 
-  boolean awaitsRepair() {
-    return lastRefusal.problem() == Problem.UNDER_REPAIR;
+  /** Whether repeating it adds to what it was refused for. */
+  boolean awaitsRelief() {
+    return lastRefusal.problem() == Problem.UNDER_REPAIR
+        || lastRefusal.problem() == Problem.OVERLOADED;
   }
 
   void giveUp() {

@@ -8,9 +8,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
- * One lane's requests that wait to be sent again. When a repair has refused a crowd of them, only a
- * few go at a time, and more as those pass. Otherwise their retries would take the thread that
- * repairs the partition, and the place of requests for other rows.
+ * One lane's requests that wait to be sent again. When a repair or an overload has refused a crowd
+ * of them, only a few go at a time, and more as those pass. Otherwise their retries would take the
+ * partition's thread from the repair, and the place of other requests.
  */
 final class Retries {
   static final int CROWD = 2048;
@@ -24,7 +24,7 @@ final class Retries {
 
   private final Queue<Pending<?>> pausing = new PriorityQueue<>(SOONEST);
 
-  /** Refused by a repair, and past their pause. */
+  /** Refused for one of those reasons, and past their pause. */
   private final Queue<Pending<?>> held = new ArrayDeque<>();
 
   private int passed;
@@ -40,14 +40,14 @@ final class Retries {
 
   /** Notes a request's final answer. */
   void ended(Pending<?> pending) {
-    passed += pending.awaitsRepair() ? 1 : 0;
+    passed += pending.awaitsRelief() ? 1 : 0;
   }
 
   /** Hands on those that may be sent now, and apart from them those that were held too long. */
   void release(long now, Consumer<Pending<?>> send, Consumer<Pending<?>> giveUp) {
     while (!pausing.isEmpty() && now - pausing.element().notBefore >= 0) {
       Pending<?> due = pausing.remove();
-      if (due.awaitsRepair()) {
+      if (due.awaitsRelief()) {
         held.add(due);
       } else {
         send.accept(due);

@@ -68,6 +68,13 @@ function nodeTable({ nodes, groups }) {
   );
 }
 
+function warnings({ name, trouble, traffic }) {
+  const throttled = (traffic?.throttled ?? []).map(
+    (principal) => `${name} throttles ${principal}, which delays the others. Revoke it if it has run away.`,
+  );
+  return trouble ? [`${name}: ${trouble}`, ...throttled] : throttled;
+}
+
 function topologyView({ nodes, moves, troubles }) {
   const tones = { up: "up", silent: "slow", dead: "down", unknown: "pending" };
   const node = ({ name, address, zone, health, state, replicas, deadInSeconds, deployment }) =>
@@ -113,7 +120,7 @@ export function clusterPage(page) {
     );
     groups.show(status.groups, down);
     nodes.show(status);
-    secrets.show(status.nodes.filter((node) => node.trouble).map((node) => `${node.name}: ${node.trouble}`));
+    secrets.show(status.nodes.flatMap(warnings));
   });
   page.every(5000, async () => waiting.show((await get("backlogs")).troubles));
   const topology = region("div.stack", topologyView);

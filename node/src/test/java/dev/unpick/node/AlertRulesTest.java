@@ -75,7 +75,9 @@ class AlertRulesTest {
       for (String name : used) {
         String label = name.startsWith("unpick_repair") ? "repair" : "group";
         String rest =
-            name.matches("unpick_(certificate|topology|oidc|webhook).*") ? " " : "{" + label + "=";
+            name.matches("unpick_(certificate|topology|oidc|webhook|throttled).*")
+                ? " "
+                : "{" + label + "=";
         assertThat(metrics).contains("\n" + name + rest);
       }
       assertThat(client.inspect(olga).backlogs().troubles())

@@ -62,6 +62,7 @@ public final class StatusCommand extends ConnectedCommand {
     List<ClusterStatus.Node> troubled =
         status.nodes().stream().filter(node -> node.trouble() != null).toList();
     troubled.forEach(node -> terminal.say(node.name() + ": " + node.trouble()));
+    status.nodes().forEach(node -> sayThrottled(node, terminal));
     for (ClusterStatus.Group group : status.groups()) {
       if (group.leader() == null) {
         terminal.say(
@@ -93,6 +94,15 @@ public final class StatusCommand extends ConnectedCommand {
         status.groups(),
         open,
         backlogs);
+  }
+
+  private static void sayThrottled(ClusterStatus.Node node, Terminal terminal) {
+    ClusterStatus.Traffic traffic = node.traffic();
+    for (String principal : traffic == null ? List.<String>of() : traffic.throttled()) {
+      terminal.say(
+          "%s throttles %s, which delays the others. Revoke it if it has run away."
+              .formatted(node.name(), principal));
+    }
   }
 
   /** A healthy group has no leader for a moment whenever it hands over. That needs no person. */

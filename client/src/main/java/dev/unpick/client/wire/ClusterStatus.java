@@ -33,8 +33,13 @@ public record ClusterStatus(String cluster, List<Node> nodes, List<Group> groups
       @Nullable Traffic traffic,
       @Nullable String trouble) {}
 
-  /** The clients' writes that a node answered in the last whole second. */
-  public record Traffic(long writesPerSecond, double p50Millis, double p99Millis) {}
+  /**
+   * The clients' writes that a node answered in the last whole second.
+   *
+   * @param throttled the principals that it held back then, since they delayed the others
+   */
+  public record Traffic(
+      long writesPerSecond, double p50Millis, double p99Millis, List<String> throttled) {}
 
   /**
    * The coordinator or a partition.

@@ -27,7 +27,8 @@ public final class LoadGenerator implements AutoCloseable {
   private final Acknowledgements acknowledgements;
   private final Latencies latencies = new Latencies();
   private final Map<Problem, LongAdder> refusals = new ConcurrentHashMap<>();
-  private final Semaphore inFlight = new Semaphore(MAX_IN_FLIGHT);
+  private final int mostInFlight;
+  private final Semaphore inFlight;
   private final List<Thread> senders = new ArrayList<>();
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
   private volatile long endMicros = Long.MAX_VALUE;
@@ -41,6 +42,12 @@ public final class LoadGenerator implements AutoCloseable {
 
   /** To watch each task and its outcome, wrap the gateway. */
   public LoadGenerator(Gateway gateway, Acknowledgements acknowledgements) {
+    this(gateway, acknowledgements, MAX_IN_FLIGHT);
+  }
+
+  public LoadGenerator(Gateway gateway, Acknowledgements acknowledgements, int mostInFlight) {
+    this.mostInFlight = mostInFlight;
+    inFlight = new Semaphore(mostInFlight);
     this.gateway = gateway;
     this.acknowledgements = acknowledgements;
   }
@@ -111,8 +118,8 @@ public final class LoadGenerator implements AutoCloseable {
       for (Thread sender : senders) {
         sender.join();
       }
-      inFlight.acquire(MAX_IN_FLIGHT);
-      inFlight.release(MAX_IN_FLIGHT);
+      inFlight.acquire(mostInFlight);
+      inFlight.release(mostInFlight);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }

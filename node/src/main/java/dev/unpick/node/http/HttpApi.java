@@ -103,7 +103,7 @@ public final class HttpApi implements AutoCloseable {
         1000,
         _ -> {
           rates.nextSecond();
-          metrics.nextSecond();
+          metrics.nextSecond(groups.throttled());
         });
   }
 

@@ -57,7 +57,7 @@ final class Metrics {
   private final BacklogGauges backlogGauges = new BacklogGauges(registry);
   private final Recorder writeMicros = new Recorder(2);
   private long secondStarted = System.nanoTime();
-  private volatile ClusterStatus.Traffic lastSecond = new ClusterStatus.Traffic(0, 0, 0);
+  private volatile ClusterStatus.Traffic lastSecond = new ClusterStatus.Traffic(0, 0, 0, List.of());
 
   Metrics() {
     new JvmMemoryMetrics().bindTo(registry);
@@ -76,6 +76,9 @@ final class Metrics {
   }
 
   void watch(Groups groups) {
+    Gauge.builder("unpick.throttled.principals", () -> groups.throttled().size())
+        .description("Principals that it holds back, since they delay the others")
+        .register(registry);
     FunctionCounter.builder("unpick.proposed", groups, Groups::proposedBytes)
         .description("Log entries that its leaders have proposed")
         .baseUnit("bytes")
@@ -163,14 +166,15 @@ final class Metrics {
   }
 
   /** From one event loop, which must not wait for a scrape. */
-  void nextSecond() {
+  void nextSecond(List<String> throttled) {
     long now = System.nanoTime();
     Histogram micros = writeMicros.getIntervalHistogram();
     lastSecond =
         new ClusterStatus.Traffic(
             Math.round(micros.getTotalCount() * 1e9 / (now - secondStarted)),
             micros.getValueAtPercentile(50) / 1000.0,
-            micros.getValueAtPercentile(99) / 1000.0);
+            micros.getValueAtPercentile(99) / 1000.0,
+            throttled);
     secondStarted = now;
   }
 

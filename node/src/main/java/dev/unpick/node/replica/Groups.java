@@ -67,6 +67,9 @@ public interface Groups extends AutoCloseable {
   /** Whether a leader on this node has just been working on a repair or a plan. */
   boolean isRepairing();
 
+  /** The principals that this node's leaders hold back, since they delay the others. */
+  List<String> throttled();
+
   /** The nodes that this one has just heard from, and that therefore run. */
   List<String> heardLately();
 

@@ -188,6 +188,11 @@ final class HostedGroups implements Groups {
   }
 
   @Override
+  public List<String> throttled() {
+    return services.inboxRooms().floods().throttled(System.nanoTime());
+  }
+
+  @Override
   public List<ReplicaStatus> localStatus() {
     return replicas.values().stream().map(Replica::status).toList();
   }

@@ -8,26 +8,31 @@ import dev.unpick.node.transport.ReplySink;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What waits for a leader's thread. Any thread adds. It takes nothing unless it is open. */
 final class Inbox {
-  static final int MAX_COMMANDS = 16_384;
+  private static final Reply LEFT =
+      Reply.refuse(Problem.OVERLOADED, "The leader changed before it came to this command");
 
   /** What all of a node's inboxes share. */
-  record Rooms(WaitingRoom commands, WaitingRoom messages) {
+  record Rooms(WaitingRoom commands, WaitingRoom messages, FloodControl floods) {
     static Rooms ofHeap(long heapBytes) {
-      return new Rooms(new WaitingRoom(heapBytes / 16), new WaitingRoom(heapBytes / 16));
+      return new Rooms(
+          new WaitingRoom(heapBytes / 16),
+          new WaitingRoom(heapBytes / 16),
+          new FloodControl(System.nanoTime()));
     }
   }
 
   private final Runnable owner;
-  private final Deque<Request> requests = new ArrayDeque<>();
+  private final FloodControl floods;
+  private final FairQueue commands;
   private final Deque<byte[]> messages = new ArrayDeque<>();
-  private int commands;
-  private final WaitingRoom.Line commandBytes;
   private final WaitingRoom.Line messageBytes;
   private Function<List<? extends Command>, CompletableFuture<?>> prefetch = _ -> KeyPrefetch.NONE;
   private boolean open;
@@ -36,26 +41,31 @@ final class Inbox {
 
   /** The second argument wakes the owner. */
   Inbox(Rooms rooms, Runnable owner) {
-    commandBytes = rooms.commands.new Line();
+    floods = rooms.floods;
+    commands = new FairQueue(rooms.commands, floods);
     messageBytes = rooms.messages.new Line();
     this.owner = owner;
   }
 
+  FloodControl floods() {
+    return floods;
+  }
+
   CompletableFuture<List<Reply>> submit(List<? extends Command> batch, ReplySink each) {
-    var request = new Request(batch, each);
+    var request = new Request(batch, each, System.nanoTime());
+    List<FairQueue.Taken> refused;
     synchronized (this) {
       if (!takesRequests) {
         return CompletableFuture.failedFuture(new LocalReplica.NotLeaderException());
       }
-      if (commands < MAX_COMMANDS && commandBytes.admit(request.roughBytes)) {
-        commands += request.size();
-        requests.add(request);
+      refused = commands.add(request, request.arrivedNanos);
+      request.begun = !refused.isEmpty();
+      if (refused.size() < request.size()) {
         request.prefetched = prefetch.apply(batch);
         var _ = request.prefetched.whenComplete((_, _) -> wake());
-        return request.result;
       }
     }
-    request.refuseRest(Problem.OVERLOADED, "Too many commands are waiting for this partition");
+    refused.forEach(it -> request.answer(it.slot(), Objects.requireNonNull(it.refusal())));
     return request.result;
   }
 
@@ -73,21 +83,17 @@ final class Inbox {
     prefetch = starter;
   }
 
-  synchronized @Nullable Request pollRequest() {
-    return hasReadyRequest() ? removeFirst() : null;
-  }
-
-  private boolean hasReadyRequest() {
-    return !requests.isEmpty() && requests.getFirst().prefetched.isDone();
-  }
-
-  private synchronized @Nullable Request removeFirst() {
-    Request request = requests.poll();
-    if (request != null) {
-      commands -= request.size();
-      commandBytes.release(request.roughBytes);
+  /** See {@link FairQueue#poll}. */
+  synchronized FairQueue.@Nullable Taken pollCommand(long now) {
+    FairQueue.Taken command = commands.poll(now);
+    if (command != null) {
+      command.request().begun = true;
     }
-    return request;
+    return command;
+  }
+
+  synchronized void spent(FairQueue.Taken command, long nanos, long now) {
+    commands.spent(command, nanos, now);
   }
 
   synchronized byte @Nullable [] pollMessage() {
@@ -99,12 +105,16 @@ final class Inbox {
   }
 
   synchronized int queuedCommands() {
-    return commands;
+    return commands.size();
   }
 
-  /** Whether there is nothing to poll now. */
-  synchronized boolean isEmpty() {
-    return !hasReadyRequest() && messages.isEmpty();
+  /** Whether nothing is due. A throttled principal's commands may be waiting all the same. */
+  boolean isEmpty() {
+    return nanosUntilDue() > 0;
+  }
+
+  synchronized long nanosUntilDue() {
+    return messages.isEmpty() ? commands.nanosUntilDue(System.nanoTime()) : 0;
   }
 
   /** Has the next arrival wake the owner, unless something is waiting already. */
@@ -124,16 +134,27 @@ final class Inbox {
       messages.forEach(message -> messageBytes.release(message.length));
       messages.clear();
     }
-    closeToRequests();
+    sendBack(_ -> true);
   }
 
-  /** Sends back the waiting requests. No machine has seen them, so another leader may. */
+  /** Sends back the requests that no machine has seen, so that another leader may. */
   void closeToRequests() {
+    sendBack(request -> !request.begun);
+  }
+
+  private void sendBack(Predicate<Request> which) {
+    List<FairQueue.Taken> removed;
     synchronized (this) {
       takesRequests = false;
+      removed = commands.remove(which);
     }
-    for (Request request; (request = removeFirst()) != null; ) {
-      request.result.completeExceptionally(new LocalReplica.NotLeaderException());
+    for (FairQueue.Taken command : removed) {
+      Request request = command.request();
+      if (request.begun) {
+        request.answer(command.slot(), LEFT);
+      } else if (!request.result.isDone()) {
+        request.result.completeExceptionally(new LocalReplica.NotLeaderException());
+      }
     }
   }
 

@@ -41,8 +41,8 @@ final class MachineDriver {
   private static final long MAX_FEED_NANOS = 100_000_000;
 
   /**
-   * A large request earns the messages as many more turns. Otherwise the answers to its look-ups
-   * would queue until it had timed out, and its retries would keep them and all repairs waiting.
+   * Messages get turns inside a large request. Otherwise the answers to its look-ups would queue
+   * until it had timed out, and its retries would keep them and all repairs waiting.
    */
   private static final int COMMANDS_PER_MESSAGE_TURN = 8;
 
@@ -98,7 +98,6 @@ final class MachineDriver {
   private final Deque<Drain> unsettled = new ArrayDeque<>();
   private long unsettledBytes;
   private long feedNanos = FEED_NANOS;
-  private int messageTurns;
   private int slices;
   private int inputs;
   private long inputBytes;
@@ -120,7 +119,7 @@ final class MachineDriver {
       RepairBudget budget,
       BatchTimer batchTimer) {
     this.batchTimer = batchTimer;
-    tickets = new PendingRequests(budget::served);
+    tickets = new PendingRequests(budget, inbox.floods());
     this.machine = machine;
     this.host = host;
     this.inbox = inbox;
@@ -171,7 +170,8 @@ final class MachineDriver {
       drain();
     }
     feedNanos = Math.clamp(FEED_SHARE * (System.nanoTime() - fedNanos), FEED_NANOS, MAX_FEED_NANOS);
-    return sleepNanos();
+    long due = inbox.nanosUntilDue();
+    return due > 0 ? Math.min(due, sleepNanos()) : sleepNanos();
   }
 
   /** For the machine to ask, while it is being fed or works. */
@@ -261,36 +261,50 @@ final class MachineDriver {
       if (message != null) {
         machine.receive(message, now);
         count(1, message.length);
-        if (--messageTurns > 0) {
-          continue;
-        }
       }
-      Request request = inbox.pollRequest();
-      messageTurns = request == null ? 0 : request.size() / COMMANDS_PER_MESSAGE_TURN;
-      if (request != null) {
-        submit(request, now);
-        count(request.size(), request.roughBytes);
-      } else if (message == null) {
-        return;
+      if (!feedCommands(now) && message == null) {
+        break;
       }
     }
+    tickets.flush();
+  }
+
+  /** Feeds a few, up to the end of a request. Returns whether there were any. */
+  private boolean feedCommands(long now) {
+    long startNanos = System.nanoTime();
+    for (int fed = 0; fed < COMMANDS_PER_MESSAGE_TURN; fed++) {
+      FairQueue.Taken taken = inbox.pollCommand(startNanos);
+      if (taken == null) {
+        return fed > 0;
+      }
+      long ticket = tickets.ticketOf(taken.request(), taken.slot());
+      if (taken.refusal() != null) {
+        tickets.answer(ticket, taken.refusal());
+        continue;
+      }
+      submit(ticket, taken.request().commands.get(taken.slot()), now);
+      count(1, taken.request().roughBytes(taken.slot()));
+      long spentNanos = System.nanoTime() - startNanos;
+      startNanos += spentNanos;
+      inbox.spent(taken, spentNanos, startNanos);
+      if (taken.slot() == taken.request().size() - 1) {
+        break;
+      }
+    }
+    return true;
   }
 
   private boolean mayFeedOn(long spentNanos) {
     return spentNanos < FEED_NANOS || (spentNanos < feedNanos && inbox.queuedCommands() > 0);
   }
 
-  private void submit(Request request, long now) {
-    String refusal = host.writeRefusal();
-    long ticket = tickets.issue(request);
-    for (Command command : request.commands) {
-      if (refusal != null && command instanceof Command.Write) {
-        tickets.answer(ticket++, Reply.refuse(Problem.OVERLOADED, refusal));
-      } else {
-        machine.submit(ticket++, command, now);
-      }
+  private void submit(long ticket, Command command, long now) {
+    String refusal = command instanceof Command.Write ? host.writeRefusal() : null;
+    if (refusal != null) {
+      tickets.answer(ticket, Reply.refuse(Problem.OVERLOADED, refusal));
+    } else {
+      machine.submit(ticket, command, now);
     }
-    tickets.flush();
   }
 
   private void count(int newInputs, long bytes) {

@@ -1,6 +1,5 @@
 package dev.unpick.node.replica;
 
-import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
 import java.time.Duration;
@@ -15,24 +14,24 @@ final class PendingRequests {
 
   private final TreeMap<Long, Request> byFirstTicket = new TreeMap<>();
   private final Deque<Request> unflushed = new ArrayDeque<>();
-  private final Observer observer;
+  private final RepairBudget budget;
+  private final FloodControl floods;
   private long next = 1;
+  private boolean timed;
 
-  /** Is told how long the oldest request among some that were answered together has taken. */
-  interface Observer {
-    void served(long nanos, long nowNanos);
+  /** Both are told how long writes take: the budget only of the first that a flush sends on. */
+  PendingRequests(RepairBudget budget, FloodControl floods) {
+    this.budget = budget;
+    this.floods = floods;
   }
 
-  PendingRequests(Observer observer) {
-    this.observer = observer;
-  }
-
-  /** Returns the ticket of the request's first command. */
-  long issue(Request request) {
-    long first = next;
-    next += request.size();
-    byFirstTicket.put(first, request);
-    return first;
+  long ticketOf(Request request, int slot) {
+    if (request.firstTicket == 0) {
+      request.firstTicket = next;
+      next += request.size();
+      byFirstTicket.put(request.firstTicket, request);
+    }
+    return request.firstTicket + slot;
   }
 
   void answer(long ticket, Reply reply) {
@@ -41,7 +40,11 @@ final class PendingRequests {
       return;
     }
     Request request = run.getValue();
-    if (request.answer((int) (ticket - run.getKey()), reply)) {
+    int slot = (int) (ticket - run.getKey());
+    if (reply instanceof Reply.Done && !request.equals(unflushed.peekLast())) {
+      time(request.principal(slot), request.arrivedNanos);
+    }
+    if (request.answer(slot, reply)) {
       byFirstTicket.remove(run.getKey());
     }
     if (!request.equals(unflushed.peekLast())) {
@@ -49,12 +52,20 @@ final class PendingRequests {
     }
   }
 
+  private void time(String principal, long arrivedNanos) {
+    if (!floods.isThrottled(principal)) {
+      long now = System.nanoTime();
+      floods.answered(principal, now - arrivedNanos, now);
+      if (!timed) {
+        timed = true;
+        budget.served(now - arrivedNanos, now);
+      }
+    }
+  }
+
   /** Sends on the replies so far, so that none waits for a slower command of its request. */
   void flush() {
-    if (!unflushed.isEmpty() && unflushed.getFirst().commands.getFirst() instanceof Command.Write) {
-      long now = System.nanoTime();
-      observer.served(now - unflushed.getFirst().arrivedNanos, now);
-    }
+    timed = false;
     unflushed.forEach(Request::flush);
     unflushed.clear();
   }

@@ -1,6 +1,10 @@
 package dev.unpick.node.replica;
 
+import dev.unpick.model.api.AuditCommand;
+import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Command;
+import dev.unpick.model.api.Control;
+import dev.unpick.model.api.OutboxCommand;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
 import dev.unpick.node.transport.ReplySink;
@@ -12,36 +16,64 @@ import org.jspecify.annotations.Nullable;
 
 /** Commands that came together, and the replies gathered for them so far. */
 final class Request {
+  /** The principal of commands that have none, or that the cluster sends itself. */
+  static final String NOBODY = "";
+
   private static final int OTHER_COMMAND_BYTES = 512;
 
   final List<? extends Command> commands;
   final CompletableFuture<List<Reply>> result = new CompletableFuture<>();
-  final long arrivedNanos = System.nanoTime();
-  final long roughBytes;
+  final long arrivedNanos;
   CompletableFuture<?> prefetched = KeyPrefetch.NONE;
+
+  /** Whether a command has run or been refused, so that no other leader may have the request. */
+  boolean begun;
+
+  /** Zero until it has tickets. */
+  long firstTicket;
+
   private final @Nullable Reply[] replies;
   private final ReplySink each;
   private int unanswered;
 
-  Request(List<? extends Command> commands, ReplySink each) {
+  Request(List<? extends Command> commands, ReplySink each, long arrivedNanos) {
     this.commands = commands;
     this.each = each;
+    this.arrivedNanos = arrivedNanos;
     replies = new Reply[commands.size()];
     unanswered = commands.size();
-    long bytes = 0;
-    for (Command command : commands) {
-      bytes +=
-          OTHER_COMMAND_BYTES + (command instanceof Command.Invoke it ? it.input().length() : 0);
-    }
-    roughBytes = bytes;
   }
 
   int size() {
     return replies.length;
   }
 
+  long roughBytes(int slot) {
+    return OTHER_COMMAND_BYTES
+        + (commands.get(slot) instanceof Command.Invoke it ? it.input().length() : 0L);
+  }
+
+  String principal(int slot) {
+    Caller caller =
+        switch (commands.get(slot)) {
+          case Command.Write write -> write.caller();
+          case Command.Get get -> get.reader();
+          case Command.Vouch vouch -> vouch.caller();
+          default -> null;
+        };
+    return caller == null || caller.equals(Caller.EFFECTS) ? NOBODY : caller.principal();
+  }
+
+  /** Whether it is about a repair or an outside effect, or is the audit trail's note of that. */
+  boolean isOrder() {
+    return switch (commands.getFirst()) {
+      case Control _, OutboxCommand _, AuditCommand _, Command.Endorse _ -> true;
+      default -> false;
+    };
+  }
+
   /** Returns whether that was the last reply. */
-  boolean answer(int slot, Reply reply) {
+  synchronized boolean answer(int slot, Reply reply) {
     if (replies[slot] == null) {
       replies[slot] = reply;
       each.accept(slot, reply);

@@ -36,6 +36,9 @@ public final class Router implements Links.Service {
   /** For each group, so that one without a leader cannot crowd out the others. */
   private static final int MAX_TRAVELLING_COMMANDS = 16_384;
 
+  /** As many again are kept for requests no larger than this, which a flood must not shut out. */
+  private static final int SMALL_REQUEST_COMMANDS = 16;
+
   private static final long MAX_UNDECODED_BYTES = 32 << 20;
 
   private static final Duration FIND_LEADER_LIMIT = Duration.ofSeconds(3);
@@ -127,7 +130,8 @@ public final class Router implements Links.Service {
       return completedFuture(refuse(commands, Problem.NOT_FOUND, "There is no group " + group));
     }
     AtomicInteger count = travelling.computeIfAbsent(group, _ -> new AtomicInteger());
-    if (count.get() >= MAX_TRAVELLING_COMMANDS) {
+    if (count.get()
+        >= (commands.size() <= SMALL_REQUEST_COMMANDS ? 2 : 1) * MAX_TRAVELLING_COMMANDS) {
       return completedFuture(
           refuse(commands, Problem.OVERLOADED, "Too many commands are on their way to the leader"));
     }

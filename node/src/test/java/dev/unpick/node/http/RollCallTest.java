@@ -23,7 +23,7 @@ class RollCallTest {
   private final NodeStatus own =
       new NodeStatus(
           "self",
-          new ClusterStatus.Traffic(0, 0, 0),
+          new ClusterStatus.Traffic(0, 0, 0, List.of()),
           List.of(),
           List.of("busy", "just-killed"),
           null,

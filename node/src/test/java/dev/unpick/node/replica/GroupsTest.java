@@ -130,11 +130,11 @@ class GroupsTest {
       var _ = node.execute(0, List.of(command("hold", "")));
       holding.join();
 
-      var taken = node.execute(0, nCopies(Inbox.MAX_COMMANDS, command("add", "x")));
+      var taken = node.execute(0, nCopies(FairQueue.MAX_COMMANDS, command("add", "x")));
       assertThat(problemOf(cluster.run(0, "add", "x"))).isEqualTo(Problem.OVERLOADED);
       released.complete(true);
       assertThat(taken.join().stream().map(CounterMachine::countOf).toList())
-          .isEqualTo(LongStream.rangeClosed(1, Inbox.MAX_COMMANDS).boxed().toList());
+          .isEqualTo(LongStream.rangeClosed(1, FairQueue.MAX_COMMANDS).boxed().toList());
     }
   }
 

@@ -31,13 +31,13 @@ class KeyPrefetchTest {
     CompletableFuture<?> second = submit();
 
     reads.getLast().complete(null);
-    assertThat(inbox.pollRequest()).isNull();
+    assertThat(inbox.pollCommand(System.nanoTime())).isNull();
     assertThat(inbox.wakeOnArrival()).isTrue();
     reads.getFirst().completeExceptionally(new IllegalStateException("The store is closed"));
 
     assertThat(wakings).hasValue(1);
-    assertThat(inbox.pollRequest().result).isSameAs(first);
-    assertThat(inbox.pollRequest().result).isSameAs(second);
+    assertThat(inbox.pollCommand(System.nanoTime()).request().result).isSameAs(first);
+    assertThat(inbox.pollCommand(System.nanoTime()).request().result).isSameAs(second);
   }
 
   @Test

@@ -23,13 +23,7 @@ final class MachineDriverTest {
   @Test
   void largeRequestsDoNotStarveMessages() {
     assertThat(orderOf(3, 1024, 200))
-        .isEqualTo(
-            "m"
-                + "c".repeat(1024)
-                + "m".repeat(128)
-                + "c".repeat(1024)
-                + "m".repeat(71)
-                + "c".repeat(1024));
+        .isEqualTo(("m" + "c".repeat(8)).repeat(200) + "c".repeat(3 * 1024 - 8 * 200));
   }
 
   @Test

@@ -27,9 +27,11 @@ class PendingRequestsTest {
             heard.add("flush");
           }
         };
-    var request = new Request(Collections.nCopies(3, new Command.Get("t", "k", List.of())), sink);
-    var tickets = new PendingRequests((_, _) -> {});
-    long first = tickets.issue(request);
+    var request =
+        new Request(
+            Collections.nCopies(3, new Command.Get("t", "k", List.of())), sink, System.nanoTime());
+    var tickets = new PendingRequests(new RepairBudget(1, 1, 0), new FloodControl(0));
+    long first = tickets.ticketOf(request, 0);
     Reply reply = Reply.refuse(Problem.NOT_FOUND, "");
 
     tickets.answer(first, reply);
