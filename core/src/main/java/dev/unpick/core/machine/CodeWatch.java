@@ -1,8 +1,8 @@
 package dev.unpick.core.machine;
 
 import dev.unpick.core.exec.Program;
+import dev.unpick.core.partition.EarlierFailures;
 import dev.unpick.core.partition.Parts;
-import dev.unpick.core.upgrade.EarlierFailures;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Position;
 import dev.unpick.model.history.Revised;

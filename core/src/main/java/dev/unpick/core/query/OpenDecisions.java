@@ -2,8 +2,8 @@ package dev.unpick.core.query;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.core.outbox.EffectView;
+import dev.unpick.core.partition.EarlierFailures;
 import dev.unpick.core.replay.KeptWrites;
-import dev.unpick.core.upgrade.EarlierFailures;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Json;
 import dev.unpick.model.Position;

@@ -1,6 +1,5 @@
 package dev.unpick.core.upgrade;
 
-import dev.unpick.core.partition.Parts;
 import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.ValueFormat;
 import dev.unpick.model.Catalog;
@@ -28,11 +27,6 @@ public final class Upgrade {
       List.of(FROM_FIRST, FROM_SECOND, FROM_THIRD);
 
   private Upgrade() {}
-
-  /** No action of format 1 has a later clock value. It is 0 in a store that never had any. */
-  static long lastClock(Parts parts) {
-    return parts.code().releases().numberedThrough();
-  }
 
   /** The last repair that an earlier release recorded in a coordinator's store, or 0. */
   public static long lastEarlierRepair(Store store) {

@@ -1,6 +1,5 @@
-package dev.unpick.core.upgrade;
+package dev.unpick.core.partition;
 
-import dev.unpick.core.partition.Parts;
 import dev.unpick.core.state.Register;
 import dev.unpick.model.Position;
 import dev.unpick.model.Quota;
@@ -29,7 +28,7 @@ public final class EarlierFailures {
 
   public EarlierFailures(Parts parts) {
     this.parts = parts;
-    lastClock = Upgrade.lastClock(parts);
+    lastClock = lastClock(parts);
     readThrough = parts.staging().register(Spaces.META, '>', Codec.NUMBER, 0L);
   }
 
@@ -41,7 +40,7 @@ public final class EarlierFailures {
     Revision standing = stored.standing();
     if (standing.repair() != 0
         || !standing.awaitsCode()
-        || stored.action().position().clock() > Upgrade.lastClock(parts)) {
+        || stored.action().position().clock() > lastClock(parts)) {
       return standing;
     }
     Doubt doubt = Objects.requireNonNull(standing.doubt());
@@ -87,5 +86,10 @@ public final class EarlierFailures {
         parts.listings().setUndecided(action.position(), true);
       }
     }
+  }
+
+  /** No action of format 1 has a later clock value. It is 0 in a store that never had any. */
+  private static long lastClock(Parts parts) {
+    return parts.code().releases().numberedThrough();
   }
 }
