@@ -37,6 +37,9 @@ public interface Conditions {
     return Workers.INLINE.memory();
   }
 
+  /** Hears how many actions a repair's job has visited. */
+  default void visited(int group, int visits) {}
+
   default long tickDelay(int group) {
     return 10_000;
   }

@@ -87,6 +87,11 @@ final class Leader {
     }
 
     @Override
+    public void visited(int visits) {
+      cluster.conditions().visited(group.number(), visits);
+    }
+
+    @Override
     public int width() {
       return cluster.conditions().workers(group.number());
     }

@@ -38,6 +38,9 @@ public interface Workers {
     start(job);
   }
 
+  /** Says, on the machine's thread, how many actions a job has visited. */
+  default void visited(int visits) {}
+
   /**
    * Waits, on a job's thread, until the host has room for one more job that holds many bytes. A job
    * asks at most once.

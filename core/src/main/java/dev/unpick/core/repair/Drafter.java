@@ -77,6 +77,7 @@ final class Drafter {
     private final int visits;
     private final List<Outcome> outcomes = new ArrayList<>();
     private @Nullable JobResources bench;
+    private int visited;
 
     /** A key's findings are those of the job up to an index. Its visits are those that are left. */
     private record Outcome(
@@ -103,6 +104,7 @@ final class Drafter {
         boolean fresh = !bench.isSpent();
         int made = replay.run(each.end(), spare + each.entries().size());
         spare += each.entries().size() - made;
+        visited += made;
         lease.pinned = fresh && bench.isSpent();
         Segment segment = replay.segment(lease.progress.stagedThrough());
         // A visit that keeps being paused must not lose what it has found so far.
@@ -120,6 +122,7 @@ final class Drafter {
       JobResources done = Objects.requireNonNull(bench);
       done.writer().finish((bytes, block) -> parts.history().revisions().put(epoch, block, bytes));
       findings.take(done.visits(), done.executions());
+      parts.workers().visited(visited);
       parts.flows().replayed(done.reads());
       for (int index = 0, from = 0; index < taken.size(); index++) {
         merge(taken.get(index), outcomes.get(index), done.findings(), from, now);

@@ -3,15 +3,8 @@ package dev.unpick.lab.bench;
 import dev.unpick.core.Settings;
 import dev.unpick.lab.load.Task;
 import dev.unpick.model.Catalog;
-import dev.unpick.model.Json;
 import dev.unpick.model.api.Attempt;
-import dev.unpick.model.api.Caller;
-import dev.unpick.model.api.Command;
 import dev.unpick.model.api.OutboxCommand;
-import dev.unpick.model.api.Receipt;
-import dev.unpick.model.api.Reply;
-import dev.unpick.model.history.EditInput;
-import dev.unpick.sdk.Endpoint;
 import dev.unpick.storage.Checkpoint;
 import dev.unpick.storage.DiskStore;
 import dev.unpick.storage.StoreOptions;
@@ -74,23 +67,8 @@ final class BulkLoader implements Rounds.Stage, AutoCloseable {
 
   @Override
   public CompletableFuture<Result> perform(Task task, String idempotencyKey) {
-    var outcome = new CompletableFuture<Result>();
-    Task.RowName basis = task.basis();
-    if (basis == null) {
-      write(task, idempotencyKey, List.of(), outcome);
-    } else {
-      groupOf(basis.table().service(), basis.key())
-          .submit(
-              new Command.Get(basis.table().name(), basis.key(), List.of()),
-              reply -> {
-                if (reply instanceof Reply.Read read) {
-                  write(task, idempotencyKey, List.of(read.receipt()), outcome);
-                } else {
-                  outcome.complete(outcomeOf(reply));
-                }
-              });
-    }
-    return outcome;
+    return new MachineGateway(catalog, number -> group(number)::submit)
+        .perform(task, idempotencyKey);
   }
 
   @Override
@@ -173,31 +151,6 @@ final class BulkLoader implements Rounds.Stage, AutoCloseable {
       begin();
       outside.dispatch(attempt, report.andThen(_ -> end(1)));
     }
-  }
-
-  private void write(
-      Task task, String key, List<Receipt> receipts, CompletableFuture<Result> outcome) {
-    Caller caller = Caller.of(task.principal());
-    Command command =
-        switch (task.write()) {
-          case Task.Invoke(Endpoint<?> endpoint, Record input) ->
-              new Command.Invoke(caller, key, endpoint.name(), Json.write(input), receipts);
-          case Task.Edit(_, EditInput edit) -> new Command.Edit(caller, key, edit, receipts);
-        };
-    groupOf(task.write().service(), task.write().key())
-        .submit(command, reply -> outcome.complete(outcomeOf(reply)));
-  }
-
-  private static Result outcomeOf(Reply reply) {
-    return switch (reply) {
-      case Reply.Done done -> new Saved(done.action());
-      case Reply.Refused refused -> new Refused(refused.problem(), refused.detail());
-      default -> throw new IllegalStateException("A write was answered with " + reply);
-    };
-  }
-
-  private LoadingGroup groupOf(String service, String key) {
-    return group(catalog.serviceOrThrow(service).partitionOf(key));
   }
 
   private void awaitQuiet() {

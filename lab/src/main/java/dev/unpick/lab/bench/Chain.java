@@ -26,12 +26,14 @@ final class Chain extends Scenario {
 
   @Override
   Figures measure(Terminal terminal) throws IOException, InterruptedException {
+    return repair(RelayWorkload.layout(options), workload(options), terminal);
+  }
+
+  static Workload workload(BenchOptions options) {
     int hops = hopsPerRequest(options);
-    Workload workload =
-        new RelayWorkload(options)
-            .spoiled()
-            .with(REQUESTS, (_, random) -> RelayWorkload.hop(random, hops))
-            .thenLive(LIVE_REQUESTS_PER_SECOND, random -> RelayWorkload.hop(random, RING));
-    return repair(RelayWorkload.layout(options), workload, terminal);
+    return new RelayWorkload(options)
+        .spoiled()
+        .with(REQUESTS, (_, random) -> RelayWorkload.hop(random, hops))
+        .thenLive(LIVE_REQUESTS_PER_SECOND, random -> RelayWorkload.hop(random, RING));
   }
 }

@@ -25,15 +25,17 @@ final class LookUps extends Scenario {
 
   @Override
   Figures measure(Terminal terminal) throws IOException, InterruptedException {
+    return repair(RelayWorkload.layout(options, PARTITIONS_EACH), workload(options), terminal);
+  }
+
+  static Workload workload(BenchOptions options) {
     List<String> gauges =
         IntStream.range(0, (int) options.scaled(GAUGES_EACH)).mapToObj(n -> "g" + n).toList();
-    var workload =
-        new RelayWorkload(options)
-            .withGauges(gauges)
-            .spoiled(RelayWorkload.FIRST.value, gauges, 666)
-            .with(options.scaled(LINKS), (_, random) -> link(gauges, random))
-            .thenLive(LIVE_LINKS_PER_SECOND, random -> link(gauges, random));
-    return repair(RelayWorkload.layout(options, PARTITIONS_EACH), workload, terminal);
+    return new RelayWorkload(options)
+        .withGauges(gauges)
+        .spoiled(RelayWorkload.FIRST.value, gauges, 666)
+        .with(options.scaled(LINKS), (_, random) -> link(gauges, random))
+        .thenLive(LIVE_LINKS_PER_SECOND, random -> link(gauges, random));
   }
 
   /** Each gauge depends on the same few for life, and some gauges have many dependents. */

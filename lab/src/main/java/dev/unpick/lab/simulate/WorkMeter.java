@@ -13,6 +13,7 @@ import dev.unpick.testkit.MemoryCluster;
 import dev.unpick.testkit.TestCluster;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A cluster in memory that counts what its repairs cost. It never looks at the time. */
@@ -59,6 +60,10 @@ public final class WorkMeter {
 
   /** Revokes a principal and runs its repair to the end, on new leaders with empty caches. */
   public Work revoke(String principal) {
+    return revoke(principal, 0);
+  }
+
+  public Work revoke(String principal, long sinceMicros) {
     cluster.settle();
     cluster.groups().forEach(Group::restart);
     cluster.settle();
@@ -69,12 +74,17 @@ public final class WorkMeter {
     largestBatchBytes = 0;
     repair = null;
 
-    var always = new Ruling.Revoke(principal, 0, Long.MAX_VALUE);
-    follow(new Control.Revoke(unpick.author(), List.of(always), true));
+    var ruling = new Ruling.Revoke(principal, sinceMicros, Long.MAX_VALUE);
+    follow(new Control.Revoke(unpick.author(), List.of(ruling), true));
     if (!cluster.timeline().runUntil(this::countStepAndSeeIfDone, PATIENCE)) {
       throw new Violation(EverythingEnds.class, "The repair never ended: " + repair);
     }
     return new Work(operations() - before, logBytes, largestStep, largestBatchBytes);
+  }
+
+  /** The last one that it ran. */
+  public RepairView repair() {
+    return Objects.requireNonNull(repair);
   }
 
   private void follow(Control command) {
