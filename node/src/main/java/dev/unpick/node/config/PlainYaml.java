@@ -12,6 +12,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLFactory;
+import com.fasterxml.jackson.dataformat.yaml.YAMLGenerator;
 import com.fasterxml.jackson.dataformat.yaml.YAMLParser;
 import dev.unpick.model.Json;
 import java.io.IOException;
@@ -33,7 +34,9 @@ final class PlainYaml {
   private static final Pattern SETTINGS = Pattern.compile("/jars/\\d+/settings/.*");
 
   private static final YAMLFactory FACTORY =
-      YAMLFactory.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
+      YAMLFactory.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+ // Otherwise a connector's type is written as a tag, which a tree drops.
+.disable(YAMLGenerator.Feature.USE_NATIVE_TYPE_ID).build();
   private static final ObjectMapper MAPPER =
       new ObjectMapper(FACTORY)
           .setAnnotationIntrospector(
