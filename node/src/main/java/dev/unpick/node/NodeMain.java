@@ -35,6 +35,7 @@ public final class NodeMain {
     Logs.toStandardOutputAsJson();
     Thread.setDefaultUncaughtExceptionHandler(NodeMain::halt);
     HeapWatch.start();
+    CarrierWatch.start();
     try {
       var node = new RestartingNode(Path.of(arguments[0]), arguments[1], true);
       stopOnExit(node::close, StopLimits.EXIT);
