@@ -23,3 +23,12 @@ On three local nodes, ten listings took from 0.03 to 1.9 s just after one was pa
 With 24 nodes under load on three cores, where live writes already had a p99 of seconds, the listing of principals took from 1.8 to 15 s.
 
 The command line gives a plan two more seconds before it shows it as incomplete, so that an election does not change a script's exit code.
+
+## Checking the wait on a busy machine
+
+`lab faults` first cut each try off after 3 s. On that overloaded machine it failed, and was given 30 s, which checks nothing of the wait.
+The slow part there was not the outage: that listing samples each running partition six times.
+
+So a second listing, over an empty range, is now timed in ticks. A tick is 100 ms, or as long as the same node needs to query every running partition once, whichever is longer.
+The listing gets 20. That is 2 s where the machine keeps up. Where it does not, six rounds of queries and 1.2 s of waiting still fit, and a stall of any length costs one tick.
+As at first, it may try again for 30 s, since the proxies reset connections. `listing-waits-too-long` plants a wait of 2.7 s, which the first check would have passed.

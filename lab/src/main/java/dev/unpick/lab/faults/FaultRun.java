@@ -268,7 +268,7 @@ final class FaultRun implements AutoCloseable {
                 logbook,
                 span,
                 options.faults(),
-                new OutageCheck(bed, board, logbook),
+                new OutageCheck(bed, api, board, logbook),
                 onServiceAdded);
     if (nemesis == null) {
       terminal.say("Cause faults now, for " + options.minutes + " minutes. Then end them all.");

@@ -53,6 +53,10 @@ public final class NodeApi implements AutoCloseable {
     return send(request(node, path, token));
   }
 
+  Answer get(NodeSpec node, String path, String token, Duration timeout) {
+    return send(request(node, path, token).timeout(timeout));
+  }
+
   /** The body of a successful answer, or null if there was none. */
   public @Nullable String text(NodeSpec node, String path, String token) {
     HttpResponse<String> response = exchange(request(node, path, token));

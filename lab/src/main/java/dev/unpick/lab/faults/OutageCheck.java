@@ -4,7 +4,11 @@ import dev.unpick.client.RefusedException;
 import dev.unpick.lab.bench.Figures;
 import dev.unpick.lab.bench.Testbed;
 import dev.unpick.lab.load.Span;
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.unpick.model.ActionId;
+import dev.unpick.model.Catalog;
+import dev.unpick.node.config.NodeSpec;
+import java.util.concurrent.CompletableFuture;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.view.EffectFilter;
 import dev.unpick.model.view.Page;
@@ -24,16 +28,23 @@ final class OutageCheck {
   private static final Duration AIMING = Duration.ofSeconds(5);
   private static final Duration PATIENCE = Duration.ofSeconds(30);
 
+  /** Two seconds, on a machine that keeps up. See journal/listings-in-an-outage.md. */
+  private static final int TICKS_PER_LISTING = 20;
+
+  private static final Duration TICK = Duration.ofMillis(100);
+
   /** A quote reads only a tariff. The couriers declare nothing, and so could call for one. */
   private static final Set<String> REACH_QUOTES = Set.of("orders", "carrier", Couriers.NAME);
 
   private final Testbed bed;
+  private final NodeApi api;
   private final Board board;
   private final Logbook logbook;
   private final LongAdder quotes = new LongAdder();
 
-  OutageCheck(Testbed bed, Board board, Logbook logbook) {
+  OutageCheck(Testbed bed, NodeApi api, Board board, Logbook logbook) {
     this.bed = bed;
+    this.api = api;
     this.board = board;
     this.logbook = logbook;
   }
@@ -47,6 +58,9 @@ final class OutageCheck {
 
   void run(String service, List<GroupSpec> down) {
     checkListing(down);
+    if (!Loops.await(() -> listsInTime(down), PATIENCE)) {
+      logbook.violation(Violation.HELD_UP_BY_OUTAGES, "Listings wait too long for " + service);
+    }
     Loops.await(() -> publishing().isPresent(), AIMING);
     if (!REACH_QUOTES.contains(service)) {
       publishing().ifPresent(repair -> checkQuotes(service, repair));
@@ -71,6 +85,35 @@ final class OutageCheck {
     } else {
       logbook.violation(Violation.HELD_UP_BY_OUTAGES, seen);
     }
+  }
+
+  /** The listing's range is empty, so that it has nothing to do but wait. */
+  private boolean listsInTime(List<GroupSpec> down) {
+    NodeSpec node = bed.cluster().groups().get(Catalog.COORDINATOR).replicas().getFirst();
+    var listing =
+        CompletableFuture.supplyAsync(
+            () -> api.get(node, "/v1/principals?untilMicros=1", bed.operatorToken(), PATIENCE),
+            Thread::startVirtualThread);
+    int ticks = 0;
+    for (; ticks < TICKS_PER_LISTING && !listing.isDone(); ticks++) {
+      tick(node, down);
+    }
+    JsonNode missing = listing.getNow(NodeApi.Answer.NONE).body().at("/partial/missing");
+    logbook.note("After %d ticks a listing lacked %s".formatted(ticks, missing));
+    List<String> named = missing.valueStream().map(JsonNode::asText).toList();
+    return down.stream().map(GroupSpec::name).allMatch(named::contains);
+  }
+
+  /** It lasts until every running partition has answered a query, so load stretches it too. */
+  private void tick(NodeSpec node, List<GroupSpec> down) {
+    var queries = new Loops();
+    for (GroupSpec group : bed.cluster().groups()) {
+      if (group.number() != Catalog.COORDINATOR && !down.contains(group)) {
+        queries.once(() -> api.get(node, "/v1/actions/" + group.number() + "-1", bed.operatorToken()));
+      }
+    }
+    Loops.sleep(TICK);
+    queries.stop();
   }
 
   /** A repair that does lost ones again waits for every partition. */
