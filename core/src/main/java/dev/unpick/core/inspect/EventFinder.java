@@ -118,7 +118,8 @@ public final class EventFinder {
             tallies.stream().mapToLong(Tally::outsideCount).sum());
     var marks = new TreeSet<>(watched.getOrDefault(repair.id(), List.of()));
     RepairView.State state = repair.state();
-    if (state == RepairView.State.PLANNED && marks.add("planned " + orders(repair, "lapse"))) {
+    boolean readable = state == RepairView.State.PLANNED || repair.lacksOnlyTheAbsent();
+    if (readable && marks.add(state + " " + orders(repair, "lapse"))) {
       add(EventType.PLAN_READY, data);
     }
     if (state == RepairView.State.NEEDS_APPROVAL && marks.add("held " + orders(repair, "apply"))) {

@@ -62,6 +62,23 @@ class EventFinderTest {
   }
 
   @Test
+  void aPlanIsToldOfWhileAServiceIsAway_andAgainOnceItIsWhole() {
+    raiseDecisions(3);
+    Group away = cluster.groups().getLast();
+    away.stop(0);
+    var revocation = new Ruling.Revoke("pricer", 0, Long.MAX_VALUE);
+    RepairView plan = test.order(new Control.Revoke(test.author(), List.of(revocation), false));
+    test.advance(Duration.ofSeconds(10));
+    assertThat(types()).containsExactly("plan.ready");
+    assertThat(types()).isEmpty();
+
+    away.start();
+    test.await(plan, RepairView.State.PLANNED);
+
+    assertThat(types()).containsExactly("plan.ready");
+  }
+
+  @Test
   void answersMakeNoEvents_andADecisionThatOpensAmongThemIsToldAfterAMinute() {
     List<ActionId> asked = raiseDecisions(5);
     test.revoke("pricer");
