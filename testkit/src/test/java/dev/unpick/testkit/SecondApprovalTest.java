@@ -11,7 +11,10 @@ import dev.unpick.core.inspect.Viewer;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.ApprovalPolicy;
+import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Control;
+import dev.unpick.model.topology.ClusterTopology;
+import dev.unpick.model.topology.Safeguards;
 import dev.unpick.model.api.Outcome;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Ruling;
@@ -52,11 +55,12 @@ class SecondApprovalTest {
               Handler.of(take, 1, (it, in) -> it.row(till, in.key).upsert().add(cash, in.pence)))
           .handler(Handler.of(pay, 1, (it, in) -> it.effect("p", payment, in.key, in)))
           .build();
-  private final TestCluster unpick =
-      TestCluster.of(
-          new Catalog().add(shop, 2),
-          Settings.defaults("test")
-              .withApprovals(new ApprovalPolicy(3L, 1L, Map.of("GBP", BigDecimal.ONE))));
+  private TestCluster unpick = under(new ApprovalPolicy(3L, 1L, Map.of("GBP", BigDecimal.ONE)));
+
+  private TestCluster under(ApprovalPolicy policy) {
+    return TestCluster.of(
+        new Catalog().add(shop, 2), Settings.defaults("test").withApprovals(policy));
+  }
 
   private List<ActionId> bot(Endpoint<Sum> handler, int times) {
     return IntStream.rangeClosed(1, times)
@@ -181,6 +185,61 @@ class SecondApprovalTest {
   }
 
   @Test
+  void norIfOnlyItsActionsCalledForTwo() {
+    unpick = under(new ApprovalPolicy(2L, null, null));
+
+    oneOperatorCannotRaiseALimitThatTwoHaveSet();
+  }
+
+  @Test
+  void oneOperatorUnblocksAlsoWhileAServiceIsAway() {
+    bot(take, 1);
+    give(revoke(true));
+    Group partition = unpick.cluster().partitionOf("shop", "k");
+    partition.stop(0);
+
+    RepairView unblocking = give(new Control.Unblock(by("ann"), List.of("bot")));
+    partition.start();
+    unpick.advance(Duration.ofSeconds(10));
+
+    assertThat(unpick.show(unblocking).state()).isEqualTo(DONE);
+  }
+
+  @Test
+  void anAnswerThatAwaitsItsApproversIsTheQuestionsOneAnswer() {
+    bot(take, 1);
+    Actor clerk = unpick.as("clerk");
+    for (int copy = 0; copy < 4; copy++) {
+      clerk.call(take, new Sum("copy", clerk.read(cash, "k")));
+    }
+    apply("bob", give(revoke(true)));
+    List<String> asked = openDecisions();
+    decide("ann", DecisionOrder.of("undo", "All wrong", asked));
+    unpick.advance(Duration.ofSeconds(10));
+
+    assertThat(openDecisions()).hasSize(4);
+    assertThatThrownBy(() -> decide("cy", DecisionOrder.of("keep", "Fine", asked.subList(0, 1))))
+        .hasMessageContaining("has already ruled");
+  }
+
+  @Test
+  void aLeaderWithALaxerFileKeepsToTheClustersPolicyAndRetention() {
+    unpick = under(ApprovalPolicy.NONE);
+    var stricter = Safeguards.of(new ApprovalPolicy(0L, null, null), Duration.ofDays(90));
+    var save = new Command.SaveTopology(ClusterTopology.NONE.withSafeguards(stricter).next(0));
+    unpick.cluster().call(unpick.cluster().coordinator(), save);
+    bot(take, 1);
+    unpick.cluster().timeline().jump(Duration.ofDays(40));
+    unpick.advance(Duration.ofMinutes(2));
+
+    RepairView plan = give(revoke(true));
+
+    assertThat(plan.state()).isEqualTo(PLANNED);
+    assertThat(apply("bob", plan).state()).isEqualTo(DONE);
+    assertThat(unpick.exists(till, "k")).isFalse();
+  }
+
+  @Test
   void theLowerOfTheTwoLimitsHolds() {
     bot(pay, 2);
     RepairView plan = give(new Control.Apply(by("ann"), unpick.plan("bot").id(), 5L));
@@ -206,7 +265,7 @@ class SecondApprovalTest {
     bot(pay, 2);
     unpick.receivers().behave(payment, _ -> Outcome.refused("Closed"));
     apply("bob", apply("ann", unpick.plan("bot")));
-    List<String> ids = openEffects();
+    List<String> ids = openDecisions();
     assertThat(ids).hasSize(2);
     var leave = DecisionOrder.of("leave", "Written off", ids);
 
@@ -215,12 +274,12 @@ class SecondApprovalTest {
     }
     assertThatThrownBy(() -> decide("bob", DecisionOrder.of("send", "Again", ids)))
         .hasMessageContaining("until another");
-    assertThat(openEffects()).isEqualTo(ids);
+    assertThat(openDecisions()).isEqualTo(ids);
     decide("bob", leave);
-    assertThat(openEffects()).isEmpty();
+    assertThat(openDecisions()).isEmpty();
   }
 
-  private List<String> openEffects() {
+  private List<String> openDecisions() {
     return unpick
         .cluster()
         .inspector(Viewer.operator("cy"))

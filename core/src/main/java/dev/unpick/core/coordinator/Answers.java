@@ -71,7 +71,7 @@ final class Answers {
           answered = command.plan() != null && other.order >= basis.planOrders();
         } else {
           answered =
-              repairStore.is(other.repair, Phase::isApproved)
+              repairStore.is(other.repair, Phase::isApproved) || awaitsApprovers(other.repair)
                   || (command.plan() == null && isDoneAfter(other.repair, asker, places));
         }
         if (answered) {
@@ -83,6 +83,15 @@ final class Answers {
         }
       }
     }
+  }
+
+  /** Whether it was given as a decision, and has become a plan for want of a second operator. */
+  private boolean awaitsApprovers(long id) {
+    Repair repair = repairStore.find(id);
+    return repair != null
+        && repair.phase() == Phase.PLAN
+        && repair.approval != 0
+        && repair.orders.getFirst().command().equals("decide");
   }
 
   /**

@@ -5,7 +5,7 @@ import dev.unpick.model.api.Tally;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import dev.unpick.model.api.ApprovalPolicy;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,16 +33,11 @@ record ApprovalLimits(@Nullable Long outside, @Nullable Map<String, BigDecimal> 
 
   /** Where both have the same, it keeps its own. */
   ApprovalLimits lowerOf(ApprovalLimits other) {
-    boolean fewer = other.outside != null && (outside == null || other.outside < outside);
-    return new ApprovalLimits(fewer ? other.outside : outside, lowerSums(other.money));
+    ApprovalPolicy lower = asPolicy().lowerOf(other.asPolicy());
+    return new ApprovalLimits(lower.outsideEffects(), lower.money());
   }
 
-  private @Nullable Map<String, BigDecimal> lowerSums(@Nullable Map<String, BigDecimal> other) {
-    if (money == null || other == null) {
-      return money == null ? other : money;
-    }
-    var lower = new TreeMap<>(money);
-    lower.replaceAll((currency, most) -> most.min(other.getOrDefault(currency, BigDecimal.ZERO)));
-    return lower;
+  private ApprovalPolicy asPolicy() {
+    return new ApprovalPolicy(null, outside, money);
   }
 }

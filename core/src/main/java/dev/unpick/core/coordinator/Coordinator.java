@@ -1,5 +1,6 @@
 package dev.unpick.core.coordinator;
 
+import dev.unpick.model.topology.Safeguards;
 import dev.unpick.core.Machine;
 import dev.unpick.core.Ready;
 import dev.unpick.core.Settings;
@@ -89,15 +90,15 @@ public final class Coordinator implements Machine {
     this.catalog = catalog;
     staging = new Staging(store, term, settings.cacheEntries());
     repairStore = new RepairStore(staging);
-    second = new SecondApproval(settings.approvals(), repairStore);
-    endorsements = new Endorsements(staging, settings.approvals(), repairStore);
+    topology = new TopologyStore(staging, Safeguards.of(settings.approvals(), settings.retention()));
+    second = new SecondApproval(topology::safeguards, repairStore);
+    endorsements = new Endorsements(staging, topology::safeguards, repairStore);
     scheduler = new Scheduler(staging, repairStore, second);
     outdated = new OutdatedPlans(repairStore);
     losingEpoch = staging.register(Spaces.CONTROL, 'S', Codec.NUMBER, 0L);
     trail = new AuditTrail(staging);
     readSets = new ReadSets(staging);
     webhooks = new WebhookStore(staging, repairStore, trail);
-    topology = new TopologyStore(staging);
     reports = new Reports(staging, catalog);
     moments = new OrderPositions(staging, reports, now);
 
@@ -111,7 +112,7 @@ public final class Coordinator implements Machine {
             moments,
             catalog,
             repair -> view(repair, List.of(), steppedAt));
-    maintenance = new Maintenance(staging, repairStore, reports, post, settings.retention(), now);
+    maintenance = new Maintenance(staging, repairStore, reports, post, topology::safeguards, now);
     redos = new Redos(staging, repairStore);
     reportValidator =
         new ReportValidator(staging, repairStore, redos, reports, catalog, post, term, now);

@@ -1,5 +1,7 @@
 package dev.unpick.core.coordinator;
 
+import java.util.function.Supplier;
+import dev.unpick.model.topology.Safeguards;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.api.ApprovalPolicy;
@@ -28,17 +30,18 @@ final class Endorsements {
 
   private record Recent(List<Endorsement> newestFirst) {}
 
-  private final ApprovalPolicy policy;
+  private final Supplier<Safeguards> safeguards;
   private final RepairStore repairStore;
   private final Register<Recent> recent;
 
-  Endorsements(Staging staging, ApprovalPolicy policy, RepairStore repairStore) {
-    this.policy = policy;
+  Endorsements(Staging staging, Supplier<Safeguards> safeguards, RepairStore repairStore) {
+    this.safeguards = safeguards;
     this.repairStore = repairStore;
     recent = staging.register(Spaces.CONTROL, '2', Codec.json(Recent.class), new Recent(List.of()));
   }
 
   Reply submit(Command.Endorse order, long now) {
+    ApprovalPolicy policy = safeguards.get().approvals();
     if ((policy.outsideEffects() == null || order.effects() <= policy.outsideEffects())
         && (policy.money() == null || !order.mayBeMoney())) {
       return new Reply.Accepted();

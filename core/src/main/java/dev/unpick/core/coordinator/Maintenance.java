@@ -1,5 +1,7 @@
 package dev.unpick.core.coordinator;
 
+import java.util.function.Supplier;
+import dev.unpick.model.topology.Safeguards;
 import dev.unpick.core.control.Report;
 import dev.unpick.core.dependents.ReviewMessage;
 import dev.unpick.core.link.Outputs;
@@ -8,7 +10,6 @@ import dev.unpick.core.outbox.Review;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.history.Ruling;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -36,7 +37,7 @@ final class Maintenance {
 
   private final RepairStore repairStore;
   private final Reports reports;
-  private final long retentionMicros;
+  private final Supplier<Safeguards> safeguards;
   private final Uptime uptime;
   private final Map<Integer, Long> silentSince = new HashMap<>();
   private final EffectReviews decisionReviews;
@@ -49,14 +50,14 @@ final class Maintenance {
       RepairStore repairStore,
       Reports reports,
       Outputs outputs,
-      Duration retention,
+      Supplier<Safeguards> safeguards,
       long now) {
     decisionReviews = new EffectReviews(Review.Kind.DECISIONS, reports, outputs, silentSince, now);
     stepReviews = new EffectReviews(Review.Kind.STEPS, reports, outputs, silentSince, now);
     this.repairStore = repairStore;
     this.reports = reports;
-    retentionMicros = retention.toNanos() / 1000;
-    uptime = new Uptime(staging, retentionMicros, now);
+    this.safeguards = safeguards;
+    uptime = new Uptime(staging, now);
   }
 
   void receive(int partition, ReviewMessage message, long now) {
@@ -117,7 +118,8 @@ final class Maintenance {
       repairStore.amend().settled = coordinatorState.lastDone;
     }
     long firstClock = reports.least(Report::firstClock);
-    long due = uptime.dueBefore(now, coordinatorState.horizon, firstClock);
+    long retentionMicros = safeguards.get().retentionMicros();
+    long due = uptime.dueBefore(now, retentionMicros, coordinatorState.horizon, firstClock);
     // The partitions' clocks have a say, so that this node's alone cannot expire everything.
     long horizon =
         Math.min(

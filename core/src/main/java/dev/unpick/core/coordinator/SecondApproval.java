@@ -1,5 +1,6 @@
 package dev.unpick.core.coordinator;
 
+import dev.unpick.model.topology.Safeguards;
 import dev.unpick.model.api.ApprovalPolicy;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
@@ -12,11 +13,12 @@ import org.jspecify.annotations.Nullable;
  * Keeps a repair that is past the cluster's policy from publishing until two operators have applied
  * it. The test is made when its turn comes, so it covers every order that queues one.
  */
-record SecondApproval(ApprovalPolicy policy, RepairStore repairStore) {
+record SecondApproval(Supplier<Safeguards> safeguards, RepairStore repairStore) {
   /** The approval of somebody who has been revoked since does not count. */
   boolean isLacking(Repair repair) {
-    return !policy.equals(ApprovalPolicy.NONE)
+    return !policy().equals(ApprovalPolicy.NONE)
         && repair.kind == Repair.Kind.ORDERED
+        && !repair.orders.getFirst().command().equals("unblock")
         && repair.approvers.stream().filter(name -> !repairStore.stateOf(name).isBlocked()).count()
             < 2;
   }
@@ -53,7 +55,7 @@ record SecondApproval(ApprovalPolicy policy, RepairStore repairStore) {
 
   /** Whether the outside effects of one that publishes, or has, are more than one may let go. */
   boolean holds(Repair repair, Supplier<List<RepairView.Share>> shares) {
-    return isLacking(repair) && outsideExcess(shares.get()) != null;
+    return isLacking(repair) && whyHeld(repair, shares.get()) != null;
   }
 
   /** Lets a published repair's outside effects go, unless that takes another approver. */
@@ -67,10 +69,21 @@ record SecondApproval(ApprovalPolicy policy, RepairStore repairStore) {
 
   /** Says on its record why it waits, if that is for a second approval. */
   void explainHold(Repair repair, List<RepairView.Share> shares, long now) {
-    String excess = outsideExcess(shares);
+    String excess = whyHeld(repair, shares);
     if (excess != null && isLacking(repair) && !repair.phase().isStopped()) {
       ask(repair, excess, now);
     }
+  }
+
+  private ApprovalPolicy policy() {
+    return safeguards.get().approvals();
+  }
+
+  /** Its actions count too, unless it began with few enough for one approver. */
+  private @Nullable String whyHeld(Repair repair, List<RepairView.Share> shares) {
+    return repair.sizedEpoch == 0 && RepairProgress.sum(shares, Tally::outsideCount) > 0
+        ? excess(shares)
+        : outsideExcess(shares);
   }
 
   private void ask(Repair repair, String why, long now) {
@@ -80,13 +93,13 @@ record SecondApproval(ApprovalPolicy policy, RepairStore repairStore) {
   }
 
   private @Nullable String excess(List<RepairView.Share> shares) {
-    Long most = policy.actions();
+    Long most = policy().actions();
     return most != null && RepairProgress.sum(shares, Tally::actionCount) > most
         ? "It changes more than " + most + " actions"
         : outsideExcess(shares);
   }
 
   private @Nullable String outsideExcess(List<RepairView.Share> shares) {
-    return new ApprovalLimits(policy.outsideEffects(), policy.money()).excess(shares);
+    return new ApprovalLimits(policy().outsideEffects(), policy().money()).excess(shares);
   }
 }

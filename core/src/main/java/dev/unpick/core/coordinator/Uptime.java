@@ -53,13 +53,11 @@ final class Uptime {
   }
 
   private final Register<Log> stored;
-  private final long retentionMicros;
   private final long termStart;
   private boolean resumed;
 
-  Uptime(Staging staging, long retentionMicros, long termStart) {
+  Uptime(Staging staging, long termStart) {
     stored = staging.register(Spaces.META, 'U', Codec.json(Log.class), new Log());
-    this.retentionMicros = retentionMicros;
     this.termStart = termStart;
   }
 
@@ -69,12 +67,12 @@ final class Uptime {
    * @param horizon 0 if nothing has expired yet
    * @param firstClock of the cluster's first action, or the greatest long if there has been none
    */
-  long dueBefore(long now, long horizon, long firstClock) {
+  long dueBefore(long now, long retentionMicros, long horizon, long firstClock) {
     Log log = stored.get();
     long savedAt = log.clockMicros;
     if (!resumed) {
       resumed = true;
-      resume(log, horizon, firstClock);
+      resume(log, retentionMicros, horizon, firstClock);
     }
     if (Math.abs(now - savedAt) >= SAVE_MICROS) {
       log.runTo(now);
@@ -85,7 +83,7 @@ final class Uptime {
   }
 
   /** Releases up to 0.2.0 keep no log, so the history that they left says how far they ran. */
-  private void resume(Log log, long horizon, long firstClock) {
+  private void resume(Log log, long retentionMicros, long horizon, long firstClock) {
     long latestDue = termStart - retentionMicros;
     if (log.clockMicros == 0) {
       log.clockMicros = Math.min(latestDue, Math.max(horizon, firstClock)) + retentionMicros;

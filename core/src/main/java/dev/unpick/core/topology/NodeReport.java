@@ -1,5 +1,6 @@
 package dev.unpick.core.topology;
 
+import dev.unpick.model.topology.Safeguards;
 import dev.unpick.model.topology.Declaration;
 import java.util.List;
 import java.util.Set;
@@ -23,7 +24,8 @@ public record NodeReport(
     List<Lead> leads,
     Disk disk,
     boolean repairing,
-    Code code) {
+    Code code,
+ Safeguards safeguards) {
 
   /** How far a node has got with the rollout of that serial number. */
   public record Code(long serial, Stage stage, @Nullable String refusal) {

@@ -1,5 +1,6 @@
 package dev.unpick.core.topology;
 
+import dev.unpick.model.topology.Safeguards;
 import dev.unpick.model.topology.Assignment;
 import dev.unpick.model.topology.ClusterTopology;
 import dev.unpick.model.topology.Declaration;
@@ -67,7 +68,7 @@ public final class ReplicaPlanner {
     nowMillis += elapsedMillis;
     var round = new Round(reports);
     ClusterTopology topology =
-        round.prevailingFile().map(file -> takeUp(file, given, round)).orElse(given);
+        withSafeguards(round.prevailingFile().map(file -> takeUp(file, given, round)).orElse(given), round);
     failures.observe(topology, round, elapsedMillis);
     restarts = new RestartPlanner(topology, round, failures).plan(restarts);
     weights.observe(topology.groups().keySet(), round, elapsedMillis);
@@ -127,6 +128,19 @@ public final class ReplicaPlanner {
     }
     // Copies of one file may differ in their proxies, which is no change.
     return (given.fileHash() == topology.fileHash() ? given : topology).withGroups(groups);
+  }
+
+  /** They are relaxed only when every node has answered. */
+  private static ClusterTopology withSafeguards(ClusterTopology topology, Round round) {
+    Safeguards strictest = null;
+    for (Member node : topology.nodes()) {
+      NodeReport report = round.of(node.name());
+      Safeguards own = report == null ? topology.safeguards() : report.safeguards();
+      if (own != null && node.state() != Member.State.REMOVED) {
+        strictest = own.stricterOf(strictest);
+      }
+    }
+    return topology.withSafeguards(strictest);
   }
 
   private boolean isTroubled(ClusterTopology topology, Round round) {

@@ -1,5 +1,6 @@
 package dev.unpick.core.topology;
 
+import dev.unpick.model.topology.Safeguards;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.api.Reply;
@@ -10,11 +11,17 @@ import dev.unpick.model.topology.ClusterTopology;
 /** The coordinator's copy of the topology. Of two changes to one version, the first holds. */
 public final class TopologyStore {
   private final Register<ClusterTopology> stored;
+  private final Safeguards own;
 
-  public TopologyStore(Staging staging) {
+  public TopologyStore(Staging staging, Safeguards own) {
+ this.own = own;
     stored =
         staging.register(
             Spaces.CONTROL, 'Y', Codec.json(ClusterTopology.class), ClusterTopology.NONE);
+  }
+
+  public Safeguards safeguards() {
+    return own.stricterOf(stored.get().safeguards());
   }
 
   public Reply save(ClusterTopology offered) {

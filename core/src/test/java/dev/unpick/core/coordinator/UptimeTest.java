@@ -19,8 +19,8 @@ final class UptimeTest {
   /** Leads from one day to another, and returns the day before which history is then due. */
   private long lead(long fromDay, long toDay, long retentionDays) {
     var staging = new Staging(store, ++term, 16);
-    var uptime = new Uptime(staging, retentionDays * DAY, START + fromDay * DAY);
-    long due = uptime.dueBefore(START + toDay * DAY, 0, START);
+    var uptime = new Uptime(staging, START + fromDay * DAY);
+    long due = uptime.dueBefore(START + toDay * DAY, retentionDays * DAY, 0, START);
     if (staging.hasChanges()) {
       assertThat(store.apply(Objects.requireNonNull(staging.seal()))).isTrue();
     }

@@ -3,6 +3,8 @@ package dev.unpick.core.topology;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.unpick.model.api.ApprovalPolicy;
+import dev.unpick.model.topology.Safeguards;
 import dev.unpick.model.topology.Assignment;
 import dev.unpick.model.topology.ClusterTopology;
 import dev.unpick.model.topology.Declaration;
@@ -29,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class ModelCluster {
   static final long GRACE_MILLIS = 60_000;
   static final int GRACE = 60;
+  static final Safeguards LAX = new Safeguards(ApprovalPolicy.NONE, 1);
 
   final Map<String, Integer> downSince = new TreeMap<>();
 
@@ -44,6 +47,7 @@ final class ModelCluster {
   Outlook outlook = Outlook.calm(GRACE_MILLIS);
   final Map<String, Long> diskBytes = new HashMap<>();
   final Map<String, NodeReport.Code> code = new HashMap<>();
+  final Map<String, Safeguards> safeguards = new HashMap<>();
 
   /** These run, and none of their replicas does. */
   final Set<String> unwell = new HashSet<>();
@@ -241,6 +245,7 @@ final class ModelCluster {
         leads,
         diskOf(node),
         repairing,
-        code.getOrDefault(node, NodeReport.Code.NONE));
+        code.getOrDefault(node, NodeReport.Code.NONE),
+ safeguards.getOrDefault(node, LAX));
   }
 }

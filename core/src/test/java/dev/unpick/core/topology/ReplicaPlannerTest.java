@@ -4,6 +4,8 @@ import static dev.unpick.core.topology.ModelCluster.GRACE;
 import static dev.unpick.core.topology.ModelCluster.even;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.unpick.model.api.ApprovalPolicy;
+import dev.unpick.model.topology.Safeguards;
 import dev.unpick.model.topology.Assignment;
 import dev.unpick.model.topology.Declaration;
 import dev.unpick.model.topology.Member;
@@ -38,6 +40,21 @@ class ReplicaPlannerTest {
     }
     assertThat(cluster.replicasOn("n0")).isZero();
     assertThat(cluster.replicasOn("n3")).isEqualTo(20);
+  }
+
+  @Test
+  void theStrictestSafeguardsHold_untilTheirNodeSaysOtherwise() {
+    var cluster = new ModelCluster(even(3, 3, 1), 1);
+    var strict = new Safeguards(new ApprovalPolicy(5L, null, null), 2);
+    cluster.safeguards.put("n1", strict);
+    cluster.run(5);
+    cluster.kill("n1");
+    cluster.safeguards.clear();
+    cluster.run(LONG);
+    assertThat(cluster.topology.safeguards()).isEqualTo(strict);
+    cluster.downSince.clear();
+    cluster.run(5);
+    assertThat(cluster.topology.safeguards()).isEqualTo(ModelCluster.LAX);
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.unpick.model.api;
 
 import java.math.BigDecimal;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,5 +23,26 @@ public record ApprovalPolicy(
             && money.values().stream().anyMatch(it -> it == null || it.signum() < 0))) {
       throw new IllegalArgumentException("The limits of secondApproval must be 0 or more");
     }
+  }
+
+  /** Where both have the same, it keeps its own. */
+  public ApprovalPolicy lowerOf(ApprovalPolicy other) {
+    return new ApprovalPolicy(
+        lower(actions, other.actions),
+        lower(outsideEffects, other.outsideEffects),
+        lowerSums(other.money));
+  }
+
+  private static @Nullable Long lower(@Nullable Long own, @Nullable Long other) {
+    return other != null && (own == null || other < own) ? other : own;
+  }
+
+  private @Nullable Map<String, BigDecimal> lowerSums(@Nullable Map<String, BigDecimal> other) {
+    if (money == null || other == null) {
+      return money == null ? other : money;
+    }
+    var lower = new TreeMap<>(money);
+    lower.replaceAll((currency, most) -> most.min(other.getOrDefault(currency, BigDecimal.ZERO)));
+    return lower;
   }
 }

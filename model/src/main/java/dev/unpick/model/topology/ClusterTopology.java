@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *     history
  * @param fileHash of the {@link Declaration} that it last took up
  * @param groups by number, those that have been seen with a leader
+ * @param safeguards null until a node has reported its own
  */
 public record ClusterTopology(
     long version,
@@ -23,10 +24,11 @@ public record ClusterTopology(
     long fileHash,
     List<Member> nodes,
     Map<Integer, Assignment> groups,
-    @Nullable Rollout rollout) {
+    @Nullable Rollout rollout,
+ @Nullable Safeguards safeguards) {
 
   public static final ClusterTopology NONE =
-      new ClusterTopology(0, 0, 0, List.of(), Map.of(), null);
+      new ClusterTopology(0, 0, 0, List.of(), Map.of(), null, null);
 
   /** Tells versions apart without their contents. */
   public record Stamp(long version, long changedMillis) {
@@ -52,19 +54,23 @@ public record ClusterTopology(
 
   /** The same contents as the next version. */
   public ClusterTopology next(long nowMillis) {
-    return new ClusterTopology(version + 1, nowMillis, fileHash, nodes, groups, rollout);
+    return new ClusterTopology(version + 1, nowMillis, fileHash, nodes, groups, rollout, safeguards);
   }
 
   public ClusterTopology withNodes(List<Member> others) {
-    return new ClusterTopology(version, changedMillis, fileHash, others, groups, rollout);
+    return new ClusterTopology(version, changedMillis, fileHash, others, groups, rollout, safeguards);
   }
 
   public ClusterTopology withGroups(Map<Integer, Assignment> others) {
-    return new ClusterTopology(version, changedMillis, fileHash, nodes, others, rollout);
+    return new ClusterTopology(version, changedMillis, fileHash, nodes, others, rollout, safeguards);
   }
 
   public ClusterTopology withRollout(@Nullable Rollout other) {
-    return new ClusterTopology(version, changedMillis, fileHash, nodes, groups, other);
+    return new ClusterTopology(version, changedMillis, fileHash, nodes, groups, other, safeguards);
+  }
+
+  public ClusterTopology withSafeguards(@Nullable Safeguards others) {
+    return new ClusterTopology(version, changedMillis, fileHash, nodes, groups, rollout, others);
   }
 
   /** In place of its namesake, or else at the end. */

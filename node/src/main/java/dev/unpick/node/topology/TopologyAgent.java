@@ -2,6 +2,7 @@ package dev.unpick.node.topology;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.unpick.model.topology.Safeguards;
 import dev.unpick.core.topology.NodeReport;
 import dev.unpick.core.topology.Outlook;
 import dev.unpick.model.Json;
@@ -166,6 +167,7 @@ public final class TopologyAgent implements AutoCloseable {
         groups.leads(),
         groups.disk(),
         groups.isRepairing(),
-        rollout.code());
+        rollout.code(),
+ Safeguards.of(state.file().approvals(), state.file().retention()));
   }
 }
