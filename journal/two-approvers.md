@@ -21,6 +21,7 @@ Neither the simulator nor `lab faults` sets a policy yet.
 |---|---|---|
 | A node joins, the policy is added to the listed nodes' files, and the coordinator moves to the newcomer | One operator was enough, and `status` was content. A longer `retentionDays` would have been lost in the same way, and history with it | Nodes report both, and the topology keeps the strictest |
 | Unblock while a service is away | Its size was unknown, so it became a plan for two | An unblocking is not sized |
+| Any order, during a failover | The same | The size counts as unknown after 5 s |
 | A large decision waits for its approvers, and a colleague answers one of its questions | Both were taken, so the plan would overrule the colleague | It counts as that question's answer |
 | Two approve with a limit, under a policy of `actions` alone | One could lift the limit | It takes two |
 

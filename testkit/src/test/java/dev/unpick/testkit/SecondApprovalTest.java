@@ -13,11 +13,11 @@ import dev.unpick.model.Catalog;
 import dev.unpick.model.api.ApprovalPolicy;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Control;
-import dev.unpick.model.topology.ClusterTopology;
-import dev.unpick.model.topology.Safeguards;
 import dev.unpick.model.api.Outcome;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Ruling;
+import dev.unpick.model.topology.ClusterTopology;
+import dev.unpick.model.topology.Safeguards;
 import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.DecisionOrder;
 import dev.unpick.model.view.Paging;
@@ -78,6 +78,10 @@ class SecondApprovalTest {
     unpick.cluster().coordinator().restart();
     unpick.advance(Duration.ofSeconds(10));
     return unpick.show(repair);
+  }
+
+  private void runFor(int seconds) {
+    unpick.cluster().timeline().runFor(Duration.ofSeconds(seconds));
   }
 
   private static Control revoke(boolean apply) {
@@ -199,6 +203,7 @@ class SecondApprovalTest {
     partition.stop(0);
 
     RepairView unblocking = give(new Control.Unblock(by("ann"), List.of("bot")));
+    runFor(6);
     partition.start();
     unpick.advance(Duration.ofSeconds(10));
 
@@ -255,9 +260,24 @@ class SecondApprovalTest {
     unpick.cluster().partitionOf("shop", "k").stop(0);
 
     RepairView plan = give(revoke(true));
+    runFor(6);
 
-    assertThat(plan.orders().getLast().reason()).contains("size is unknown");
+    assertThat(unpick.show(plan).orders().getLast().reason()).contains("size is unknown");
     assertThat(apply("bob", plan).state()).isEqualTo(RepairView.State.APPLYING);
+  }
+
+  @Test
+  void butAnElectionMakesNoSmallRepairWaitForASecond() {
+    bot(take, 1);
+    Group partition = unpick.cluster().partitionOf("shop", "k");
+    partition.stop(0);
+
+    RepairView repair = unpick.order(revoke(true));
+    runFor(3);
+    partition.start();
+    runFor(10);
+
+    assertThat(unpick.show(repair).state()).isEqualTo(DONE);
   }
 
   @Test

@@ -71,7 +71,8 @@ final class Answers {
           answered = command.plan() != null && other.order >= basis.planOrders();
         } else {
           answered =
-              repairStore.is(other.repair, Phase::isApproved) || awaitsApprovers(other.repair)
+              repairStore.is(other.repair, Phase::isApproved)
+                  || awaitsApprovers(other.repair)
                   || (command.plan() == null && isDoneAfter(other.repair, asker, places));
         }
         if (answered) {

@@ -1,11 +1,11 @@
 package dev.unpick.core.coordinator;
 
+import dev.unpick.model.api.ApprovalPolicy;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Tally;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
-import dev.unpick.model.api.ApprovalPolicy;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,5 @@
 package dev.unpick.core.coordinator;
 
-import dev.unpick.model.topology.Safeguards;
 import dev.unpick.core.Machine;
 import dev.unpick.core.Ready;
 import dev.unpick.core.Settings;
@@ -34,6 +33,7 @@ import dev.unpick.model.codec.Codec;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
+import dev.unpick.model.topology.Safeguards;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -90,7 +90,8 @@ public final class Coordinator implements Machine {
     this.catalog = catalog;
     staging = new Staging(store, term, settings.cacheEntries());
     repairStore = new RepairStore(staging);
-    topology = new TopologyStore(staging, Safeguards.of(settings.approvals(), settings.retention()));
+    topology =
+        new TopologyStore(staging, Safeguards.of(settings.approvals(), settings.retention()));
     second = new SecondApproval(topology::safeguards, repairStore);
     endorsements = new Endorsements(staging, topology::safeguards, repairStore);
     scheduler = new Scheduler(staging, repairStore, second);

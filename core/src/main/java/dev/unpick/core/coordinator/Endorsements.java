@@ -1,7 +1,5 @@
 package dev.unpick.core.coordinator;
 
-import java.util.function.Supplier;
-import dev.unpick.model.topology.Safeguards;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.api.ApprovalPolicy;
@@ -10,8 +8,10 @@ import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.topology.Safeguards;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,5 @@
 package dev.unpick.core.coordinator;
 
-import java.util.function.Supplier;
-import dev.unpick.model.topology.Safeguards;
 import dev.unpick.core.control.Report;
 import dev.unpick.core.dependents.ReviewMessage;
 import dev.unpick.core.link.Outputs;
@@ -10,12 +8,14 @@ import dev.unpick.core.outbox.Review;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.history.Ruling;
+import dev.unpick.model.topology.Safeguards;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 
 /** What the coordinator does between repairs: follow-ups, releasing corrections, and retention. */
 final class Maintenance {

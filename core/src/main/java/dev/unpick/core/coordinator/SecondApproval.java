@@ -1,10 +1,10 @@
 package dev.unpick.core.coordinator;
 
-import dev.unpick.model.topology.Safeguards;
 import dev.unpick.model.api.ApprovalPolicy;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Tally;
+import dev.unpick.model.topology.Safeguards;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * it. The test is made when its turn comes, so it covers every order that queues one.
  */
 record SecondApproval(Supplier<Safeguards> safeguards, RepairStore repairStore) {
+  /** Far longer than an election. */
+  private static final long AWAY_MICROS = 5_000_000;
+
   /** The approval of somebody who has been revoked since does not count. */
   boolean isLacking(Repair repair) {
     return !policy().equals(ApprovalPolicy.NONE)
@@ -47,7 +50,7 @@ record SecondApproval(Supplier<Safeguards> safeguards, RepairStore repairStore) 
         ask(repair, excess, now);
         repairStore.move(repair, Phase.PLAN);
       }
-    } else if (progress.outage() != null) {
+    } else if (progress.outage() != null && Math.abs(now - progress.movedAt()) > AWAY_MICROS) {
       ask(repair, "Its size is unknown while a service is away", now);
       repairStore.move(repair, Phase.PLAN);
     }

@@ -1,7 +1,7 @@
 package dev.unpick.core.topology;
 
-import dev.unpick.model.topology.Safeguards;
 import dev.unpick.model.topology.Declaration;
+import dev.unpick.model.topology.Safeguards;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +25,7 @@ public record NodeReport(
     Disk disk,
     boolean repairing,
     Code code,
- Safeguards safeguards) {
+    Safeguards safeguards) {
 
   /** How far a node has got with the rollout of that serial number. */
   public record Code(long serial, Stage stage, @Nullable String refusal) {

@@ -1,10 +1,10 @@
 package dev.unpick.core.topology;
 
-import dev.unpick.model.topology.Safeguards;
 import dev.unpick.model.topology.Assignment;
 import dev.unpick.model.topology.ClusterTopology;
 import dev.unpick.model.topology.Declaration;
 import dev.unpick.model.topology.Member;
+import dev.unpick.model.topology.Safeguards;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -68,7 +68,8 @@ public final class ReplicaPlanner {
     nowMillis += elapsedMillis;
     var round = new Round(reports);
     ClusterTopology topology =
-        withSafeguards(round.prevailingFile().map(file -> takeUp(file, given, round)).orElse(given), round);
+        withSafeguards(
+            round.prevailingFile().map(file -> takeUp(file, given, round)).orElse(given), round);
     failures.observe(topology, round, elapsedMillis);
     restarts = new RestartPlanner(topology, round, failures).plan(restarts);
     weights.observe(topology.groups().keySet(), round, elapsedMillis);

@@ -1,12 +1,12 @@
 package dev.unpick.core.topology;
 
-import dev.unpick.model.topology.Safeguards;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.topology.ClusterTopology;
+import dev.unpick.model.topology.Safeguards;
 
 /** The coordinator's copy of the topology. Of two changes to one version, the first holds. */
 public final class TopologyStore {
@@ -14,7 +14,7 @@ public final class TopologyStore {
   private final Safeguards own;
 
   public TopologyStore(Staging staging, Safeguards own) {
- this.own = own;
+    this.own = own;
     stored =
         staging.register(
             Spaces.CONTROL, 'Y', Codec.json(ClusterTopology.class), ClusterTopology.NONE);

@@ -4,12 +4,12 @@ import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.model.api.ApprovalPolicy;
-import dev.unpick.model.topology.Safeguards;
 import dev.unpick.model.topology.Assignment;
 import dev.unpick.model.topology.ClusterTopology;
 import dev.unpick.model.topology.Declaration;
 import dev.unpick.model.topology.Member;
 import dev.unpick.model.topology.PlacementRule;
+import dev.unpick.model.topology.Safeguards;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -246,6 +246,6 @@ final class ModelCluster {
         diskOf(node),
         repairing,
         code.getOrDefault(node, NodeReport.Code.NONE),
- safeguards.getOrDefault(node, LAX));
+        safeguards.getOrDefault(node, LAX));
   }
 }

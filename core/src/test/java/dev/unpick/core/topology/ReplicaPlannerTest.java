@@ -5,11 +5,11 @@ import static dev.unpick.core.topology.ModelCluster.even;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.model.api.ApprovalPolicy;
-import dev.unpick.model.topology.Safeguards;
 import dev.unpick.model.topology.Assignment;
 import dev.unpick.model.topology.Declaration;
 import dev.unpick.model.topology.Member;
 import dev.unpick.model.topology.PlacementRule;
+import dev.unpick.model.topology.Safeguards;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;

@@ -1,25 +1,25 @@
 package dev.unpick.lab.faults;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.unpick.client.RefusedException;
 import dev.unpick.lab.bench.Figures;
 import dev.unpick.lab.bench.Testbed;
 import dev.unpick.lab.load.Span;
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
-import dev.unpick.node.config.NodeSpec;
-import java.util.concurrent.CompletableFuture;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.view.EffectFilter;
 import dev.unpick.model.view.Page;
 import dev.unpick.model.view.TimeRange;
 import dev.unpick.node.config.GroupSpec;
+import dev.unpick.node.config.NodeSpec;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.random.RandomGenerator;
 
@@ -109,7 +109,8 @@ final class OutageCheck {
     var queries = new Loops();
     for (GroupSpec group : bed.cluster().groups()) {
       if (group.number() != Catalog.COORDINATOR && !down.contains(group)) {
-        queries.once(() -> api.get(node, "/v1/actions/" + group.number() + "-1", bed.operatorToken()));
+        queries.once(
+            () -> api.get(node, "/v1/actions/" + group.number() + "-1", bed.operatorToken()));
       }
     }
     Loops.sleep(TICK);

@@ -25,7 +25,7 @@ public record ClusterTopology(
     List<Member> nodes,
     Map<Integer, Assignment> groups,
     @Nullable Rollout rollout,
- @Nullable Safeguards safeguards) {
+    @Nullable Safeguards safeguards) {
 
   public static final ClusterTopology NONE =
       new ClusterTopology(0, 0, 0, List.of(), Map.of(), null, null);
@@ -54,15 +54,18 @@ public record ClusterTopology(
 
   /** The same contents as the next version. */
   public ClusterTopology next(long nowMillis) {
-    return new ClusterTopology(version + 1, nowMillis, fileHash, nodes, groups, rollout, safeguards);
+    return new ClusterTopology(
+        version + 1, nowMillis, fileHash, nodes, groups, rollout, safeguards);
   }
 
   public ClusterTopology withNodes(List<Member> others) {
-    return new ClusterTopology(version, changedMillis, fileHash, others, groups, rollout, safeguards);
+    return new ClusterTopology(
+        version, changedMillis, fileHash, others, groups, rollout, safeguards);
   }
 
   public ClusterTopology withGroups(Map<Integer, Assignment> others) {
-    return new ClusterTopology(version, changedMillis, fileHash, nodes, others, rollout, safeguards);
+    return new ClusterTopology(
+        version, changedMillis, fileHash, nodes, others, rollout, safeguards);
   }
 
   public ClusterTopology withRollout(@Nullable Rollout other) {

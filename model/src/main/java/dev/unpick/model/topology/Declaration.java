@@ -45,7 +45,8 @@ public record Declaration(List<Member> nodes, List<Assignment> groups) {
         hash(),
         List.copyOf(members.values()),
         placed,
-        topology.rollout(), topology.safeguards());
+        topology.rollout(),
+        topology.safeguards());
   }
 
   private static Assignment under(PlacementRule rule, Assignment known) {

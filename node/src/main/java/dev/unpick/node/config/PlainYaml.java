@@ -34,9 +34,11 @@ final class PlainYaml {
   private static final Pattern SETTINGS = Pattern.compile("/jars/\\d+/settings/.*");
 
   private static final YAMLFactory FACTORY =
-      YAMLFactory.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
- // Otherwise a connector's type is written as a tag, which a tree drops.
-.disable(YAMLGenerator.Feature.USE_NATIVE_TYPE_ID).build();
+      YAMLFactory.builder()
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          // Otherwise a connector's type is written as a tag, which a tree drops.
+          .disable(YAMLGenerator.Feature.USE_NATIVE_TYPE_ID)
+          .build();
   private static final ObjectMapper MAPPER =
       new ObjectMapper(FACTORY)
           .setAnnotationIntrospector(

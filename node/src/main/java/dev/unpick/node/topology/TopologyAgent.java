@@ -2,11 +2,11 @@ package dev.unpick.node.topology;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.unpick.model.topology.Safeguards;
 import dev.unpick.core.topology.NodeReport;
 import dev.unpick.core.topology.Outlook;
 import dev.unpick.model.Json;
 import dev.unpick.model.topology.ClusterTopology;
+import dev.unpick.model.topology.Safeguards;
 import dev.unpick.node.config.NodeSpec;
 import dev.unpick.node.deploy.LocalRollout;
 import dev.unpick.node.replica.Groups;
@@ -168,6 +168,6 @@ public final class TopologyAgent implements AutoCloseable {
         groups.disk(),
         groups.isRepairing(),
         rollout.code(),
- Safeguards.of(state.file().approvals(), state.file().retention()));
+        Safeguards.of(state.file().approvals(), state.file().retention()));
   }
 }
