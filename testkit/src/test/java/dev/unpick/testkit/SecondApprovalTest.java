@@ -173,6 +173,10 @@ class SecondApprovalTest {
 
   @Test
   void oneOperatorCannotRaiseALimitThatTwoHaveSet() {
+    assertThatRaisingALimitTakesTwo();
+  }
+
+  private void assertThatRaisingALimitTakesTwo() {
     bot(pay, 3);
     Group partition = unpick.cluster().partitionOf("shop", "k");
     partition.stop(0);
@@ -192,7 +196,7 @@ class SecondApprovalTest {
   void norIfOnlyItsActionsCalledForTwo() {
     unpick = under(new ApprovalPolicy(2L, null, null));
 
-    oneOperatorCannotRaiseALimitThatTwoHaveSet();
+    assertThatRaisingALimitTakesTwo();
   }
 
   @Test
