@@ -32,6 +32,10 @@ public final class CommittedHistory extends HistoryView {
   private final @Nullable Action[] actions = new Action[CACHED_ACTIONS];
   private final long headingsFrom;
   private @Nullable RevisionPage page;
+  private @Nullable LoadedRow lastRow;
+
+  /** A row's cells are asked for one after another. It holds until the store's next batch. */
+  private record LoadedRow(RowRef row, long batch, Cells cells) {}
 
   /** Of the partition's own history it uses only what any thread may. */
   public CommittedHistory(History history, StoreReader store, RevisionBlocks blocks) {
@@ -90,8 +94,12 @@ public final class CommittedHistory extends HistoryView {
 
   @Override
   public Cells row(RowRef row) {
-    byte[] bytes = store.get(Spaces.ROWS, Keys.of(row));
-    return bytes == null ? Cells.EMPTY : Codec.CELLS.decode(bytes);
+    long batch = store.lastBatch();
+    if (lastRow == null || lastRow.batch != batch || !lastRow.row.equals(row)) {
+      byte[] bytes = store.get(Spaces.ROWS, Keys.of(row));
+      lastRow = new LoadedRow(row, batch, bytes == null ? Cells.EMPTY : Codec.CELLS.decode(bytes));
+    }
+    return lastRow.cells;
   }
 
   @Override

@@ -130,10 +130,15 @@ public final class History extends HistoryView {
    */
   public long index(Position position, long[] pairs) {
     for (int i = 0; i < pairs.length; i += 2) {
-      var known = replays(pairs[i]) == null ? null : replayPostings.get(pairs[i], position);
+      if (replays(pairs[i]) == null) {
+        replayTerms.add(pairs[i] >>> TERM_PAGE_SHIFT, pairs[i]);
+        replayPostings.create(pairs[i], position, pairs[i + 1], true);
+        indexedIn = staging.openBatch();
+        continue;
+      }
+      var known = replayPostings.get(pairs[i], position);
       long mask = known == null ? 0 : known.mask();
       if ((pairs[i + 1] & ~mask) != 0) {
-        replayTerms.add(pairs[i] >>> TERM_PAGE_SHIFT, pairs[i]);
         replayPostings.put(pairs[i], position, pairs[i + 1] | mask, true);
         indexedIn = staging.openBatch();
       }

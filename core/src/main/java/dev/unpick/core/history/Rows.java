@@ -114,22 +114,37 @@ public final class Rows {
         row -> !row.value().exists() || visitor.test(Keys.row(row.key()).key(), row.value()));
   }
 
-  /** All the keys up to one, excluded, that are rows or may have been at some position. */
-  public record Candidates(List<String> keys, String until) {}
+  /**
+   * All the keys up to one, excluded, that are rows or may have been at some position.
+   *
+   * @param live those of them that are rows now
+   */
+  public record Candidates(List<String> keys, List<String> live, String until) {}
 
   /** About a number of them from a key on, as a worker finds them. */
   static Candidates candidates(StoreReader store, int table, String from, String to, int limit) {
+    // Tombstones first. They bound the scan of rows, which must pass the marks of deleted ones.
+    long batch = store.lastBatch();
     var keys = new ArrayList<String>();
-    String until = to;
-    // Rows first: one that is deleted meanwhile then has its tombstone.
-    for (int space : new int[] {Spaces.ROWS, Spaces.TOMBSTONES}) {
-      var quota = Quota.page(limit);
-      byte[] end = Keys.of(new RowRef(table, until));
-      for (Store.Entry entry : store.scan(space, Keys.of(new RowRef(table, from)), end, quota)) {
-        keys.add(Keys.row(entry.key()).key());
-      }
-      until = quota.isSpent() ? keys.getLast() + "\0" : until;
+    var live = new ArrayList<String>();
+    String until = collect(store, Spaces.TOMBSTONES, new RowRef(table, from), to, limit, keys);
+    until = collect(store, Spaces.ROWS, new RowRef(table, from), until, limit, live);
+    if (store.lastBatch() != batch) {
+      // A row may have been deleted between the two scans.
+      until = collect(store, Spaces.TOMBSTONES, new RowRef(table, from), until, limit, keys);
     }
-    return new Candidates(keys, until);
+    keys.addAll(live);
+    return new Candidates(keys, live, until);
+  }
+
+  /** Adds a page of a space's keys to a list, and returns where that ends. */
+  private static String collect(
+      StoreReader store, int space, RowRef from, String to, int limit, List<String> keys) {
+    var quota = Quota.page(limit);
+    byte[] end = Keys.of(new RowRef(from.table(), to));
+    for (Store.Entry entry : store.scan(space, Keys.of(from), end, quota)) {
+      keys.add(Keys.row(entry.key()).key());
+    }
+    return quota.isSpent() ? keys.getLast() + "\0" : to;
   }
 }

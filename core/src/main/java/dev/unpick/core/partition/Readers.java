@@ -33,6 +33,9 @@ public final class Readers {
   /** By table, the cells that are watched in any row. */
   private final StateTable<Integer, Long> watched;
 
+  /** What {@link #tables} last found, until a table gains a reader. */
+  private @Nullable BitSet readTables;
+
   private record Reader(int partition, long cells) {}
 
   /** The period is the last in which a reader was given a value of the row. */
@@ -81,6 +84,7 @@ public final class Readers {
       var more = new ArrayList<>(ofTable(table));
       more.add(partition);
       byTable.put(table, more);
+      readTables = null;
     }
   }
 
@@ -100,6 +104,7 @@ public final class Readers {
     put(row, readers);
     if ((cells & ~watchedIn(row.table())) != 0) {
       watched.put(row.table(), cells | watchedIn(row.table()));
+      readTables = null;
     }
   }
 
@@ -138,13 +143,15 @@ public final class Readers {
     return !ofTable(table).isEmpty() || watchedIn(table) != 0;
   }
 
-  /** Which of the first tables have any. */
+  /** Which of the first tables have any. The result must not be changed. */
   public BitSet tables(int count) {
-    var read = new BitSet();
-    for (int table = 0; table < count; table++) {
-      read.set(table, isRead(table));
+    if (readTables == null) {
+      readTables = new BitSet();
+      for (int table = 0; table < count; table++) {
+        readTables.set(table, isRead(table));
+      }
     }
-    return read;
+    return readTables;
   }
 
   /**

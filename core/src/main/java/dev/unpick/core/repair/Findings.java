@@ -145,6 +145,9 @@ final class Findings {
 
   /** A job makes no notices for a table without readers, and one may have registered meanwhile. */
   void tellLateReaders(Segment segment, Position from, Setting setting) {
+    if (parts.readers().tables(parts.schema().tableCount()).equals(setting.readTables())) {
+      return;
+    }
     for (Segment.RowMark mark : segment.rows()) {
       RowRef row = mark.row();
       if (!setting.readTables().get(row.table())

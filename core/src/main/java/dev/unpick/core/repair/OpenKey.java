@@ -68,10 +68,7 @@ final class OpenKey {
   /** Those after the stored ones, as they are logged. */
   final List<PendingLog.Entry<byte[]>> segments = new ArrayList<>(1);
 
-  /**
-   * Those of its segments. Null while its draft is one small segment, and nobody has asked about
-   * its rows.
-   */
+  /** Those of its segments. Null while its draft is small, and nobody has asked about its rows. */
   @Nullable Map<RowRef, OpenKeys.Marked> marks;
 
   Segment.@Nullable Status status;

@@ -241,7 +241,7 @@ final class OpenKeys {
 
   /** Whether a row has switched ahead of its turn. */
   boolean hasSwitchedEarly(OpenKey key, RowRef row) {
-    Marked mark = marksOf(key).get(row);
+    Marked mark = key.progress.switching() ? marksOf(key).get(row) : null;
     return mark != null && mark.changed == 0;
   }
 
@@ -370,7 +370,7 @@ final class OpenKeys {
   }
 
   private void take(OpenKey key, Segment segment) {
-    if (key.status != null || segment.bytes().length > SMALL_SEGMENT_BYTES) {
+    if (key.marks != null || key.weight + segment.bytes().length > SMALL_SEGMENT_BYTES) {
       mark(key, segment);
     }
     int more = (key.status == null ? KEY_BYTES : SEGMENT_BYTES) + segment.bytes().length;

@@ -155,7 +155,25 @@ final class DraftSource implements Source {
     }
     return view.draft
         .scans(table)
-        .keys(from, to, limit, position, row -> cell(row, 0).equals(Value.Flag.TRUE), view);
+        .keys(
+            from,
+            to,
+            limit,
+            position,
+            scanCovering(table, from),
+            row -> publishedCell(row, 0),
+            view);
+  }
+
+  private Reads.@Nullable Scan scanCovering(int table, String key) {
+    for (Reads.Scan scan : hints.scans()) {
+      if (scan.table() == table
+          && scan.from().compareTo(key) <= 0
+          && key.compareTo(scan.to()) < 0) {
+        return scan;
+      }
+    }
+    return null;
   }
 
   @Override

@@ -61,6 +61,11 @@ public final class KeyDraft {
   private long weight;
   private Position last = Position.START;
   private Position first = Position.END;
+  private Position stageAt = Position.END;
+
+  /** How many entries have been put before that since they were counted. */
+  private int uncounted;
+
   private boolean counters;
   private @Nullable List<DraftRow> sorted;
 
@@ -118,7 +123,7 @@ public final class KeyDraft {
     this.store = store;
     this.pageSteps = pageSteps;
     for (byte[] bytes : segments) {
-      Segment.readEntries(bytes, this::begin, this::put);
+      stageAt = Segment.readEntries(bytes, this::begin, this::put).stageAt();
     }
   }
 
@@ -241,7 +246,8 @@ public final class KeyDraft {
                 table,
                 changedRows()
                     .filter(row -> row.ref.table() == table && Cells.has(row.changed, 0))
-                    .map(row -> row.ref.key())));
+                    .map(row -> row.ref.key()),
+                spill != null));
   }
 
   /** A page of the keys that are rows at some position, in history or in the spill. */
@@ -260,7 +266,8 @@ public final class KeyDraft {
         hold(row, stored.value());
       }
     }
-    return new Rows.Candidates(keys, quota.isSpent() ? keys.getLast() + "\0" : page.until());
+    return new Rows.Candidates(
+        keys, page.live(), quota.isSpent() ? keys.getLast() + "\0" : page.until());
   }
 
   /** Live actions have inserted or deleted rows since the last job. Null if they are not known. */
@@ -355,6 +362,7 @@ public final class KeyDraft {
     for (Step step : steps) {
       put(position, step, step);
     }
+    uncounted += position.isBefore(stageAt) ? 1 : 0;
     first = Position.min(first, position);
     if (entry != null && entry.is(Entry.REVISES | Entry.WAITS)) {
       last = Position.max(last, position);
@@ -374,9 +382,21 @@ public final class KeyDraft {
     }
   }
 
-  /** With a number of entries after those that are staged being a job's worth. */
+  /**
+   * With a number of entries after those that are staged being a job's worth. Once there are so
+   * many they are seldom counted again, since that reads the spill.
+   */
   Segment.Status status(Position stagedThrough, int stageEntries) {
-    Position stageAt = Position.END;
+    return stagedThrough.isBefore(stageAt)
+            && !stageAt.equals(Position.END)
+            && uncounted < stageEntries
+        ? new Segment.Status(first, last, stageAt, counters)
+        : recount(stagedThrough, stageEntries);
+  }
+
+  Segment.Status recount(Position stagedThrough, int stageEntries) {
+    stageAt = Position.END;
+    uncounted = 0;
     if (spill != null || entries.size() > stageEntries) {
       var quota = Quota.page(stageEntries);
       for (Placed next : entriesAfter(stagedThrough)) {
@@ -422,6 +442,7 @@ public final class KeyDraft {
     entries.clear();
     rows = new HashMap<>(4);
     largeValues.clear();
+    scans.values().forEach(ScanIndex::spilled);
     past.trim();
     weight = 0;
     return new Spill.Written(Segment.base(key, status, spill), puts);

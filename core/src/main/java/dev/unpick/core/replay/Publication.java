@@ -160,7 +160,7 @@ public record Publication(
         entries,
         rows,
         new Progress(through, leastAddress, from.switching, lastRow),
-        view.draft.status(through, view.setting.stageEntries()),
+        view.draft.recount(through, view.setting.stageEntries()),
         complete,
         known == null && staged && !complete ? new FinalRows(view.draft, view.setting) : known);
   }

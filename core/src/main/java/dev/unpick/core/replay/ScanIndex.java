@@ -5,14 +5,20 @@ import dev.unpick.core.history.Terms;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
+import dev.unpick.model.Value;
+import dev.unpick.model.history.Reads;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Predicate;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which keys of one table exist in a draft, at the position that its replay has reached. A key is
@@ -37,6 +43,15 @@ public final class ScanIndex {
   /** Where each key was looked at, in rising order. A replay that goes back forgets those. */
   private final ArrayDeque<Dated> looks = new ArrayDeque<>();
 
+  /** Those of the loaded ranges that were rows when they were loaded. */
+  private final Set<String> live = new HashSet<>();
+
+  /** Every load has seen the actions up to here. */
+  private Position loadedAt = Position.END;
+
+  /** The keys whose existence the draft changes. Null once some of them are only in its spill. */
+  private @Nullable TreeSet<String> drafted;
+
   /** A live action has inserted or deleted a row. */
   public record Replaced(RowRef row, Position position) {}
 
@@ -49,9 +64,14 @@ public final class ScanIndex {
   }
 
   /** It is given the keys whose existence the draft changes. */
-  ScanIndex(int table, Stream<String> drafted) {
+  ScanIndex(int table, Stream<String> changed, boolean spilled) {
     this.table = table;
-    drafted.forEach(this::redrafted);
+    drafted = spilled ? null : new TreeSet<>();
+    changed.forEach(this::redrafted);
+  }
+
+  void spilled() {
+    drafted = null;
   }
 
   int size() {
@@ -60,6 +80,9 @@ public final class ScanIndex {
 
   void redrafted(String key) {
     candidates.put(key, false);
+    if (drafted != null) {
+      drafted.add(key);
+    }
   }
 
   void changesAt(Position position, String key) {
@@ -69,22 +92,30 @@ public final class ScanIndex {
   /**
    * The first keys that exist just before a position, with {@code from <= key < to}. It may be
    * paused, and keeps what it has found.
+   *
+   * @param recorded a scan that history has at that position, and that covers the start
+   * @param published whether history has a row there
    */
   List<String> keys(
       String from,
       String to,
       int limit,
       Position position,
-      Predicate<RowRef> exists,
+      Reads.@Nullable Scan recorded,
+      Function<RowRef, Value> published,
       KeyView view) {
-    moveTo(position);
     var found = new ArrayList<String>();
-    for (String start = from; start.compareTo(to) < 0; ) {
+    String start = recorded == null ? from : amend(recorded, from, to, position, view, found);
+    if (found.size() >= limit) {
+      return found.subList(0, limit);
+    }
+    while (start.compareTo(to) < 0) {
+      moveTo(position);
       String end = load(start, to, limit, view);
       for (var next = candidates.ceilingEntry(start);
           next != null && next.getKey().compareTo(end) < 0;
           next = candidates.higherEntry(next.getKey())) {
-        if (next.getValue() || lookAt(next.getKey(), position, exists, view)) {
+        if (next.getValue() || lookAt(next.getKey(), position, published, view)) {
           found.add(next.getKey());
           if (found.size() == limit) {
             return found;
@@ -96,19 +127,59 @@ public final class ScanIndex {
     return found;
   }
 
+  /**
+   * Finds the keys that a recorded scan would now find, with no search of history. Returns how far
+   * it has got, which is nowhere if the draft changes many of them.
+   */
+  private String amend(
+      Reads.Scan recorded,
+      String from,
+      String to,
+      Position position,
+      KeyView view,
+      List<String> found) {
+    if (drafted == null) {
+      return from;
+    }
+    String end = recorded.to().compareTo(to) < 0 ? recorded.to() : to;
+    var keys = new TreeSet<>(recorded.keys());
+    int left = LEAST_PAGE + 2 * keys.size();
+    for (String key : drafted.subSet(from, end)) {
+      if (--left < 0) {
+        return from;
+      }
+      Value was = keys.contains(key) ? Value.Flag.TRUE : Value.Missing.ABSENT;
+      if (view.value(new RowRef(table, key), 0, position, () -> was).equals(Value.Flag.TRUE)) {
+        keys.add(key);
+      } else {
+        keys.remove(key);
+      }
+    }
+    found.addAll(keys.subSet(from, end));
+    return end;
+  }
+
   private void moveTo(Position position) {
     while (!looks.isEmpty() && position.isBefore(looks.getLast().position)) {
-      redrafted(looks.removeLast().key);
+      candidates.put(looks.removeLast().key, false);
     }
     while (!changes.isEmpty() && changes.first().position.isBefore(position)) {
-      redrafted(changes.removeFirst().key);
+      candidates.put(changes.removeFirst().key, false);
     }
   }
 
-  private boolean lookAt(String key, Position position, Predicate<RowRef> exists, KeyView view) {
+  private boolean lookAt(
+      String key, Position position, Function<RowRef, Value> published, KeyView view) {
     var row = new RowRef(table, key);
-    boolean present = exists.test(row);
+
     Position next = view.history().ceiling(Terms.row(row), Terms.sets(Cells.EXISTENCE), position);
+    boolean isAsLoaded = next == null && !loadedAt.isBefore(position);
+    Supplier<Value> history =
+        () ->
+            !isAsLoaded
+                ? published.apply(row)
+                : live.contains(key) ? Value.Flag.TRUE : Value.Missing.ABSENT;
+    boolean present = view.value(row, 0, position, history).equals(Value.Flag.TRUE);
     if (next != null) {
       changesAt(next, key);
     }
@@ -133,6 +204,8 @@ public final class ScanIndex {
       String gapEnd = following != null && joins ? following : to;
       int size = Math.clamp(Math.max(limit, looks.size()), LEAST_PAGE, LARGEST_PAGE);
       Rows.Candidates page = view.draft.pastKeys(view.history(), table, start, gapEnd, size);
+      page.live().stream().filter(key -> key.compareTo(page.until()) < 0).forEach(live::add);
+      loadedAt = Position.min(loadedAt, view.complete());
       page.keys().forEach(key -> candidates.putIfAbsent(key, false));
       end =
           joins && page.until().equals(gapEnd)

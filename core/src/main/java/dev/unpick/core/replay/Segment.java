@@ -67,7 +67,7 @@ public record Segment(
         : head;
   }
 
-  static void readEntries(
+  static Status readEntries(
       byte[] bytes,
       BiConsumer<Spill, Status> base,
       BiConsumer<Position, KeyDraft.@Nullable Entry> entry) {
@@ -81,6 +81,7 @@ public record Segment(
         entry.accept(position, in.optional(KeyDraft.Entry.CODEC.reader()));
       }
     }
+    return status;
   }
 
   private static Segment read(byte[] bytes, Decoder in) {

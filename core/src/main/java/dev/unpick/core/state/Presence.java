@@ -8,6 +8,7 @@ import dev.unpick.model.codec.Keys;
 import dev.unpick.model.store.StoreReader;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +23,6 @@ public final class Presence {
 
   private static final int HELD_PAGES = 4096;
   private static final int READ_PAGES = 256;
-  private static final long[] EMPTY = new long[WORDS];
 
   private static final Codec<long[]> CODEC = new Codec<>(Presence::write, Presence::read);
 
@@ -32,9 +32,10 @@ public final class Presence {
 
   /**
    * Every search of history asks here, so pages are held where finding one takes no hashing. Only
-   * the partition's thread writes it, and a page only gains bits, so workers may read it.
+   * the partition's thread changes a page, and that only gains bits, so workers may read it. They
+   * also fill slots that were never used, since the store has all of those slots' pages.
    */
-  private final @Nullable Page[] held = new Page[HELD_PAGES];
+  private final AtomicReferenceArray<@Nullable Page> held = new AtomicReferenceArray<>(HELD_PAGES);
 
   @SuppressWarnings("ArrayRecordComponent")
   private record Page(long number, long[] words) {}
@@ -59,7 +60,7 @@ public final class Presence {
     }
 
     public boolean mayHold(long page, long hash) {
-      Page known = held[slot(page)];
+      Page known = held.get(slot(page));
       return has(known != null && known.number == page ? known.words : stored(page), hash);
     }
 
@@ -68,8 +69,9 @@ public final class Presence {
       Page known = read[slot];
       if (known == null || known.number != page) {
         byte[] bytes = store.get(space, Staging.tagged(tag, Keys.of(page)));
-        known = new Page(page, bytes == null ? EMPTY : CODEC.decode(bytes));
+        known = new Page(page, bytes == null ? new long[WORDS] : CODEC.decode(bytes));
         read[slot] = known;
+        held.compareAndSet(slot(page), null, known);
       }
       return known.words;
     }
@@ -88,10 +90,10 @@ public final class Presence {
   }
 
   private long[] words(long page) {
-    Page known = held[slot(page)];
+    Page known = held.get(slot(page));
     if (known == null || known.number != page) {
-      known = new Page(page, Objects.requireNonNullElseGet(pages.get(page), EMPTY::clone));
-      held[slot(page)] = known;
+      known = new Page(page, Objects.requireNonNullElseGet(pages.get(page), () -> new long[WORDS]));
+      held.set(slot(page), known);
     }
     return known.words;
   }

@@ -109,6 +109,13 @@ public final class Timelines<K, V> extends TimelineSearch<K, V> {
     change(list, position, new Item<>(position, mask, value));
   }
 
+  /** Starts a list that is known to be empty, without asking the store. */
+  public void create(K list, Position position, long mask, V value) {
+    TimelinePage<V> root = TimelinePage.emptyLeaf(values, 1);
+    root.insert(0, position, mask, value);
+    roots.create(list, root);
+  }
+
   public void remove(K list, Position position) {
     if (get(list, position) != null) {
       change(list, position, null);
