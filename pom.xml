@@ -11,6 +11,7 @@
     <module>model</module>
     <module>core</module>
     <module>storage</module>
+    <module>backup</module>
     <module>replication</module>
     <module>connectors</module>
     <module>client</module>

@@ -166,3 +166,20 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: "Replicas cannot be moved off dead or draining nodes"}
+  - interval: 1m
+    input_series:
+      - {series: 'unpick_backup_lag_seconds{instance="a"}', values: 3+60x40}
+      - {series: 'unpick_restore_held{instance="a"}', values: 1x40}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: UnpickBackupBehind}
+      - eval_time: 3m
+        alertname: UnpickBackupBehind
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "A restore would lose more than a minute of writes"}
+      - {eval_time: 29m, alertname: UnpickRestoreHoldsEffects}
+      - eval_time: 30m
+        alertname: UnpickRestoreHoldsEffects
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "Outside effects have not been released since a restore"}

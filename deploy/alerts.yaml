@@ -84,6 +84,16 @@ groups:
         expr: max without (instance) (unpick_webhook_oldest_seconds) >= 60
         labels: {severity: warning}
         annotations: {summary: "A webhook's receiver does not take its events"}
+      - alert: UnpickBackupBehind
+        expr: max by (job, cluster, namespace) (unpick_backup_lag_seconds) >= 60
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "A restore would lose more than a minute of writes"}
+      - alert: UnpickRestoreHoldsEffects
+        expr: max by (job, cluster, namespace) (unpick_restore_held) == 1
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "Outside effects have not been released since a restore"}
       - alert: UnpickCertificateExpiring
         expr: unpick_certificate_remaining_seconds < 30 * 86400
         labels: {severity: warning}

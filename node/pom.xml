@@ -16,6 +16,7 @@
     <dependency><groupId>ch.qos.logback</groupId><artifactId>logback-classic</artifactId></dependency>
     <dependency><groupId>dev.unpick</groupId><artifactId>unpick-core</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>dev.unpick</groupId><artifactId>unpick-storage</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>dev.unpick</groupId><artifactId>unpick-backup</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>dev.unpick</groupId><artifactId>unpick-replication</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>dev.unpick</groupId><artifactId>unpick-connectors</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>dev.unpick</groupId><artifactId>unpick-console</artifactId><version>${project.version}</version></dependency>

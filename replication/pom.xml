@@ -4,6 +4,7 @@
   <parent><groupId>dev.unpick</groupId><artifactId>unpick-parent</artifactId><version>0.5.0</version></parent>
   <artifactId>unpick-replication</artifactId>
   <dependencies>
+    <dependency><groupId>dev.unpick</groupId><artifactId>unpick-model</artifactId><version>${project.version}</version></dependency>
     <!-- The package raft uses its io.microraft.impl classes. Read journal/microraft.md before changing the version. -->
     <dependency><groupId>io.microraft</groupId><artifactId>microraft</artifactId><version>0.9</version></dependency>
     <!-- Only to read the logs and snapshots of 0.3.0. -->

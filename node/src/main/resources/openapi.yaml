@@ -1001,6 +1001,54 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/Chosen"}}}
         default: {$ref: "#/components/responses/Refused"}
+  /v1/backup:
+    get:
+      operationId: backup
+      summary: What the backup can restore, and how far it lags
+      x-roles: [operator, auditor]
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/BackupStatus"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/restore:
+    get:
+      operationId: lastRestore
+      summary: The last restore, and the revocations that it has lost
+      x-roles: [operator, auditor]
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/RestoreStatus"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/restore/effects:
+    get:
+      operationId: effectsOpenAtRestore
+      summary: The outside effects that may have left in what the restore has lost
+      x-roles: [operator, auditor]
+      parameters:
+        - $ref: "#/components/parameters/cursor"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/OpenEffects"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/restore/release:
+    post:
+      operationId: releaseRestore
+      summary: Let outside effects leave after a restore
+      x-roles: [operator]
+      parameters:
+        - $ref: "#/components/parameters/Idempotency-Key"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ReleaseRestore"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/RestoreStatus"}}}
+        default: {$ref: "#/components/responses/Refused"}
   /v1/webhooks:
     get:
       operationId: listWebhooks
@@ -1387,6 +1435,10 @@ components:
     Chosen: {x-record: dev.unpick.node.http.AdminRoutes$Chosen}
     Choose: {x-record: dev.unpick.client.wire.Orders$Choose}
     Resume: {x-record: dev.unpick.client.wire.Orders$Resume}
+    BackupStatus: {x-record: dev.unpick.client.wire.Backups$Status}
+    OpenEffects: {x-record: dev.unpick.client.wire.Backups$OpenEffects}
+    ReleaseRestore: {x-record: dev.unpick.client.wire.Backups$Release}
+    RestoreStatus: {x-record: dev.unpick.model.view.RestoreStatus}
     AddWebhook: {x-record: dev.unpick.client.wire.Webhooks$Add}
     AddedWebhook: {x-record: dev.unpick.client.wire.Webhooks$Added}
     RemoveWebhook: {x-record: dev.unpick.client.wire.Webhooks$Remove}

@@ -1,6 +1,7 @@
 package dev.unpick.cli;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import dev.unpick.backup.objects.BackupException;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Refusal;
 import dev.unpick.node.local.LocalFailure;
@@ -50,7 +51,11 @@ final class Failures {
           case Refusal refused -> refused.getMessage() + " (" + name(refused.problem()) + ")";
           case JsonProcessingException json ->
               "That is not valid JSON: " + json.getOriginalMessage();
-          case CommandFailure _, LocalFailure _, IllegalArgumentException _, IOException _ ->
+          case CommandFailure _,
+              BackupException _,
+              LocalFailure _,
+              IllegalArgumentException _,
+              IOException _ ->
               messageOf(cause);
 
           default -> {

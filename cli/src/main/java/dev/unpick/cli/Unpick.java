@@ -4,6 +4,8 @@ import dev.unpick.cli.access.LoginCommand;
 import dev.unpick.cli.access.QualifiedName;
 import dev.unpick.cli.access.Times;
 import dev.unpick.cli.attach.AttachCommand;
+import dev.unpick.cli.backup.BackupCommand;
+import dev.unpick.cli.backup.RestoreCommand;
 import dev.unpick.cli.cluster.AuditCommand;
 import dev.unpick.cli.cluster.DeployCommand;
 import dev.unpick.cli.cluster.DownCommand;
@@ -82,6 +84,8 @@ import picocli.CommandLine.TypeConversionException;
       DeployCommand.class,
       RestartCommand.class,
       ReplicaCommand.class,
+      BackupCommand.class,
+      RestoreCommand.class,
       LoginCommand.class,
       LoginCommand.Logout.class,
       TokenCommand.class,

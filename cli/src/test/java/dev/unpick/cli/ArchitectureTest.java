@@ -41,6 +41,7 @@ class ArchitectureTest {
           "model: sdk",
           "core: sdk model",
           "storage: sdk model",
+          "backup: sdk model storage",
           "replication: sdk model",
           "connectors: sdk model",
           "client: sdk model",
@@ -51,11 +52,11 @@ class ArchitectureTest {
           "testkit: sdk model core",
           "oracle: sdk model",
           "examples: sdk",
-          "node: sdk model core storage replication connectors client console",
-          "verify: sdk model core storage client oracle node",
-          "lab: sdk model core storage replication connectors client terminal testkit examples"
-              + " node postgres attach oracle verify",
-          "cli: sdk model client terminal node postgres attach verify lab");
+          "node: sdk model core storage backup replication connectors client console",
+          "verify: sdk model core storage backup client oracle node",
+          "lab: sdk model core storage backup replication connectors client terminal testkit"
+              + " examples node postgres attach oracle verify",
+          "cli: sdk model backup client terminal node postgres attach verify lab");
 
   /** As {@code Owner.method}: the ways to learn the time, or chance, or to wait. */
   private static final Pattern IMPURE_CALL =

@@ -2,6 +2,7 @@ package dev.unpick.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.unpick.client.wire.Backups;
 import dev.unpick.client.wire.ClusterStatus;
 import dev.unpick.client.wire.NodeList;
 import dev.unpick.client.wire.Orders;
@@ -9,6 +10,9 @@ import dev.unpick.client.wire.Webhooks;
 import dev.unpick.model.api.AuditEntry;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.view.AmendmentOrder;
+import dev.unpick.model.view.Page;
+import dev.unpick.model.view.Paging;
+import dev.unpick.model.view.RestoreStatus;
 import java.net.URLEncoder;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -141,6 +145,32 @@ public final class Operator {
 
   public CompletableFuture<Webhooks.Listing> webhooks() {
     return client.call(token, "GET", "/v1/webhooks", null, Webhooks.Listing.class);
+  }
+
+  public CompletableFuture<Backups.Status> backup() {
+    return client.call(token, "GET", "/v1/backup", null, Backups.Status.class);
+  }
+
+  public CompletableFuture<RestoreStatus> lastRestore() {
+    return client.call(token, "GET", "/v1/restore", null, RestoreStatus.class);
+  }
+
+  /** The outside effects that may have left in what the last restore has lost. */
+  public CompletableFuture<Page<RestoreStatus.OpenEffect>> effectsOpenAtRestore(Paging paging) {
+    String cursor =
+        paging.cursor() == null ? "" : "&cursor=" + URLEncoder.encode(paging.cursor(), UTF_8);
+    return client
+        .call(
+            token,
+            "GET",
+            "/v1/restore/effects?limit=" + paging.limit() + cursor,
+            null,
+            Backups.OpenEffects.class)
+        .thenApply(page -> new Page<>(page.items(), page.next()));
+  }
+
+  public CompletableFuture<RestoreStatus> releaseRestore(Backups.Release order) {
+    return client.call(token, "POST", "/v1/restore/release", order, RestoreStatus.class);
   }
 
   public CompletableFuture<ClusterStatus> status() {

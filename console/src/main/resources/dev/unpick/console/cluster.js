@@ -1,6 +1,7 @@
 // The health of nodes and partitions.
 
 import { get } from "./api.js";
+import { backupCard } from "./backup.js";
 import { card, empty, h, region, table } from "./dom.js";
 import { badge, count, plural } from "./format.js";
 import { liveTraffic, millis } from "./live.js";
@@ -134,6 +135,7 @@ export function clusterPage(page) {
     traffic,
     h("div.pair", {}, card("Partitions", groups), card("Nodes", nodes)),
     card("Placement", topology),
+    backupCard(page),
     webhooksCard(page),
   ];
 }

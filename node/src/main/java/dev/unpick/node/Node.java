@@ -1,12 +1,14 @@
 package dev.unpick.node;
 
+import dev.unpick.backup.Backup;
 import dev.unpick.connectors.Connectors;
 import dev.unpick.core.Settings;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.topology.ClusterTopology;
 import dev.unpick.node.auth.Certificates;
 import dev.unpick.node.auth.Credentials;
-import dev.unpick.node.auth.KeyRing;
+import dev.unpick.node.backup.BackupAgent;
+import dev.unpick.node.backup.IncarnationFile;
 import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.ClusterFile;
 import dev.unpick.node.config.EffectiveLayout;
@@ -65,6 +67,7 @@ public final class Node implements AutoCloseable {
   private final LocalRollout rollout;
   private final TopologyAgent agent;
   private final WebhookSender webhooks;
+  private final BackupAgent backups;
   private @Nullable FileTime fileSeen;
   private volatile @Nullable DrillThread drill;
 
@@ -74,7 +77,9 @@ public final class Node implements AutoCloseable {
       NodeSpec self,
       Catalog catalog,
       Credentials credentials,
-      Groups groups) {
+      Groups groups,
+      BackupAgent backups) {
+    this.backups = backups;
     this.topology = topology;
     this.self = self;
     this.credentials = credentials;
@@ -84,6 +89,7 @@ public final class Node implements AutoCloseable {
     agent = new TopologyAgent(topology, rollout, groups);
     api = new HttpApi(topology::layout, rollout::mayChange, self, catalog, groups, credentials);
     api.mount(agent, new KeptCode(self.data()), catalog.fingerprint());
+    api.mount(backups, catalog, groups);
     InspectRoutes.mount(api.routes(), catalog, groups, credentials);
     McpRoutes.mount(
         api.routes(),
@@ -143,10 +149,12 @@ public final class Node implements AutoCloseable {
     var credentials = new Credentials(cluster.name(), cluster.secrets());
     ClusterTopology cached = TopologyCache.read(self.data());
     Cluster layout = EffectiveLayout.of(cluster, cached, self);
-    LinkConfig links = links(layout, self);
     LayoutRecord.verify(cluster, self);
+    String incarnation = IncarnationFile.adopt(cluster, self);
+    LinkConfig links = links(layout, self, incarnation);
     RestoredSignal.take(self.data());
     RocksLibrary.load(self.data().resolve("native"));
+    Backup backup = cluster.backup() == null ? null : Backup.open(cluster.backup().url());
     var kept = new KeptCode(self.data());
     kept.requireKeysOfLast(checked);
     kept.keep(checked.fingerprint(), cluster.jars());
@@ -164,17 +172,13 @@ public final class Node implements AutoCloseable {
                 catalog,
                 settings(cluster, beforeHandler),
                 cluster.connectors()));
-    var node =
-        new Node(
-            new LocalTopology(self, groups, cluster, cached),
-            rollout,
-            self,
-            catalog,
-            credentials,
-            groups);
+    var topology = new LocalTopology(self, groups, cluster, cached);
+    var backups = new BackupAgent(topology::layout, self, catalog, groups, incarnation, backup);
+    var node = new Node(topology, rollout, self, catalog, credentials, groups, backups);
     try {
       LayoutRecord.save(cluster, self);
       node.agent.start();
+      backups.start();
       node.api.listen();
     } catch (IOException | RuntimeException e) {
       node.close();
@@ -223,7 +227,7 @@ public final class Node implements AutoCloseable {
         cluster.approvals());
   }
 
-  private static LinkConfig links(Cluster cluster, NodeSpec self) {
+  private static LinkConfig links(Cluster cluster, NodeSpec self, String incarnation) {
     TlsFiles files = cluster.tlsFiles(self);
     if (cluster.tls()) {
       for (Path file : List.of(files.authority(), files.certificate(), files.key())) {
@@ -243,7 +247,7 @@ public final class Node implements AutoCloseable {
         self.name(),
         new Address(self.listen(), self.peerPort()),
         LocalTopology.peers(cluster),
-        KeyRing.peerSecret(cluster.secrets()),
+        IncarnationFile.linkSecret(cluster, incarnation),
         cluster.tls()
             ? new LinkConfig.Tls(files.certificate(), files.key(), files.authority())
             : null);
@@ -316,6 +320,7 @@ public final class Node implements AutoCloseable {
     watcher.shutdown();
     agent.close();
     webhooks.close();
+    backups.close();
     topology.saveCopy();
     groups.close();
     api.close();

@@ -75,7 +75,7 @@ class AlertRulesTest {
       for (String name : used) {
         String label = name.startsWith("unpick_repair") ? "repair" : "group";
         String rest =
-            name.matches("unpick_(certificate|topology|oidc|webhook|throttled).*")
+            name.matches("unpick_(certificate|topology|oidc|webhook|throttled|backup|restore).*")
                 ? " "
                 : "{" + label + "=";
         assertThat(metrics).contains("\n" + name + rest);

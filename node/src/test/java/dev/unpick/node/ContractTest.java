@@ -295,6 +295,10 @@ class ContractTest {
         "",
         "{'name':'h','url':'%s/nowhere','events':['repair.needs_approval'],'reason':'r'}"
             .formatted(shop.cluster.urls().getFirst()));
+    call(operator, "backup", "", "");
+    call(operator, "lastRestore", "", "");
+    call(operator, "effectsOpenAtRestore", "", "");
+    call(operator, "releaseRestore", "", "{'reason':'r'}");
     call(operator, "listWebhooks", "", "");
     call(operator, "removeWebhook", "h", "{'reason':'r'}");
     call(operator, "move", "1", "{'reason':'r'}");

@@ -27,6 +27,11 @@ public interface LogListener {
    */
   boolean hasInitialState();
 
+  /** The last term that went into the initial state. The log's own terms come after it. */
+  default long initialTerm() {
+    return 0;
+  }
+
   /**
    * Puts the state, as of the entries given so far, into an empty directory, durably. The files
    * must never change afterwards.

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One replica of a log. An entry commits once a majority has synced it to disk. */
@@ -26,6 +25,12 @@ public interface ReplicatedLog extends AutoCloseable {
     void failed(String reason);
   }
 
+  /** Takes entries in order. */
+  interface Reader {
+    /** Returns whether it wants the next. */
+    boolean take(long index, ByteBuffer entry);
+  }
+
   /** Appends an entry, provided that this replica still leads in the given term. */
   void propose(long term, byte[] entry, Proposal proposal);
 
@@ -34,6 +39,9 @@ public interface ReplicatedLog extends AutoCloseable {
    * other leader had then committed anything when the call was made. No clock is trusted.
    */
   CompletableFuture<Boolean> confirmLeadership(long term);
+
+  /** The same, but it waits for the next heartbeats, and so wakes no idle group. */
+  CompletableFuture<Boolean> confirmByHeartbeats(long term);
 
   /** The node that this replica follows or, failing that, has seen leading. It never blocks. */
   @Nullable String leader();
@@ -54,7 +62,7 @@ public interface ReplicatedLog extends AutoCloseable {
   long doubtedTerm();
 
   /** Reads the saved entries after an index, committed or not, on this thread. */
-  void readAfter(long index, Consumer<ByteBuffer> reader);
+  void readAfter(long index, Reader reader);
 
   /**
    * Reads the next share of the applied entries, on this thread, and starts again after the last.

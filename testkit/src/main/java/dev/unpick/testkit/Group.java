@@ -3,12 +3,15 @@ package dev.unpick.testkit;
 import dev.unpick.core.Machine;
 import dev.unpick.core.Ready;
 import dev.unpick.core.machine.Machines;
+import dev.unpick.core.recovery.LastRestore;
+import dev.unpick.core.state.Staging;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.codec.BatchCodec;
 import dev.unpick.model.store.Batch;
+import dev.unpick.model.store.CommitClock;
 import dev.unpick.model.store.MemoryStore;
 import dev.unpick.model.store.Store;
 import java.time.Duration;
@@ -21,9 +24,13 @@ import org.jspecify.annotations.Nullable;
 
 /** One replicated group: a committed log, at most one leader that can extend it, and its faults. */
 public final class Group {
+  /** It travels with all that the group sends, as between nodes. */
+  final CommitClock commitClock = new CommitClock();
+
   private final MemoryCluster cluster;
   private final int number;
   private final List<Batch> log = new ArrayList<>();
+  private final List<Long> commitTimes = new ArrayList<>();
   private final List<Leader> deposed = new ArrayList<>();
   private Store store = new MemoryStore();
   private @Nullable Leader leader;
@@ -170,6 +177,22 @@ public final class Group {
     return new Point(log.size(), term);
   }
 
+  /** The last point up to a commit time. Those of all groups are a consistent cut. */
+  public Point pointAt(long commitTime) {
+    int batches = (int) commitTimes.stream().takeWhile(time -> time <= commitTime).count();
+    return new Point(batches, batches == 0 ? 0 : Staging.termOf(log.get(batches - 1).id()));
+  }
+
+  /** No batch so far has a later one. */
+  public long commitTime() {
+    return commitClock.latest();
+  }
+
+  /** Leaves in the store of a group that is down what {@code unpick restore} does. */
+  public void markRestored(long cutMicros) {
+    commit(LastRestore.mark(number, store, cutMicros, cluster.timeline().now(), List.of()));
+  }
+
   /**
    * Kills the leader and forgets all that came after a point, as a restore does. The group stays
    * down until {@link #start}.
@@ -179,6 +202,7 @@ public final class Group {
     deposed.forEach(Leader::end);
     deposed.clear();
     log.subList(point.batches, log.size()).clear();
+    commitTimes.subList(point.batches, commitTimes.size()).clear();
     term = point.term;
     store = new MemoryStore();
     log.forEach(store::apply);
@@ -187,7 +211,7 @@ public final class Group {
   /** The same as {@link #goBackTo}, but its next leader is told, as after a resume. */
   public void resumeFrom(Point point) {
     goBackTo(point);
-    lineage++;
+    lineage = Math.max(lineage + 1, cluster.timeline().now() / 1000);
   }
 
   /** Loses the oldest proposal and commits the later ones, which must then be void. */
@@ -268,6 +292,7 @@ public final class Group {
               .formatted(this, batch.id(), batch.follows(), store.lastBatch()));
     }
     log.add(batch);
+    commitTimes.add(commitClock.next(wallClock()));
     cluster.committed(number, batch);
   }
 

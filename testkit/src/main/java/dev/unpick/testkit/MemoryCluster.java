@@ -230,9 +230,14 @@ public final class MemoryCluster {
     if (group(group).wallClock() > attempt.notAfterMicros()) {
       back.accept(attempt.ended(Outcome.notSent("Its deadline passed before it could start", 0)));
     } else if (attempt.target() instanceof Attempt.Inside inside) {
-      group(inside.partition())
-          .submit(
-              attempt.invocation(inside), reply -> back.accept(attempt.answered(inside, reply)));
+      Group target = group(inside.partition());
+      target.commitClock.observe(group(group).commitTime());
+      target.submit(
+          attempt.invocation(inside),
+          reply -> {
+            group(group).commitClock.observe(target.commitTime());
+            back.accept(attempt.answered(inside, reply));
+          });
     } else {
       back.accept(attempt.ended(receiver.attempt(attempt)));
     }

@@ -73,15 +73,19 @@ public final class Network {
   }
 
   void sendFromMachine(int from, int to, byte[] message) {
-    send(from, to, message);
+    send(from, to, message, cluster.group(from).commitTime());
     tap.sent(from, to, message);
   }
 
   /** Sends a message as if a group had. */
   public void send(int from, int to, byte[] message) {
+    send(from, to, message, 0);
+  }
+
+  private void send(int from, int to, byte[] message, long commitTime) {
     for (Hold hold : holds) {
       if (hold.route.covers(from, to)) {
-        hold.held.add(() -> send(from, to, message));
+        hold.held.add(() -> send(from, to, message, commitTime));
         return;
       }
     }
@@ -93,6 +97,7 @@ public final class Network {
               delay,
               () -> {
                 if (drops == dropsBefore) {
+                  cluster.group(to).commitClock.observe(commitTime);
                   cluster.group(to).receive(message);
                 }
               });

@@ -14,6 +14,7 @@ import dev.unpick.core.link.Outputs;
 import dev.unpick.core.link.RelayMessage;
 import dev.unpick.core.link.RelayStore;
 import dev.unpick.core.live.ReadSets;
+import dev.unpick.core.recovery.LastRestore;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.core.topology.TopologyStore;
@@ -27,6 +28,7 @@ import dev.unpick.model.api.ReadSetCommand;
 import dev.unpick.model.api.Refusal;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
+import dev.unpick.model.api.RestoreCommand;
 import dev.unpick.model.api.WebhookCommand;
 import dev.unpick.model.attach.Attached;
 import dev.unpick.model.codec.Codec;
@@ -76,6 +78,7 @@ public final class Coordinator implements Machine {
   private final ReadSets readSets;
   private final WebhookStore webhooks;
   private final TopologyStore topology;
+  private final LastRestore lastRestore;
 
   /** By epoch. */
   private final Map<Long, RepairProgress> courses = new TreeMap<>();
@@ -99,6 +102,7 @@ public final class Coordinator implements Machine {
     losingEpoch = staging.register(Spaces.CONTROL, 'S', Codec.NUMBER, 0L);
     trail = new AuditTrail(staging);
     readSets = new ReadSets(staging);
+    lastRestore = new LastRestore(staging);
     webhooks = new WebhookStore(staging, repairStore, trail);
     reports = new Reports(staging, catalog);
     moments = new OrderPositions(staging, reports, now);
@@ -137,6 +141,8 @@ public final class Coordinator implements Machine {
             case Control control -> execute(control, now);
             case ReadSetCommand reads -> readSets.submit(reads, now);
             case WebhookCommand webhook -> webhooks.submit(webhook, now);
+            case RestoreCommand restore ->
+                lastRestore.submit(restore, repairStore.revocations().current());
             case Command.Endorse order -> endorsements.submit(order, now);
             case AuditCommand audit -> trail.submit(audit, now);
             case Command.SaveTopology save -> topology.save(save.topology());

@@ -28,6 +28,7 @@ import dev.unpick.core.partition.Parts;
 import dev.unpick.core.partition.SentPostings;
 import dev.unpick.core.query.Queries;
 import dev.unpick.core.recovery.CallRecovery;
+import dev.unpick.core.recovery.LastRestore;
 import dev.unpick.core.recovery.Recovery;
 import dev.unpick.core.recovery.SentCalls;
 import dev.unpick.core.repair.Repairs;
@@ -45,6 +46,7 @@ import dev.unpick.model.api.Query;
 import dev.unpick.model.api.ReadSetCommand;
 import dev.unpick.model.api.Receipt;
 import dev.unpick.model.api.Reply;
+import dev.unpick.model.api.RestoreCommand;
 import dev.unpick.model.api.WebhookCommand;
 import dev.unpick.model.attach.Attached;
 import dev.unpick.model.history.Origin;
@@ -77,6 +79,7 @@ final class Partition implements Machine, Outbox.Host, Repairs.Host {
   private final SentCalls sentCalls;
   private final CallRecovery lostCalls;
   private final Recovery recovery;
+  private final LastRestore lastRestore;
   private final Queries queries;
   private final Sweeper sweeper;
   private final StartupQueue startupQueue;
@@ -91,6 +94,8 @@ final class Partition implements Machine, Outbox.Host, Repairs.Host {
     outbox =
         new Outbox(
             parts.staging(), parts.post(), parts.catalog(), parts.id(), parts.settings(), this);
+    lastRestore = new LastRestore(parts.staging());
+    outbox.holdOutsideWhile(lastRestore::holdsEffects);
     repairs = new Repairs(parts, outbox, this);
     lookups = new Lookups(parts, repairs);
     reading = new Reading(parts, repairs);
@@ -128,7 +133,7 @@ final class Partition implements Machine, Outbox.Host, Repairs.Host {
 
   @Override
   public void resumed(long lineage, long now) {
-    if (recovery.resumed(lineage, now)) {
+    if (recovery.resumed(Math.max(lineage, lastRestore.lineage()), now)) {
       outbox.resumed();
       inbox.resumed(now);
     }
@@ -164,6 +169,7 @@ final class Partition implements Machine, Outbox.Host, Repairs.Host {
       case Command.Get get -> respond(ticket, () -> read(get, now));
       case Command.CheckReceipt(Receipt receipt) -> respond(ticket, () -> reading.check(receipt));
       case ReadSetCommand reads -> respond(ticket, () -> readSets.submit(reads, now));
+      case RestoreCommand restore -> respond(ticket, () -> lastRestore.submit(restore, outbox));
       case Query query -> ask(ticket, query, now);
       case OutboxCommand.Resolve order
           when coordinatorClient.isBlocked(order.author().principal()) ->

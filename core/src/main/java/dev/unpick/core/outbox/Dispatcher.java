@@ -113,7 +113,7 @@ final class Dispatcher {
     for (int number = 0; number < lanes.count(); number++) {
       Lane lane = lanes.get(number);
       giveUpOnSilent(lane, now);
-      if (lane.mayHaveWork) {
+      if (lane.mayHaveWork && !lanes.isHeld(lane)) {
         lane.mayHaveWork = false;
         for (Stage stage : Stage.TURNS) {
           if (!drain(lane, stage, now)) {

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 
 /** Finds each effect's receiver and lane. Lanes are numbered as they are first used. */
 final class Lanes {
@@ -32,6 +33,8 @@ final class Lanes {
   private final List<Lane> byNumber = new ArrayList<>();
   private final Map<Name, Lane> byName = new HashMap<>();
   private final Map<String, RateLimiter> paces = new HashMap<>();
+
+  BooleanSupplier outsideIsHeld = () -> false;
 
   Lanes(Staging staging, Catalog catalog, Deployment service, Kinds kinds) {
     this.kinds = kinds;
@@ -60,6 +63,10 @@ final class Lanes {
 
   Lane get(int number) {
     return byNumber.get(number);
+  }
+
+  boolean isHeld(Lane lane) {
+    return outsideIsHeld.getAsBoolean() && names.get().get(lane.number).partition == 0;
   }
 
   /** Gives a lane the window and the pace that its kind has by now. */

@@ -27,11 +27,14 @@ import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Status;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
+import dev.unpick.model.view.Page;
+import dev.unpick.model.view.RestoreStatus;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -84,6 +87,7 @@ public final class Outbox {
   private final OutboxStore book;
   private final Listings listings;
   private final Lanes lanes;
+  private final UnsureEffects unsure;
   private final Register<Long> releasedEpoch;
   private final Register<List<Long>> awaitingResults;
   private final Results results;
@@ -108,6 +112,7 @@ public final class Outbox {
     int unrecorded = Math.toIntExact(unrecordedReleases(staging).get());
     kinds = new Kinds(catalog, partition, settings, host::releases, unrecorded);
     lanes = new Lanes(staging, catalog, service, kinds);
+    unsure = new UnsureEffects(settings.cluster(), book, lanes, kinds);
     releasedEpoch = staging.register(OutboxStore.QUEUES, 'e', Codec.NUMBER, 0L);
     awaitingResults = staging.register(OutboxStore.QUEUES, 'W', Codec.NUMBERS, List.of());
     rounds = new Rounds(staging, partition);
@@ -223,6 +228,16 @@ public final class Outbox {
    */
   public void resumed() {
     book.resumed(Math.max(1, clock.last()));
+  }
+
+  /** While that is so, no attempt starts at a connector. Tell each new leader before it pumps. */
+  public void holdOutsideWhile(BooleanSupplier held) {
+    lanes.outsideIsHeld = held;
+  }
+
+  /** The outside effects that may have left in a history that is lost. */
+  public Page<RestoreStatus.OpenEffect> unsure(@Nullable EffectId after, int limit) {
+    return unsure.page(after, limit);
   }
 
   /** The action that has just requested its effects may have run before, under other keys. */

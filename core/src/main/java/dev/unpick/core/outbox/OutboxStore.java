@@ -13,13 +13,13 @@ import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.store.Spaces;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -285,6 +285,23 @@ final class OutboxStore {
     return queues.page(Queue.of(stage, lane), after, limit);
   }
 
+  /** A page of all the effects that are not settled. */
+  List<EffectId> open(int lanes, @Nullable EffectId after, int limit) {
+    return queues(lanes)
+        .flatMap(queue -> queues.page(queue, after, limit).stream())
+        .sorted(ORDER)
+        .limit(limit)
+        .toList();
+  }
+
+  private static Stream<Queue> queues(int lanes) {
+    return Stream.of(Stage.values())
+        .flatMap(
+            stage ->
+                IntStream.range(0, stage.isInLane() ? lanes : 1)
+                    .mapToObj(lane -> new Queue(stage, lane)));
+  }
+
   /** A page of the effects that wait for a person, or that one has left. */
   List<EffectId> withPeople(@Nullable EffectId after, int limit) {
     EffectId start = firstRetained();
@@ -324,16 +341,10 @@ final class OutboxStore {
 
   /** The oldest effect in each queue of some stages. */
   List<EffectId> heads(int lanes, Predicate<Stage> wanted) {
-    var heads = new ArrayList<EffectId>();
-    for (Stage stage : Stage.values()) {
-      for (int lane = 0; wanted.test(stage) && lane < (stage.isInLane() ? lanes : 1); lane++) {
-        EffectId first = first(stage, lane);
-        if (first != null) {
-          heads.add(first);
-        }
-      }
-    }
-    return heads;
+    return queues(lanes)
+        .filter(queue -> wanted.test(queue.stage))
+        .flatMap(queue -> Stream.ofNullable(queues.next(queue, null)))
+        .toList();
   }
 
   /** Sorts before every effect that has not expired. */

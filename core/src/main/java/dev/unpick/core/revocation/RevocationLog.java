@@ -89,6 +89,11 @@ public final class RevocationLog {
     return current;
   }
 
+  /** All that any change has named. */
+  public List<String> principals() {
+    return List.copyOf(principals);
+  }
+
   public List<String> blocked() {
     return principals.stream().filter(current::isBlocked).toList();
   }

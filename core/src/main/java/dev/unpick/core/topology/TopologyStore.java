@@ -15,9 +15,12 @@ public final class TopologyStore {
 
   public TopologyStore(Staging staging, Safeguards own) {
     this.own = own;
-    stored =
-        staging.register(
-            Spaces.CONTROL, 'Y', Codec.json(ClusterTopology.class), ClusterTopology.NONE);
+    stored = register(staging);
+  }
+
+  private static Register<ClusterTopology> register(Staging staging) {
+    return staging.register(
+        Spaces.CONTROL, 'Y', Codec.json(ClusterTopology.class), ClusterTopology.NONE);
   }
 
   public Safeguards safeguards() {
@@ -29,5 +32,10 @@ public final class TopologyStore {
       stored.set(offered);
     }
     return new Reply.StoredTopology(stored.get());
+  }
+
+  /** A restored cluster has the nodes and the jars of its own cluster file. */
+  public static void forget(Staging staging) {
+    register(staging).set(ClusterTopology.NONE);
   }
 }

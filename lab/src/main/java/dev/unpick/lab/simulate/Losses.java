@@ -32,6 +32,7 @@ final class Losses implements Checker, LostHistory {
   private final Map<EffectId, Set<Run.Effect>> everRight = new LinkedHashMap<>();
   private final Set<Integer> resumed = new HashSet<>();
   final LostRevisions revisions = new LostRevisions();
+  private boolean restored;
 
   @Override
   public void committed(int partition, Batch batch) {
@@ -43,6 +44,7 @@ final class Losses implements Checker, LostHistory {
     }
     for (Batch.Put put : batch.puts()) {
       byte[] value = put.value();
+      restored |= put.space() == Spaces.BACKUP;
       if (put.space() == Spaces.REVISED && value != null) {
         note(partition, HistoryCodec.REVISED.decode(value));
       }
@@ -74,6 +76,11 @@ final class Losses implements Checker, LostHistory {
 
   boolean include(int group) {
     return resumed.contains(group);
+  }
+
+  /** Whether all groups went back together, to one commit time. */
+  boolean areOfACut() {
+    return restored;
   }
 
   boolean any() {

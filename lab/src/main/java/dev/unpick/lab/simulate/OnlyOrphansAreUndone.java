@@ -12,7 +12,7 @@ import java.util.List;
 
 /**
  * A call or a posting whose sender was lost is undone, or put to a person. Nothing else is undone
- * because of a loss.
+ * because of a loss. A restore leaves no such orphan.
  */
 record OnlyOrphansAreUndone(Losses losses, Replicas replicas, Repairs repairs) implements Checker {
   @Override
@@ -21,6 +21,7 @@ record OnlyOrphansAreUndone(Losses losses, Replicas replicas, Repairs repairs) i
     for (MemoryStore store : replicas.stores()) {
       for (Revised each : Replicas.history(store).values()) {
         if (isOrphan(each.action())) {
+          require(!losses.areOfACut(), () -> "The cut has this, and not its sender: " + each);
           orphans.add(each.action().position());
           require(
               !each.current().isDone()

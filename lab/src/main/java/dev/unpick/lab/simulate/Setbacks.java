@@ -1,5 +1,7 @@
 package dev.unpick.lab.simulate;
 
+import dev.unpick.model.api.Reply;
+import dev.unpick.model.api.RestoreCommand;
 import dev.unpick.testkit.Group;
 import dev.unpick.testkit.MemoryCluster;
 import java.time.Duration;
@@ -21,6 +23,7 @@ final class Setbacks {
   private final List<Group> halted = new ArrayList<>();
   private final Pasts pasts;
   private long floorMicros;
+  private long floorCommitTime;
   private int due;
   private int count;
 
@@ -38,6 +41,7 @@ final class Setbacks {
    */
   void strikeWithin(long micros) {
     floorMicros = cluster.timeline().now();
+    floorCommitTime = latestCommitTime();
     Runnable strike = features.contains(Feature.RESTORES) ? this::restore : this::resume;
     long first = dice.between((int) micros / 4, (int) micros);
     later(first, strike);
@@ -58,23 +62,48 @@ final class Setbacks {
         victims.add(group);
       }
     }
-    victims.forEach(group -> takeBack(group, pasts.rewind(group, earlier())));
+    victims.forEach(
+        group -> takeBack(group, () -> group.resumeFrom(pasts.rewind(group, earlier()))));
   }
 
   /** Every node stops, so no message from before outlives it. */
   private void restore() {
-    long backup = earlier();
+    long cut = Math.max(floorCommitTime, latestCommitTime() - lag());
     cluster.network().dropAll();
-    cluster.groups().forEach(group -> takeBack(group, pasts.rewind(group, backup)));
+    cluster.groups().forEach(group -> takeBack(group, () -> group.goBackTo(group.pointAt(cut))));
+    cluster.groups().forEach(group -> group.markRestored(cut));
+    floorCommitTime = latestCommitTime();
+    later(
+        TimeUnit.MICROSECONDS.convert(HALT) + dice.around(dice.oneOf(100_000, 2_000_000)),
+        () -> cluster.groups().forEach(this::release));
+  }
+
+  private void release(Group group) {
+    due++;
+    group.submit(
+        new RestoreCommand.ReleaseRestore(),
+        reply -> {
+          due--;
+          if (reply instanceof Reply.Refused) {
+            later(100_000, () -> release(group));
+          }
+        });
+  }
+
+  private long latestCommitTime() {
+    return cluster.groups().stream().mapToLong(Group::commitTime).max().orElseThrow();
+  }
+
+  private long lag() {
+    return dice.around(dice.oneOf(10_000, 100_000, 500_000));
   }
 
   private long earlier() {
-    long lag = dice.around(dice.oneOf(10_000, 100_000, 500_000));
-    return Math.max(floorMicros, cluster.timeline().now() - lag);
+    return Math.max(floorMicros, cluster.timeline().now() - lag());
   }
 
-  private void takeBack(Group group, Group.Point point) {
-    group.resumeFrom(point);
+  private void takeBack(Group group, Runnable loss) {
+    loss.run();
     observer.accept(group);
     count++;
     group.holdElections(true);

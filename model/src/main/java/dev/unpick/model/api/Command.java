@@ -24,6 +24,7 @@ public sealed interface Command
         Command.CheckReceipt,
         ReadSetCommand,
         WebhookCommand,
+        RestoreCommand,
         Command.Report,
         Command.ListVerdicts,
         Command.SaveTopology,

@@ -6,6 +6,8 @@ import dev.unpick.model.ActionId;
 import dev.unpick.model.attach.Synced;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.topology.ClusterTopology;
+import dev.unpick.model.view.Page;
+import dev.unpick.model.view.RestoreStatus;
 import dev.unpick.model.webhook.Subscription;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +25,7 @@ public sealed interface Reply
         Reply.StoredTopology,
         Reply.ReadSet,
         Reply.Subscriptions,
+        Reply.Restored,
         Reply.Accepted,
         Query.Answer {
   /**
@@ -63,6 +66,8 @@ public sealed interface Reply
   record StoredTopology(ClusterTopology topology) implements Reply {}
 
   record Subscriptions(List<Subscription> all, long nowMicros) implements Reply {}
+
+  record Restored(RestoreStatus status, Page<RestoreStatus.OpenEffect> effects) implements Reply {}
 
   record ReadSet(List<ReadSetCommand.Read> reads) implements Reply {}
 

@@ -50,6 +50,9 @@ public final class Spaces {
   /** How far an attached database has been recorded, and what it holds. */
   public static final int ATTACHED = 27;
 
+  /** The last batch's {@link CommitTime}, and what a restore has left for the machine. */
+  public static final int BACKUP = 29;
+
   /** Ordered. What agents have read over MCP, by task. */
   public static final int READ_SETS = 30;
 

@@ -36,6 +36,7 @@ public record Cluster(
     Path secrets,
     boolean tls,
     @Nullable OidcConfig oidc,
+    @Nullable BackupSpec backup,
     ApprovalPolicy approvals,
     Duration retention,
     int requestsPerSecond,
@@ -55,6 +56,9 @@ public record Cluster(
     }
   }
 
+  /** A bucket's URL or a folder, and for how long each moment stays restorable. */
+  public record BackupSpec(String url, Duration keep) {}
+
   Cluster withLayout(List<NodeSpec> present, List<GroupSpec> placed) {
     return new Cluster(
         file,
@@ -68,6 +72,7 @@ public record Cluster(
         secrets,
         tls,
         oidc,
+        backup,
         approvals,
         retention,
         requestsPerSecond,

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import dev.unpick.backup.objects.BucketUrl;
 import dev.unpick.model.Mistakes;
 import dev.unpick.model.api.ApprovalPolicy;
 import java.io.IOException;
@@ -29,6 +30,7 @@ public final class ClusterFile {
 
   private static final int DEFAULT_REQUESTS_PER_SECOND = 100_000;
   private static final int DEFAULT_REPLACE_AFTER_SECONDS = 300;
+  private static final int DEFAULT_BACKUP_DAYS = 7;
   private static final Pattern NAME = Pattern.compile("[A-Za-z][A-Za-z0-9_-]{0,62}");
 
   private ClusterFile() {}
@@ -107,12 +109,28 @@ public final class ClusterFile {
             folder.resolve(requireNonNullElse(document.secrets(), "secrets")).normalize(),
             requireNonNullElse(document.tls(), !areLocal(nodes)),
             document.oidc(),
+            document.backup() == null ? null : backup(document.backup(), folder),
             requireNonNullElse(document.secondApproval(), ApprovalPolicy.NONE),
             Duration.ofDays(retentionDays),
             rate,
             Duration.ofSeconds(replaceAfter));
     nodes.forEach(cluster::url);
     return cluster;
+  }
+
+  private static Cluster.BackupSpec backup(Document.Backup backup, Path folder) {
+    int days = requireNonNullElse(backup.keepDays(), DEFAULT_BACKUP_DAYS);
+    check(
+        days >= 1 && days <= MAX_RETENTION_DAYS,
+        "backup.keepDays must be from 1 to %d",
+        MAX_RETENTION_DAYS);
+    String url = backup.url();
+    if (BucketUrl.isOne(url)) {
+      var _ = BucketUrl.parse(url);
+    } else {
+      url = folder.resolve(url).normalize().toString();
+    }
+    return new Cluster.BackupSpec(url, Duration.ofDays(days));
   }
 
   private static List<GroupSpec> place(Document document, List<Site> sites) {

@@ -23,6 +23,7 @@ record Document(
     @Nullable Integer retentionDays,
     @Nullable Integer replaceAfterSeconds,
     @Nullable OidcConfig oidc,
+    @Nullable Backup backup,
     @Nullable ApprovalPolicy secondApproval,
     @Nullable Limits limits) {
 
@@ -57,6 +58,8 @@ record Document(
       @Nullable Integer peerPort,
       @Nullable String data,
       @Nullable String memory) {}
+
+  record Backup(String url, @Nullable Integer keepDays) {}
 
   record Limits(@Nullable Integer requestsPerSecond) {}
 }

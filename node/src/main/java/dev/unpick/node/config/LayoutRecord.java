@@ -78,7 +78,7 @@ public record LayoutRecord(
   private static void checkNotStranded(Cluster cluster, Path folder) throws IOException {
     LayoutRecord layout;
     try {
-      layout = Json.read(read(folder.resolve(FILE)), LayoutRecord.class);
+      layout = readFrom(folder);
     } catch (IllegalArgumentException _) {
       // Its own node says what is wrong with it.
       return;
@@ -112,6 +112,14 @@ public record LayoutRecord(
   /** Everything that a node keeps of one group. */
   public static Path replicaFolder(Path data, int group) {
     return data.resolve("group-" + group);
+  }
+
+  public static Path fileIn(Path data) {
+    return data.resolve(FILE);
+  }
+
+  public static LayoutRecord readFrom(Path data) throws IOException {
+    return Json.read(read(fileIn(data)), LayoutRecord.class);
   }
 
   /** Whether the node has ever started with its data folder. */
@@ -207,12 +215,8 @@ public record LayoutRecord(
         : topology.groups();
   }
 
-  private void admit(Cluster next, NodeSpec self) {
-    check(
-        cluster.equals(next.name()) && node.equals(self.name()),
-        "that folder belongs to the node %s of the cluster %s",
-        node,
-        cluster);
+  /** Throws an {@link IllegalArgumentException} if a file would renumber partitions. */
+  public void checkServices(Cluster next) {
     check(
         next.services().size() >= services.size()
             && next.services().subList(0, services.size()).equals(services),
@@ -220,6 +224,15 @@ public record LayoutRecord(
         services.stream()
             .map(it -> it.name() + " (" + it.partitions() + ")")
             .collect(joining(", ")));
+  }
+
+  private void admit(Cluster next, NodeSpec self) {
+    check(
+        cluster.equals(next.name()) && node.equals(self.name()),
+        "that folder belongs to the node %s of the cluster %s",
+        node,
+        cluster);
+    checkServices(next);
     Map<Integer, Assignment> managed = managedGroups(next, self);
     for (GroupSpec group : next.groups().subList(0, replicas.size())) {
       Assignment known = managed.get(group.number());

@@ -91,7 +91,8 @@ final class PlainYaml {
         "%s: the tag !%s has no meaning here. Write the value out",
         line,
         String.valueOf(tag));
-    if (SETTINGS.matcher(value.getParsingContext().pathAsPointer().toString()).matches()) {
+    String pointer = value.getParsingContext().pathAsPointer().toString();
+    if (SETTINGS.matcher(pointer).matches()) {
       return;
     }
     check(
@@ -100,7 +101,7 @@ final class PlainYaml {
         line,
         text);
     String name = value.currentName();
-    if (name == null || !PATHS.contains(name)) {
+    if (name == null || !(PATHS.contains(name) || pointer.equals("/backup/url"))) {
       return;
     }
     check(!text.isBlank(), "%s: %s needs a path. This file's own folder is .", line, name);

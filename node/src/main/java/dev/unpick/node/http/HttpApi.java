@@ -4,6 +4,7 @@ import dev.unpick.client.wire.HttpClients;
 import dev.unpick.model.Catalog;
 import dev.unpick.node.auth.Credentials;
 import dev.unpick.node.auth.Tokens;
+import dev.unpick.node.backup.BackupAgent;
 import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.NodeSpec;
 import dev.unpick.node.replica.Groups;
@@ -37,6 +38,7 @@ public final class HttpApi implements AutoCloseable {
   private final DataRoutes data;
   private final AuditRoutes audit;
   private final Optional<OidcClient> oidc;
+  private Supplier<Optional<String>> backupTrouble = Optional::empty;
 
   /** The cluster is asked for each time, since its file may be read again. */
   public HttpApi(
@@ -92,7 +94,8 @@ public final class HttpApi implements AutoCloseable {
                 credentials
                     .trouble()
                     .or(() -> certificate.flatMap(ServedCertificate::trouble))
-                    .or(() -> oidc.flatMap(OidcClient::trouble)),
+                    .or(() -> oidc.flatMap(OidcClient::trouble))
+                    .or(backupTrouble),
             HttpClients.create(
                 vertx,
                 new HttpClientOptions(),
@@ -112,6 +115,13 @@ public final class HttpApi implements AutoCloseable {
     new NodeRoutes(agent, audit, kept, release).mount(routes);
     new DeployRoutes(agent, audit, kept).mount(routes);
     metrics.watchNodes(() -> new NodeListing(agent));
+  }
+
+  /** Adds the routes and the metrics about the backup and the last restore. */
+  public void mount(BackupAgent agent, Catalog catalog, Groups groups) {
+    new BackupRoutes(agent, catalog, groups, audit).mount(routes);
+    metrics.watchBackup(agent);
+    backupTrouble = agent::trouble;
   }
 
   public Routes routes() {

@@ -8,6 +8,7 @@ import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.view.Backlogs;
+import dev.unpick.node.backup.BackupAgent;
 import dev.unpick.node.replica.Groups;
 import dev.unpick.node.replica.ReplicaStatus;
 import dev.unpick.node.topology.NodeListing;
@@ -127,6 +128,16 @@ final class Metrics {
   void watchOidc(BooleanSupplier unreachable) {
     Gauge.builder("unpick.oidc.unreachable", () -> unreachable.getAsBoolean() ? 1 : 0)
         .description("1 while it cannot fetch the sign-on provider's keys")
+        .register(registry);
+  }
+
+  void watchBackup(BackupAgent agent) {
+    Gauge.builder("unpick.backup.lag", agent::lagSeconds)
+        .description("How much a restore would lose now, where the coordinator leads")
+        .baseUnit("seconds")
+        .register(registry);
+    Gauge.builder("unpick.restore.held", () -> agent.holdsEffects() ? 1 : 0)
+        .description("1 while a restore holds outside effects, where the coordinator leads")
         .register(registry);
   }
 

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -15,7 +16,7 @@ import org.slf4j.LoggerFactory;
  * The groups that this node has seen at work, wherever that was: an empty file for each, in {@code
  * founded/}. Such a group is never founded again without an operator's word. Thread-safe.
  */
-final class Foundings {
+public final class Foundings {
   private static final Logger LOG = LoggerFactory.getLogger(Foundings.class);
 
   private final Path folder;
@@ -32,6 +33,13 @@ final class Foundings {
         saved.add(group);
       }
     }
+  }
+
+  /** For a restored folder, so that a group whose nodes were left out does not start empty. */
+  public static void noteAll(Path data, int groups) {
+    var foundings = new Foundings(data, groups, () -> false);
+    IntStream.range(0, groups).forEach(foundings::note);
+    foundings.save();
   }
 
   /** It does not block. */

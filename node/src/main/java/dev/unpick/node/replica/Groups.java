@@ -1,5 +1,6 @@
 package dev.unpick.node.replica;
 
+import dev.unpick.backup.LedGroup;
 import dev.unpick.core.machine.Machines;
 import dev.unpick.core.topology.MemberChange;
 import dev.unpick.core.topology.NodeReport;
@@ -104,6 +105,9 @@ public interface Groups extends AutoCloseable {
 
   /** The groups that this node leads. */
   List<NodeReport.Lead> leads();
+
+  /** The same groups, for the backup to read. */
+  List<LedGroup> led();
 
   /**
    * Begins the change if this node leads the group, and its members are as expected and at rest.

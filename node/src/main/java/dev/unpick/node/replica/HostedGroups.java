@@ -1,5 +1,6 @@
 package dev.unpick.node.replica;
 
+import dev.unpick.backup.LedGroup;
 import dev.unpick.connectors.Connectors;
 import dev.unpick.core.Machine;
 import dev.unpick.core.partition.Workers;
@@ -119,6 +120,7 @@ final class HostedGroups implements Groups {
                 config.snapshotEntries()),
             machines,
             clock,
+            links.commitClock(),
             new DiskSpace(Files.getFileStore(config.data()), links.self()),
             new Reach(links, pauses),
             courier,
@@ -251,6 +253,11 @@ final class HostedGroups implements Groups {
   @Override
   public List<NodeReport.Lead> leads() {
     return replicas.keySet().stream().flatMap(group -> admin.lead(group).stream()).toList();
+  }
+
+  @Override
+  public List<LedGroup> led() {
+    return replicas.values().stream().flatMap(replica -> replica.led().stream()).toList();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.unpick.node.replica;
 
+import dev.unpick.backup.LedGroup;
 import dev.unpick.core.history.Schema;
 import dev.unpick.core.topology.NodeReport;
 import dev.unpick.model.Catalog;
@@ -182,6 +183,10 @@ final class Replica implements LocalReplica, Whereabouts {
             ordered || log.changingMembers(),
             current.storeBytes(),
             current.appliedBytes()));
+  }
+
+  Optional<LedGroup> led() {
+    return Optional.ofNullable(running).flatMap(RunningReplica::led);
   }
 
   RunningReplica runningOrThrow() {

@@ -1,10 +1,13 @@
 package dev.unpick.node.replica;
 
+import dev.unpick.backup.LedGroup;
 import dev.unpick.core.partition.Workers;
 import dev.unpick.core.revocation.RevocationCopy;
 import dev.unpick.core.revocation.RevocationLog;
+import dev.unpick.core.state.Staging;
 import dev.unpick.model.Quota;
 import dev.unpick.model.store.Batch;
+import dev.unpick.model.store.CommitTime;
 import dev.unpick.node.replica.ReplicaStatus.State;
 import dev.unpick.replication.CorruptionException;
 import dev.unpick.replication.LogListener;
@@ -26,6 +29,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -56,6 +60,7 @@ final class RunningReplica implements AutoCloseable {
   private final EventQueue events;
   private final ReplicaStore store;
   private final Leadership leadership;
+  private final CommitTimes commitTimes;
   private final long snapshotBytes;
 
   /** The least that an entry counts for, so that enough of them bring a snapshot. */
@@ -79,6 +84,7 @@ final class RunningReplica implements AutoCloseable {
     room = services.followersRoom().new Share();
     this.inbox = inbox;
     leadership = new Leadership(this, services, inbox);
+    commitTimes = new CommitTimes(this, services.commitClock(), services.clock());
     GroupsConfig config = services.config();
     store = new ReplicaStore(GroupsConfig.storeFolder(config.data(), group), services.memory());
     loan = services.memory().stores().open(() -> post(this::resize));
@@ -180,6 +186,24 @@ final class RunningReplica implements AutoCloseable {
     return leadership.isPressed();
   }
 
+  /** Empty unless it leads. Any thread may ask. */
+  Optional<LedGroup> led() {
+    return commitTimes.led();
+  }
+
+  /** Any thread may ask. */
+  CompletableFuture<LedGroup.Snapshot> checkpointInto(Path folder) {
+    return events.call(
+        () -> {
+          LedGroup.Point last = commitTimes.last();
+          return store
+              .get()
+              .checkpoint(appliedIndex)
+              .whenComplete((_, error) -> reopenIfRotten(error))
+              .thenApply(checkpoint -> new LedGroup.Snapshot(last, checkpoint.linkInto(folder)));
+        });
+  }
+
   Scrubber scrubber() {
     return scrubber;
   }
@@ -195,7 +219,7 @@ final class RunningReplica implements AutoCloseable {
 
   /** Returns the entry's size. One of the callbacks follows, on this thread. */
   int propose(long term, Batch batch, Runnable applied, Consumer<String> failed) {
-    var entry = new Entry(store().lastBatch(), batch);
+    var entry = new Entry(store().lastBatch(), commitTimes.stamp(batch));
     byte[] bytes = Entry.CODEC.encode(entry);
     int size = bytes.length;
     services.proposedBytes().add(size);
@@ -282,11 +306,17 @@ final class RunningReplica implements AutoCloseable {
                         new Applied(appliedIndex, new RevocationCopy(store()))))
             .orTimeout(patience.toMillis(), TimeUnit.MILLISECONDS)
             .join();
-    log().readAfter(applied.index(), data -> applied.copy().take(decode(data).batch()));
+    log()
+        .readAfter(
+            applied.index(),
+            (_, data) -> {
+              applied.copy().take(decode(data).batch());
+              return true;
+            });
     return applied.copy().open();
   }
 
-  private static Entry decode(ByteBuffer data) {
+  static Entry decode(ByteBuffer data) {
     byte[] bytes = new byte[data.remaining()];
     data.get(bytes);
     return Entry.CODEC.decode(bytes);
@@ -325,7 +355,11 @@ final class RunningReplica implements AutoCloseable {
     loan.use(bytes);
     appliedBytes.add(bytes);
     bytesSinceSnapshot += Math.max(bytes + ENTRY_OVERHEAD_BYTES, leastEntryBytes);
-    return store().apply(entry.batch());
+    boolean follows = store().apply(entry.batch());
+    if (follows) {
+      commitTimes.applied(index, entry.batch().id(), CommitTime.of(entry.batch()));
+    }
+    return follows;
   }
 
   /** Only once it has caught up, which matters more. */
@@ -399,18 +433,28 @@ final class RunningReplica implements AutoCloseable {
       post(
           () -> {
             leaderWarmUp.stop();
+            commitTimes.lead(term, appliedIndex, store());
             leadership.start(term);
           });
     }
 
     @Override
     public void leadershipEnded() {
-      post(() -> leadership.end("The leader changed"));
+      post(
+          () -> {
+            commitTimes.follow();
+            leadership.end("The leader changed");
+          });
     }
 
     @Override
     public boolean hasInitialState() {
       return store.holdsBulkLoad();
+    }
+
+    @Override
+    public long initialTerm() {
+      return Staging.termOf(store().lastBatch());
     }
 
     @Override

@@ -5,6 +5,7 @@ import dev.unpick.core.Settings;
 import dev.unpick.core.machine.Machines;
 import dev.unpick.core.partition.Workers;
 import dev.unpick.model.Catalog;
+import dev.unpick.model.store.CommitClock;
 import dev.unpick.model.store.Store;
 import dev.unpick.node.transport.Courier;
 import dev.unpick.replication.Replication;
@@ -25,6 +26,7 @@ record Services(
     Replication replication,
     Machines machines,
     SteadyClock clock,
+    CommitClock commitClock,
     DiskSpace diskSpace,
     Reach reach,
     Courier courier,

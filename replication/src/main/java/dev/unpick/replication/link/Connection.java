@@ -1,5 +1,6 @@
 package dev.unpick.replication.link;
 
+import dev.unpick.model.store.CommitClock;
 import java.io.IOException;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
@@ -25,6 +26,7 @@ final class Connection implements Cork.Flushable {
   private static final int WRITES_IN_A_ROW = 8;
 
   private final EventLoop loop;
+  private final CommitClock commitClock;
   private final SocketChannel channel;
   private final SelectionKey key;
   private final @Nullable Tls tls;
@@ -41,18 +43,24 @@ final class Connection implements Cork.Flushable {
   private final Queue<ByteBuffer> frames = new ArrayDeque<>();
   private final ByteBuffer leaving = ByteBuffer.allocate(WRITE_BYTES).flip();
   private long queuedBytes;
+
+  /** No clock is sent during the handshake, which any release must be able to read. */
+  private long sentClock = Long.MAX_VALUE;
+
   private boolean awaitsRoom;
   private volatile boolean closed;
 
   /** Closes the channel if it throws. */
   Connection(
       EventLoop loop,
+      CommitClock commitClock,
       SocketChannel channel,
       @Nullable TlsContexts security,
       boolean dialed,
       Consumer<String> onClose)
       throws IOException {
     this.loop = loop;
+    this.commitClock = commitClock;
     this.channel = channel;
     this.onClose = onClose;
     try {
@@ -71,8 +79,16 @@ final class Connection implements Cork.Flushable {
     receiver = step;
   }
 
-  void trust(Consumer<Frame> traffic) {
-    receiver = traffic;
+  synchronized void trust(Consumer<Frame> traffic) {
+    receiver =
+        frame -> {
+          if (frame.id() == Frame.CLOCK) {
+            commitClock.observe(ByteBuffer.wrap(frame.body()).getLong());
+          } else {
+            traffic.accept(frame);
+          }
+        };
+    sentClock = 0;
     maxBodyBytes = Links.MAX_BODY_BYTES;
   }
 
@@ -91,12 +107,22 @@ final class Connection implements Cork.Flushable {
   /** Any thread may. It never blocks, and calls nobody back. */
   synchronized void write(ByteBuffer frame) {
     if (!closed) {
-      frames.add(frame);
-      queuedBytes += frame.remaining();
+      long time = commitClock.latest();
+      if (time > sentClock) {
+        sentClock = time;
+        queue(
+            new Frame(Frame.CLOCK, ByteBuffer.allocate(Long.BYTES).putLong(time).array()).encode());
+      }
+      queue(frame);
       if (!awaitsRoom && !Cork.holds(this)) {
         flush();
       }
     }
+  }
+
+  private void queue(ByteBuffer frame) {
+    frames.add(frame);
+    queuedBytes += frame.remaining();
   }
 
   /** Any thread may. */

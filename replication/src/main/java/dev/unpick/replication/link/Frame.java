@@ -21,6 +21,9 @@ record Frame(long id, byte[] body) {
   static final long PING = -1;
   static final long HANDSHAKE = -2;
 
+  /** Its body is the sender's commit clock, which has moved since the last such frame. */
+  static final long CLOCK = -3;
+
   ByteBuffer encode() {
     ByteBuffer frame = ByteBuffer.allocate(HEADER_BYTES + body.length);
     frame.putInt(0, body.length).putLong(ID_OFFSET, id);

@@ -63,7 +63,7 @@ final class Handshake {
           String[] words = hello.split(" ", -1);
           if (words.length != 5
               || !same(words[4], sign(greeting, hello.substring(0, hello.lastIndexOf(' '))))) {
-            connection.close("it does not know the cluster secret");
+            connection.close("it does not know the cluster secret, or is of another restore");
           } else if (!words[1].equals(self)) {
             connection.close(words[0] + " expected " + words[1] + " at this address");
           } else {

@@ -16,5 +16,6 @@ public enum Lane {
   HEARSAY,
   DETOURS,
   CULPRITS,
-  TOPOLOGY
+  TOPOLOGY,
+  BACKUP
 }

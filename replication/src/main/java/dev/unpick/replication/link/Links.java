@@ -2,6 +2,7 @@ package dev.unpick.replication.link;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.unpick.model.store.CommitClock;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -91,6 +92,11 @@ public final class Links implements AutoCloseable {
 
   public String self() {
     return self;
+  }
+
+  /** A peer's has passed this one's by the time that it gets anything from here. */
+  public CommitClock commitClock() {
+    return sockets.commitClock;
   }
 
   /** Tells this node from its namesakes in other clusters. */

@@ -1,5 +1,6 @@
 package dev.unpick.replication.link;
 
+import dev.unpick.model.store.CommitClock;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -27,6 +28,8 @@ final class Sockets {
   /** Looking up a name blocks. */
   private static final Executor DIALERS =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("dialer-", 0).daemon().factory());
+
+  final CommitClock commitClock = new CommitClock();
 
   private final EventLoop loop;
   private final @Nullable TlsContexts security;
@@ -65,7 +68,7 @@ final class Sockets {
   }
 
   Connection adopt(SocketChannel accepted, Consumer<String> onClose) throws IOException {
-    return new Connection(loop, accepted, security, false, onClose);
+    return new Connection(loop, commitClock, accepted, security, false, onClose);
   }
 
   /** Any thread may. The last argument hears why the connection failed, or later closed. */
@@ -101,7 +104,7 @@ final class Sockets {
 
   private void begin(SocketChannel channel, Consumer<Connection> connected, Consumer<String> lost) {
     try {
-      connected.accept(new Connection(loop, channel, security, true, lost));
+      connected.accept(new Connection(loop, commitClock, channel, security, true, lost));
     } catch (IOException e) {
       lost.accept(String.valueOf(e.getMessage()));
     }

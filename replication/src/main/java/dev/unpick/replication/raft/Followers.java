@@ -143,10 +143,10 @@ final class Followers {
   }
 
   /** The result is true once a majority has answered a request that is sent after this call. */
-  void confirm(CompletableFuture<Boolean> result) {
+  void confirm(boolean askNow, CompletableFuture<Boolean> result) {
     confirmations.add(new Confirmation(requests, result));
     for (String voter : consensus.members().voters()) {
-      if (!voter.equals(self)) {
+      if (askNow && !voter.equals(self)) {
         beat(follower(voter));
       }
     }
@@ -356,11 +356,12 @@ final class Followers {
   }
 
   /**
-   * It only keeps both sides' timers from running out, and confirms no read. A follower that has
+   * It keeps both sides' timers from running out, and confirms the leader. A follower that has
    * anything else to say gets an ordinary heartbeat.
    */
   private void beatInSleep(Follower follower) {
     follower.ticksSinceSent = 0;
+    long number = ++requests;
     boolean wasInStep = hasNothingToLearn(follower);
     lock.request(
         follower.name,
@@ -372,7 +373,7 @@ final class Followers {
               && isCurrent()
               && progress(follower.name) != null) {
             if (appended.matched() && wasInStep) {
-              follower.ticksSinceHeard = 0;
+              heard(follower, number);
               lock.sleepOn();
             } else {
               beat(follower);
@@ -422,14 +423,18 @@ final class Followers {
             return;
           }
           if (answer instanceof Message.Appended appended) {
-            follower.ticksSinceHeard = 0;
-            follower.answeredRequest = Math.max(follower.answeredRequest, number);
-            settleConfirmations();
+            heard(follower, number);
             answered(follower, head, flowNumber, appended);
           } else {
             follower.stalled |= flowNumber != OWN_REQUEST;
           }
         });
+  }
+
+  private void heard(Follower follower, long request) {
+    follower.ticksSinceHeard = 0;
+    follower.answeredRequest = Math.max(follower.answeredRequest, request);
+    settleConfirmations();
   }
 
   private void answered(

@@ -71,9 +71,9 @@ final class Leading {
   }
 
   /** Finds out whether a majority still follows this replica in that term. */
-  void confirm(long term, CompletableFuture<Boolean> confirmed) {
+  void confirm(long term, boolean askNow, CompletableFuture<Boolean> confirmed) {
     if (followers != null && followers.term() == term) {
-      followers.confirm(confirmed);
+      followers.confirm(askNow, confirmed);
     } else {
       lock.then(() -> confirmed.complete(false));
     }

@@ -234,8 +234,17 @@ final class RaftGroup implements ReplicatedLog {
 
   @Override
   public CompletableFuture<Boolean> confirmLeadership(long term) {
+    return confirm(term, true);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> confirmByHeartbeats(long term) {
+    return confirm(term, false);
+  }
+
+  private CompletableFuture<Boolean> confirm(long term, boolean askNow) {
     CompletableFuture<Boolean> confirmed = promises.make(it -> it.complete(false));
-    lock.step(() -> leading.confirm(term, confirmed));
+    lock.step(() -> leading.confirm(term, askNow, confirmed));
     return confirmed;
   }
 
@@ -280,14 +289,14 @@ final class RaftGroup implements ReplicatedLog {
   }
 
   @Override
-  public void readAfter(long index, Consumer<ByteBuffer> reader) {
+  public void readAfter(long index, Reader reader) {
     try {
       LogRecord record;
       for (long next = Math.max(index + 1, disk.firstIndex());
           (record = disk.read(next)) != null;
           next++) {
-        if (record instanceof LogRecord.Data data) {
-          reader.accept(data.bytes());
+        if (record instanceof LogRecord.Data data && !reader.take(next, data.bytes())) {
+          return;
         }
       }
     } catch (IOException e) {
@@ -448,7 +457,7 @@ final class RaftGroup implements ReplicatedLog {
     var _ =
         confirmed.thenAccept(yes -> response.complete(new Message.Status(now, yes, known, reigns)));
     if (ask.confirm()) {
-      leading.confirm(now.term(), confirmed);
+      leading.confirm(now.term(), true, confirmed);
     } else {
       lock.then(() -> confirmed.complete(false));
     }

@@ -68,10 +68,11 @@ record StoredReplica(
   private static void seed(
       ReplicaDisk disk, Snapshots snapshots, Members first, LogListener listener)
       throws IOException {
-    if (disk.vote().term() == 0) {
-      disk.save(new VoteFile.Vote(1, ""));
+    long term = Math.max(1, listener.initialTerm());
+    if (disk.vote().term() < term) {
+      disk.save(new VoteFile.Vote(term, ""));
     }
-    var position = new Position(1, 1);
+    var position = new Position(term, 1);
     Path draft = snapshots.newDraft();
     snapshots.commit(draft, new Seal(position, first, listener.saveSnapshot(draft).join()));
     disk.restartAfter(position);

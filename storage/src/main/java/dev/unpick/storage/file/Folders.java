@@ -7,6 +7,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.UUID;
 import java.util.zip.CRC32C;
@@ -54,6 +55,17 @@ public final class Folders {
 
   public static Path create(Path folder) {
     return get(folder, () -> Files.createDirectories(folder));
+  }
+
+  /** Rows are not encrypted, so this keeps the machine's other users out. */
+  public static Path createPrivate(Path folder) {
+    return get(
+        folder,
+        () ->
+            Files.createDirectories(
+                folder,
+                PosixFilePermissions.asFileAttribute(
+                    PosixFilePermissions.fromString("rwxrwx---"))));
   }
 
   public static long size(Path file) {

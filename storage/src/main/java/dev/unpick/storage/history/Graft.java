@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -53,6 +54,10 @@ public final class Graft {
    * @throws CorruptStoreException if the two disagree at the joint
    */
   public HistoryState join(Consumer<String> fetch) {
+    return join(fetch, straddling -> compareJoint(straddling, segments.getLast()));
+  }
+
+  private HistoryState join(Consumer<String> fetch, Consumer<Part> checkJoint) {
     List<Part> laterSegments = after(longer.segments(), end(segments));
     // Each replica numbers its own dictionaries, and two that differ must never be merged.
     long shift =
@@ -61,7 +66,11 @@ public final class Graft {
             : segments.getLast().family() + 1 - laterSegments.getFirst().family();
     for (Part part : laterSegments) {
       fetch.accept(part.name());
-      Part kept = part.firstClock() > end(segments) ? part : trim(folder, part, segments.getLast());
+      Part kept = part;
+      if (part.firstClock() <= end(segments)) {
+        checkJoint.accept(part);
+        kept = replace(folder, part, new Segment(folder, part).after(folder, end(segments)));
+      }
       segments.add(
           new Part(
               kept.name(),
@@ -80,6 +89,22 @@ public final class Graft {
     }
     return new HistoryState(
         longer.recordCount(), longer.lastClock(), longer.expireBefore(), segments, runs);
+  }
+
+  /**
+   * As {@link #join}, where the folder holds the longer history and the own one is out of reach.
+   * The caller has compared them at the joint.
+   */
+  public HistoryState joinUnseen() {
+    return join(_ -> {}, _ -> {});
+  }
+
+  /** A record of a history whose files are in a folder. */
+  public static Optional<byte[]> recordAt(Path folder, HistoryState history, long clock) {
+    return history.segments().stream()
+        .filter(part -> part.firstClock() <= clock && clock <= part.lastClock())
+        .findFirst()
+        .flatMap(part -> Optional.ofNullable(new Segment(folder, part).readOne(clock)));
   }
 
   /** What has been joined, also after a failure. No store can open it, but a graft can go on. */
@@ -103,14 +128,13 @@ public final class Graft {
     return parts.stream().filter(part -> part.lastClock() > clock).toList();
   }
 
-  private static Part trim(Path folder, Part straddling, Part ownLast) {
+  private void compareJoint(Part straddling, Part ownLast) {
     var theirs = new Segment(folder, straddling);
     long joint = ownLast.lastClock();
     if (!Arrays.equals(theirs.readOne(joint), new Segment(folder, ownLast).readOne(joint))) {
       throw new CorruptStoreException(
           folder.resolve(ownLast.name()), "its last record is not in the leader's history");
     }
-    return replace(folder, straddling, theirs.after(folder, joint));
   }
 
   private static Part replace(Path folder, Part whole, Part later) {

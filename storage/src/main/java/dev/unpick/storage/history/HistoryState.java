@@ -4,6 +4,7 @@ import dev.unpick.storage.file.Decoder;
 import dev.unpick.storage.file.Encoder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** A history as a checkpoint describes it. Files are listed oldest first. */
@@ -27,6 +28,17 @@ public record HistoryState(
 
   public List<String> fileNames() {
     return Stream.concat(segments.stream(), runs.stream()).map(Part::name).toList();
+  }
+
+  /** Without the files that have expired whole. */
+  public HistoryState unexpired() {
+    Predicate<Part> expired = part -> part.lastClock() < expireBefore;
+    return new HistoryState(
+        recordCount,
+        lastClock,
+        expireBefore,
+        segments.stream().dropWhile(expired).toList(),
+        runs.stream().dropWhile(expired).toList());
   }
 
   /** The last clock of the oldest segment, which is deleted once that has expired. */

@@ -13,9 +13,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The runbook's backup and restore, on machines that have since held newer data. */
+/** Copies of stopped nodes' folders are put back, on machines that have since held newer data. */
 @Timeout(180)
-class BackupTest {
+class CopiedFoldersTest {
   @TempDir Path folder;
 
   @ParameterizedTest

@@ -1,0 +1,101 @@
+package dev.unpick.backup;
+
+import dev.unpick.backup.objects.BackupException;
+import dev.unpick.storage.Checkpoint;
+import dev.unpick.storage.CheckpointIncrement;
+import dev.unpick.storage.file.Folders;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Takes a snapshot of one group, and uploads what its last base lacks. */
+final class BaseUpload implements Runnable {
+  /** Known as soon as the snapshot is taken, so that the log can follow from there meanwhile. */
+  final CompletableFuture<LedGroup.Point> taken = new CompletableFuture<>();
+
+  /** Cancelling it ends the upload after the file that is under way. */
+  final CompletableFuture<Base> done = new CompletableFuture<>();
+
+  private final Incarnation target;
+  private final LedGroup group;
+  private final Progress before;
+  private final boolean beginsChain;
+  private final Path folder;
+
+  BaseUpload(
+      Incarnation target, LedGroup group, Progress before, boolean beginsChain, Path scratch) {
+    this.target = target;
+    this.group = group;
+    this.before = before;
+    this.beginsChain = beginsChain;
+    folder = scratch.resolve(Folders.uniqueName(""));
+  }
+
+  @Override
+  public void run() {
+    try {
+      done.complete(upload());
+    } catch (RuntimeException e) {
+      done.completeExceptionally(e);
+    } finally {
+      Folders.delete(folder);
+    }
+  }
+
+  private Base upload() {
+    throwIfCancelled();
+    Base earlier = fetchEarlier(folder.resolve("earlier"));
+    LedGroup.Snapshot snapshot = group.snapshot(folder.resolve("own"));
+    taken.complete(snapshot.last());
+    long time = snapshot.last().time().micros();
+    var id = new Base.Id(group.number(), time, beginsChain ? time : before.chain());
+    CheckpointIncrement increment =
+        earlier == null
+            ? CheckpointIncrement.make(snapshot.checkpoint(), null, 0)
+            : CheckpointIncrement.make(
+                snapshot.checkpoint(), folder.resolve("earlier"), earlier.checkpoint().joint());
+    var keys = new TreeMap<String, String>();
+    for (Checkpoint.File file : increment.files()) {
+      throwIfCancelled();
+      String known = earlier == null ? null : earlier.keys().get(file.name());
+      Path local = snapshot.checkpoint().directory().resolve(file.name());
+      keys.put(file.name(), known != null ? known : target.putStoreFile(id, local));
+    }
+    if (beginsChain) {
+      target.addGap(before.through(), time);
+    }
+    var base = new Base(id, increment, keys);
+    target.putBase(base);
+    return base;
+  }
+
+  /** One that cannot be read is done without, or it would stand in the way of every later one. */
+  private @Nullable Base fetchEarlier(Path manifestFolder) {
+    List<Base.Id> bases = target.bases(group.number());
+    if (bases.isEmpty()) {
+      return null;
+    }
+    try {
+      Base base = target.base(bases.getLast());
+      Checkpoint.File manifest = base.checkpoint().manifest();
+      Cut.download(
+          Folders.create(manifestFolder).resolve(manifest.name()),
+          out -> target.copyStoreFile(base, manifest, out));
+      return base;
+    } catch (BackupException e) {
+      if (e.isPassing()) {
+        throw e;
+      }
+      return null;
+    }
+  }
+
+  private void throwIfCancelled() {
+    if (done.isCancelled()) {
+      throw new CancellationException();
+    }
+  }
+}

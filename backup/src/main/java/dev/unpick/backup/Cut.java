@@ -1,0 +1,228 @@
+package dev.unpick.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.unpick.backup.objects.BackupException;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.codec.BatchCodec;
+import dev.unpick.model.codec.Decoder;
+import dev.unpick.model.store.Batch;
+import dev.unpick.model.store.CommitTime;
+import dev.unpick.model.store.Store;
+import dev.unpick.storage.Checkpoint;
+import dev.unpick.storage.DiskStore;
+import dev.unpick.storage.StoreOptions;
+import dev.unpick.storage.file.Folders;
+import java.io.BufferedOutputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** All groups' batches up to one commit time: a state that a power cut could have left. */
+public final class Cut {
+  private static final int FILES_AT_ONCE = 4;
+  private static final int BUFFER_BYTES = 256 << 10;
+
+  /** Of compressed log, for one group. */
+  private static final int READ_AHEAD_BYTES = 4 << 20;
+
+  /** Of the heap, for a store and the log that is on its way to it. */
+  private static final long BYTES_PER_GROUP = 192 << 20;
+
+  /** The base is null if the chunks begin with the group's first batch. */
+  record Group(int number, Base.@Nullable Id base, List<LogFile.Located> chunks) {}
+
+  /**
+   * A cut on the local disk.
+   *
+   * @param stores by group
+   * @param files like a node's data folder, with {@code layout.json} and {@code code/}
+   */
+  public record Restored(Instant time, SortedMap<Integer, Path> stores, Path files) {}
+
+  private final Incarnation source;
+  private final long micros;
+  private final Deployed deployed;
+  final List<Group> groups;
+
+  /** No cut from this one on needs an earlier log file. */
+  final long oldestLog;
+
+  Cut(Incarnation source, long micros, Deployed deployed, List<Group> groups, long oldestLog) {
+    this.source = source;
+    this.micros = micros;
+    this.deployed = deployed;
+    this.groups = groups;
+    this.oldestLog = oldestLog;
+  }
+
+  public Instant time() {
+    return Window.instant(micros);
+  }
+
+  public long micros() {
+    return micros;
+  }
+
+  public String incarnation() {
+    return source.name();
+  }
+
+  /** What the coordinator's node ran. */
+  public Deployed deployed() {
+    return deployed;
+  }
+
+  /** The coordinator alone, as far as the backup has it. It knows of the orders since this cut. */
+  public Cut lastOfCoordinator() {
+    Progress last = requireNonNull(Incarnation.merge(source.heads()).get(Catalog.COORDINATOR));
+    return new CutPlanner(source, last.through(), CutPlanner.Purpose.COORDINATOR).plan();
+  }
+
+  /** Reads every byte that a restore would, and returns how many that is. It writes nothing. */
+  public long check() {
+    var bytes = new LongAdder();
+    files()
+        .forEach(
+            (name, checksum) -> source.copyFile(name, checksum, OutputStream.nullOutputStream()));
+    inParallel(
+        groups,
+        group -> {
+          forEachFile(
+              group,
+              (base, file) -> {
+                source.copyStoreFile(base, file, OutputStream.nullOutputStream());
+                bytes.add(file.bytes());
+              });
+          chunksOf(group).forEachOrdered(chunk -> bytes.add(chunk.length));
+        });
+    return bytes.sum();
+  }
+
+  /** Fills an empty folder with every group's store, exactly as it was. */
+  public Restored restoreInto(Path folder) {
+    var stores = new TreeMap<Integer, Path>();
+    groups.forEach(it -> stores.put(it.number(), folder.resolve("group-" + it.number())));
+    restoreFiles(folder);
+    restoreStores(stores, (_, _) -> {});
+    return new Restored(time(), stores, folder);
+  }
+
+  /** Puts {@code layout.json} and {@code code/} into a folder. */
+  public void restoreFiles(Path folder) {
+    Path code = Folders.create(folder.resolve("code"));
+    files()
+        .forEach(
+            (name, checksum) ->
+                download(
+                    name.endsWith(".zip") ? code.resolve(name) : folder.resolve("layout.json"),
+                    out -> source.copyFile(name, checksum, out)));
+  }
+
+  /**
+   * Builds some groups' stores, each with a checkpoint at log index 0. A group that did not exist
+   * yet is empty.
+   *
+   * @param finish may apply further batches to a group's store. Several threads call it
+   */
+  public Map<Integer, Checkpoint> restoreStores(
+      Map<Integer, Path> folders, BiConsumer<Integer, Store> finish) {
+    var built = new ConcurrentHashMap<Integer, Checkpoint>();
+    inParallel(
+        folders.entrySet(),
+        each -> {
+          int number = each.getKey();
+          Group group =
+              number < groups.size() ? groups.get(number) : new Group(number, null, List.of());
+          install(group, each.getValue());
+          try (DiskStore store = DiskStore.open(each.getValue(), StoreOptions.DEFAULT)) {
+            chunksOf(group).forEachOrdered(chunk -> replay(number, chunk, store));
+            finish.accept(number, store);
+            built.put(number, store.checkpoint(0).join());
+          }
+        });
+    return built;
+  }
+
+  private Map<String, Long> files() {
+    Map<String, Long> files = source.files();
+    for (String name : deployed.files()) {
+      if (!files.containsKey(name)) {
+        throw BackupException.missing(name);
+      }
+    }
+    files.keySet().removeIf(name -> !name.endsWith(".zip") && !deployed.files().contains(name));
+    return files;
+  }
+
+  private void install(Group group, Path store) {
+    if (group.base() != null) {
+      Path fetched = Folders.create(store.resolve("fetched"));
+      forEachFile(
+          group,
+          (base, file) ->
+              download(fetched.resolve(file.name()), out -> source.copyStoreFile(base, file, out)));
+      DiskStore.install(Checkpoint.read(fetched), store);
+      Folders.delete(fetched);
+    }
+  }
+
+  private void forEachFile(Group group, BiConsumer<Base, Checkpoint.File> action) {
+    if (group.base() != null) {
+      Base base = source.base(group.base());
+      Concurrently.forEach(
+          base.checkpoint().files(), FILES_AT_ONCE, file -> action.accept(base, file));
+    }
+  }
+
+  private Stream<byte[]> chunksOf(Group group) {
+    int largest = group.chunks().stream().mapToInt(it -> it.chunk().bytes()).max().orElse(1);
+    int ahead = Math.clamp(READ_AHEAD_BYTES / largest, 2, Incarnation.REQUESTS);
+    return group.chunks().stream().gather(Gatherers.mapConcurrent(ahead, source::batchesOf));
+  }
+
+  private void replay(int group, byte[] chunk, Store store) {
+    long applied = CommitTime.of(store).micros();
+    for (var in = new Decoder(chunk); in.hasMore(); ) {
+      Batch batch = BatchCodec.BATCH.reader().apply(in);
+      long time = CommitTime.of(batch).micros();
+      if (applied < time && time <= micros && !store.apply(batch)) {
+        throw new BackupException(
+            "The backup has two histories of group %d, which part before %s"
+                .formatted(group, Window.instant(time)));
+      }
+    }
+  }
+
+  static void download(Path file, Consumer<OutputStream> copy) {
+    Folders.run(
+        file,
+        () -> {
+          try (var out = new BufferedOutputStream(Files.newOutputStream(file), BUFFER_BYTES)) {
+            copy.accept(out);
+          }
+        });
+    Folders.sync(file);
+  }
+
+  private static <T> void inParallel(Collection<T> groups, Consumer<T> action) {
+    Runtime runtime = Runtime.getRuntime();
+    Concurrently.forEach(
+        groups,
+        Math.clamp(runtime.maxMemory() / BYTES_PER_GROUP, 1, 2 * runtime.availableProcessors()),
+        action);
+  }
+}

@@ -1,0 +1,196 @@
+package dev.unpick.backup;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.unpick.backup.objects.BackupException;
+import dev.unpick.model.Catalog;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the base and the chunks that bring each group to one time. It reads the indexes of log
+ * files forwards until every group has vouched for that time, and then backwards until each has an
+ * unbroken chain to its base.
+ */
+final class CutPlanner {
+  enum Purpose {
+    CLUSTER,
+    COORDINATOR,
+    /** It needs to know only how far back the chunks go, and a node has no room to list them. */
+    PRUNING
+  }
+
+  private final Incarnation source;
+  private final long time;
+  private final Purpose purpose;
+  private final Map<Integer, Search> searches = new ConcurrentHashMap<>();
+  private @Nullable Deployed deployed;
+  private long oldestLog;
+
+  /** An unreadable file matters only if something is then missing. */
+  private volatile @Nullable BackupException unreadable;
+
+  CutPlanner(Incarnation source, long time, Purpose purpose) {
+    this.source = source;
+    this.time = time;
+    this.purpose = purpose;
+    oldestLog = time;
+  }
+
+  Cut plan() {
+    readUntil(
+        source.logsFrom(time), _ -> deployed != null && needed().allMatch(it -> it.end != null));
+    require(it -> it.end != null);
+    if (!needed().allMatch(Search::isWhole)) {
+      readUntil(
+          source.logsBefore(time),
+          log -> needed().allMatch(it -> it.isWhole() || log.time() < it.baseTime()));
+    }
+    require(Search::isWhole);
+    return new Cut(
+        source, time, requireNonNull(deployed), needed().map(Search::result).toList(), oldestLog);
+  }
+
+  /** The coordinator says how many groups there were. */
+  private Stream<Search> needed() {
+    return IntStream.range(
+            0, deployed == null || purpose == Purpose.COORDINATOR ? 1 : deployed.groups())
+        .mapToObj(this::search);
+  }
+
+  private Search search(int group) {
+    return searches.computeIfAbsent(group, Search::new);
+  }
+
+  private void require(Predicate<Search> done) {
+    Optional<Search> lacking = needed().filter(done.negate()).findFirst();
+    if (lacking.isPresent()) {
+      throw requireNonNullElse(
+          unreadable,
+          new BackupException(
+              "The backup is incomplete: it lacks a part of the log of group %d up to %s"
+                  .formatted(lacking.get().group, Window.instant(time))));
+    }
+  }
+
+  private void readUntil(Stream<LogFile> logs, Predicate<LogFile> isEnough) {
+    var _ =
+        logs.gather(Gatherers.mapConcurrent(Incarnation.REQUESTS, log -> Map.entry(log, read(log))))
+            .anyMatch(
+                found -> {
+                  found.getValue().ifPresent(index -> take(found.getKey(), index));
+                  return isEnough.test(found.getKey());
+                });
+  }
+
+  private Optional<LogFile.Index> read(LogFile log) {
+    try {
+      return Optional.of(source.indexOf(log));
+    } catch (BackupException e) {
+      // Those that were read ahead in vain are interrupted.
+      if (!Thread.currentThread().isInterrupted()) {
+        unreadable = e;
+      }
+      return Optional.empty();
+    }
+  }
+
+  private void take(LogFile log, LogFile.Index index) {
+    List<Integer> unseen =
+        index.groups().stream()
+            .map(Progress::group)
+            .filter(it -> !searches.containsKey(it))
+            .toList();
+    Concurrently.forEach(
+        unseen, Incarnation.REQUESTS, group -> searches.put(group, new Search(group)));
+    index
+        .chunks()
+        .forEach(chunk -> search(chunk.group()).loose.add(new LogFile.Located(log, chunk)));
+    for (Progress progress : index.groups()) {
+      Search search = search(progress.group());
+      if (search.endAt(progress) && progress.group() == Catalog.COORDINATOR) {
+        deployed = index.deployed();
+      }
+      search.link();
+    }
+  }
+
+  /** What is known of one group so far. */
+  private final class Search {
+    final int group;
+    final List<Base.Id> bases;
+
+    /** Chunks that have yet to join the chain, the latest first. Two leaders' may overlap. */
+    final PriorityQueue<LogFile.Located> loose =
+        new PriorityQueue<>(Comparator.comparingLong(it -> -it.chunk().last()));
+
+    final ArrayDeque<LogFile.Located> linked = new ArrayDeque<>();
+    @Nullable Progress end;
+    Base.@Nullable Id base;
+
+    /** The linked chunks have every batch after this time. */
+    long linkedAfter;
+
+    Search(int group) {
+      this.group = group;
+      bases = source.bases(group);
+    }
+
+    /** A chain whose first base never arrived, or came later, vouches for nothing. */
+    boolean endAt(Progress progress) {
+      if (end != null || progress.through() < time) {
+        return false;
+      }
+      base =
+          bases.reversed().stream()
+              .filter(it -> it.chain() == progress.chain() && it.time() <= time)
+              .findFirst()
+              .orElse(null);
+      if (base != null || progress.chain() == 0) {
+        end = progress;
+        linkedAfter = progress.last().time().micros();
+      }
+      return end != null;
+    }
+
+    void link() {
+      while (end != null
+          && !loose.isEmpty()
+          && (isWhole() || loose.element().chunk().last() >= linkedAfter)) {
+        LogFile.Located next = loose.remove();
+        if (!isWhole()
+            && next.chunk().chain() == end.chain()
+            && next.chunk().after() < linkedAfter) {
+          linkedAfter = next.chunk().after();
+          oldestLog = Math.min(oldestLog, next.file().time());
+          if (purpose != Purpose.PRUNING) {
+            linked.addFirst(next);
+          }
+        }
+      }
+    }
+
+    long baseTime() {
+      return base == null ? 0 : base.time();
+    }
+
+    boolean isWhole() {
+      return linkedAfter <= baseTime();
+    }
+
+    Cut.Group result() {
+      return new Cut.Group(group, base, List.copyOf(linked));
+    }
+  }
+}

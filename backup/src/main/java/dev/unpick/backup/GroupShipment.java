@@ -1,0 +1,115 @@
+package dev.unpick.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.util.Optional;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+
+/** One leader's part in backing its group up. Only the {@link Shipper}'s thread uses it. */
+final class GroupShipment {
+  /** Starts an upload in the background. */
+  interface Bases {
+    BaseUpload start(LedGroup group, Progress before, boolean beginsChain);
+  }
+
+  private final LedGroup group;
+  private final Bases bases;
+
+  /** The last progress that can be restored. */
+  private Progress restorable;
+
+  /** How far the log is uploaded. Null after a break, until a snapshot begins a new chain. */
+  private @Nullable Progress shipped;
+
+  private @Nullable BaseUpload upload;
+  private @Nullable String problem;
+
+  GroupShipment(LedGroup group, Progress found, Bases bases) {
+    this.group = group;
+    this.bases = bases;
+    restorable = found;
+    boolean fits = found.lineage() == group.lineage() || found.last().batch() == 0;
+    shipped = fits ? found.inLineage(group.lineage()) : null;
+  }
+
+  /**
+   * Adds the next batches to a file. Once that is uploaded, pass the result to {@link #shipped}.
+   */
+  Optional<Progress> write(LogWriter file, LedGroup.End end) throws IOException {
+    long origin = end.last().time().origin();
+    long known = restorable.last().time().origin();
+    if (origin == 0) {
+      return Optional.empty();
+    }
+    if (known != 0 && known != origin && group.lineage() <= restorable.lineage()) {
+      problem =
+          "It holds the data of another cluster. Restore from it, or back up to an empty place";
+      return Optional.empty();
+    }
+    followUpload();
+    Optional<Progress> next = shipped == null ? Optional.empty() : add(file, shipped, end);
+    if (upload == null && (shipped == null || shipped.needsBase())) {
+      upload = bases.start(group, restorable, shipped == null);
+    }
+    return next;
+  }
+
+  private Optional<Progress> add(LogWriter file, Progress from, LedGroup.End end)
+      throws IOException {
+    // A snapshot, or a later leader, can be ahead of the end that this round has found.
+    if (from.last().time().micros() > end.last().time().micros()) {
+      return Optional.empty();
+    }
+    Optional<Progress> next = file.add(group, from, end);
+    if (next.isEmpty()) {
+      abandon();
+      shipped = null;
+    }
+    return next;
+  }
+
+  private void followUpload() {
+    BaseUpload running = upload;
+    if (running == null) {
+      return;
+    }
+    Future.State state = running.done.state();
+    if (shipped == null && running.taken.isDone()) {
+      shipped = Progress.newChain(group, running.taken.join());
+    }
+    if (state == Future.State.SUCCESS) {
+      shipped = requireNonNull(shipped).withBase(running.done.join());
+      restorable = shipped;
+      problem = null;
+      upload = null;
+    } else if (state == Future.State.FAILED) {
+      shipped = shipped != null && shipped.chain() == restorable.chain() ? shipped : null;
+      problem = String.valueOf(running.done.exceptionNow().getMessage());
+      upload = null;
+    }
+  }
+
+  void shipped(Progress next) {
+    shipped = next;
+    if (next.chain() == restorable.chain()) {
+      restorable = next;
+    }
+  }
+
+  Progress restorable() {
+    return restorable;
+  }
+
+  Optional<String> problem() {
+    return Optional.ofNullable(problem);
+  }
+
+  void abandon() {
+    if (upload != null) {
+      upload.done.cancel(false);
+      upload = null;
+    }
+  }
+}

@@ -1,0 +1,303 @@
+package dev.unpick.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.unpick.backup.objects.BackupException;
+import dev.unpick.backup.objects.ObjectStore;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.codec.BatchCodec;
+import dev.unpick.storage.Checkpoint;
+import dev.unpick.storage.file.Folders;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
+
+/**
+ * The objects of one life of a cluster. Each restore begins another, so histories never mix.
+ *
+ * <pre>
+ * heads/NODE                        the latest progress of the groups that it has led
+ * nodes/NODE                        empty; by its absence a node notices a wiped store
+ * log/HOUR/TIME-OFFSET-BYTES-NODE   a {@link LogFile}
+ * bases/GROUP/TIME-CHAIN            a {@link Base}
+ * stores/GROUP/TIME-NAME            a file of a store, first needed by the base of that time
+ * gaps/AFTER-BEFORE                 empty; the times between cannot be restored
+ * files/CHECKSUM-NAME               a layout or a release
+ * </pre>
+ */
+public final class Incarnation {
+  /** That of a cluster which was never restored. */
+  public static final String FIRST = "first";
+
+  /** The others are named for the moment of their restore, and so sort in their order. */
+  static final Pattern NAME = Pattern.compile(FIRST + "|restored-\\d{13}");
+
+  /** How many small objects are asked for at once. */
+  static final int REQUESTS = 32;
+
+  private static final long HOUR_MICROS = TimeUnit.HOURS.toMicros(1);
+
+  /** The time is that of the node's last log file. */
+  record Head(String node, long time, List<Progress> groups) {}
+
+  /** The latest time that can be restored, and a group that has got no further. */
+  public record Latest(long micros, int slowestGroup) {}
+
+  private final ObjectStore store;
+  private final String name;
+
+  Incarnation(ObjectStore store, String name) {
+    this.store = store;
+    this.name = name;
+  }
+
+  public static String restoredAt(long millis) {
+    return "restored-" + millis;
+  }
+
+  public String name() {
+    return name;
+  }
+
+  /** Empty until every group has been uploaded once. */
+  public Optional<Latest> latest() {
+    Map<Integer, Progress> groups = merge(heads());
+    return groups.values().stream()
+        .min(Comparator.comparingLong(Progress::through))
+        .filter(slowest -> slowest.through() > 0 && groups.containsKey(Catalog.COORDINATOR))
+        .map(slowest -> new Latest(slowest.through(), slowest.group()));
+  }
+
+  /** Oldest first. */
+  public List<Window> windows() {
+    return latest().map(this::windowsUpTo).orElse(List.of());
+  }
+
+  public List<Window> windowsUpTo(Latest latest) {
+    List<Window> windows = List.of(new Window(1, latest.micros()));
+    for (String gap : store.list(key("gaps"))) {
+      windows = windows.stream().flatMap(it -> it.without(number(gap, 0), number(gap, 1))).toList();
+    }
+    return windows;
+  }
+
+  void addGap(long after, long before) {
+    if (after < before) {
+      store.put(key("gaps", sortable(after) + "-" + sortable(before)), new byte[0]);
+    }
+  }
+
+  /** Returns false, having dropped its head, if the store had no trace of the node. */
+  boolean enrol(String node) {
+    if (store.exists(key("nodes", node))) {
+      return true;
+    }
+    store.delete(key("heads", node));
+    store.put(key("nodes", node), new byte[0]);
+    return false;
+  }
+
+  List<Head> heads() {
+    return store.list(key("heads")).stream()
+        .gather(Gatherers.mapConcurrent(REQUESTS, node -> read(key("heads", node), Head.class)))
+        .toList();
+  }
+
+  static Map<Integer, Progress> merge(List<Head> heads) {
+    return heads.stream()
+        .flatMap(head -> head.groups().stream())
+        .collect(Collectors.toMap(Progress::group, it -> it, Progress::later, TreeMap::new));
+  }
+
+  void putHead(Head head) {
+    store.put(key("heads", head.node()), Documents.encode(head));
+  }
+
+  void putLog(LogFile log, Path file) {
+    store.put(keyOf(log), file);
+  }
+
+  /** Those from a time on, oldest first. Each hour is listed only when the stream reaches it. */
+  Stream<LogFile> logsFrom(long time) {
+    return store.list(key("log")).stream()
+        .filter(hour -> number(hour, 0) >= time / HOUR_MICROS)
+        .flatMap(hour -> logsIn(hour).stream())
+        .filter(log -> log.time() >= time);
+  }
+
+  /** The others, newest first. */
+  Stream<LogFile> logsBefore(long time) {
+    return store.list(key("log")).reversed().stream()
+        .filter(hour -> number(hour, 0) <= time / HOUR_MICROS)
+        .flatMap(hour -> logsIn(hour).reversed().stream())
+        .filter(log -> log.time() < time);
+  }
+
+  private List<LogFile> logsIn(String hour) {
+    return store.list(key("log", hour)).stream()
+        .map(log -> new LogFile(number(log, 0), number(log, 1), (int) number(log, 2), rest(log, 3)))
+        .toList();
+  }
+
+  LogFile.Index indexOf(LogFile log) {
+    String key = keyOf(log);
+    return Documents.decode(
+        key, store.get(key, log.indexOffset(), log.indexBytes()), LogFile.Index.class);
+  }
+
+  /** One after the other, as {@link BatchCodec} writes them. */
+  byte[] batchesOf(LogFile.Located place) {
+    String key = keyOf(place.file());
+    return Documents.expand(key, store.get(key, place.chunk().offset(), place.chunk().bytes()));
+  }
+
+  /** Oldest first. */
+  List<Base.Id> bases(int group) {
+    return store.list(key("bases", group)).stream()
+        .map(base -> new Base.Id(group, number(base, 0), number(base, 1)))
+        .toList();
+  }
+
+  Base base(Base.Id id) {
+    return read(keyOf(id), Base.class);
+  }
+
+  /** After all of its files. */
+  void putBase(Base base) {
+    store.put(keyOf(base.id()), Documents.encode(base));
+  }
+
+  /** Returns what {@link Base#keys} has for it. */
+  String putStoreFile(Base.Id base, Path file) {
+    String object = sortable(base.time()) + "-" + Folders.name(file);
+    store.put(key("stores", base.group(), object), file);
+    return object;
+  }
+
+  void copyStoreFile(Base base, Checkpoint.File file, OutputStream target) {
+    String object = requireNonNull(base.keys().get(file.name()));
+    copyChecked(key("stores", base.id().group(), object), file.crc32c(), target);
+  }
+
+  /** The checksums of the layouts and releases, by name. */
+  Map<String, Long> files() {
+    var files = new TreeMap<String, Long>();
+    store.list(key("files")).forEach(file -> files.put(rest(file, 1), number(file, 0)));
+    return files;
+  }
+
+  void putFile(String fileName, Path file) {
+    store.put(key("files", Integer.toUnsignedLong(Folders.crc32c(file)) + "-" + fileName), file);
+  }
+
+  void copyFile(String fileName, long checksum, OutputStream target) {
+    copyChecked(key("files", checksum + "-" + fileName), (int) checksum, target);
+  }
+
+  /** Deletes a group's bases before one, and the files that only those need. */
+  void deleteBasesBefore(Base.Id oldest) {
+    List<Base.Id> all = bases(oldest.group());
+    List<Base.Id> older = all.stream().filter(it -> it.time() < oldest.time()).toList();
+    if (older.isEmpty()) {
+      return;
+    }
+    var needed = new HashSet<String>();
+    all.stream().skip(older.size()).forEach(id -> needed.addAll(base(id).keys().values()));
+    deleteIn(
+        key("stores", oldest.group()),
+        file -> number(file, 0) < oldest.time() && !needed.contains(file));
+    older.forEach(id -> store.delete(keyOf(id)));
+  }
+
+  void deleteLogsBefore(long time) {
+    for (String hour : store.list(key("log"))) {
+      if (number(hour, 0) <= time / HOUR_MICROS) {
+        deleteIn(key("log", hour), log -> number(log, 0) < time);
+      }
+    }
+    deleteIn(key("log"), hour -> number(hour, 0) < time / HOUR_MICROS);
+    deleteIn(key("gaps"), gap -> number(gap, 1) < time);
+  }
+
+  /** The heads go last, so that it is found again if this is cut short. */
+  void deleteAll() {
+    addGap(0, Long.MAX_VALUE);
+    Stream.of("log", "bases", "stores", "files", "nodes", "heads", "gaps")
+        .forEach(
+            folder -> deleteTree(key(folder), List.of("log", "bases", "stores").contains(folder)));
+    store.delete(name);
+  }
+
+  private void deleteTree(String folder, boolean hasFolders) {
+    if (hasFolders) {
+      store.list(folder).forEach(inner -> deleteIn(folder + "/" + inner, _ -> true));
+    }
+    deleteIn(folder, _ -> true);
+    store.delete(folder);
+  }
+
+  private void deleteIn(String folder, Predicate<String> unwanted) {
+    Concurrently.forEach(
+        store.list(folder).stream().filter(unwanted).toList(),
+        REQUESTS,
+        it -> store.delete(folder + "/" + it));
+  }
+
+  private void copyChecked(String key, int checksum, OutputStream target) {
+    var summed = new CheckedOutputStream(target, new CRC32C());
+    store.copyTo(key, summed);
+    if ((int) summed.getChecksum().getValue() != checksum) {
+      throw BackupException.damaged(key);
+    }
+  }
+
+  private <T> T read(String key, Class<T> type) {
+    return Documents.decode(key, store.get(key), type);
+  }
+
+  private String keyOf(LogFile log) {
+    return key(
+        "log",
+        sortable(log.time() / HOUR_MICROS),
+        sortable(log.time()) + "-" + log.indexOffset() + "-" + log.indexBytes() + "-" + log.node());
+  }
+
+  private String keyOf(Base.Id base) {
+    return key("bases", base.group(), sortable(base.time()) + "-" + base.chain());
+  }
+
+  private String key(Object... path) {
+    return Stream.of(path).map(String::valueOf).collect(Collectors.joining("/", name + "/", ""));
+  }
+
+  private static String sortable(long number) {
+    return String.format(Locale.ROOT, "%016d", number);
+  }
+
+  private static long number(String object, int field) {
+    try {
+      return Long.parseLong(rest(object, field).split("-", 2)[0]);
+    } catch (NumberFormatException e) {
+      throw new BackupException(
+          "The backup holds " + object + ", which is not its own. Remove that", e);
+    }
+  }
+
+  private static String rest(String object, int fromField) {
+    return List.of(object.split("-", fromField + 1)).getLast();
+  }
+}

@@ -1,0 +1,159 @@
+package dev.unpick.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.unpick.model.Catalog;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/**
+ * Backs up the groups that one node leads. It reads their logs and holds nothing of its own, so a
+ * store that is slow or away costs no memory and delays no write. Where a log has been cut
+ * meanwhile, a new base follows a gap. One thread runs it, and is never interrupted.
+ */
+public final class Shipper {
+  private final Incarnation target;
+  private final String node;
+  private final Path scratch;
+  private final Executor uploads;
+  private final Map<LedGroup, GroupShipment> shipments = new HashMap<>();
+
+  /** What this node's head says. A group stays until another node's head has overtaken it. */
+  private final Map<Integer, Progress> head = new TreeMap<>();
+
+  private final Set<String> uploadedFiles = new HashSet<>();
+
+  /** Of the latest log file that a next one may follow from, whichever node wrote it. */
+  private long lastTime;
+
+  /**
+   * @param scratch an empty folder on the stores' file system
+   * @param uploads runs the uploads of bases, which may take hours
+   */
+  public Shipper(Incarnation target, String node, Path scratch, Executor uploads) {
+    this.target = target;
+    this.node = node;
+    this.scratch = scratch;
+    this.uploads = uploads;
+  }
+
+  /**
+   * Uploads what is new, and returns whether there is more at once.
+   *
+   * @param files where each of the deployed files is
+   */
+  public boolean round(
+      List<? extends LedGroup> led, Deployed deployed, Function<String, Path> files)
+      throws IOException {
+    retain(Set.copyOf(led));
+    if (led.isEmpty()) {
+      return false;
+    }
+    if (!target.enrol(node)) {
+      retain(Set.of());
+      uploadedFiles.clear();
+    }
+    if (!shipments.keySet().containsAll(led)) {
+      takeOver(led, deployed.groups());
+    }
+    uploadFiles(deployed, files);
+    var ends = new LinkedHashMap<LedGroup, CompletableFuture<LedGroup.End>>();
+    led.forEach(group -> ends.put(group, group.end()));
+    Path path = scratch.resolve("log");
+    try (var file = new LogWriter(path)) {
+      var written = new LinkedHashMap<GroupShipment, Progress>();
+      for (var end : ends.entrySet()) {
+        GroupShipment shipment = requireNonNull(shipments.get(end.getKey()));
+        shipment.write(file, end.getValue().join()).ifPresent(it -> written.put(shipment, it));
+      }
+      if (!written.isEmpty()) {
+        lastTime =
+            written.values().stream().mapToLong(Progress::through).reduce(lastTime + 1, Math::max);
+        target.putLog(file.finish(lastTime, node, deployed, List.copyOf(written.values())), path);
+        written.forEach(this::advance);
+        target.putHead(new Incarnation.Head(node, lastTime, List.copyOf(head.values())));
+      }
+      return file.hasLeftSome();
+    } finally {
+      Files.deleteIfExists(path);
+    }
+  }
+
+  /** What holds a group up although the rounds succeed. */
+  public Optional<String> problem() {
+    return shipments.values().stream().flatMap(it -> it.problem().stream()).findFirst();
+  }
+
+  /** Ends the uploads of bases, each after its present file. */
+  public void stop() {
+    retain(Set.of());
+  }
+
+  private void advance(GroupShipment shipment, Progress next) {
+    if (next.group() == Catalog.COORDINATOR && shipment.restorable().through() == 0) {
+      target.addGap(0, next.last().time().origin());
+    }
+    shipment.shipped(next);
+    head.put(next.group(), shipment.restorable());
+  }
+
+  private void retain(Set<LedGroup> led) {
+    shipments.forEach(
+        (group, shipment) -> {
+          if (!led.contains(group)) {
+            shipment.abandon();
+          }
+        });
+    shipments.keySet().retainAll(led);
+  }
+
+  private void takeOver(List<? extends LedGroup> led, int groups) {
+    List<Incarnation.Head> heads = target.heads();
+    Map<Integer, Progress> found = Incarnation.merge(heads);
+    lastTime = heads.stream().mapToLong(Incarnation.Head::time).reduce(lastTime, Math::max);
+    head.clear();
+    head.putAll(Incarnation.merge(heads.stream().filter(it -> it.node().equals(node)).toList()));
+    head.values().removeIf(own -> own.through() < requireNonNull(found.get(own.group())).through());
+    for (LedGroup group : led) {
+      Progress last = found.getOrDefault(group.number(), Progress.empty(group.number(), 0));
+      shipments.computeIfAbsent(group, _ -> new GroupShipment(group, last, this::startBase));
+      if (group.number() == Catalog.COORDINATOR) {
+        // A new partition serves nothing until a coordinator that knows of it has enlisted it.
+        IntStream.range(1, groups)
+            .filter(added -> !found.containsKey(added))
+            .forEach(added -> head.put(added, Progress.empty(added, last.through())));
+      }
+    }
+  }
+
+  private BaseUpload startBase(LedGroup group, Progress before, boolean beginsChain) {
+    var upload = new BaseUpload(target, group, before, beginsChain, scratch);
+    uploads.execute(upload);
+    return upload;
+  }
+
+  private void uploadFiles(Deployed deployed, Function<String, Path> files) {
+    if (!uploadedFiles.containsAll(deployed.files())) {
+      uploadedFiles.addAll(target.files().keySet());
+      for (String name : deployed.files()) {
+        if (!uploadedFiles.contains(name)) {
+          target.putFile(name, files.apply(name));
+          uploadedFiles.add(name);
+        }
+      }
+    }
+  }
+}

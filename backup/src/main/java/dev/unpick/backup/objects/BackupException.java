@@ -1,0 +1,27 @@
+package dev.unpick.backup.objects;
+
+/** A backup cannot be reached, or does not hold what is asked for. The message is for operators. */
+public final class BackupException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  public BackupException(String message) {
+    super(message);
+  }
+
+  public BackupException(String message, Throwable cause) {
+    super(message, cause);
+  }
+
+  /** Whether the store failed to answer, as opposed to lacking something or holding it damaged. */
+  public boolean isPassing() {
+    return getCause() != null;
+  }
+
+  public static BackupException missing(String key) {
+    return new BackupException("The backup is incomplete: it lacks " + key);
+  }
+
+  public static BackupException damaged(String key) {
+    return new BackupException("The backup is damaged: " + key + " fails its checksum");
+  }
+}

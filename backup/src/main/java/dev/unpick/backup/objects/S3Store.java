@@ -1,0 +1,216 @@
+package dev.unpick.backup.objects;
+
+import dev.unpick.storage.file.Folders;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.profiles.ProfileFile;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.CommonPrefix;
+import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.model.S3Object;
+
+/**
+ * Objects in a bucket. The client is told everything, so it reads no profile and asks no host but
+ * the one in the URL.
+ */
+final class S3Store implements ObjectStore {
+  static final String ACCESS_KEY = "UNPICK_BACKUP_ACCESS_KEY";
+  static final String SECRET_KEY = "UNPICK_BACKUP_SECRET_KEY";
+
+  /** A larger file goes up in parts of this size. */
+  static final long PART_BYTES = 32 << 20;
+
+  /** A socket has no time limit for writes. */
+  private static final Duration ATTEMPT_LIMIT = Duration.ofMinutes(2);
+
+  private static final int RANGE_NOT_SATISFIABLE = 416;
+
+  private final BucketUrl url;
+  private final String bucket;
+  final S3Client client;
+
+  S3Store(BucketUrl url, Map<String, String> environment) {
+    this.url = url;
+    bucket = url.bucket();
+    String access = environment.getOrDefault(ACCESS_KEY, "");
+    String secret = environment.getOrDefault(SECRET_KEY, "");
+    if (access.isBlank() || secret.isBlank()) {
+      throw new BackupException(
+          "A backup in a bucket needs the environment variables %s and %s"
+              .formatted(ACCESS_KEY, SECRET_KEY));
+    }
+    client =
+        S3Client.builder()
+            .endpointOverride(url.endpoint())
+            .region(Region.of(url.region()))
+            .forcePathStyle(true)
+            .credentialsProvider(
+                StaticCredentialsProvider.create(AwsBasicCredentials.create(access, secret)))
+            .defaultsMode(DefaultsMode.STANDARD)
+            .overrideConfiguration(
+                it ->
+                    it.defaultProfileFile(ProfileFile.aggregator().build())
+                        .apiCallAttemptTimeout(ATTEMPT_LIMIT))
+            // Not every store takes these, and each object has a checksum of its own.
+            .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+            .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+            .httpClientBuilder(UrlConnectionHttpClient.builder())
+            .build();
+  }
+
+  @Override
+  public void put(String key, byte[] bytes) {
+    put(key, RequestBody.fromBytes(bytes));
+  }
+
+  @Override
+  public void put(String key, Path file) {
+    if (Folders.size(file) <= PART_BYTES) {
+      put(key, RequestBody.fromFile(file));
+    } else {
+      attempt(key, () -> putInParts(url.prefix() + key, file));
+    }
+  }
+
+  private void put(String key, RequestBody body) {
+    attempt(key, () -> client.putObject(it -> it.bucket(bucket).key(url.prefix() + key), body));
+  }
+
+  private Object putInParts(String key, Path file) {
+    String upload = client.createMultipartUpload(it -> it.bucket(bucket).key(key)).uploadId();
+    try {
+      var parts = new ArrayList<CompletedPart>();
+      for (long offset = 0; offset < Folders.size(file); offset += PART_BYTES) {
+        int number = parts.size() + 1;
+        String tag =
+            client
+                .uploadPart(
+                    it -> it.bucket(bucket).key(key).uploadId(upload).partNumber(number),
+                    part(file, offset))
+                .eTag();
+        parts.add(CompletedPart.builder().partNumber(number).eTag(tag).build());
+      }
+      return client.completeMultipartUpload(
+          it ->
+              it.bucket(bucket).key(key).uploadId(upload).multipartUpload(all -> all.parts(parts)));
+    } catch (SdkException e) {
+      client.abortMultipartUpload(it -> it.bucket(bucket).key(key).uploadId(upload));
+      throw e;
+    }
+  }
+
+  private static RequestBody part(Path file, long offset) {
+    return RequestBody.fromContentProvider(
+        () ->
+            Folders.get(
+                file, () -> Channels.newInputStream(FileChannel.open(file).position(offset))),
+        Math.min(PART_BYTES, Folders.size(file) - offset),
+        "application/octet-stream");
+  }
+
+  @Override
+  public boolean exists(String key) {
+    return attempt(
+        key,
+        () -> {
+          try {
+            client.headObject(it -> it.bucket(bucket).key(url.prefix() + key));
+            return true;
+          } catch (NoSuchKeyException _) {
+            return false;
+          }
+        });
+  }
+
+  @Override
+  public void copyTo(String key, OutputStream target) {
+    attempt(
+        key,
+        () -> {
+          try (InputStream bytes =
+              client.getObject(it -> it.bucket(bucket).key(url.prefix() + key))) {
+            return bytes.transferTo(target);
+          }
+        });
+  }
+
+  @Override
+  public byte[] get(String key, long offset, int length) {
+    String range = "bytes=" + offset + "-" + (offset + length - 1);
+    return attempt(
+        key,
+        () -> {
+          try {
+            return client
+                .getObjectAsBytes(it -> it.bucket(bucket).key(url.prefix() + key).range(range))
+                .asByteArrayUnsafe();
+          } catch (S3Exception e) {
+            if (e.statusCode() == RANGE_NOT_SATISFIABLE) {
+              return new byte[0];
+            }
+            throw e;
+          }
+        });
+  }
+
+  @Override
+  public List<String> list(String folder) {
+    String start = url.prefix() + (folder.isEmpty() ? "" : folder + "/");
+    return attempt(
+        folder,
+        () ->
+            client
+                .listObjectsV2Paginator(it -> it.bucket(bucket).prefix(start).delimiter("/"))
+                .stream()
+                .flatMap(
+                    page ->
+                        Stream.concat(
+                            page.contents().stream().map(S3Object::key),
+                            page.commonPrefixes().stream().map(CommonPrefix::prefix)))
+                .map(key -> key.substring(start.length()).replace("/", ""))
+                .filter(name -> !name.isEmpty())
+                .sorted()
+                .toList());
+  }
+
+  @Override
+  public void delete(String key) {
+    attempt(key, () -> client.deleteObject(it -> it.bucket(bucket).key(url.prefix() + key)));
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+
+  private <T> T attempt(String key, Folders.Query<T> request) {
+    try {
+      return request.run();
+    } catch (NoSuchKeyException _) {
+      throw BackupException.missing(key);
+    } catch (SdkException | IOException | UncheckedIOException e) {
+      throw new BackupException("Cannot use " + url.endpoint() + bucket + ": " + e.getMessage(), e);
+    }
+  }
+}

@@ -1,0 +1,124 @@
+package dev.unpick.core.recovery;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.unpick.core.outbox.Outbox;
+import dev.unpick.core.revocation.PrincipalState;
+import dev.unpick.core.revocation.RevocationLog;
+import dev.unpick.core.revocation.Revocations;
+import dev.unpick.core.state.Register;
+import dev.unpick.core.state.Staging;
+import dev.unpick.core.topology.TopologyStore;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.api.Reply;
+import dev.unpick.model.api.RestoreCommand;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.history.Ruling;
+import dev.unpick.model.store.Batch;
+import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Store;
+import dev.unpick.model.view.Page;
+import dev.unpick.model.view.RestoreStatus;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * What a restore leaves in each group's store. The first leader takes it for a resume, and outside
+ * effects are held until an operator releases them.
+ */
+public final class LastRestore {
+  private final Register<RestoreStatus> status;
+
+  public LastRestore(Staging staging) {
+    status =
+        staging.register(Spaces.BACKUP, 'r', Codec.json(RestoreStatus.class), RestoreStatus.NONE);
+  }
+
+  /** The batch that turns a group's store at the cut into the first state of a new cluster. */
+  public static Batch mark(
+      int group,
+      Store store,
+      long cutMicros,
+      long now,
+      List<RestoreStatus.LaterRevocation> revocations) {
+    var staging = new Staging(store, 0, 1);
+    boolean isCoordinator = group == Catalog.COORDINATOR;
+    var last = new LastRestore(staging);
+    // Whatever the clock says, it comes after every resume and restore that the store has had.
+    long restored = Math.max(now, Math.max(cutMicros, last.status.get().restoredMicros()) + 1000);
+    last.status.set(
+        new RestoreStatus(cutMicros, restored, true, isCoordinator ? revocations : List.of()));
+    if (isCoordinator) {
+      TopologyStore.forget(staging);
+    }
+    return requireNonNull(staging.seal());
+  }
+
+  /** As that of a resume: when it was, in milliseconds, or 0. */
+  public long lineage() {
+    return status.get().restoredMicros() / 1000;
+  }
+
+  /** What the coordinator's later log has revoked beyond its log at the cut. */
+  public static List<RestoreStatus.LaterRevocation> revokedSince(
+      RevocationLog cut, RevocationLog later) {
+    var lost = new ArrayList<RestoreStatus.LaterRevocation>();
+    for (String principal : later.principals()) {
+      PrincipalState before = cut.current().of(principal);
+      PrincipalState after = later.current().of(principal);
+      long earlier = before.lastRevokedBy();
+      for (PrincipalState.InForce each : after.inForce()) {
+        Ruling.Revoke it = each.revocation();
+        if (each.repair() > earlier) {
+          lost.add(
+              new RestoreStatus.LaterRevocation(
+                  principal,
+                  true,
+                  it.sinceMicros() <= 0 ? null : it.sinceMicros(),
+                  it.untilMicros() == Long.MAX_VALUE ? null : it.untilMicros(),
+                  it.only(),
+                  earlier));
+        }
+      }
+      if (after.blockedBy() > earlier
+          && after.inForce().stream().noneMatch(it -> it.repair() == after.blockedBy())) {
+        lost.add(new RestoreStatus.LaterRevocation(principal, false, null, null, null, earlier));
+      }
+    }
+    return lost;
+  }
+
+  public boolean holdsEffects() {
+    return status.get().held();
+  }
+
+  /** For a partition. */
+  public Reply submit(RestoreCommand command, Outbox outbox) {
+    take(command);
+    return new Reply.Restored(
+        status.get(),
+        command instanceof RestoreCommand.ShowRestore show
+            ? outbox.unsure(show.after(), show.limit())
+            : new Page<>(List.of(), null));
+  }
+
+  /** For the coordinator. */
+  public Reply submit(RestoreCommand command, Revocations current) {
+    take(command);
+    RestoreStatus last = status.get();
+    List<RestoreStatus.LaterRevocation> open =
+        last.revocations().stream()
+            .filter(it -> current.of(it.principal()).lastRevokedBy() <= it.earlierRepair())
+            .toList();
+    return new Reply.Restored(
+        new RestoreStatus(last.cutMicros(), last.restoredMicros(), last.held(), open),
+        new Page<>(List.of(), null));
+  }
+
+  private void take(RestoreCommand command) {
+    RestoreStatus last = status.get();
+    if (command instanceof RestoreCommand.ReleaseRestore && last.held()) {
+      status.set(new RestoreStatus(last.cutMicros(), last.restoredMicros(), false, List.of()));
+    }
+  }
+}

@@ -1,0 +1,277 @@
+package dev.unpick.node.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
+
+import dev.unpick.backup.Backup;
+import dev.unpick.backup.Incarnation;
+import dev.unpick.backup.Shipper;
+import dev.unpick.backup.objects.BackupException;
+import dev.unpick.client.wire.Backups;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.Json;
+import dev.unpick.model.api.Reply;
+import dev.unpick.model.api.RestoreCommand;
+import dev.unpick.model.view.RestoreStatus;
+import dev.unpick.node.config.Cluster;
+import dev.unpick.node.config.NodeSpec;
+import dev.unpick.node.replica.Groups;
+import dev.unpick.node.replica.PeriodicTasks;
+import dev.unpick.replication.link.Lane;
+import dev.unpick.storage.error.StoreException;
+import dev.unpick.storage.file.Folders;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Uploads the groups that this node leads. Where the coordinator leads, it also measures the whole
+ * cluster's lag, from the backup itself, and prunes. No write ever waits for it.
+ */
+public final class BackupAgent implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(BackupAgent.class);
+
+  private static final Duration ROUND = Duration.ofSeconds(2);
+  private static final Duration PRUNE_LOOK = Duration.ofMinutes(10);
+  private static final Duration PRUNE_EVERY = Duration.ofHours(6);
+  private static final Duration PATIENCE = Duration.ofSeconds(2);
+  private static final long TROUBLING_LAG_SECONDS = 60;
+  private static final int BASES_AT_ONCE = 2;
+
+  /** What one node tells another. The lag is null unless it leads the coordinator. */
+  record Report(
+      List<Backups.Span> windows, @Nullable Double lagSeconds, @Nullable String trouble) {}
+
+  private final Supplier<Cluster> layout;
+  private final NodeSpec self;
+  private final Catalog catalog;
+  private final Groups groups;
+  private final String incarnation;
+  private final @Nullable Backup backup;
+  private final ScheduledExecutorService rounds =
+      Executors.newSingleThreadScheduledExecutor(threads("backup"));
+  private final ScheduledExecutorService upkeep =
+      Executors.newScheduledThreadPool(2, threads("backup-upkeep"));
+  private final ExecutorService bases =
+      Executors.newFixedThreadPool(BASES_AT_ONCE, threads("backup-base"));
+  private Runnable lastRound = () -> {};
+  private volatile @Nullable String failure;
+  private volatile @Nullable String pruningFailure;
+  private volatile @Nullable LagMeter meter;
+  private volatile @Nullable RestoreStatus restore;
+  private long pruneAtNanos = System.nanoTime();
+
+  /** It closes the backup, which is null if the cluster file has none. */
+  public BackupAgent(
+      Supplier<Cluster> layout,
+      NodeSpec self,
+      Catalog catalog,
+      Groups groups,
+      String incarnation,
+      @Nullable Backup backup) {
+    this.layout = layout;
+    this.self = self;
+    this.catalog = catalog;
+    this.groups = groups;
+    this.incarnation = incarnation;
+    this.backup = backup;
+  }
+
+  private static ThreadFactory threads(String name) {
+    return Thread.ofPlatform().name(name).daemon().factory();
+  }
+
+  /** Call it once the node has saved its layout. */
+  public void start() {
+    groups.serve(
+        Lane.BACKUP, (_, _, respond) -> respond.accept(Json.write(report()).getBytes(UTF_8)));
+    if (!incarnation.equals(Incarnation.FIRST)) {
+      PeriodicTasks.repeat(upkeep, Duration.ZERO, Duration.ofSeconds(1), this::watchHold);
+    }
+    if (backup == null) {
+      return;
+    }
+    Incarnation own = backup.incarnation(incarnation);
+    Path scratch = self.data().resolve("uploading");
+    Folders.delete(scratch);
+    var shipper = new Shipper(own, self.name(), Folders.createPrivate(scratch), bases);
+    var files = new DeployedFiles(self.data(), catalog);
+    PeriodicTasks.repeat(rounds, Duration.ZERO, ROUND, () -> ship(shipper, files));
+    PeriodicTasks.repeat(upkeep, Duration.ZERO, ROUND, () -> measure(own));
+    PeriodicTasks.repeat(upkeep, PRUNE_LOOK, PRUNE_LOOK, () -> prune(own));
+    lastRound =
+        () -> {
+          ship(shipper, files);
+          shipper.stop();
+        };
+  }
+
+  private void ship(Shipper shipper, DeployedFiles files) {
+    String problem;
+    try {
+      boolean isBehind;
+      do {
+        isBehind = shipper.round(groups.led(), files.list(), files::pathOf);
+      } while (isBehind && !rounds.isShutdown());
+      problem = shipper.problem().orElse(null);
+    } catch (IOException | UncheckedIOException | StoreException | BackupException e) {
+      problem = String.valueOf(e.getMessage());
+    }
+    if (problem != null && failure == null) {
+      LOG.warn("The backup fails, and will be tried again: {}", problem);
+    }
+    failure = problem;
+  }
+
+  private boolean leadsCoordinator() {
+    return self.name().equals(groups.leader(Catalog.COORDINATOR));
+  }
+
+  private void measure(Incarnation own) {
+    if (leadsCoordinator()) {
+      LagMeter running = requireNonNullElseGet(meter, () -> new LagMeter(groups.clock()));
+      meter = running;
+      running.read(own);
+    } else {
+      meter = null;
+    }
+  }
+
+  /** Not while uploads fail, as they do if the backup is another cluster's. */
+  private void prune(Incarnation own) {
+    if (leadsCoordinator() && failure == null && System.nanoTime() - pruneAtNanos >= 0) {
+      try {
+        requireNonNull(backup).prune(own, requireNonNull(layout.get().backup()).keep());
+        pruningFailure = null;
+        pruneAtNanos = System.nanoTime() + PRUNE_EVERY.toNanos();
+      } catch (BackupException e) {
+        pruningFailure = e.getMessage();
+      }
+    }
+  }
+
+  private void watchHold() {
+    RestoreStatus known = restore;
+    if ((known == null || known.held())
+        && groups
+                .execute(Catalog.COORDINATOR, List.of(new RestoreCommand.ShowRestore(null, 1)))
+                .join()
+                .getFirst()
+            instanceof Reply.Restored answer) {
+      restore = answer.status();
+    }
+  }
+
+  /** Zero unless this node measures it. */
+  public double lagSeconds() {
+    LagMeter running = meter;
+    return running == null ? 0 : running.seconds();
+  }
+
+  /** Only the coordinator's node says so. */
+  public boolean holdsEffects() {
+    RestoreStatus known = restore;
+    return known != null && known.held() && leadsCoordinator();
+  }
+
+  public Optional<String> trouble() {
+    return holdsEffects()
+        ? Optional.of("Outside effects are held since the restore. See `unpick restore status`")
+        : Optional.ofNullable(report().trouble());
+  }
+
+  private Report report() {
+    LagMeter running = meter;
+    var troubles = new ArrayList<String>();
+    if (running != null && running.seconds() >= TROUBLING_LAG_SECONDS) {
+      troubles.add(
+          "The backup is %d s behind%s"
+              .formatted(
+                  (long) running.seconds(),
+                  running
+                      .slowestGroup()
+                      .filter(group -> group <= catalog.partitionCount())
+                      .map(group -> ", furthest in " + catalog.groupName(group))
+                      .orElse("")));
+    }
+    Optional.ofNullable(failure)
+        .ifPresent(why -> troubles.add("Its uploads to the backup fail: " + why));
+    Optional.ofNullable(running == null ? null : pruningFailure)
+        .ifPresent(why -> troubles.add("The backup cannot be pruned: " + why));
+    return new Report(
+        running == null ? List.of() : running.windows(),
+        running == null ? null : running.seconds(),
+        troubles.isEmpty() ? null : String.join(". ", troubles));
+  }
+
+  /** Asks every node. It blocks. */
+  public Backups.Status status() {
+    Cluster cluster = layout.get();
+    var reports = new TreeMap<String, CompletableFuture<Report>>();
+    cluster.nodes().forEach(node -> reports.put(node.name(), ask(node.name())));
+    var troubles = new ArrayList<String>();
+    reports.forEach(
+        (node, report) ->
+            Optional.ofNullable(report.join().trouble())
+                .ifPresent(it -> troubles.add(node + ": " + it)));
+    Optional<Report> measured =
+        reports.values().stream()
+            .map(CompletableFuture::join)
+            .filter(it -> it.lagSeconds() != null)
+            .findFirst();
+    return new Backups.Status(
+        cluster.backup() == null ? null : cluster.backup().url(),
+        incarnation,
+        measured.map(Report::windows).orElse(List.of()),
+        measured.map(Report::lagSeconds).orElse(null),
+        troubles);
+  }
+
+  private CompletableFuture<Report> ask(String node) {
+    return node.equals(self.name())
+        ? CompletableFuture.completedFuture(report())
+        : groups
+            .request(node, Lane.BACKUP, new byte[0], PATIENCE)
+            .thenApply(bytes -> Json.read(new String(bytes, UTF_8), Report.class))
+            .exceptionally(_ -> new Report(List.of(), null, null));
+  }
+
+  /** Gives one last round a moment. Call it while the node still leads. */
+  @Override
+  public void close() {
+    if (rounds.isShutdown()) {
+      return;
+    }
+    upkeep.shutdown();
+    CompletableFuture<?> ended =
+        CompletableFuture.runAsync(lastRound, rounds)
+            .whenComplete(
+                (_, _) -> {
+                  bases.shutdown();
+                  if (backup != null) {
+                    backup.close();
+                  }
+                });
+    rounds.shutdown();
+    ended
+        .handle((_, _) -> true)
+        .completeOnTimeout(false, PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
+        .join();
+  }
+}

@@ -1,0 +1,228 @@
+package dev.unpick.node.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.unpick.backup.Cut;
+import dev.unpick.backup.Incarnation;
+import dev.unpick.core.recovery.LastRestore;
+import dev.unpick.core.revocation.RevocationCopy;
+import dev.unpick.core.revocation.RevocationLog;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.view.RestoreStatus;
+import dev.unpick.node.config.Cluster;
+import dev.unpick.node.config.Fingerprint;
+import dev.unpick.node.config.GroupSpec;
+import dev.unpick.node.config.LayoutRecord;
+import dev.unpick.node.config.NodeSpec;
+import dev.unpick.node.replica.Foundings;
+import dev.unpick.node.replica.GroupsConfig;
+import dev.unpick.node.services.KeptCode;
+import dev.unpick.storage.Checkpoint;
+import dev.unpick.storage.DiskStore;
+import dev.unpick.storage.error.StoreException;
+import dev.unpick.storage.file.Folders;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/**
+ * Fills the empty data folders of one machine's nodes from a cut. Everything is fetched, checked
+ * and replayed beside them first, and then linked into place.
+ */
+public final class ClusterRestore {
+  private final Cluster cluster;
+  private final List<NodeSpec> nodes;
+  private final Cut cut;
+  private final long restoredMillis;
+
+  /**
+   * What all machines of one restore must agree on.
+   *
+   * @param source the incarnation that is restored
+   * @param restoredMillis when the first machine began, which names the new incarnation
+   */
+  public record Ticket(String source, Instant cut, long restoredMillis) {
+    private static final Pattern FORM = Pattern.compile("([\\w-]+)/(\\d{1,18})/(\\d{13})");
+
+    public static Ticket parse(String text) {
+      Matcher parts = FORM.matcher(text);
+      if (!parts.matches()) {
+        throw new IllegalArgumentException("\"" + text + "\" is not what a restore has printed");
+      }
+      return new Ticket(
+          parts.group(1),
+          Instant.EPOCH.plus(Long.parseLong(parts.group(2)), ChronoUnit.MICROS),
+          Long.parseLong(parts.group(3)));
+    }
+
+    @Override
+    public String toString() {
+      return source + "/" + ChronoUnit.MICROS.between(Instant.EPOCH, cut) + "/" + restoredMillis;
+    }
+  }
+
+  public ClusterRestore(Cluster cluster, List<NodeSpec> nodes, Cut cut, long restoredMillis) {
+    this.cluster = cluster;
+    this.nodes = nodes;
+    this.cut = cut;
+    this.restoredMillis = restoredMillis;
+  }
+
+  public Ticket ticket() {
+    return new Ticket(cut.incarnation(), cut.time(), restoredMillis);
+  }
+
+  /**
+   * Returns the revocations that came after the cut.
+   *
+   * @param otherRelease whether the cluster file may have other jars than ran at the cut
+   */
+  public List<RestoreStatus.LaterRevocation> run(boolean otherRelease) throws IOException {
+    checkSetUp(otherRelease);
+    Path first = nodes.getFirst().data();
+    boolean existed = Files.exists(first);
+    nodes.forEach(node -> clearUnfinished(node.data()));
+    Path work = Folders.createPrivate(first.resolve(IncarnationFile.RESTORING));
+    try {
+      cut.restoreFiles(work);
+      checkLayout(LayoutRecord.readFrom(work));
+      Cut last = cut.lastOfCoordinator();
+      List<RestoreStatus.LaterRevocation> revocations =
+          LastRestore.revokedSince(revocationsAt(cut, work), revocationsAt(last, work));
+      // A service that was added after the cut has lost its work too.
+      int groups = Math.min(last.deployed().groups(), cluster.groups().size());
+      var stores = new TreeMap<Integer, Path>();
+      nodes.forEach(
+          node ->
+              groupsOn(node, groups)
+                  .forEach(group -> stores.put(group, GroupsConfig.storeFolder(work, group))));
+      Map<Integer, Checkpoint> built =
+          cut.restoreStores(
+              stores,
+              (group, store) ->
+                  store.apply(
+                      LastRestore.mark(
+                          group, store, cut.micros(), restoredMillis * 1000, revocations)));
+      for (NodeSpec node : nodes) {
+        install(work, built, node, groups);
+      }
+      IncarnationFile.write(cluster.secrets(), Incarnation.restoredAt(restoredMillis));
+      for (NodeSpec node : nodes) {
+        Folders.delete(node.data().resolve(IncarnationFile.RESTORING));
+        Folders.sync(node.data());
+      }
+      return revocations;
+    } catch (IOException | RuntimeException e) {
+      nodes.forEach(node -> clearUnfinished(node.data()));
+      if (!existed) {
+        Folders.delete(first);
+      }
+      if (e instanceof StoreException) {
+        throw new IOException(e.getMessage(), e);
+      }
+      throw e;
+    }
+  }
+
+  private void checkSetUp(boolean otherRelease) {
+    check(
+        !nodes.isEmpty(),
+        "No node of " + cluster.file() + " is on this machine. Name some with --node");
+    check(
+        cluster.joiner().isEmpty(),
+        "A restored cluster has only the nodes of its cluster file. Have this one join it"
+            + " afterwards");
+    check(
+        Files.isWritable(cluster.secrets()),
+        "A restore notes itself in the cluster's secrets, so "
+            + cluster.secrets()
+            + " must be there and writable");
+    for (NodeSpec node : nodes) {
+      check(
+          Files.exists(node.data().resolve(IncarnationFile.RESTORING))
+              || dataIn(node.data()).isEmpty(),
+          node.data() + " has data. Stop its node, and move that folder away");
+    }
+    long release = cut.deployed().release();
+    check(
+        otherRelease || Fingerprint.of(cluster.jars()) == release,
+        "At that time the cluster ran the release %s, and %s has another. Use the file and the jars that were deployed then. The backup has those jars, as %s/files/*-%1$s.zip. To run these instead, add --other-release"
+            .formatted(Catalog.releaseName(release), cluster.file(), cut.incarnation()));
+  }
+
+  private void checkLayout(LayoutRecord then) {
+    check(
+        then.cluster().equals(cluster.name()),
+        "The backup is of the cluster %s. Its name is part of every outside effect's key, so it must stay"
+            .formatted(then.cluster()));
+    then.checkServices(cluster);
+  }
+
+  private static void check(boolean holds, String mistake) {
+    if (!holds) {
+      throw new IllegalArgumentException(mistake);
+    }
+  }
+
+  /** Logs and the like may stay. */
+  private static List<Path> dataIn(Path data) {
+    return Files.exists(data)
+        ? Folders.list(data).stream()
+            .filter(
+                it ->
+                    Folders.name(it)
+                        .matches(
+                            "group-.*|shared-log|code|founded|incarnation|(layout|topology|deployed)\\.json"))
+            .toList()
+        : List.of();
+  }
+
+  private static void clearUnfinished(Path data) {
+    Path marker = data.resolve(IncarnationFile.RESTORING);
+    if (Files.exists(marker)) {
+      dataIn(data).forEach(Folders::delete);
+      Folders.delete(marker);
+    }
+  }
+
+  private static RevocationLog revocationsAt(Cut time, Path work) {
+    Path folder = work.resolve("coordinator");
+    var copy = new CompletableFuture<RevocationCopy>();
+    time.restoreStores(
+        Map.of(Catalog.COORDINATOR, folder),
+        (_, store) -> copy.complete(new RevocationCopy(store)));
+    Folders.delete(folder);
+    return copy.join().open();
+  }
+
+  private IntStream groupsOn(NodeSpec node, int groups) {
+    return cluster.groupsOn(node).stream().mapToInt(GroupSpec::number).filter(it -> it < groups);
+  }
+
+  private void install(Path work, Map<Integer, Checkpoint> built, NodeSpec node, int groups)
+      throws IOException {
+    Folders.create(node.data().resolve(IncarnationFile.RESTORING));
+    Folders.sync(node.data());
+    groupsOn(node, groups)
+        .forEach(
+            group ->
+                DiskStore.install(
+                    requireNonNull(built.get(group)),
+                    GroupsConfig.storeFolder(node.data(), group)));
+    var restored = new KeptCode(work);
+    for (long release : restored.list()) {
+      new KeptCode(node.data()).store(release, Files.readAllBytes(restored.fileOf(release)));
+    }
+    Foundings.noteAll(node.data(), groups);
+    IncarnationFile.write(node.data(), Incarnation.restoredAt(restoredMillis));
+  }
+}

@@ -1,0 +1,248 @@
+package dev.unpick.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpServer;
+import dev.unpick.backup.Backup;
+import dev.unpick.backup.Incarnation;
+import dev.unpick.client.Operator;
+import dev.unpick.client.Request;
+import dev.unpick.client.Saved;
+import dev.unpick.client.UnpickClient;
+import dev.unpick.client.wire.Backups;
+import dev.unpick.client.wire.Orders;
+import dev.unpick.model.Json;
+import dev.unpick.model.view.Page;
+import dev.unpick.model.view.RestoreStatus;
+import dev.unpick.node.auth.Role;
+import dev.unpick.node.backup.ClusterRestore;
+import dev.unpick.node.config.Cluster;
+import dev.unpick.node.config.ClusterFile;
+import dev.unpick.node.config.NodeSpec;
+import dev.unpick.sdk.Context;
+import dev.unpick.sdk.EffectKind;
+import dev.unpick.sdk.Endpoint;
+import dev.unpick.sdk.Field;
+import dev.unpick.sdk.Handler;
+import dev.unpick.sdk.Service;
+import dev.unpick.sdk.Table;
+import dev.unpick.storage.file.Folders;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Real nodes back up to a folder, and others are restored from it. */
+@Timeout(240)
+class RestoreTest {
+  record Sum(String account, long amount) {}
+
+  private static final Table ACCOUNTS = Table.of("shop", "accounts");
+  private static final Field<Long> PAID = ACCOUNTS.counter("paid");
+  private static final Endpoint<Sum> PAY = new Endpoint<>("shop", "pay", Sum.class, "account");
+  private static final EffectKind<Sum> WIRE =
+      EffectKind.through("bank", "wire", Sum.class).voidable().deduplicatedFor(Duration.ofDays(1));
+  private static final List<Service> SERVICES =
+      List.of(
+          Service.named("shop")
+              .tables(ACCOUNTS)
+              .effect(WIRE)
+              .handler(Handler.answering(PAY, 1, RestoreTest::wire))
+              .build(),
+          Shop.SERVICES.getLast());
+
+  @TempDir Path folder;
+  private final List<String> wired = new CopyOnWriteArrayList<>();
+  private volatile boolean bankIsOpen = true;
+  private HttpServer bank;
+
+  private static Sum wire(Context context, Sum sum) {
+    context.row(ACCOUNTS, sum.account).upsert().add(PAID, sum.amount);
+    context.effect("w", WIRE, sum.account, sum);
+    return new Sum(sum.account, context.serial("payments", "n"));
+  }
+
+  @BeforeEach
+  void openBank() throws IOException {
+    bank = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    bank.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            boolean takes =
+                bankIsOpen
+                    && wired.add(new String(exchange.getRequestBody().readAllBytes(), UTF_8));
+            exchange.sendResponseHeaders(takes ? 200 : 429, -1);
+          }
+        });
+    bank.start();
+  }
+
+  @AfterEach
+  void closeBank() {
+    bank.stop(0);
+  }
+
+  @Test
+  void aClusterGoesBackToATimeOnOtherMachines_andPaysNothingUnasked() throws Exception {
+    Instant cut;
+    long lostSerial;
+    try (var old = site("old", 1).start(SERVICES);
+        var client = old.client()) {
+      Operator operator = client.operator(old.token("olga", Role.OPERATOR));
+      pay(old, client, 1);
+      until(() -> operator.backup().join().troubles().toString().contains("There is no folder"));
+      Files.createDirectory(folder.resolve("backup"));
+      until(() -> wired.size() == 1 && outbox(old, client) == 0);
+      bankIsOpen = false;
+      pay(old, client, 20);
+      cut = backedUp(operator);
+      lostSerial = pay(old, client, 300);
+      operator.revoke(new Orders.Revoke(List.of(Orders.Target.of("bot")), "r", false)).join();
+      backedUp(operator);
+    }
+    bankIsOpen = true;
+    wired.clear();
+
+    ShopCluster copy = site("new", 3);
+    long began = System.currentTimeMillis();
+    // The third starts empty, and is refilled.
+    for (NodeSpec machine : copy.cluster.nodes().subList(0, 2)) {
+      assertThat(restore(copy.cluster, machine, cut, began))
+          .map(RestoreStatus.LaterRevocation::principal)
+          .containsExactly("bot");
+    }
+    try (copy;
+        var client = copy.start(SERVICES).client()) {
+      String olga = copy.token("olga", Role.OPERATOR);
+      Operator operator = client.operator(olga);
+      assertThat(client.get(olga, Request.get("shop", "accounts", "ann")).join().fields())
+          .hasToString("{\"paid\":21}");
+      assertThat(Page.all(paging -> operator.effectsOpenAtRestore(paging).join()))
+          .map(RestoreStatus.OpenEffect::payload)
+          .containsExactly(Json.write(new Sum("ann", 20)));
+      Thread.sleep(1000); // A key is dated to the second, and only a later one is surely no repeat.
+      assertThat(pay(copy, client, 4000)).isGreaterThan(lostSerial);
+      backedUp(operator);
+      assertThat(wired).isEmpty();
+
+      assertThatThrownBy(() -> operator.releaseRestore(new Backups.Release("r", null)).join())
+          .hasMessageContaining("bot");
+      operator.revoke(new Orders.Revoke(List.of(Orders.Target.of("bot")), "r", true)).join();
+      assertThat(operator.releaseRestore(new Backups.Release("r", null)).join().held()).isFalse();
+      until(() -> wired.toString().contains("4000"));
+    }
+    try (Backup backup = Backup.open(folder.resolve("backup").toString())) {
+      assertThat(backup.latestCut().incarnation()).isEqualTo(Incarnation.restoredAt(began));
+    }
+  }
+
+  @Test
+  void whatCannotBeRestoredTouchesNothing_andAnOldNodeTakesNoPart() throws Exception {
+    ShopCluster site = site("site", 3);
+    Files.createDirectory(folder.resolve("backup"));
+    Instant cut;
+    try (var client = site.start(SERVICES).client()) {
+      cut = backedUp(client.operator(site.token("olga", Role.OPERATOR)));
+    } finally {
+      site.cluster.nodes().forEach(node -> site.stop(node.name()));
+    }
+    NodeSpec first = site.cluster.nodes().getFirst();
+    long began = System.currentTimeMillis();
+    assertThatThrownBy(() -> restore(site.cluster, first, cut, began))
+        .hasMessageContaining("has data");
+
+    List<NodeSpec> lost = site.cluster.nodes().subList(0, 2);
+    lost.forEach(node -> Folders.delete(node.data()));
+    Path all = Files.move(folder.resolve("backup/first/files"), folder.resolve("files"));
+    assertThatThrownBy(() -> restore(site.cluster, first, cut, began))
+        .hasMessageContaining("incomplete");
+    Files.move(all, folder.resolve("backup/first/files"));
+    Cluster split =
+        ClusterFile.parse(
+            site.cluster.file(),
+            site.cluster.source().replace("partitions: 2", "partitions: 3").getBytes(UTF_8));
+    assertThatThrownBy(() -> restore(split, first, cut, began)).hasMessageContaining("shop (2)");
+    assertThat(first.data()).doesNotExist();
+    assertThat(site.cluster.secrets().resolve("incarnation")).doesNotExist();
+
+    for (NodeSpec node : lost) {
+      restore(site.cluster, node, cut, began);
+    }
+    try (site) {
+      for (NodeSpec node : site.cluster.nodes().reversed()) {
+        site.start(node.name(), SERVICES);
+      }
+      // The old node started first, so it has had the longest to be heard.
+      String token = site.token("olga", Role.OPERATOR);
+      while (!site.send(token, "GET", "/v1/node?hears=true", "")
+          .body()
+          .contains("\"hears\":[\"n2\"")) {
+        Thread.sleep(10);
+      }
+      assertThat(site.send(2, token, "GET", "/v1/node?hears=true", "").body())
+          .contains("\"hears\":[]");
+    }
+  }
+
+  private ShopCluster site(String name, int nodes) throws IOException {
+    return new ShopCluster(
+        Files.createDirectory(folder.resolve(name)),
+        nodes,
+        "backup: {url: ../backup}\nconnectors: {bank: {type: http, url: 'http://127.0.0.1:%d'}}"
+            .formatted(bank.getAddress().getPort()));
+  }
+
+  private List<RestoreStatus.LaterRevocation> restore(
+      Cluster cluster, NodeSpec node, Instant time, long began) throws IOException {
+    try (Backup backup = Backup.open(cluster.backup().url())) {
+      return new ClusterRestore(cluster, List.of(node), backup.cutAt(time), began).run(false);
+    }
+  }
+
+  /** Returns its serial number. */
+  private static long pay(ShopCluster site, UnpickClient client, long amount) {
+    Saved saved =
+        client
+            .write(site.token("clerk", Role.AGENT), Request.invoke(PAY, new Sum("ann", amount)))
+            .join();
+    return Json.read(String.valueOf(saved.answer()), Sum.class).amount;
+  }
+
+  private static long outbox(ShopCluster site, UnpickClient client) {
+    return client.inspect(site.token("olga", Role.OPERATOR)).backlogs().partitions().stream()
+        .mapToLong(it -> it.outbox().count())
+        .sum();
+  }
+
+  /** Returns the present time, once the backup covers it. */
+  private static Instant backedUp(Operator operator) throws InterruptedException {
+    until(() -> !operator.backup().join().windows().isEmpty());
+    long micros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+    until(
+        () ->
+            operator.backup().join().windows().stream()
+                .anyMatch(it -> it.latestMicros() >= micros));
+    return Instant.EPOCH.plus(micros, ChronoUnit.MICROS);
+  }
+
+  private static void until(BooleanSupplier condition) throws InterruptedException {
+    while (!condition.getAsBoolean()) {
+      Thread.sleep(20);
+    }
+  }
+}
