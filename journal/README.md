@@ -27,6 +27,7 @@ their day. The current ones are in [performance](../docs/performance.md).
 | [Listings in an outage](listings-in-an-outage.md) | Giving a part that nobody can take for the whole, within two seconds |
 | [A repair's questions](repair-questions.md) | Lists in place of guesses, for fixes by hand, orders that miss, and old records |
 | [Ending under load](ending-under-load.md) | Bounded run-ahead, the wide fence and its clients' retries, for damage that spreads as fast as it is repaired |
+| [Repairs side by side](side-by-side.md) | Letting a small repair overtake, and waiting only for touched partitions |
 | [Publishing in an outage](publishing-in-an-outage.md) | What an absent service can reach, and switching a key in parts |
 | [Never up together](never-up-together.md) | Passing packets through the coordinator, between partitions that take turns to be down |
 | [One fence](one-fence.md) | Merging fence and siege, and which rejected requests must wait for a repair |

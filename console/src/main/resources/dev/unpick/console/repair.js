@@ -195,7 +195,7 @@ function story({ repair, actions, outsideCount }) {
   const approval = repair.orders.findLast(approves) ?? repair.orders[0];
   switch (repair.state) {
     case "waiting":
-      return "It waits its turn, behind a repair that is being applied or other open plans.";
+      return repair.turn?.text ?? "It waits its turn, behind other open plans.";
     case "drafting":
       return "Working out the damage. Nothing has changed.";
     case "planned":
@@ -238,6 +238,7 @@ function warnings({ repair, relapses, services }) {
         `Not yet blocked in ${repair.notBlocked.join(", ")}. Whatever slips in there is repaired with the rest.`,
       ),
     repair.outage && banner(outageNote(repair)),
+    repair.turn?.reason === "overtakes" && h("p.banner", {}, repair.turn.text),
     relapses > 0 &&
       !["discarded", "stopping", "stopped"].includes(repair.state) &&
       banner(

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -88,7 +89,13 @@ public final class UnaffectedValues {
             .map(RepairView::id)
             .toList();
     var rows = new LinkedHashMap<Place, RowHistory>();
-    sightings.forEach((place, seen) -> rows.put(place, new RowHistory(place.row, seen, ranked)));
+    Set<Long> overtakers =
+        repairs.stream()
+            .filter(RepairView::overtakes)
+            .map(RepairView::id)
+            .collect(Collectors.toSet());
+    sightings.forEach(
+        (place, seen) -> rows.put(place, new RowHistory(place.row, seen, ranked, overtakers)));
     Feed.onEach(List.copyOf(stores), readers, (partition, store) -> follow(partition, store, rows));
     rows.values().forEach(row -> row.judgeThrough(Position.END));
     return new Audit(
@@ -127,11 +134,13 @@ public final class UnaffectedValues {
     final List<String> wrong = new ArrayList<>();
     private final RowRef row;
     private final List<Long> ranked;
+    private final Set<Long> overtakers;
     private final ArrayDeque<Sighting> unjudged = new ArrayDeque<>();
     private final Map<List<Integer>, Comparison> comparisons = new HashMap<>();
     private Position written = Position.START;
 
-    RowHistory(RowRef row, List<Sighting> sightings, List<Long> ranked) {
+    RowHistory(RowRef row, List<Sighting> sightings, List<Long> ranked, Set<Long> overtakers) {
+      this.overtakers = overtakers;
       this.row = row;
       this.ranked = ranked;
       seen = sightings.size();
@@ -176,10 +185,19 @@ public final class UnaffectedValues {
 
     /** One for each repair that it can have met. If there is none, one that finds no difference. */
     private List<Comparison> comparisonsFor(Sighting sighting) {
-      int begun = Math.min(sighting.begun, ranked.size());
+      int begun = withOvertaken(Math.min(sighting.begun, ranked.size()));
       return IntStream.range(sighting.done, Math.max(begun, sighting.done + 1))
           .mapToObj(done -> comparison(done, Math.min(done + 1, begun)))
           .toList();
+    }
+
+    /** A repair that is overtaken had begun before those that rank just ahead of it. */
+    private int withOvertaken(int begun) {
+      int count = begun;
+      while (count > 0 && count < ranked.size() && overtakers.contains(ranked.get(count - 1))) {
+        count++;
+      }
+      return count;
     }
 
     private Comparison comparison(int before, int after) {

@@ -39,6 +39,7 @@ public final class RepairText {
         && repair.rulings().stream().noneMatch(Ruling.Unblock.class::isInstance)) {
       parts.add("It affects no action. Check the names and the range of time.");
     }
+    parts.add(repair.turn() == null ? "" : repair.turn().text());
     parts.add(OutageText.of(summary));
     parts.add(String.join("\n", cautions(summary)));
     repair.questions().forEach(question -> parts.add(QuestionText.question(question)));
@@ -48,6 +49,9 @@ public final class RepairText {
 
   /** One line: how far it is, and which partition holds it up. */
   public static String progress(RepairView repair) {
+    if (repair.state() == RepairView.State.WAITING && repair.turn() != null) {
+      return headline(repair) + ". " + repair.turn().text();
+    }
     List<String> holdups = holdups(repair);
     if (!holdups.isEmpty()) {
       return headline(repair)
@@ -63,7 +67,7 @@ public final class RepairText {
     String actions = Words.count(sum(repair, Tally::actionCount), "action");
     String published = Words.number(sum(repair, Tally::published));
     return switch (repair.state()) {
-      case WAITING -> "waiting for another repair to finish";
+      case WAITING -> "waiting for its turn";
       case DRAFTING, PLANNED -> repair.state() + ": " + actions;
       // A new coordinator has no counts until the partitions report again.
       case APPLYING ->
@@ -133,7 +137,7 @@ public final class RepairText {
 
   private static String stage(RepairView repair) {
     return switch (repair.state()) {
-      case WAITING -> "waiting for another repair to finish";
+      case WAITING -> "waiting for its turn";
       case DRAFTING -> "still drafting, so the counts will grow. Nothing has been changed";
       case PLANNED -> "planned. Nothing has been changed";
       case APPLYING -> "applying";

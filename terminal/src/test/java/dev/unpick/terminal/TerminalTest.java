@@ -65,7 +65,8 @@ class TerminalTest {
         null,
         List.of(),
         new RepairView.Outage(
-            List.of("billing/0"), true, List.of("shop.orders.total", "post.parcels")));
+            List.of("billing/0"), true, List.of("shop.orders.total", "post.parcels")),
+        null);
   }
 
   @Test

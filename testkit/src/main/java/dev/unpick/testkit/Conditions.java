@@ -27,6 +27,11 @@ public interface Conditions {
     return 50;
   }
 
+  /** How much longer one that is not urgent waits, behind others. */
+  default long backlogDelay(int group) {
+    return 0;
+  }
+
   /** How many jobs a leader may have under way. */
   default int workers(int group) {
     return 2;

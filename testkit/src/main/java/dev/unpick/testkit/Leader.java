@@ -98,8 +98,17 @@ final class Leader {
 
     @Override
     public void start(Runnable job) {
+      start(job, cluster.conditions().backlogDelay(group.number()));
+    }
+
+    @Override
+    public void startUrgent(Runnable job) {
+      start(job, 0);
+    }
+
+    private void start(Runnable job, long backlogMicros) {
       later(
-          cluster.conditions().jobDelay(group.number()),
+          backlogMicros + cluster.conditions().jobDelay(group.number()),
           () -> {
             job.run();
             turnLater();

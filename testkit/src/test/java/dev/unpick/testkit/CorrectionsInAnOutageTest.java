@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.core.Settings;
 import dev.unpick.model.Catalog;
+import dev.unpick.model.Json;
+import dev.unpick.model.api.Outcome;
 import dev.unpick.sdk.Context;
 import dev.unpick.sdk.EffectKind;
 import dev.unpick.sdk.Endpoint;
@@ -13,6 +15,7 @@ import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
 import java.time.Duration;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -22,13 +25,15 @@ final class CorrectionsInAnOutageTest {
 
   record Bill(String text) {}
 
-  record Shipped(String item) {}
+  record Shipped(String item, @Nullable String code) {}
 
   private static final Table ITEMS = Table.of("shop", "items");
   private static final Field<Long> PRICE = ITEMS.integer("price");
   private static final Endpoint<Buy> BUY = new Endpoint<>("shop", "buy", Buy.class, "item");
   private static final Endpoint<Shipped> SHIPPED =
       new Endpoint<>("shop", "shipped", Shipped.class, "item");
+  private static final Endpoint<Shipped> TRACK =
+      new Endpoint<>("other", "track", Shipped.class, "item");
   private static final EffectKind<Bill> MAIL =
       EffectKind.through("post", "mail", Bill.class)
           .correctedBy(changes -> new Bill("Not " + changes.getFirst().sent().text()));
@@ -44,10 +49,12 @@ final class CorrectionsInAnOutageTest {
                       .effect(MAIL)
                       .effect(LABEL)
                       .handler(Handler.of(BUY, 1, CorrectionsInAnOutageTest::buy))
-                      .handler(Handler.of(SHIPPED, 1, (_, _) -> {}).internal())
+                      .handler(
+                          Handler.of(SHIPPED, 1, (it, in) -> it.call("track", TRACK, in))
+                              .internal())
                       .build(),
                   2)
-              .add(Service.named("other").build(), 1),
+              .add(Service.named("other").handler(Handler.of(TRACK, 1, (_, _) -> {})).build(), 1),
           Settings.defaults("test"));
 
   private static void buy(Context context, Buy in) {
@@ -59,12 +66,22 @@ final class CorrectionsInAnOutageTest {
   }
 
   /**
-   * A label's result needs a follow-up, which cannot end during the outage. That is waited for, up
-   * to a point.
+   * A label's result needs a follow-up. If that reaches the absent service, it is waited for, up to
+   * a point.
    */
   @ParameterizedTest
-  @CsvSource({"false, false", "false, true", "true, false"})
-  void correctionsLeave(boolean isOfTheSameService, boolean ships) {
+  @CsvSource({
+    "false, false, false",
+    "false, true, false",
+    "false, true, true",
+    "true, false, false"
+  })
+  void correctionsLeave(boolean isOfTheSameService, boolean ships, boolean reachesIt) {
+    unpick
+        .receivers()
+        .behave(
+            LABEL,
+            attempt -> Outcome.done(reachesIt ? Json.write(Map.of("code", attempt.key())) : ""));
     unpick.as("ann").insert(ITEMS, "tea", Map.of("price", 4));
     unpick.as("agent").set(PRICE, "tea", 400L);
     unpick.as("ann").call(BUY, new Buy("tea", ships));
@@ -78,7 +95,7 @@ final class CorrectionsInAnOutageTest {
     idle.stop(0);
     busy.holdRepair(false);
     cluster.timeline().runFor(Duration.ofSeconds(40));
-    if (ships) {
+    if (reachesIt) {
       assertThat(unpick.receivers().sent(MAIL)).hasSize(1);
       unpick.advance(Duration.ofMinutes(10));
     }

@@ -81,7 +81,12 @@ final class LargeDraftsTest {
     unpick.settle();
     Store store = unpick.cluster().partitionOf("shop", "a").store();
     long bytes = 0;
-    for (long epoch = 1; epoch <= 2; epoch++) {
+    for (long epoch :
+        unpick.repairs().stream()
+            .flatMap(repair -> repair.partitions().stream())
+            .map(RepairView.Share::epoch)
+            .distinct()
+            .toList()) {
       for (byte log : new byte[] {'K', 'Q', 'R'}) {
         byte[] end = {(byte) (log + 1)};
         for (Store.Entry entry :

@@ -156,7 +156,7 @@ final class RetentionTest {
 
   private long epochsWithKeys(LongToIntFunction space) {
     Store store = cluster.partitions().getFirst().store();
-    return LongStream.rangeClosed(1, 10)
+    return LongStream.rangeClosed(1, 10_000)
         .filter(epoch -> !store.scan(space.applyAsInt(epoch), new byte[0], null, 1).isEmpty())
         .count();
   }

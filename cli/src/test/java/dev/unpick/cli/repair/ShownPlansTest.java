@@ -34,6 +34,7 @@ class ShownPlansTest {
         List.of(),
         null,
         List.of(),
+        null,
         null);
   }
 

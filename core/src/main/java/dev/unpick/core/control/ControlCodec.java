@@ -62,7 +62,8 @@ public final class ControlCodec {
         .list(report.questions(), ListSize.CODEC.writer());
     ReviewStatus.CODEC.writer().accept(out, report.reviews());
     out.optional(report.callees(), Callees.CODEC.writer())
-        .optional(report.survey(), Outage.Survey.CODEC.writer());
+        .optional(report.survey(), Outage.Survey.CODEC.writer())
+        .map(report.obstacles(), Encoder::number, Encoder::constant);
   }
 
   private static Report readReport(Decoder in) {
@@ -86,7 +87,8 @@ public final class ControlCodec {
         readQuestions(in),
         in.hasMore() ? ReviewStatus.CODEC.reader().apply(in) : ReviewStatus.UNKNOWN,
         in.hasMore() ? in.optional(Callees.CODEC.reader()) : null,
-        in.hasMore() ? in.optional(Outage.Survey.CODEC.reader()) : null);
+        in.hasMore() ? in.optional(Outage.Survey.CODEC.reader()) : null,
+        in.hasMore() ? in.map(Decoder::number, Overtaking.Obstacle::read) : Map.of());
   }
 
   private static List<ListSize> readQuestions(Decoder in) {
@@ -213,12 +215,22 @@ public final class ControlCodec {
         .number(standing.lastDone())
         .number(standing.released())
         .number(standing.horizon())
-        .list(standing.openRepairs(), Encoder::number);
+        .list(standing.openRepairs(), Encoder::number)
+        .number(standing.lastOddEpoch());
   }
 
+  /** Up to value format 3, all epochs were numbered in one run. */
   private static Directive.Standing readStanding(Decoder in) {
+    long blockVersion = in.number();
+    long lastEpoch = in.number();
     return new Directive.Standing(
-        in.number(), in.number(), in.number(), in.number(), in.number(), in.list(Decoder::number));
+        blockVersion,
+        lastEpoch,
+        in.number(),
+        in.number(),
+        in.number(),
+        in.list(Decoder::number),
+        in.hasMore() ? in.number() : lastEpoch);
   }
 
   private static void writeDrive(Encoder out, Directive.Drive drive) {
@@ -232,6 +244,7 @@ public final class ControlCodec {
         .map(drive.reported(), Encoder::count, Encoder::number)
         .optional(drive.outage(), Outage.CODEC.writer())
         .flag(drive.mayGuess());
+    Overtaking.CODEC.writer().accept(out, drive.overtaking());
   }
 
   private static Directive.Drive readDrive(Decoder in) {
@@ -245,6 +258,7 @@ public final class ControlCodec {
         in.flag(),
         in.map(Decoder::count, Decoder::number),
         in.optional(Outage.CODEC.reader()),
-        in.flag());
+        in.flag(),
+        Overtaking.CODEC.reader().apply(in));
   }
 }

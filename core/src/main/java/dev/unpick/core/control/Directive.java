@@ -42,14 +42,14 @@ public record Directive(
     List<ListSize> questions,
     long callees) {
   public boolean closes(long epoch) {
-    return epoch <= standing.lastEpoch && drafts.stream().noneMatch(drive -> drive.epoch == epoch);
+    return standing.hasBegun(epoch) && drafts.stream().noneMatch(drive -> drive.epoch == epoch);
   }
 
   /**
    * What holds for the whole cluster.
    *
    * @param blockVersion of the revocation log. A partition obeys nothing until it has got so far
-   * @param lastEpoch any epoch up to this that is not open is closed for good
+   * @param lastEpoch the last even one that has begun. See {@link Epochs}
    * @param lastDone the last epoch that was published in full
    * @param released corrections of the epochs up to this may leave
    * @param horizon no repair reaches below this clock value
@@ -61,8 +61,14 @@ public record Directive(
       long lastDone,
       long released,
       long horizon,
-      List<Long> openRepairs) {
-    public static final Standing NONE = new Standing(0, 0, 0, 0, 0, List.of());
+      List<Long> openRepairs,
+      long lastOddEpoch) {
+    public static final Standing NONE = new Standing(0, 0, 0, 0, 0, List.of(), 0);
+
+    /** If so, an epoch that is not open is closed for good. */
+    public boolean hasBegun(long epoch) {
+      return epoch <= (Epochs.isOdd(epoch) ? lastOddEpoch : lastEpoch);
+    }
   }
 
   /**
@@ -87,7 +93,8 @@ public record Directive(
       boolean wideFence,
       Map<Integer, Long> reported,
       @Nullable Outage outage,
-      boolean mayGuess) {}
+      boolean mayGuess,
+      Overtaking overtaking) {}
 
   /**
    * Some of a repair's rulings, as far as one partition needs them.

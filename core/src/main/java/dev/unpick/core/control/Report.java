@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param questions the sizes of its lists that the coordinator has not confirmed
  * @param callees what its handlers may call, until the coordinator has stored that
  * @param survey its answer to an outage
+ * @param obstacles by epoch, why it cannot overtake
  */
 public record Report(
     Version version,
@@ -46,7 +47,8 @@ public record Report(
     List<ListSize> questions,
     ReviewStatus reviews,
     @Nullable Callees callees,
-    Outage.@Nullable Survey survey) {
+    Outage.@Nullable Survey survey,
+    Map<Long, Overtaking.Obstacle> obstacles) {
 
   /**
    * Where one epoch stands.

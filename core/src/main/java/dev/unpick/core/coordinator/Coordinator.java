@@ -63,6 +63,12 @@ public final class Coordinator implements Machine {
   private final SecondApproval second;
   private final Endorsements endorsements;
   private final Scheduler scheduler;
+  private final PlanSlots slots;
+  private final Overtakers overtakers;
+
+  /** The last even epoch that an earlier leader began. */
+  private final long inheritedThrough;
+
   private final OutdatedPlans outdated;
   private final Register<Long> losingEpoch;
   private final Reports reports;
@@ -97,7 +103,9 @@ public final class Coordinator implements Machine {
         new TopologyStore(staging, Safeguards.of(settings.approvals(), settings.retention()));
     second = new SecondApproval(topology::safeguards, repairStore);
     endorsements = new Endorsements(staging, topology::safeguards, repairStore);
-    scheduler = new Scheduler(staging, repairStore, second);
+    slots = new PlanSlots(repairStore);
+    scheduler = new Scheduler(staging, repairStore, second, slots);
+    inheritedThrough = repairStore.coordinatorState().lastEpoch;
     outdated = new OutdatedPlans(repairStore);
     losingEpoch = staging.register(Spaces.CONTROL, 'S', Codec.NUMBER, 0L);
     trail = new AuditTrail(staging);
@@ -108,6 +116,7 @@ public final class Coordinator implements Machine {
     moments = new OrderPositions(staging, reports, now);
 
     reversals = new Reversals(repairStore);
+    overtakers = new Overtakers(repairStore, reports, second, slots, this::courseOf);
     orders =
         new Orders(
             staging,
@@ -118,7 +127,7 @@ public final class Coordinator implements Machine {
             catalog,
             repair -> view(repair, List.of(), steppedAt));
     maintenance = new Maintenance(staging, repairStore, reports, post, topology::safeguards, now);
-    redos = new Redos(staging, repairStore);
+    redos = new Redos(staging, repairStore, reversals);
     reportValidator =
         new ReportValidator(staging, repairStore, redos, reports, catalog, post, term, now);
     repairStore.open().stream()
@@ -176,6 +185,9 @@ public final class Coordinator implements Machine {
                   .toList();
           default -> List.of(orders.take(control, now));
         };
+    if (!(control instanceof Control.ListRepairs)) {
+      slots.lookedAt(repairs.getFirst(), now);
+    }
     if (staging.hasChanges()) {
       step(now);
     }
@@ -245,7 +257,8 @@ public final class Coordinator implements Machine {
         repairStore.questions().of(repair),
         course != null && shown(repair) == RepairView.State.PLANNED ? course.draft() : null,
         reversals.of(repair),
-        course == null ? null : course.outage());
+        course == null ? null : course.outage(),
+        overtakers.turnOf(repair));
   }
 
   private boolean isSettled(Repair repair) {
@@ -364,13 +377,15 @@ public final class Coordinator implements Machine {
     }
     redos.release();
     settleResumed();
+    slots.observe(this::isReadable, now);
     scheduler.timePlans(this::isReadable, now);
     maintenance.run(now);
+    overtakers.run(now);
     schedule();
     reports.save(now);
     moments.tick(now);
     reports.enlist();
-    directiveSender.direct(repairStore, courses.values(), now);
+    directiveSender.direct(repairStore, courses, now);
     if (courses.isEmpty()) {
       relayStore.clear();
     } else {
@@ -383,8 +398,12 @@ public final class Coordinator implements Machine {
   }
 
   private void advance(Repair repair, RepairProgress course, long now) {
-    boolean published = course.advance(now);
+    boolean published = course.advance(!repair.overtakes() && repairStore.overtaker() != null, now);
     if (published || course.hasIssuedFrontier()) {
+      if (repair.overtakes() && repair.phase() == Phase.STARTING) {
+        overtakers.publishes(repair);
+        repair.shares = course.shares();
+      }
       repairStore.frontierIssued(repair);
     }
     boolean waits =
@@ -441,13 +460,17 @@ public final class Coordinator implements Machine {
   }
 
   private void schedule() {
+    overtakers.dropOrphans();
     scheduler.run();
     var epochs = new HashSet<Long>();
     for (Repair repair : repairStore.open()) {
       if (repair.attempt != null) {
         epochs.add(repair.epoch());
         courses.computeIfAbsent(
-            repair.epoch(), _ -> new RepairProgress(repair, repairStore, reports, losingEpoch));
+            repair.epoch(),
+            _ ->
+                new RepairProgress(
+                    repair, repairStore, reports, losingEpoch, repair.epoch() <= inheritedThrough));
       }
     }
     courses.keySet().retainAll(epochs);

@@ -2,10 +2,13 @@ package dev.unpick.core.coordinator;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import dev.unpick.core.control.Directive;
+import dev.unpick.core.control.Epochs;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** The coordinator's stored state, apart from the repairs themselves. */
 @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
@@ -14,6 +17,10 @@ final class CoordinatorState {
   long lastApproval;
   long lastOrder;
   long lastEpoch;
+
+  /** See {@link Epochs}. Earlier releases stored none. */
+  @Nullable Long lastOddEpoch;
+
   long lastDone;
   long released;
   long settled;
@@ -39,4 +46,14 @@ final class CoordinatorState {
 
   /** By partition, see {@link Directive#nettingLostThrough}. */
   TreeMap<Integer, Long> nettingLostThrough = new TreeMap<>();
+
+  long lastOddEpoch() {
+    return Objects.requireNonNullElse(lastOddEpoch, lastEpoch);
+  }
+
+  /** Notes that epochs have begun up to these. */
+  void begun(long even, long odd) {
+    lastOddEpoch = Math.max(lastOddEpoch(), odd);
+    lastEpoch = Math.max(lastEpoch, even);
+  }
 }

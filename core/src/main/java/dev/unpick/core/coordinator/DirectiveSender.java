@@ -8,7 +8,6 @@ import dev.unpick.core.control.Version;
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.link.Outputs;
 import dev.unpick.core.revocation.RevocationLog;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,12 +35,12 @@ final class DirectiveSender {
     this.reports = reports;
   }
 
-  void direct(RepairStore repairStore, Collection<RepairProgress> courses, long now) {
+  void direct(RepairStore repairStore, Map<Long, RepairProgress> courses, long now) {
     CoordinatorState coordinatorState = repairStore.coordinatorState();
     RevocationLog revocations = repairStore.revocations();
     List<Long> withheld = repairStore.withheld();
     Directive.Standing standing = repairStore.summary();
-    boolean redoing = courses.stream().anyMatch(RepairProgress::redoes);
+    boolean redoing = courses.values().stream().anyMatch(RepairProgress::redoes);
     long furthestClock = reports.furthestClock();
     for (int partition : reports.partitions()) {
       Report report = reports.of(partition);
@@ -66,7 +65,7 @@ final class DirectiveSender {
               coordinatorState.nettingLostThrough.getOrDefault(partition, 0L),
               withheld(withheld, report, redoing),
               List.copyOf(coordinatorState.awaitingResults),
-              courses.stream().map(course -> course.drive(partition)).toList(),
+              courses.values().stream().map(course -> course.drive(partition, courses)).toList(),
               report == null ? List.of() : report.questions(),
               reports.callees(partition).digest());
       Last last = sent.get(partition);

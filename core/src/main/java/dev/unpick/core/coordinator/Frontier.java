@@ -3,6 +3,7 @@ package dev.unpick.core.coordinator;
 import dev.unpick.core.control.Report;
 import dev.unpick.model.Position;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
@@ -15,8 +16,9 @@ import java.util.function.BiFunction;
  * @param holders by partition, why the frontier is no further
  */
 record Frontier(Position position, Map<Integer, String> holders) {
-  static Frontier of(Reports reports, Repair repair, boolean applying) {
-    return without(Set.of(), reports, repair, applying, (_, progress) -> progress.lowMark());
+  static Frontier without(Set<Integer> absent, Reports reports, Repair repair) {
+    return without(
+        absent, reports, repair, repair.phase().isApplying(), (_, progress) -> progress.lowMark());
   }
 
   /** Leaves some partitions out, with all that they have sent and that is sent to them. */
@@ -37,6 +39,11 @@ record Frontier(Position position, Map<Integer, String> holders) {
           || progress.applying() != applying) {
         least.offer(Position.START, partition, "has not confirmed the repair");
         continue;
+      }
+      // Only once an overtaker is done there does the low mark have what that has left to do.
+      if (Objects.requireNonNull(reports.of(partition)).lastDone()
+          < repair.overtakenIn.getOrDefault(partition, 0L)) {
+        least.offer(Position.START, partition, "is publishing another repair");
       }
       least.offer(lowMark.apply(partition, progress), partition, "is drafting");
       progress

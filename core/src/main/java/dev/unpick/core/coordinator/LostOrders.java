@@ -60,11 +60,11 @@ final class LostOrders {
       }
     }
     for (Repair repair : repairStore.open()) {
-      if (repair.attempt == null || repair.epoch() > theirs.lastEpoch()) {
+      if (repair.attempt == null || !theirs.hasBegun(repair.epoch())) {
         continue;
       }
-      boolean shared = repair.epoch() <= common.lastEpoch();
-      if (goesOn(repair, shared)) {
+      boolean shared = !repair.overtakes() && repair.epoch() <= common.lastEpoch();
+      if (!repair.overtakes() && goesOn(repair, shared)) {
         publishing.remove(repair.epoch());
       } else if (repair.phase().mayHavePublished() || (repair.phase().isApplying() && shared)) {
         repairStore.frontierIssued(repair);
@@ -74,7 +74,7 @@ final class LostOrders {
       }
     }
     CoordinatorState coordinatorState = repairStore.amend();
-    coordinatorState.lastEpoch = Math.max(coordinatorState.lastEpoch, theirs.lastEpoch());
+    coordinatorState.begun(theirs.lastEpoch(), theirs.lastOddEpoch());
     coordinatorState.lastDone = Math.max(coordinatorState.lastDone, theirs.lastDone());
     coordinatorState.released = Math.max(coordinatorState.released, theirs.released());
     coordinatorState.horizon = Math.max(coordinatorState.horizon, theirs.horizon());

@@ -22,10 +22,12 @@ import org.jspecify.annotations.Nullable;
  * journal/going-back-in-time.md.
  */
 final class Redos {
+  private static final char DONE_TAG = 'D';
   private static final Control.Author AUTHOR =
       new Control.Author("$unpick", "A resume or a restore may have lost earlier work", "");
 
   private final RepairStore repairStore;
+  private final Reversals reversals;
   private final StateTable<Long, Long> doneByEpoch;
 
   /**
@@ -49,13 +51,15 @@ final class Redos {
     }
   }
 
-  Redos(Staging staging, RepairStore repairStore) {
+  Redos(Staging staging, RepairStore repairStore, Reversals reversals) {
+    this.reversals = reversals;
     this.repairStore = repairStore;
     doneByEpoch = doneByEpoch(staging);
   }
 
   static StateTable<Long, Long> doneByEpoch(Staging staging) {
-    return staging.shelf(Spaces.CONTROL, 'D', epoch -> Keys.of(epoch.longValue()), Codec.NUMBER);
+    return staging.shelf(
+        Spaces.CONTROL, DONE_TAG, epoch -> Keys.of(epoch.longValue()), Codec.NUMBER);
   }
 
   void noteDone(Repair repair) {
@@ -87,6 +91,7 @@ final class Redos {
       boolean unrecorded,
       Map<Integer, HistoryLost> losses,
       long now) {
+    endOvertaker(now);
     Repair repair = carrier(now);
     Redo earlier =
         Objects.requireNonNullElse(
@@ -102,9 +107,10 @@ final class Redos {
         .forEach((partition, lost) -> lostAfter.merge(partition, lost, HistoryLost::plus));
     var ids = new ArrayList<Long>();
     int rulings = 0;
-    for (long epoch = repairStore.coordinatorState().lastDone; epoch >= from; epoch--) {
-      Long id = doneByEpoch.read(epoch);
-      if (id != null) {
+    for (long end = repairStore.coordinatorState().lastDone + 1; from < end; ) {
+      List<Long> page = doneBetween(from, end);
+      end = from;
+      for (long id : page.reversed()) {
         Repair done = Objects.requireNonNull(repairStore.find(id));
         ids.add(id);
         rulings += done.rulings.size();
@@ -129,6 +135,26 @@ final class Redos {
     }
     repairStore.publishAnew(repair);
     return repair;
+  }
+
+  private List<Long> doneBetween(long epoch, long end) {
+    return doneByEpoch
+        .scan(
+            Staging.tagged(DONE_TAG, Keys.of(epoch)),
+            Staging.tagged(DONE_TAG, Keys.of(end)),
+            Integer.MAX_VALUE)
+        .stream()
+        .map(StateTable.Found::value)
+        .toList();
+  }
+
+  /** Only one repair can go on. So one that overtakes counts as done, and is done again. */
+  private void endOvertaker(long now) {
+    Repair overtaker = repairStore.overtaker();
+    if (overtaker != null && overtaker.phase().mayHavePublished()) {
+      noteDone(overtaker);
+      reversals.finish(overtaker, overtaker.shares, now);
+    }
   }
 
   private Repair carrier(long now) {

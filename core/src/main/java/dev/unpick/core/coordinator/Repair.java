@@ -47,8 +47,12 @@ final class Repair {
     LIFTED
   }
 
-  /** One try at drafting it in the partitions. Only a frontier lets them publish any of that. */
-  record Attempt(long epoch, boolean hasFrontier) {}
+  /**
+   * One try at drafting it in the partitions. Only a frontier lets them publish any of that.
+   *
+   * @param ahead the epoch that it would overtake, if any
+   */
+  record Attempt(long epoch, boolean hasFrontier, @Nullable Long ahead) {}
 
   long id;
   Kind kind = Kind.ORDERED;
@@ -60,7 +64,15 @@ final class Repair {
   /** Null while it waits to be drafted, and if it ended in a lost history. */
   @Nullable Attempt attempt;
 
-  /** Its place among the approved repairs, which publish in that order. */
+  int attempts;
+
+  /** The repair that was publishing when it did. */
+  @Nullable Long overtook;
+
+  /** By partition, the last epoch that has overtaken it there. */
+  TreeMap<Integer, Long> overtakenIn = new TreeMap<>();
+
+  /** Its place among the approved repairs, which publish in that order unless they overtake. */
   long approval;
 
   long order;
@@ -167,6 +179,11 @@ final class Repair {
   /** Throws unless it has an attempt. */
   long epoch() {
     return Objects.requireNonNull(attempt).epoch();
+  }
+
+  /** Whether its attempt is beside another's. */
+  boolean overtakes() {
+    return attempt != null && attempt.ahead != null;
   }
 
   /** Whether its outside effects wait, for an approval or to be taken back. */

@@ -1,14 +1,17 @@
 package dev.unpick.core.coordinator;
 
 import dev.unpick.core.control.Directive;
+import dev.unpick.core.control.Overtaking;
 import dev.unpick.core.control.Report;
 import dev.unpick.core.state.Register;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Tally;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
@@ -29,6 +32,12 @@ final class RepairProgress {
   private final Register<Long> losingEpoch;
   private final FenceWidth fenceWidth;
   private final RulingSender briefs;
+  private final Participants participants;
+  private Set<Integer> bystanders = Set.of();
+
+  /** An earlier leader may have issued any frontier. */
+  private final boolean inherited;
+
   private Frontier computed = new Frontier(Position.START, Map.of());
   private Position issued = Position.START;
   private final OutageRounds rounds;
@@ -45,7 +54,16 @@ final class RepairProgress {
   private final CatchUp wherePresent = new CatchUp();
 
   RepairProgress(
-      Repair repair, RepairStore repairStore, Reports reports, Register<Long> losingEpoch) {
+      Repair repair,
+      RepairStore repairStore,
+      Reports reports,
+      Register<Long> losingEpoch,
+      boolean inherited) {
+    this.inherited = inherited;
+    participants = new Participants(repair, repairStore.verdicts(), reports);
+    if (repair.overtakes() && repair.phase().mayHavePublished()) {
+      issued = Overtaking.DRAFTED;
+    }
     this.losingEpoch = losingEpoch;
     fenceWidth = new FenceWidth(losingEpoch.get() == repair.epoch());
     this.repair = repair;
@@ -64,10 +82,15 @@ final class RepairProgress {
     return repair.phase().isApplying();
   }
 
-  /** Returns whether the repair is done. */
-  boolean advance(long now) {
+  /**
+   * Returns whether the repair is done.
+   *
+   * @param yields another is overtaking it, so that its frontier must stand still
+   */
+  boolean advance(boolean yields, long now) {
     Position before = computed.position();
-    computed = Frontier.of(reports, repair, isApplying());
+    bystanders = participants.bystanders();
+    computed = Frontier.without(bystanders, reports, repair);
     Position position = computed.position();
     if (movedAt == 0 || !position.equals(before) || state() == RepairView.State.PLANNED) {
       movedAt = now;
@@ -82,8 +105,16 @@ final class RepairProgress {
     // past the limit be published also withholds it.
     needsApproval = repair.hold == Repair.Hold.UNCOUNTED || exceedsApproval(repair, shares());
     repair.fences = Math.max(repair.fences, Math.clamp(fences(), 0, Integer.MAX_VALUE));
+    if (yields) {
+      fenceWidth.observe(issued.clock(), true, false, now);
+      return false;
+    }
     if (position.equals(Position.END)) {
       return true;
+    }
+    if (repair.overtakes()) {
+      issued = position.equals(Overtaking.DRAFTED) ? position : issued;
+      return false;
     }
     issued = Position.max(issued, position);
     rounds.advance(absent, issued, now);
@@ -103,11 +134,14 @@ final class RepairProgress {
 
   private void findAbsent(long now) {
     Set<Integer> silent = reports.absent(now);
-    rest =
-        silent.isEmpty()
-            ? computed.position()
-            : Frontier.without(silent, reports, repair, isApplying(), (_, it) -> it.lowMark())
-                .position();
+    if (bystanders.containsAll(silent)) {
+      rest = computed.position();
+      absent = Set.of();
+      return;
+    }
+    var ignored = new HashSet<>(bystanders);
+    ignored.addAll(silent);
+    rest = Frontier.without(ignored, reports, repair).position();
     boolean held = computed.position().isBefore(rest) || Math.abs(now - movedAt) > STUCK_MICROS;
     absent = held ? silent : Set.of();
   }
@@ -126,7 +160,10 @@ final class RepairProgress {
     for (int partition : reports.partitions()) {
       Report report = reports.of(partition);
       Report.Progress progress = reports.of(partition, repair.epoch());
-      sum += report != null && progress != null && progress.applying() ? report.fences() : 0;
+      sum +=
+          report != null && progress != null && progress.applying() && !repair.overtakes()
+              ? report.fences()
+              : 0;
     }
     return sum;
   }
@@ -168,6 +205,11 @@ final class RepairProgress {
   /** The one test of whether an open repair's outside effects must wait for a person. */
   boolean needsApproval() {
     return needsApproval;
+  }
+
+  /** Nothing from here on is published, or has been called final. */
+  Position settled() {
+    return inherited || rounds.hasCleared() ? Position.END : issued;
   }
 
   boolean hasIssuedFrontier() {
@@ -238,7 +280,8 @@ final class RepairProgress {
     return holders;
   }
 
-  Directive.Drive drive(int partition) {
+  /** The courses are those of all open epochs. */
+  Directive.Drive drive(int partition, Map<Long, RepairProgress> courses) {
     Report.Progress progress = reports.of(partition, repair.epoch());
     var reported = new TreeMap<Integer, Long>();
     for (int peer : progress == null ? Set.<Integer>of() : progress.sent().keySet()) {
@@ -256,6 +299,17 @@ final class RepairProgress {
         fenceWidth.isWide(),
         reported,
         absent.contains(partition) ? null : rounds.outage(),
-        mayGuess || !isApplying());
+        !repair.overtakes() && (mayGuess || !isApplying()),
+        overtaking(courses));
+  }
+
+  private Overtaking overtaking(Map<Long, RepairProgress> courses) {
+    Long epoch = Objects.requireNonNull(repair.attempt).ahead();
+    if (epoch == null) {
+      return Overtaking.NONE;
+    }
+    RepairProgress ahead = courses.get(epoch);
+    return new Overtaking(
+        epoch, ahead == null || repair.phase() == Phase.PLAN ? Position.START : ahead.settled());
   }
 }

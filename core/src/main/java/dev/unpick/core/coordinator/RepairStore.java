@@ -1,6 +1,8 @@
 package dev.unpick.core.coordinator;
 
 import dev.unpick.core.control.Directive;
+import dev.unpick.core.control.Epochs;
+import dev.unpick.core.control.Overtaking;
 import dev.unpick.core.revocation.PrincipalState;
 import dev.unpick.core.revocation.RevocationLog;
 import dev.unpick.core.state.Register;
@@ -30,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The stored repairs. Every change of phase goes through it. */
 final class RepairStore {
+
+  private static final int FEW_ATTEMPTS = 16;
+  private static final int MANY_ATTEMPTS = 2048;
 
   private final Register<CoordinatorState> coordinatorState;
 
@@ -163,6 +168,12 @@ final class RepairStore {
     return approved.isEmpty() ? null : approved.getFirst();
   }
 
+  /** The repair that has its turn beside another, if any. */
+  @Nullable Repair overtaker() {
+    List<Repair> found = active(repair -> repair.phase().isApplying() && repair.overtakes());
+    return found.isEmpty() ? null : found.getFirst();
+  }
+
   List<Long> withheld() {
     return active(Repair::isWithheld).stream().map(repair -> repair.id).toList();
   }
@@ -176,7 +187,8 @@ final class RepairStore {
         coordinatorState.lastDone,
         coordinatorState.released,
         coordinatorState.horizon,
-        open().stream().map(repair -> repair.id).toList());
+        open().stream().map(repair -> repair.id).toList(),
+        coordinatorState.lastOddEpoch());
   }
 
   void save(Repair repair) {
@@ -374,7 +386,41 @@ final class RepairStore {
   /** Begins an attempt, unless it has one. */
   void draft(Repair repair) {
     if (repair.attempt == null) {
-      repair.attempt = new Repair.Attempt(++amend().lastEpoch, false);
+      repair.attempt = newAttempt(repair);
+      save(repair);
+    }
+  }
+
+  private Repair.Attempt newAttempt(Repair repair) {
+    CoordinatorState state = amend();
+    long gapEnd = Math.max(state.lastDone, state.lastOddEpoch()) + 2L * roomToOvertake(repair);
+    state.begun(Epochs.nextEven(Math.max(state.lastEpoch, gapEnd)), 0);
+    repair.attempts++;
+    return new Repair.Attempt(state.lastEpoch, false, null);
+  }
+
+  /** There are a billion numbers, so neither follow-ups nor a forgotten plan may use up many. */
+  private static int roomToOvertake(Repair repair) {
+    boolean mayBeLarge =
+        !repair.rulingsOf(Ruling.OnPrincipal.class).isEmpty()
+            || repair.verdicts() > Overtaking.MAX_ACTIONS;
+    boolean forgotten = repair.phase() == Phase.PLAN && repair.attempts > FEW_ATTEMPTS;
+    return mayBeLarge && !forgotten ? MANY_ATTEMPTS : FEW_ATTEMPTS;
+  }
+
+  private long nextOddEpoch() {
+    return Epochs.nextOdd(Math.max(coordinatorState().lastDone, coordinatorState().lastOddEpoch()));
+  }
+
+  boolean hasRoomBeside(Repair ahead) {
+    return nextOddEpoch() < ahead.epoch();
+  }
+
+  /** Begins an attempt that may overtake another, unless it has one or there is no room. */
+  void draftBeside(Repair repair, Repair ahead) {
+    if (repair.attempt == null && hasRoomBeside(ahead)) {
+      repair.attempt = new Repair.Attempt(nextOddEpoch(), false, ahead.epoch());
+      amend().begun(0, repair.epoch());
       save(repair);
     }
   }
@@ -403,7 +449,7 @@ final class RepairStore {
   /** Call it in the step that issues a frontier for a repair's attempt. */
   void frontierIssued(Repair repair) {
     if (!Objects.requireNonNull(repair.attempt).hasFrontier()) {
-      publishIn(repair, new Repair.Attempt(repair.epoch(), true));
+      publishIn(repair, new Repair.Attempt(repair.epoch(), true, repair.attempt.ahead()));
     }
   }
 
@@ -412,7 +458,7 @@ final class RepairStore {
    */
   void publishAnew(Repair repair) {
     keepDrafts(repair::equals);
-    repair.attempt = new Repair.Attempt(++amend().lastEpoch, false);
+    repair.attempt = newAttempt(repair);
     if (repair.phase() == Phase.QUEUED) {
       start(repair);
     }

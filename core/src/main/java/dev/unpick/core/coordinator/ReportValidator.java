@@ -190,8 +190,9 @@ final class ReportValidator {
         changed.stream()
             .anyMatch(state -> !state.inForce().equals(before.of(state.principal()).inForce()));
     if (published || revoked) {
+      // Decisions may have been done without this partition.
       redos.begin(
-          lastDone + 1,
+          Math.min(lastDone, survey.report.lastDone()) + 1,
           changed.stream().map(PrincipalState::principal).toList(),
           revoked || lastDone < repairStore.coordinatorState().lastDone,
           Map.of(),

@@ -7,15 +7,19 @@ import dev.unpick.model.store.Spaces;
 import java.util.List;
 import java.util.function.Predicate;
 
-/** Says whose turn it is: one repair publishes at a time, and plans are drafted in between. */
+/**
+ * Says whose turn it is: approved repairs publish in order, and plans are drafted in between.
+ * {@link Overtakers} sees to those that need not wait.
+ */
 final class Scheduler {
-  private static final int MAX_PLANS = 8;
 
   private final RepairStore repairStore;
   private final SecondApproval second;
+  private final PlanSlots slots;
   private final Register<PlansTurn> plansTurn;
 
-  Scheduler(Staging staging, RepairStore repairStore, SecondApproval second) {
+  Scheduler(Staging staging, RepairStore repairStore, SecondApproval second, PlanSlots slots) {
+    this.slots = slots;
     this.second = second;
     this.repairStore = repairStore;
     plansTurn = staging.register(Spaces.META, 'P', Codec.json(PlansTurn.class), new PlansTurn());
@@ -63,9 +67,6 @@ final class Scheduler {
 
   /** The unapproved repairs that are drafted whenever none is publishing. */
   private List<Repair> plans() {
-    return repairStore.open().stream()
-        .filter(repair -> repair.phase() == Phase.PLAN)
-        .limit(MAX_PLANS)
-        .toList();
+    return slots.choose(_ -> true);
   }
 }

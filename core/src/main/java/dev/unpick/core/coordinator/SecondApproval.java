@@ -38,7 +38,9 @@ record SecondApproval(Supplier<Safeguards> safeguards, RepairStore repairStore) 
 
   /** Call it for each open repair in each step. */
   void review(Repair repair, @Nullable RepairProgress progress, long now) {
-    if (progress == null || !mustSize(repair) || !repair.equals(repairStore.applying())) {
+    if (progress == null
+        || !mustSize(repair)
+        || !(repair.overtakes() || repair.equals(repairStore.applying()))) {
       return;
     }
     if (progress.hasCaughtUp()) {

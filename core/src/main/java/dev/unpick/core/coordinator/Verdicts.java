@@ -191,7 +191,7 @@ final class Verdicts {
         .toList();
   }
 
-  private List<Ruling.Verdict> at(Repair repair, int index) {
+  List<Ruling.Verdict> at(Repair repair, int index) {
     return at(repair, index, _ -> "").stream().map(VerdictLog.Entry::verdict).toList();
   }
 

@@ -37,6 +37,9 @@ record Waits(
           waits.add(new OfRepair(repair.id, Wait.OUTAGE, seconds(course.movedAt(), now), absent));
         }
       }
+      if (repair.phase() == Phase.QUEUED) {
+        waits.add(new OfRepair(repair.id, Wait.TURN, age(repair, now), ""));
+      }
       if (repair.phase() == Phase.PLAN) {
         waits.add(new OfRepair(repair.id, Wait.APPROVAL, age(repair, now), ""));
       }

@@ -37,6 +37,8 @@ public final class CommittedHistory extends HistoryView {
   /** A row's cells are asked for one after another. It holds until the store's next batch. */
   private record LoadedRow(RowRef row, long batch, Cells cells) {}
 
+  private long lastEpoch = Long.MAX_VALUE;
+
   /** Of the partition's own history it uses only what any thread may. */
   public CommittedHistory(History history, StoreReader store, RevisionBlocks blocks) {
     super(history.partition, store, blocks);
@@ -44,6 +46,11 @@ public final class CommittedHistory extends HistoryView {
     replayTerms = history.replayTerms.readerOf(store);
     replays = History.replaysIn(store);
     headingsFrom = history.headingsFrom();
+  }
+
+  /** An epoch that overtakes another must not see what that has published ahead of its rows. */
+  public void hideEpochsAfter(long epoch) {
+    lastEpoch = epoch;
   }
 
   @Override
@@ -84,7 +91,10 @@ public final class CommittedHistory extends HistoryView {
     if (page == null || !page.covers(position)) {
       page = RevisionPage.of(store, position);
     }
-    return page.refs(position);
+    List<RevisionRef> refs = page.refs(position);
+    return refs.isEmpty() || refs.getLast().epoch() <= lastEpoch
+        ? refs
+        : refs.stream().filter(ref -> ref.epoch() <= lastEpoch).toList();
   }
 
   @Override

@@ -149,8 +149,10 @@ public final class Reading {
     values = values.only(~withheld);
     long covered = fetch.readClock() == 0 ? Cells.ALL : fetch.mask();
     List<Frame.Suspicion> suspicions = repairs.suspicions(row, covered, point);
-    repairs.warned(
-        reader, row, suspicions, fetch.readClock() == 0 ? fetch.watched() : fetch.mask());
+    if (!repairs.warned(
+        reader, row, suspicions, fetch.readClock() == 0 ? fetch.watched() : fetch.mask())) {
+      return 0; // The cells are about to switch, and the reader asks again.
+    }
     parts.post().send(reader, new Frame.Fetched(fetch.id(), clock, values, withheld, suspicions));
     return values.chars();
   }

@@ -44,6 +44,9 @@ final class CoordinatorClient {
   private static final long QUIET_MICROS = 500_000;
   private static final int FOLLOW_UPS_PER_REPORT = 2000;
 
+  /** While a repair is applied, reports are many. */
+  private static final int FOLLOW_UPS_PER_BUSY_REPORT = 64;
+
   /** Reads this far below the horizon can still be cited by actions above it. */
   private static final long GRACE_MICROS = Limits.RECEIPT_LIFETIME.plusHours(1).toNanos() / 1000;
 
@@ -260,7 +263,7 @@ final class CoordinatorClient {
   /** A report may be the last for a long time, and cannot speak for the actions after it. */
   private long pinClock(long now) {
     if (followUpsTaken.get() < followUpsMade.get()) {
-      return 0; // A report leaves them out while a repair is being applied.
+      return 0; // A report may leave some out.
     }
     Position undecided =
         Objects.requireNonNullElse(parts.listings().nextUndecided(Position.START), Position.END);
@@ -286,9 +289,12 @@ final class CoordinatorClient {
             .map(draft -> draft.awaiting(recovery.unconfirmed(draft.sent().keySet(), now)))
             .toList();
     var verdicts = new ArrayList<Ruling.Verdict>();
-    boolean applying = drafts.stream().anyMatch(Report.Progress::applying);
+    int most =
+        drafts.stream().anyMatch(Report.Progress::applying)
+            ? FOLLOW_UPS_PER_BUSY_REPORT
+            : FOLLOW_UPS_PER_REPORT;
     for (long next = followUpsTaken.get();
-        !applying && next < followUpsMade.get() && verdicts.size() < FOLLOW_UPS_PER_REPORT;
+        next < followUpsMade.get() && verdicts.size() < most;
         next++) {
       verdicts.add(Objects.requireNonNull(followUps.get(next)));
     }
@@ -313,7 +319,8 @@ final class CoordinatorClient {
             parts.questions().unreported(),
             reviews.status(),
             areCalleesStored() ? null : parts.flows().callees(),
-            repairs.survey(peers -> recovery.unconfirmed(peers, now), now));
+            repairs.survey(peers -> recovery.unconfirmed(peers, now), now),
+            repairs.obstacles());
     var footing =
         new Lineage.Footing(
             stamp.get(),

@@ -31,6 +31,7 @@ final class Arrivals {
   private final Amendments amendments;
   private final Notices notices;
   private final Redoing redoing;
+  private final Overtaker overtaker;
 
   /** The latest notice that the frontier has not passed, or the start. */
   private final Register<Position> latestNotice;
@@ -52,7 +53,9 @@ final class Arrivals {
       Links<Message> links,
       Amendments amendments,
       Notices notices,
-      Redoing redoing) {
+      Redoing redoing,
+      Overtaker overtaker) {
+    this.overtaker = overtaker;
     this.redoing = redoing;
     this.parts = parts;
     this.epoch = epoch;
@@ -170,7 +173,10 @@ final class Arrivals {
           latestNotice.set(Position.max(latestNotice.get(), notice.position()));
         }
         case Message.AboutLoss message -> redoing.receive(from, message);
-        case Message.Ask ask -> notices.receive(from, ask);
+        case Message.Ask ask -> {
+          overtaker.asked(ask);
+          notices.receive(from, ask);
+        }
         case Message.Answer answer -> notices.receive(from, answer);
       }
     }

@@ -71,9 +71,12 @@ public final class Drafts {
             drafted, ref == null ? null : stored.blocks().entry(ref, drafted.action()));
   }
 
+  boolean lists(Position position) {
+    return listing.get(true, position) != null;
+  }
+
   boolean isUnpublished(Position position) {
-    return listing.get(true, position) != null
-        && unpublished(position, history.stored(position, null)) != null;
+    return lists(position) && unpublished(position, history.stored(position, null)) != null;
   }
 
   private @Nullable RevisionRef unpublished(Position position, StoredAction stored) {

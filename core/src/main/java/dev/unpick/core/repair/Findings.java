@@ -3,6 +3,7 @@ package dev.unpick.core.repair;
 import dev.unpick.core.history.Listings;
 import dev.unpick.core.history.Terms;
 import dev.unpick.core.partition.Parts;
+import dev.unpick.core.replay.CounterChanges;
 import dev.unpick.core.replay.Cursor;
 import dev.unpick.core.replay.Finding;
 import dev.unpick.core.replay.Message;
@@ -29,6 +30,7 @@ final class Findings {
   private final ReplaySerials serials;
   private final FenceAdmission fenceAdmission;
   private final MissedOrders missed;
+  private final Overtaker overtaker;
 
   Findings(
       Parts parts,
@@ -42,7 +44,9 @@ final class Findings {
       Scouting scouting,
       ReplaySerials serials,
       FenceAdmission fenceAdmission,
-      MissedOrders missed) {
+      MissedOrders missed,
+      Overtaker overtaker) {
+    this.overtaker = overtaker;
     this.missed = missed;
     this.fenceAdmission = fenceAdmission;
     this.serials = serials;
@@ -61,16 +65,20 @@ final class Findings {
   void take(Visits visits, long executions) {
     tallies.countExecutions(executions);
     visits.counts().forEach(tallies::count);
-    visits
-        .counters()
-        .sums()
-        .forEach(
-            (counter, sum) ->
-                tallies.countAdds(parts.service().cellName(counter.table(), counter.cell()), sum));
+    count(visits.counters());
     fenceAdmission.earn(visits.requests());
     visits.forEachRedrafted(drafts::put);
     visits.forEachRedrafted((position, _, _) -> missed.redrafted(position));
     visits.forEachJudged(scouting::visited);
+    overtaker.judged(visits);
+  }
+
+  void count(CounterChanges changes) {
+    changes
+        .sums()
+        .forEach(
+            (counter, sum) ->
+                tallies.countAdds(parts.service().cellName(counter.table(), counter.cell()), sum));
   }
 
   /** The job saw the actions up to a clock value. */

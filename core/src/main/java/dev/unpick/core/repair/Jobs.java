@@ -57,6 +57,10 @@ final class Jobs {
     this.workers = workers;
   }
 
+  boolean isIdle() {
+    return underway.isEmpty();
+  }
+
   boolean hasRoom() {
     return underway.size() < workers.width();
   }
@@ -67,9 +71,13 @@ final class Jobs {
   }
 
   void start(Job job) {
+    start(job, job.isUrgent());
+  }
+
+  void start(Job job, boolean urgent) {
     var attempt = new Attempt(job, staging.committedBatch());
     underway.add(attempt);
-    if (job.isUrgent()) {
+    if (urgent) {
       workers.startUrgent(() -> finished.add(make(attempt)));
     } else {
       workers.start(() -> finished.add(make(attempt)));

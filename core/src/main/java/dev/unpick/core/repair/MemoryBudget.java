@@ -8,9 +8,9 @@ import java.util.function.IntSupplier;
  * among its leaders, and a partition divides its share among its epochs, so it can change at any
  * time.
  */
-record MemoryBudget(Parts parts, IntSupplier epochs) {
+record MemoryBudget(Parts parts, IntSupplier shares) {
   private long share() {
-    return parts.workers().memory() / Math.max(1, epochs.getAsInt());
+    return parts.workers().memory() / Math.max(1, shares.getAsInt());
   }
 
   /** For keys and their segments. The square makes the tiny caches of tests store nearly all. */

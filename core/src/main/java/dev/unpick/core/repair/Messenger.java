@@ -24,6 +24,7 @@ final class Messenger {
   private static final int MAX_SPANS = 32;
 
   private final Links<Message> links;
+  private final Traces traces;
   private final Register<Map<Integer, Log>> logs;
 
   private static final class Log {
@@ -42,7 +43,8 @@ final class Messenger {
     }
   }
 
-  Messenger(Parts parts, int space, long epoch) {
+  Messenger(Parts parts, int space, long epoch, Traces traces) {
+    this.traces = traces;
     links = new Links<>(parts.staging(), space, epoch, parts.post(), Message.CODEC);
     logs =
         parts
@@ -65,6 +67,7 @@ final class Messenger {
   }
 
   void send(int to, Message message) {
+    traces.sent(message);
     long packet = links.send(to, message);
     List<Report.Span> spans = logs.get().computeIfAbsent(to, _ -> new Log()).spans;
     Position least = message.position();
@@ -91,6 +94,10 @@ final class Messenger {
                 logs.setLazily(logs.get());
               }
             });
+  }
+
+  boolean hasWrittenTo(int peer) {
+    return logs.get().containsKey(peer);
   }
 
   /** The least position of the messages that some peers may not have taken, or the end. */

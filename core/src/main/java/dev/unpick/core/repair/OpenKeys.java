@@ -320,6 +320,15 @@ final class OpenKeys {
     closeIfIdle(key);
   }
 
+  /** History has changed beneath a key, which no job has. */
+  void dropCache(String name) {
+    OpenKey key = keys.get(name);
+    if (key != null) {
+      uncache(key);
+      key.draft = null;
+    }
+  }
+
   private void uncache(OpenKey key) {
     if (key.draft != null && cached.remove(key)) {
       cachedBytes -= key.draftBytes;

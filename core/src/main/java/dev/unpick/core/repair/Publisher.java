@@ -44,6 +44,7 @@ final class Publisher {
   private final Tallies tallies;
   private final Forecasts forecasts;
   private final Fence fence;
+  private final Traces traces;
   private final HandFixes handFixes;
   private final Register<Position> frontier;
 
@@ -83,7 +84,9 @@ final class Publisher {
       Forecasts forecasts,
       Fence fence,
       HandFixes handFixes,
-      Register<Position> frontier) {
+      Register<Position> frontier,
+      Traces traces) {
+    this.traces = traces;
     this.frontier = frontier;
     this.parts = parts;
     this.epoch = epoch;
@@ -293,6 +296,7 @@ final class Publisher {
       parts.rows().remember(row);
     }
     fence.switched(row, patch.changed(), last);
+    traces.switched(row, patch.changed());
   }
 
   private final class PublishJob implements Jobs.Job {

@@ -2,6 +2,7 @@ package dev.unpick.core.repair;
 
 import dev.unpick.core.control.Directive;
 import dev.unpick.core.control.Outage;
+import dev.unpick.core.control.Overtaking;
 import dev.unpick.core.control.Report;
 import dev.unpick.core.exec.Patches;
 import dev.unpick.core.history.Listings;
@@ -22,6 +23,7 @@ import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.store.Spaces;
@@ -39,6 +41,7 @@ import org.jspecify.annotations.Nullable;
  * merges them, and the heavy work is all in those.
  */
 public final class RepairAttempt {
+  private static final int SHARES_OF_OVERTAKERS = 32;
   static final Codec<Boolean> FLAG = new Codec<>(Encoder::flag, Decoder::flag);
 
   private final long number;
@@ -51,6 +54,14 @@ public final class RepairAttempt {
   private final QuotaMeter growth = new QuotaMeter();
   private final FenceAdmission fenceAdmission = new FenceAdmission();
   private final Jobs jobs;
+  private final Overtaker overtaker;
+  private final Rebaser rebaser;
+  private final Traces traces;
+  private final Collisions collisions;
+
+  /** The partition's open attempts, by epoch. */
+  private final Map<Long, RepairAttempt> open;
+
   private final Rulings rulings;
   private final Tallies tallies;
   private final Messenger messenger;
@@ -87,10 +98,10 @@ public final class RepairAttempt {
       long number,
       Parts parts,
       Outbox outbox,
-      MemoryBudget memoryBudget,
+      Map<Long, RepairAttempt> open,
       OrphanedOrders orphans,
       Repairs.Host host) {
-    this.memoryBudget = memoryBudget;
+    this.open = open;
     int space = Spaces.ofEpoch(number);
     Staging staging = parts.staging();
     this.number = number;
@@ -98,11 +109,14 @@ public final class RepairAttempt {
     phase = AttemptPhase.stored(staging, number);
     frontier = staging.register(space, 'F', Codec.POSITION, Position.START);
     horizon = staging.register(space, '}', Codec.NUMBER, 0L);
+    traces = new Traces(staging, space);
+    memoryBudget = new MemoryBudget(parts, this::memoryShares);
     jobs = new Jobs(staging, parts.workers());
     rulings = new Rulings(parts, space);
     tallies = new Tallies(staging, space);
-    messenger = new Messenger(parts, space, number);
+    messenger = new Messenger(parts, space, number, traces);
     drafts = new Drafts(parts, number);
+    overtaker = new Overtaker(staging, space, parts.history(), drafts);
     missed = new MissedOrders(parts, space, rulings, drafts);
     forecasts = new Forecasts(parts, space, outbox, tallies);
     keys = new OpenKeys(staging, space, parts.clock(), parts.settings(), memoryBudget);
@@ -139,7 +153,7 @@ public final class RepairAttempt {
     publisher =
         new Publisher(
             parts, number, keys, queue, contexts, outbox, tallies, forecasts, fence, handFixes,
-            frontier);
+            frontier, traces);
     surveys = new Surveys(parts, keys, queue, drafts, contexts, publisher);
     scouting =
         new Scouting(parts, number, guesses, surveys, signs, pace, tallies, this::queuedFrom);
@@ -156,19 +170,37 @@ public final class RepairAttempt {
             scouting,
             serials,
             fenceAdmission,
-            missed);
+            missed,
+            overtaker);
+    rebaser = new Rebaser(parts.history(), drafts, keys, queue, notices, messenger, findings);
+    collisions =
+        new Collisions(parts.history(), parts.schema(), rulings, drafts, keys, queue, traces);
     var losses = new LossScan(parts, space, rulings, queue, messenger, notices, host);
     var trail = new OrderTrail(parts, number, drafts, messenger);
     var recheck =
         new Recheck(
             parts, space, drafts, queue, messenger, notices, findings, guesses, trail, horizon);
     redoing = new Redoing(recheck, losses, trail, orphans);
-    arrivals = new Arrivals(parts, space, number, messenger.links(), amendments, notices, redoing);
+    arrivals =
+        new Arrivals(
+            parts, space, number, messenger.links(), amendments, notices, redoing, overtaker);
     drafter = new Drafter(parts, number, keys, queue, contexts, findings, publisher);
     draftSpiller =
         new DraftSpiller(keys, contexts, OpenKeys.pageSteps(parts.settings()), this::review);
     sources = List.of(previews, beforeNewFields, patchScan, redoing);
     List.copyOf(keys.all()).forEach(queue::review);
+  }
+
+  /** Those that overtake are small, and must not make the one ahead spill its drafts. */
+  private int memoryShares() {
+    if (overtakes()) {
+      return SHARES_OF_OVERTAKERS;
+    }
+    int shares = 0;
+    for (RepairAttempt each : open.values()) {
+      shares += each.overtakes() ? 0 : 1;
+    }
+    return shares;
   }
 
   private void review(OpenKey key) {
@@ -241,6 +273,9 @@ public final class RepairAttempt {
   }
 
   void drive(Directive.Drive drive, Set<Integer> silent, long horizon, long now) {
+    if (!isApplying()) {
+      overtaker.follow(drive.overtaking());
+    }
     if (drive.brief() != null) {
       boolean first = rulings.count() == 0;
       rulings.take(drive.brief(), horizon, sweeps);
@@ -301,8 +336,11 @@ public final class RepairAttempt {
   }
 
   void receive(int from, Frame.Hint hint, long now) {
-    scouting.receive(from, Signal.CODEC.decode(hint.signal()), now);
-    news = true;
+    // A guess notes the real input, which an overtaker may be about to change.
+    if (!isPaused()) {
+      scouting.receive(from, Signal.CODEC.decode(hint.signal()), now);
+      news = true;
+    }
   }
 
   boolean awaitsHint() {
@@ -328,7 +366,7 @@ public final class RepairAttempt {
   /** One slice. Returns whether there is more to do before the next drain. */
   boolean work(long now) {
     jobs.releaseCommitted();
-    if (rulings.count() == 0 || growth.isFull()) {
+    if (rulings.count() == 0 || growth.isFull() || obstacle() != null) {
       return false;
     }
     if (jobs.hasFinished()) {
@@ -338,6 +376,9 @@ public final class RepairAttempt {
       jobs.mergeOne(now);
       growth.add(parts.staging().heldBytes() - before);
       news = true;
+    }
+    if (isPaused()) {
+      return jobs.hasFinished() && !growth.isFull();
     }
     if (scouting.hasWork()) {
       scouting.work(parts.settings().sliceSteps(), now);
@@ -349,9 +390,40 @@ public final class RepairAttempt {
     growth.add(parts.staging().heldBytes() - held);
     news |= scanned;
     for (Jobs.Job job; jobs.hasRoom() && (job = nextJob(now)) != null; ) {
-      jobs.start(job);
+      jobs.start(job, job.isUrgent() || overtakes());
     }
     return (scanned || jobs.hasFinished() || scouting.hasWork()) && !growth.isFull();
+  }
+
+  boolean overtakes() {
+    return overtaker.ahead() != 0;
+  }
+
+  private @Nullable RepairAttempt ahead() {
+    return open.get(overtaker.ahead());
+  }
+
+  /** Whether it overtakes, and the coordinator has let it publish. */
+  private boolean hasOvertaken() {
+    return frontier.get().equals(Overtaking.DRAFTED);
+  }
+
+  private boolean isPaused() {
+    for (RepairAttempt each : open.values()) {
+      if (each.overtaker.hasVisited() && each.isApplying() && equals(each.ahead())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  Overtaking.@Nullable Obstacle obstacle() {
+    return hasOvertaken() ? null : overtaker.obstacle();
+  }
+
+  /** Whether it must not grow. Calls pass while one that it has amended may be behind them. */
+  boolean isSealedAgainst(Action action) {
+    return overtakes() && (action.origin() instanceof Origin.Request || amendments.isEmpty());
   }
 
   private boolean isFull() {
@@ -414,12 +486,24 @@ public final class RepairAttempt {
     return (wrong | circulating) == 0 ? null : new Frame.Suspicion(number, wrong, circulating);
   }
 
-  /** An idle reader refuses what has read a wrong cell, and in an outage that could take long. */
-  void warned(int reader, RowRef row, long wrong) {
+  /**
+   * Returns whether another partition may be given wrong cells. One that the coordinator does not
+   * wait for has to join first. An idle one refuses what has read them, which in an outage could
+   * take long.
+   */
+  boolean warned(int reader, RowRef row, long wrong) {
+    if (wrong == 0 || !isActive()) {
+      return true;
+    }
+    boolean joins = rulings.areLocal() && !messenger.hasWrittenTo(reader);
+    if (joins && overtakes() && isApplying()) {
+      return false;
+    }
     Outage outage = publisher.partial().outage();
-    if (wrong != 0 && outage != null && outage.clearance() != null && isActive()) {
+    if (joins || (outage != null && outage.clearance() != null)) {
       notices.wake(reader, row, Cells.first(wrong), frontier.get());
     }
+    return true;
   }
 
   /** Null unless history may be ahead of the row. */
@@ -454,7 +538,8 @@ public final class RepairAttempt {
       scouting.giveUp();
       Position mark = Position.min(lowMark(now), Position.before(parts.clock().read() + 1));
       drive(
-          new Directive.Drive(number, null, true, mark, mark, 0, true, Map.of(), null, false),
+          new Directive.Drive(
+              number, null, true, mark, mark, 0, true, Map.of(), null, false, Overtaking.NONE),
           Set.of(),
           0,
           now);
@@ -467,6 +552,11 @@ public final class RepairAttempt {
       messenger.links().store();
     }
     keys.flush();
+    traces.flush();
+    RepairAttempt ahead = ahead();
+    if (ahead != null && overtaker.hasVisited() && !hasOvertaken()) {
+      news |= overtaker.compare(ahead.collisions, isApplying() && ahead.jobs.isIdle());
+    }
     queue.flush();
     sweeps.flush();
     notices.flush();
@@ -479,6 +569,13 @@ public final class RepairAttempt {
   /** Drops all of it but what history points into. */
   void close() {
     jobs.close();
+    RepairAttempt ahead = ahead();
+    if (ahead != null) {
+      ahead.rulings.index();
+      if (hasOvertaken()) {
+        overtaker.handOver(number, ahead.rebaser);
+      }
+    }
     parts.questions().epochClosed(repair(), isApplying());
     parts.staging().drop(Spaces.ofEpoch(number));
     // The listing of a kept epoch counts as published, so one with only drafts must go.
@@ -496,9 +593,19 @@ public final class RepairAttempt {
             ? amendments.lowMark(Set.of())
             : arrivals.isBusy() ? Position.START : Position.END;
     Position lowMark = Position.min(queuedFrom(), Position.min(kept, scouting.lowMark()));
+    if (overtakes() && isApplying()) {
+      return overtakingMark(lowMark.equals(Position.END) && amendments.isEmpty());
+    }
     return isApplying() && isActive()
         ? Position.min(lowMark, Position.before(parts.clock().advance(now) + 1))
         : lowMark;
+  }
+
+  private Position overtakingMark(boolean drafted) {
+    if (!isActive() && (hasOvertaken() || !overtaker.hasVisited())) {
+      return Position.END;
+    }
+    return drafted && (hasOvertaken() || overtaker.isClear()) ? Overtaking.DRAFTED : Position.START;
   }
 
   Outage.@Nullable Survey survey(UnaryOperator<Set<Integer>> unconfirmed, long now) {

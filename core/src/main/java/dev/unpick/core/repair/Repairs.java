@@ -3,6 +3,7 @@ package dev.unpick.core.repair;
 import dev.unpick.core.control.ControlCodec;
 import dev.unpick.core.control.Directive;
 import dev.unpick.core.control.Outage;
+import dev.unpick.core.control.Overtaking;
 import dev.unpick.core.control.Report;
 import dev.unpick.core.exec.Source;
 import dev.unpick.core.history.PastValues;
@@ -48,7 +49,7 @@ public final class Repairs {
   private final Host host;
   private final Parts parts;
   private final Outbox outbox;
-  private final MemoryBudget memoryBudget;
+
   private final OrphanedOrders orphans;
   private final Register<Directive.Standing> standing;
   private final Register<List<Long>> epochs;
@@ -63,7 +64,7 @@ public final class Repairs {
     orphans = new OrphanedOrders(parts, host::requestVerdict);
     this.parts = parts;
     this.outbox = outbox;
-    memoryBudget = new MemoryBudget(parts, open::size);
+
     standing =
         parts.staging().register(Spaces.META, 'S', ControlCodec.STANDING, Directive.Standing.NONE);
     epochs = parts.staging().register(Spaces.META, 'E', Codec.NUMBERS, List.of());
@@ -71,9 +72,7 @@ public final class Repairs {
     epochs
         .get()
         .forEach(
-            epoch ->
-                open.put(
-                    epoch, new RepairAttempt(epoch, parts, outbox, memoryBudget, orphans, host)));
+            epoch -> open.put(epoch, new RepairAttempt(epoch, parts, outbox, open, orphans, host)));
   }
 
   public Directive.Standing standing() {
@@ -87,10 +86,10 @@ public final class Repairs {
 
   /** Null if the epoch is closed. Peers may speak of an epoch before the coordinator does. */
   private @Nullable RepairAttempt epoch(long epoch) {
-    if (epoch > standing.get().lastEpoch() && !open.containsKey(epoch)) {
+    if (!standing.get().hasBegun(epoch) && !open.containsKey(epoch)) {
       parts.staging().begin(Spaces.ofEpoch(epoch));
       parts.staging().begin(Spaces.ofRevisions(epoch));
-      open.put(epoch, new RepairAttempt(epoch, parts, outbox, memoryBudget, orphans, host));
+      open.put(epoch, new RepairAttempt(epoch, parts, outbox, open, orphans, host));
       epochs.set(List.copyOf(open.keySet()));
     }
     return open.get(epoch);
@@ -98,6 +97,16 @@ public final class Repairs {
 
   /** Whether a directive has to wait, until an epoch that it closes has ended alone. */
   public boolean holdsUp(Directive directive) {
+    // One that overtakes goes first, since the one ahead stands still until then.
+    for (long epoch : epochs.get()) {
+      RepairAttempt each = Objects.requireNonNull(open.get(epoch));
+      if (each.overtakes() && directive.closes(epoch)) {
+        if (each.endAlone()) {
+          return true;
+        }
+        close(epoch);
+      }
+    }
     boolean waits = false;
     for (var each : open.entrySet()) {
       waits |= directive.closes(each.getKey()) && each.getValue().endAlone();
@@ -123,14 +132,14 @@ public final class Repairs {
    */
   public void follow(Directive directive, boolean mayBegin, Set<Integer> silent, long now) {
     directed = true;
-    RepairAttempt done = open.get(directive.standing().lastDone());
-    if (done != null && !done.isAlone() && !done.isActive()) {
-      parts.deployments().keep(done.patches());
-    }
+
     for (long epoch : epochs.get()) {
       if (directive.closes(epoch)) {
-        Objects.requireNonNull(open.remove(epoch)).close();
-        epochs.set(List.copyOf(open.keySet()));
+        RepairAttempt each = Objects.requireNonNull(open.get(epoch));
+        if (epoch <= directive.standing().lastDone() && each.correctsCalls() && !each.isActive()) {
+          parts.deployments().keep(each.patches());
+        }
+        close(epoch);
       }
     }
     for (Directive.Drive drive : directive.drafts()) {
@@ -142,6 +151,11 @@ public final class Repairs {
     if (!directive.standing().equals(standing.get())) {
       standing.set(directive.standing());
     }
+  }
+
+  private void close(long epoch) {
+    Objects.requireNonNull(open.remove(epoch)).close();
+    epochs.set(List.copyOf(open.keySet()));
   }
 
   public void receive(int from, Frame.Packet packet) {
@@ -229,6 +243,12 @@ public final class Repairs {
         .orElse(null);
   }
 
+  public Map<Long, Overtaking.Obstacle> obstacles() {
+    var obstacles = new TreeMap<Long, Overtaking.Obstacle>();
+    open.forEach((epoch, each) -> obstacles.compute(epoch, (_, _) -> each.obstacle()));
+    return obstacles;
+  }
+
   /** See {@link Fence#count}. Only the epoch that is being applied has any. */
   public long fences() {
     return open.values().stream().mapToLong(each -> each.fence().count()).sum();
@@ -260,23 +280,28 @@ public final class Repairs {
             .toList();
   }
 
-  /** Another partition, which reads some cells of a row, is being told of suspicions. */
-  public void warned(int reader, RowRef row, List<Frame.Suspicion> suspicions, long cells) {
+  /** Returns whether another partition may be given some cells of a row, with these suspicions. */
+  public boolean warned(int reader, RowRef row, List<Frame.Suspicion> suspicions, long cells) {
+    boolean allowed = true;
     for (Frame.Suspicion suspicion : suspicions) {
-      Objects.requireNonNull(open.get(suspicion.epoch()))
-          .warned(reader, row, suspicion.wrong() & cells);
+      allowed &=
+          Objects.requireNonNull(open.get(suspicion.epoch()))
+              .warned(reader, row, suspicion.wrong() & cells);
     }
+    return allowed;
   }
 
   /** The history that goes with a row's live values. */
   public PastValues.Basis pastOf(RowRef row) {
+    Unswitched first = null;
     for (RepairAttempt each : open.values()) {
-      Unswitched past = each.unswitched(row);
-      if (past != null) {
-        return past;
+      Unswitched past = each.isApplying() ? each.unswitched(row) : null;
+      if (past != null && first != null) {
+        return first.and(past);
       }
+      first = past == null ? first : past;
     }
-    return parts::history;
+    return first == null ? parts::history : first;
   }
 
   /** Opens the epochs that a source has warned of, so that {@link #admit} can heed them. */
@@ -325,7 +350,7 @@ public final class Repairs {
       Function<Source, Run> again,
       boolean amended,
       long now) {
-    if (taint.isWrong() && !epoch.isActive()) {
+    if (taint.isWrong() && (!epoch.isActive() || epoch.isSealedAgainst(action))) {
       // The frontier may already have passed this partition's clock.
       return taint.hasStaleReceipt() ? Problem.STALE_RECEIPT : Problem.UNDER_REPAIR;
     }

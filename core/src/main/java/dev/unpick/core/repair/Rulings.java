@@ -18,6 +18,7 @@ import dev.unpick.model.Position;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.HistoryCodec;
 import dev.unpick.model.codec.Keys;
+import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.VerdictLog;
@@ -158,6 +159,14 @@ final class Rulings {
         .anyMatch(had -> had.repair() == entry.repair() && had.order() == entry.order());
   }
 
+  /** Whether they would change an action, even if it is cancelled or missing as things stand. */
+  boolean name(Action action) {
+    Position home = action.home().position();
+    return snapshot.revocations().revokes(service, action)
+        || (snapshot.hasVerdicts()
+            && (verdicts.get(home) != null || verdicts.get(home.name()) != null));
+  }
+
   /** A call may have moved since an order named it. */
   Set<Position> placesOf(Position position) {
     var places = new TreeSet<>(history.placesOf(homeOf(position)));
@@ -175,8 +184,16 @@ final class Rulings {
     return made == null ? position.name() : made.action().home().position();
   }
 
-  /** Only a repair that is done changes what is in force, and that ends every open epoch. */
-  private void index() {
+  /** Whether it names only single actions, so that the coordinator waits for few partitions. */
+  boolean areLocal() {
+    Directive.Brief given = brief.get();
+    return List.of().equals(given.principals()) && List.of().equals(given.patches()) && !redoes();
+  }
+
+  /**
+   * Call it again when a repair that has overtaken this one is done. Any other ends every epoch.
+   */
+  void index() {
     Directive.Brief given = brief.get();
     Map<String, List<PrincipalState.InForce>> inForce = new TreeMap<>();
     for (String principal : Objects.requireNonNullElse(given.principals(), List.<String>of())) {

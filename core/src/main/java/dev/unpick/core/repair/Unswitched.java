@@ -23,14 +23,34 @@ record Unswitched(
     implements PastValues.Basis {
   @Override
   public @Nullable Revised published(Position position) {
-    StoredAction stored = history.stored(position, null);
+    return without(position, history.stored(position, null)).revised();
+  }
+
+  /** The history of a row that two epochs have yet to switch. This one has published last. */
+  PastValues.Basis and(Unswitched earlier) {
+    return new PastValues.Basis() {
+      @Override
+      public HistoryView history() {
+        return history;
+      }
+
+      @Override
+      public @Nullable Revised published(Position position) {
+        return earlier
+            .without(position, without(position, history.stored(position, null)))
+            .revised();
+      }
+    };
+  }
+
+  private StoredAction without(Position position, StoredAction stored) {
     List<RevisionRef> refs = stored.refs();
     boolean ahead =
         !refs.isEmpty()
             && refs.getLast().epoch() == epoch
             && refs.getLast().address() >= leastAddress
             && !hasSwitched(position, refs.getLast());
-    return (ahead ? stored.before(refs.getLast()) : stored).revised();
+    return ahead ? stored.before(refs.getLast()) : stored;
   }
 
   private boolean hasSwitched(Position position, RevisionRef ref) {

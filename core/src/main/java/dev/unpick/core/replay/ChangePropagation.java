@@ -79,17 +79,12 @@ final class ChangePropagation {
 
   /** Starts cursors for the cells whose steps at a position have changed. */
   void cells(Position position, List<Step> old, List<Step> steps, Map<RowRef, Long> moved) {
-    if (old.isEmpty() && steps.isEmpty()) {
+    if (old.isEmpty() && steps.isEmpty() && moved.isEmpty()) {
       return;
     }
     old.forEach(step -> changedRows.add(view.draft.row(step.row())));
     steps.forEach(step -> changedRows.add(view.draft.row(step.row())));
-    for (Step step : old) {
-      addRange(step, moved);
-    }
-    for (Step step : steps) {
-      addRange(step, moved);
-    }
+    addRanges(moved);
     moved.forEach(
         (row, cells) -> {
           follow(new Cursor(Terms.row(row), row, cells, Cursor.OPEN), position);
@@ -101,14 +96,30 @@ final class ChangePropagation {
         });
   }
 
-  private void addRange(Step step, Map<RowRef, Long> moved) {
-    RowRef row = step.row();
-    if (step.cell() == 0
-        && !Terms.isRange(row)
-        && Cells.has(moved.getOrDefault(row, 0L), 0)
-        && setting.schema().isScannable(row.table())) {
-      moved.putIfAbsent(Terms.range(row.table(), row.key()), Cells.EXISTENCE);
+  /** Another epoch has revised an action, so any cell that it has ever written may have moved. */
+  void addAllWritten(Revised stored, Map<RowRef, Long> moved) {
+    var runs = new ArrayList<>(List.of(stored.action().run()));
+    stored.revisions().forEach(revision -> runs.add(revision.run()));
+    for (Run run : runs) {
+      for (Write write : run.writes()) {
+        RowRef row = write.row();
+        long cells = (write.setMask() | write.addMask()) & setting.schema().cells(row.table());
+        if (cells != 0) {
+          moved.merge(row, cells, (one, other) -> one | other);
+        }
+      }
     }
+  }
+
+  private void addRanges(Map<RowRef, Long> moved) {
+    var ranges = new ArrayList<RowRef>(0);
+    moved.forEach(
+        (row, cells) -> {
+          if (Cells.has(cells, 0) && setting.schema().isScannable(row.table())) {
+            ranges.add(Terms.range(row.table(), row.key()));
+          }
+        });
+    ranges.forEach(range -> moved.putIfAbsent(range, Cells.EXISTENCE));
   }
 
   /** By row, the cells that two lists of steps leave differently. */

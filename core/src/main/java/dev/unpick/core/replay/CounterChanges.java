@@ -17,6 +17,14 @@ public final class CounterChanges {
 
   private final Map<Counter, Sum> sums = new HashMap<>();
 
+  /** What a draft's count changes by when another run is published beneath it. */
+  public static CounterChanges ofRebasing(@Nullable Revision draft, Run before, Run after) {
+    var changes = new CounterChanges();
+    changes.count(before, draft, true);
+    changes.count(after, draft, false);
+    return changes;
+  }
+
   /** Counts a draft, or takes it out again. */
   void count(Run published, @Nullable Revision draft, boolean isRetracted) {
     if (draft == null) {

@@ -58,6 +58,7 @@ public final class JobResources {
                   byte[] own = epoch == setting.epoch() ? writer.find(block) : null;
                   return own != null ? own : revisions.recent(epoch, block);
                 }));
+    history.hideEpochsAfter(setting.epoch());
   }
 
   public CommittedHistory history() {

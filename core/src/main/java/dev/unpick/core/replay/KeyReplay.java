@@ -147,7 +147,9 @@ public final class KeyReplay {
     boolean inherited = old == null ? was != null : old.is(KeyDraft.Entry.INHERITED);
     boolean unasked = was != null && was.failsUnasked(stored.action());
     Revision reusable =
-        unasked || guessed || (setting.applying() ? previewed : inherited) ? null : was;
+        unasked || guessed || visit.rebased() || (setting.applying() ? previewed : inherited)
+            ? null
+            : was;
     var kind = setting.applying() ? SerialGrant.Kind.ISSUED : SerialGrant.Kind.PREVIEWED;
     Lineage whole = Lineage.of(view, stored);
     // What stands of a call that has left this position is judged where it is now.
@@ -194,6 +196,9 @@ public final class KeyReplay {
       told = Footprint.unknown(setting.schema(), published, before);
     }
     Map<RowRef, Long> moved = ChangePropagation.moved(told, footprint.steps);
+    if (visit.rebased()) {
+      spread.addAllWritten(stored, moved);
+    }
     List<Finding> notices = spread.notices(position, moved, footprint.steps, source);
 
     // Nothing below can be paused.
@@ -202,14 +207,17 @@ public final class KeyReplay {
         waiting != null
             ? previewed
             : !setting.applying() && revision != null && takesNewSerial(lineage.past(), run);
-    if (!Objects.equals(entry, earlier) || visit.inherited() != null || previews != previewed) {
+    if (!Objects.equals(entry, earlier)
+        || visit.inherited() != null
+        || previews != previewed
+        || visit.rebased()) {
       Action action = stored.action();
       address =
           entry == null
               ? KeyDraft.Entry.NO_ADDRESS
               : bench.writer.add(out -> entry.write(out, action));
       if (!early || revision != null || was != null) {
-        report(stored, old, was, entry, address, postings, previews);
+        report(stored, old, was, entry, address, postings, previews, visit.rebased());
       }
       bench.learned.replayed(action, run, run.reads());
       if (!before.calls().isEmpty() || !run.calls().isEmpty()) {
@@ -319,7 +327,8 @@ public final class KeyReplay {
       @Nullable RevisionEntry entry,
       long address,
       long[] postings,
-      boolean previews) {
+      boolean previews,
+      boolean rebased) {
     Revision revision = entry == null ? null : entry.revision();
     boolean waits = entry != null && entry.waiting() != null;
     if (revision == null
@@ -338,7 +347,7 @@ public final class KeyReplay {
     bench.visits.redrafted(stored.action(), was, revision, listing, address);
     bench.visits.counters().count(published, was, true);
     bench.visits.counters().count(published, revision, false);
-    boolean hadEffects = was != null && !was.run().effects().isEmpty();
+    boolean hadEffects = was != null && (rebased || !was.run().effects().isEmpty());
     if (postings.length > 0
         || previews
         || hadEffects

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * What is to be done at one position of a key.
  *
  * @param judged whether the action there is to be looked at
+ * @param rebased whether another epoch may have changed its history since it was last looked at
  * @param cursors those that go on to later actions afterwards
  * @param offer a new input from its parent
  * @param asks other actions' questions about the key's rows
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Visit(
     boolean judged,
+    boolean rebased,
     List<Cursor> cursors,
     @Nullable Offer offer,
     List<Asked> asks,
@@ -32,24 +34,29 @@ public record Visit(
     @Nullable Action recorded,
     List<SerialGrant> serials) {
   public static final Visit PLAIN = of(null, null);
+  public static final Visit REBASED =
+      new Visit(true, true, List.of(), null, List.of(), null, null, List.of());
 
   public static final Codec<Visit> CODEC =
       new Codec<>(
           (out, visit) ->
-              out.flag(visit.judged)
+              out.number(visit.rebased ? 2 : visit.judged ? 1 : 0)
                   .list(visit.cursors, Cursor.CODEC.writer())
                   .optional(visit.offer, Offer.CODEC.writer())
                   .list(visit.asks, Asked::write)
                   .optional(visit.inherited, HistoryCodec.REVISION.writer()),
-          in ->
-              new Visit(
-                  in.flag(),
-                  in.list(Cursor.CODEC.reader()),
-                  in.optional(Offer.CODEC.reader()),
-                  in.list(Asked::read),
-                  in.optional(HistoryCodec.REVISION.reader()),
-                  null,
-                  List.of()));
+          in -> {
+            long kind = in.number();
+            return new Visit(
+                kind > 0,
+                kind == 2,
+                in.list(Cursor.CODEC.reader()),
+                in.optional(Offer.CODEC.reader()),
+                in.list(Asked::read),
+                in.optional(HistoryCodec.REVISION.reader()),
+                null,
+                List.of());
+          });
 
   /**
    * A call's input, or null if it is withdrawn.
@@ -81,23 +88,24 @@ public record Visit(
     boolean small =
         recorded != null
             && recorded.run().loadedChars() + recorded.run().outputChars() <= QuotaMeter.ORDINARY;
-    return new Visit(true, List.of(), offer, List.of(), null, small ? recorded : null, List.of());
+    return new Visit(
+        true, false, List.of(), offer, List.of(), null, small ? recorded : null, List.of());
   }
 
   public static Visit inheriting(Offer offer, @Nullable Revision draft) {
-    return new Visit(true, List.of(), offer, List.of(), draft, null, List.of());
+    return new Visit(true, false, List.of(), offer, List.of(), draft, null, List.of());
   }
 
   public static Visit of(Cursor cursor) {
-    return new Visit(true, List.of(cursor), null, List.of(), null, null, List.of());
+    return new Visit(true, false, List.of(cursor), null, List.of(), null, null, List.of());
   }
 
   public static Visit of(Asked asked) {
-    return new Visit(false, List.of(), null, List.of(asked), null, null, List.of());
+    return new Visit(false, false, List.of(), null, List.of(asked), null, null, List.of());
   }
 
   public static Visit of(List<SerialGrant> granted) {
-    return new Visit(true, List.of(), null, List.of(), null, null, granted);
+    return new Visit(true, false, List.of(), null, List.of(), null, null, granted);
   }
 
   public Visit plus(Visit later) {
@@ -105,6 +113,7 @@ public record Visit(
     later.cursors.forEach(cursor -> addTo(all, cursor));
     return new Visit(
         judged || later.judged,
+        rebased || later.rebased,
         all,
         later.offer == null ? offer : later.offer,
         join(asks, later.asks),
@@ -120,20 +129,21 @@ public record Visit(
     }
     var ending = new ArrayList<>(cursors);
     ending.replaceAll(cursor -> cursor.endingBy(clock));
-    return new Visit(judged, ending, offer, asks, inherited, recorded, serials);
+    return new Visit(judged, rebased, ending, offer, asks, inherited, recorded, serials);
   }
 
   /** The same, without the action. */
   public Visit unloaded() {
     return recorded == null
         ? this
-        : new Visit(judged, cursors, offer, asks, inherited, null, serials);
+        : new Visit(judged, rebased, cursors, offer, asks, inherited, null, serials);
   }
 
   /** What is left once the first ask has been answered. */
   Visit answered() {
     return new Visit(
         judged,
+        rebased,
         cursors,
         offer,
         List.copyOf(asks.subList(1, asks.size())),

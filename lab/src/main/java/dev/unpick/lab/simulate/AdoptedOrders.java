@@ -75,6 +75,7 @@ record AdoptedOrders(MemoryCluster cluster, Replicas replicas, Repairs repairs) 
         List.of(),
         null,
         List.of(),
+        null,
         null);
   }
 }

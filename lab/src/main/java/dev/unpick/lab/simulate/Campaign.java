@@ -20,6 +20,7 @@ final class Campaign {
   private static final int PERCENT_WITH_LOSSES = 25;
   private static final int PERCENT_WITH_OUTAGES = 25;
   private static final int PERCENT_WITH_LABELS = 20;
+  private static final int PERCENT_WITH_OVERTAKING = 15;
 
   /**
    * A seed that failed.
@@ -48,6 +49,7 @@ final class Campaign {
   private final Map<Long, Failure> failed = new TreeMap<>();
   private Coverage covered = Coverage.NONE;
   private boolean onlyOutages;
+  private boolean onlyOvertaking;
   private long finished;
   private long failures;
 
@@ -81,6 +83,12 @@ final class Campaign {
     return this;
   }
 
+  /** Gives every seed its run in which repairs overtake, and no other. */
+  Campaign onlyOvertaking() {
+    onlyOvertaking = true;
+    return this;
+  }
+
   List<Set<Feature>> runsOf(long seed) {
     var runs = new ArrayList<>(Simulation.runsOf(seed));
     var outages = new Dice(seed, "long outages");
@@ -88,6 +96,11 @@ final class Campaign {
     if (onlyOutages) {
 
       return List.of(withOutages);
+    }
+    var overtaking = new Dice(seed, "overtaking");
+    Set<Feature> withOvertaking = Feature.withOvertaking(runs.getFirst(), overtaking);
+    if (onlyOvertaking) {
+      return List.of(withOvertaking);
     }
     if (runs.size() == 1 && new Dice(seed, "kinds").percent(30)) {
       runs.add(Feature.withChangingKinds(runs.getFirst()));
@@ -102,6 +115,9 @@ final class Campaign {
     if (Simulation.runsOf(seed).size() == 1
         && new Dice(seed, "labels").percent(PERCENT_WITH_LABELS)) {
       runs.add(Feature.withLabels(runs.getLast()));
+    }
+    if (overtaking.percent(PERCENT_WITH_OVERTAKING)) {
+      runs.add(withOvertaking);
     }
     return runs;
   }
@@ -143,7 +159,9 @@ final class Campaign {
     }
     if (failed.size() < FAILURES_KEPT) {
       String repeat =
-          "./unpick lab simulate --seeds 1 --seed " + seed + (onlyOutages ? " --outages" : "");
+          "./unpick lab simulate --seeds 1 --seed "
+              + seed
+              + (onlyOutages ? " --outages" : onlyOvertaking ? " --overtaking" : "");
       failed.put(seed, new Failure(seed, checker, detail + "\n  features: " + features, repeat));
     }
   }

@@ -16,6 +16,8 @@ import dev.unpick.model.store.Spaces;
 import dev.unpick.sdk.Table;
 import dev.unpick.testkit.MemoryCluster;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,9 +30,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * After every commit, a cell has its recorded value, or that of the true replay up to a cut with
  * the live writes since. The cut never moves back. While a service has been away since before the
- * order, the cut is not before the order either: no half-repaired total lasts for an outage.
+ * order, the cut is not before the order either: no half-repaired total lasts for an outage. A
+ * repair that overtakes switches a cell all at once, before that cut or after it.
  */
 final class CellsSwitchWhole implements Checker {
+  private static final int NO_CUT = Integer.MAX_VALUE;
+
   private record Place(int partition, RowRef row) {}
 
   /**
@@ -41,13 +46,20 @@ final class CellsSwitchWhole implements Checker {
    */
   private record Sighting(Cells cells, long lastClock, long awaySince) {}
 
-  /** What an action does to a row before the repair, and after it. */
-  private record Writer(Position position, @Nullable Write was, @Nullable Write is) {}
+  /**
+   * What an action does to a row.
+   *
+   * @param was before the repair, and then after each that has overtaken it
+   * @param is after the repair, if that has revised it
+   */
+  private record Writer(
+      Position position, List<@Nullable Write> was, boolean revised, @Nullable Write is) {}
 
   private final MemoryCluster cluster;
   private final Replicas replicas;
   private final Repairs repairs;
   private final Outages outages;
+  private final List<Long> overtakers = new ArrayList<>();
   private final Map<Place, List<Sighting>> sightings = new LinkedHashMap<>();
 
   /** By partition and true time, the clock value of the last action that was committed. */
@@ -83,6 +95,10 @@ final class CellsSwitchWhole implements Checker {
 
   @Override
   public void repairDone(RepairView repair) {
+    if (repair.overtakes()) {
+      overtakers.add(repair.id());
+      return;
+    }
     long orderedAt = repairs.of(repair.id()).createdAt;
     Map<Place, List<Writer>> writers = writers(repair.id());
     sightings.forEach(
@@ -95,6 +111,7 @@ final class CellsSwitchWhole implements Checker {
           }
         });
     sightings.clear();
+    overtakers.clear();
   }
 
   /** A cut is how many of the row's writers are repaired. It takes the least that explains each. */
@@ -106,27 +123,36 @@ final class CellsSwitchWhole implements Checker {
       long orderedAt,
       long orderClock) {
     List<Writer> writers =
-        all.stream().filter(it -> touches(it.was, cell) || touches(it.is, cell)).toList();
+        all.stream()
+            .filter(
+                it -> it.was.stream().anyMatch(was -> touches(was, cell)) || touches(it.is, cell))
+            .toList();
     long beforeOrder = writers.stream().filter(it -> it.position.clock() <= orderClock).count();
-    int cut = 0;
+    // By how many overtakers have switched the cell, the least cut that explains all so far.
+    var cuts = new int[overtakers.size() + 1];
     int ran = 0;
     for (Sighting sighting : seen) {
       // Calls that exist only in a replay count up to the next live writer.
       while (ran < writers.size() && !isLater(writers.get(ran).position, sighting)) {
         ran++;
       }
-      int from = cut;
+      String from = Arrays.toString(cuts);
       long least = sighting.awaySince <= orderedAt ? beforeOrder : 0;
-      while (cut <= ran
-          && !fold(writers.subList(0, ran), cut, cell).equals(sighting.cells.get(cell))) {
-        cut = (int) Math.max(cut + 1, least);
+      int floor = NO_CUT;
+      for (int stage = 0; stage < cuts.length; stage++) {
+        floor = Math.min(floor, cuts[stage]);
+        int cut = floor;
+        while (cut <= ran
+            && !fold(writers.subList(0, ran), stage, cut, cell).equals(sighting.cells.get(cell))) {
+          cut = (int) Math.max(cut + 1, least);
+        }
+        cuts[stage] = cut <= ran ? cut : NO_CUT;
       }
       require(
-          cut <= ran,
+          Arrays.stream(cuts).anyMatch(cut -> cut != NO_CUT),
           () ->
-              "Cell %d of %s was seen in %s. No cut explains that, at %d or from %d on, in %s%s"
-                  .formatted(
-                      cell, place, sighting, from, Math.max(from + 1, least), writers, repairs));
+              "Cell %d of %s was seen in %s. No cut explains that, at %s or from %d on, in %s%s"
+                  .formatted(cell, place, sighting, from, least, writers, repairs));
     }
   }
 
@@ -138,10 +164,11 @@ final class CellsSwitchWhole implements Checker {
     return position.isLive() && position.clock() > sighting.lastClock;
   }
 
-  private static Value fold(List<Writer> writers, int cut, int cell) {
+  private static Value fold(List<Writer> writers, int stage, int cut, int cell) {
     Value value = Value.Missing.ABSENT;
     for (int index = 0; index < writers.size(); index++) {
-      Write write = index < cut ? writers.get(index).is : writers.get(index).was;
+      Writer writer = writers.get(index);
+      Write write = index < cut && writer.revised ? writer.is : writer.was.get(stage);
       value = write == null ? value : write.applyTo(cell, value);
     }
     return value;
@@ -151,16 +178,28 @@ final class CellsSwitchWhole implements Checker {
     var writers = new HashMap<Place, List<Writer>>();
     for (int partition = 1; partition <= replicas.stores().size(); partition++) {
       for (Revised revised : Replicas.history(replicas.stores().get(partition - 1)).values()) {
-        Run was = revised.action().run();
+        var was =
+            new ArrayList<>(Collections.nCopies(overtakers.size() + 1, revised.action().run()));
+        boolean changed = false;
         for (Revision revision : revised.revisions()) {
-          was = revision.repair() == repair ? was : revision.run();
+          changed = revision.repair() == repair;
+          if (!changed) {
+            Collections.fill(
+                was.subList(overtakers.indexOf(revision.repair()) + 1, was.size()), revision.run());
+          }
         }
         Run is = revised.current();
-        var writes = Stream.concat(was.writes().stream(), is.writes().stream());
+        var writes =
+            Stream.concat(was.stream(), Stream.of(is)).flatMap(run -> run.writes().stream());
         for (RowRef row : writes.map(Write::row).distinct().toList()) {
           writers
               .computeIfAbsent(new Place(partition, row), _ -> new ArrayList<>())
-              .add(new Writer(revised.action().position(), was.write(row), is.write(row)));
+              .add(
+                  new Writer(
+                      revised.action().position(),
+                      was.stream().<@Nullable Write>map(run -> run.write(row)).toList(),
+                      changed,
+                      is.write(row)));
         }
       }
     }

@@ -25,6 +25,7 @@ import dev.unpick.testkit.Group;
 import dev.unpick.testkit.MemoryCluster;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -205,6 +206,11 @@ final class Desk {
           page.add(random.amendment(id, action, archive.revised(action.position())));
         }
       }
+    }
+    if (features.contains(Feature.OVERTAKING) && dice.percent(70)) {
+      // A few late actions are the likeliest to get past a repair that shares their cells.
+      page.sort(Comparator.comparing(each -> each.action().position()));
+      page.subList(0, Math.max(0, page.size() - dice.oneOf(1, 2, 6))).clear();
     }
     Viewer viewer = senders.getOrDefault(plan, anOperator());
     for (int left = TRIES; left > 0; left--) {

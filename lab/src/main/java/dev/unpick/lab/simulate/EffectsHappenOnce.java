@@ -3,10 +3,13 @@ package dev.unpick.lab.simulate;
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.lab.standin.OutsideAudit;
 import dev.unpick.lab.standin.Received;
+import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.RepairView;
+import dev.unpick.model.history.Revised;
+import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.view.Decision;
 import dev.unpick.oracle.Oracle;
@@ -15,8 +18,12 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Promises 3 and 4, outside. A repair that is done lists every effect that it changed. In the end
@@ -122,8 +129,42 @@ final class EffectsHappenOnce implements Checker, Consumer<Oracle.Effect> {
 
   @Override
   public void repairDone(RepairView repair) {
+    if (repair.overtakes()) {
+      takeEffectsWithout(Objects.requireNonNull(repair.turn()).ahead());
+    }
     OutsideAudit.Report report = audit();
     require(report.unlisted() == 0, () -> "Done, with effects unlisted: " + report);
+  }
+
+  /** No replay gives what is right while a repair is half published, so the record has to. */
+  private void takeEffectsWithout(long publishing) {
+    var effects = new TreeMap<Position, List<Oracle.Effect>>();
+    for (int partition = 1; partition <= replicas.stores().size(); partition++) {
+      for (Revised action : Replicas.history(replicas.stores().get(partition - 1)).values()) {
+        var id = new ActionId(partition, action.action().position());
+        Run first = action.action().run();
+        Run right =
+            action.revisions().stream()
+                .filter(it -> it.repair() != publishing)
+                .map(Revision::run)
+                .reduce(first, (_, later) -> later);
+        effects.put(
+            id.position(),
+            Stream.concat(first.effects().stream(), right.effects().stream())
+                .map(Run.Effect::name)
+                .distinct()
+                .map(
+                    name ->
+                        new Oracle.Effect(
+                            new EffectId(id, name), named(first, name), named(right, name)))
+                .toList());
+      }
+    }
+    effects.values().forEach(own -> own.forEach(this));
+  }
+
+  private static Run.@Nullable Effect named(Run run, String name) {
+    return run.effects().stream().filter(it -> it.name().equals(name)).findFirst().orElse(null);
   }
 
   @Override

@@ -26,7 +26,8 @@ final class Faults {
   Faults(Dice dice, Set<Feature> features, MemoryCluster cluster) {
     this.dice = dice;
     this.cluster = cluster;
-    gapMicros = dice.oneOf(15_000, 40_000, 120_000);
+    gapMicros =
+        dice.oneOf(15_000, 40_000, 120_000) * (features.contains(Feature.OVERTAKING) ? 3L : 1L);
     maxSkewMillis = dice.oneOf(20, 100, 1000);
     var kinds = new EnumMap<Feature, Consumer<Group>>(Feature.class);
     kinds.put(Feature.CRASHES, this::crash);

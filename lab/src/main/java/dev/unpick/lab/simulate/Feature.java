@@ -84,7 +84,9 @@ enum Feature {
   /** Whole services are away for seconds, in a loosely knit application. See {@link Outages}. */
   LONG_OUTAGES(0),
   /** Agents change between labels, which are revoked too. One order lets several names back in. */
-  LABELS(0);
+  LABELS(0),
+  /** Repairs are slow for a few seconds, and further orders keep coming, so that some overtake. */
+  OVERTAKING(0);
 
   private final int percent;
 
@@ -147,6 +149,29 @@ enum Feature {
       more.remove(RECEIPTS);
     }
     return more;
+  }
+
+  /** The features of one more run, in which repairs overtake, perhaps amid outages or losses. */
+  static Set<Feature> withOvertaking(Set<Feature> drawn, Dice dice) {
+    Set<Feature> more = EnumSet.of(OVERTAKING);
+    more.addAll(drawn);
+    for (Feature feature : EnumSet.of(AMENDMENTS, TIME_RANGES, SELECTORS, REINSTATEMENT)) {
+      if (dice.percent(70)) {
+        more.add(feature);
+      }
+    }
+    // These tie nearly all orders together.
+    for (Feature feature : EnumSet.of(PATCHES, REVOKED_DECIDERS, RECEIPTS)) {
+      if (dice.percent(60)) {
+        more.remove(feature);
+      }
+    }
+    more.remove(HOT_ROWS);
+    return switch (dice.below(5)) {
+      case 0 -> withLongOutages(more, dice);
+      case 1 -> withLosses(more, dice);
+      default -> more;
+    };
   }
 
   /** The features of one more run, in which tokens have labels. */

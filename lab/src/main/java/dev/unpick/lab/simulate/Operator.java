@@ -61,6 +61,13 @@ final class Operator {
     }
   }
 
+  /** Gives many more, all through the coming time. */
+  void keepOrdering(int withinMicros) {
+    for (int i = dice.between(4, 12); i > 0; i--) {
+      later(dice.below(withinMicros), dice.percent(30) ? this::revokeLatest : this::giveAnyOrder);
+    }
+  }
+
   /** How many orders are yet to be given or answered. */
   int waiting() {
     return waiting;
@@ -140,6 +147,15 @@ final class Operator {
     }
     boolean apply = appliesAtOnce();
     order(new Control.Revoke(author(), revocations, apply), repair -> follow(repair, apply));
+  }
+
+  private void revokeLatest() {
+    String principal = anySuspect();
+    revoked.add(principal);
+    var latest =
+        new Ruling.Revoke(
+            principal, cluster.timeline().now() - dice.around(400_000), Long.MAX_VALUE);
+    order(new Control.Revoke(author(), List.of(latest), true), this::perhapsStop);
   }
 
   /** Applies a revocation under a limit of no outside effects, and does no more about it. */

@@ -158,11 +158,12 @@ final class Repairs {
     var text = new StringBuilder();
     for (RepairView view : views()) {
       text.append(
-          "\n  repair %d, %s, order %d, expired before %d: %s"
+          "\n  repair %d, %s, order %d%s, expired before %d: %s"
               .formatted(
                   view.id(),
                   view.state(),
                   view.order(),
+                  view.overtakes() ? ", before " + Objects.requireNonNull(view.turn()).ahead() : "",
                   view.expiredBeforeMicros(),
                   view.rulings()));
     }

@@ -32,6 +32,9 @@ public final class SimulateCommand extends TerminalCommand {
   @Option(names = "--outages", description = "Play only runs in which services are away for long.")
   private boolean outages;
 
+  @Option(names = "--overtaking", description = "Play only runs in which repairs overtake others.")
+  private boolean overtaking;
+
   @Override
   protected Object run(Terminal terminal) {
     if (seeds < 1 || threads < 1 || maxFailures < 1) {
@@ -39,7 +42,8 @@ public final class SimulateCommand extends TerminalCommand {
     }
     var campaign = new Campaign(firstSeed, seeds, maxFailures);
     Campaign.Result result =
-        (outages ? campaign.onlyOutages() : campaign).run(threads, terminal::progress);
+        (outages ? campaign.onlyOutages() : overtaking ? campaign.onlyOvertaking() : campaign)
+            .run(threads, terminal::progress);
     int shown = 0;
     for (Campaign.Failure failure : result.failed()) {
       String detail = failure.detail();
@@ -57,14 +61,15 @@ public final class SimulateCommand extends TerminalCommand {
     terminal.say(
         "%,d seeds from %d, %,d failures.".formatted(result.seeds(), firstSeed, result.failures()));
     terminal.say(
-        "Those that passed ran %,d actions, %,d faults and %,d repairs, which changed %,d actions and left %,d decisions. %,d revisions were published in outages."
+        "Those that passed ran %,d actions, %,d faults and %,d repairs, which changed %,d actions and left %,d decisions. %,d revisions were published in outages, and %,d repairs overtook another."
             .formatted(
                 covered.actions(),
                 covered.faults(),
                 covered.repairs(),
                 covered.changedActions(),
                 covered.decisions(),
-                covered.publishedInOutages()));
+                covered.publishedInOutages(),
+                covered.overtakings()));
     return result;
   }
 }

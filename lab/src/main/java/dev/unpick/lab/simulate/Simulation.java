@@ -10,6 +10,7 @@ import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.Spaces;
@@ -37,6 +38,7 @@ final class Simulation {
   /** Long enough for a small repair, or for the horizon to move. */
   private static final Duration A_WHILE = Duration.ofSeconds(3);
 
+  private static final int OVERTAKING_MICROS = 2_000_000;
   private static final int RETRY_ROUNDS = 50;
 
   /** A usual run enters handlers a thousand times. */
@@ -323,7 +325,12 @@ final class Simulation {
         report.decisions(),
         repairs.all().size(),
         faults.count() + setbacks.count() + outages.count(),
-        publishedInOutages);
+        publishedInOutages,
+        repairs.views().stream()
+            .filter(RepairView::overtakes)
+            .filter(
+                it -> it.partitions().stream().anyMatch(share -> share.tally().actionCount() > 0))
+            .count());
   }
 
   private List<EffectId> effectsOnTheirWay() {
@@ -399,6 +406,11 @@ final class Simulation {
     }
     operator.start(micros);
     cluster.timeline().runFor(Duration.of(micros, ChronoUnit.MICROS));
+    if (features.contains(Feature.OVERTAKING)) {
+      clients.slowDown();
+      operator.keepOrdering(OVERTAKING_MICROS);
+      cluster.timeline().runFor(Duration.of(OVERTAKING_MICROS, ChronoUnit.MICROS));
+    }
     faults.stop();
   }
 

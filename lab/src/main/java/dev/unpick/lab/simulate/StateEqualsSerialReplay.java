@@ -1,10 +1,18 @@
 package dev.unpick.lab.simulate;
 
 import dev.unpick.model.Catalog;
+import dev.unpick.model.Position;
 import dev.unpick.model.api.RepairView;
+import dev.unpick.model.codec.HistoryCodec;
+import dev.unpick.model.history.Revision;
+import dev.unpick.model.store.Batch;
+import dev.unpick.model.store.Spaces;
 import dev.unpick.oracle.Oracle;
 import dev.unpick.oracle.Report;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +30,13 @@ final class StateEqualsSerialReplay implements Checker {
   private final Losses losses;
   private final @Nullable AdoptedOrders adopted;
   private @Nullable Report last;
+
+  /**
+   * The clock value from which live actions may have seen the work of the repair that is
+   * publishing. Null until that has published. Before it, an overtaker's work is exactly as if it
+   * had come first.
+   */
+  private @Nullable Long mixedFrom;
 
   StateEqualsSerialReplay(
       Catalog catalog,
@@ -44,7 +59,35 @@ final class StateEqualsSerialReplay implements Checker {
 
   @Override
   public void repairDone(RepairView repair) {
-    check(oracle().withCallsInFlight());
+    if (!repair.overtakes()) {
+      check(oracle().withCallsInFlight());
+      mixedFrom = null;
+      return;
+    }
+    Set<Long> ahead = Set.of(Objects.requireNonNull(repair.turn()).ahead());
+    require(oracle().onEffect(_ -> {}).withCallsInFlight().beside(ahead).check());
+    long end = Objects.requireNonNullElse(mixedFrom, Long.MAX_VALUE);
+    require(oracle().checkEarlier(Map.of(repair.id(), Position.before(end))));
+  }
+
+  @Override
+  public void committed(int partition, Batch batch) {
+    for (Batch.Put put : mixedFrom == null ? batch.puts() : List.<Batch.Put>of()) {
+      if (put.space() == Spaces.CORRECTED_CALLS || isOfTheRepairAhead(put)) {
+        mixedFrom = Long.MAX_VALUE;
+      }
+    }
+    if (mixedFrom != null && !batch.records().isEmpty()) {
+      mixedFrom = Math.min(mixedFrom, batch.records().getFirst().clock());
+    }
+  }
+
+  private boolean isOfTheRepairAhead(Batch.Put put) {
+    byte[] value = put.space() == Spaces.REVISED ? put.value() : null;
+    Revision latest = value == null ? null : HistoryCodec.REVISED.decode(value).latest();
+    return latest != null
+        && repairs.publishing().stream()
+            .anyMatch(it -> it.id() == latest.repair() && !it.overtakes());
   }
 
   @Override
@@ -76,10 +119,13 @@ final class StateEqualsSerialReplay implements Checker {
   }
 
   private void check(Oracle oracle) {
-    Report report = oracle.check();
+    last = oracle.check();
+    require(last);
+  }
+
+  private void require(Report report) {
     require(
         report.isClean(),
         () -> report.errors() + " errors, first " + report.examples().getFirst() + repairs);
-    last = report;
   }
 }

@@ -19,6 +19,7 @@ final class Weather implements Conditions {
   private final boolean reorders;
   private final boolean shortOfMemory;
   private final int lossPercent;
+  private final long backlogMicros;
   private boolean healed;
 
   Weather(Dice dice, Set<Feature> features, MemoryCluster cluster) {
@@ -41,6 +42,8 @@ final class Weather implements Conditions {
       jobMicros[from] = slow ? dice.oneOf(50, 200, 1500) : 100;
       workers[from] = dice.oneOf(1, 2, 4);
     }
+    backlogMicros =
+        features.contains(Feature.OVERTAKING) ? dice.oneOf(30_000, 100_000, 400_000) : 0;
     lossPercent = features.contains(Feature.LOSS) ? dice.oneOf(2, 10, 25) : 0;
   }
 
@@ -86,6 +89,11 @@ final class Weather implements Conditions {
   @Override
   public long jobDelay(int group) {
     return dice.around(jobMicros[group]);
+  }
+
+  @Override
+  public long backlogDelay(int group) {
+    return healed || backlogMicros == 0 ? 0 : dice.around(backlogMicros);
   }
 
   @Override

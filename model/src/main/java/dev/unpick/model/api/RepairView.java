@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param draft how much it would change, while it is planned
  * @param reversals the later repairs that have ended or restored some of its rulings, oldest first
  * @param outage null unless silent partitions hold it up
+ * @param turn null unless another repair is publishing while it is open, or it has overtaken one
  */
 public record RepairView(
     long id,
@@ -46,7 +47,8 @@ public record RepairView(
     List<Question> questions,
     @Nullable Draft draft,
     List<Reversal> reversals,
-    @Nullable Outage outage) {
+    @Nullable Outage outage,
+    @Nullable Turn turn) {
 
   /** Whether its outside effects wait for an answer. */
   public boolean waitsForAnswer() {
@@ -80,6 +82,11 @@ public record RepairView(
 
   public List<Question> openQuestions() {
     return questions.stream().filter(Question::open).toList();
+  }
+
+  /** Whether it has published, or is about to, before a repair that had begun to. */
+  public boolean overtakes() {
+    return turn != null && turn.reason() == Turn.Reason.OVERTAKES;
   }
 
   /** Whether it is a plan again, because it outgrew its approval while it waited for its turn. */
@@ -132,14 +139,13 @@ public record RepairView(
         questions,
         draft,
         reversals,
-        outage);
+        outage,
+        turn);
   }
 
   /** A repair's stage. */
   public enum State {
-    /**
-     * Its principals are blocked, and it will be drafted when the repair that publishes is done.
-     */
+    /** Its principals are blocked, and it waits for its turn to be drafted or to publish. */
     WAITING,
     DRAFTING,
     /** The draft has caught up with live traffic, and follows it. */

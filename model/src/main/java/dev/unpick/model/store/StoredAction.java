@@ -56,6 +56,10 @@ public record StoredAction(@Nullable Revised first, List<RevisionRef> refs, Revi
       return revised;
     }
     RevisionEntry entry = blocks.entry(last, action);
+    if (entry.images().size() != revised.current().writes().size()) {
+      return revised; // It is a draft on top of another epoch's work, and is yet to be judged
+      // again.
+    }
     List<Write> writes = withImages(revised.current().writes(), entry.images()::get, entry, last);
     return new Revised(action, revised.revisions(), writes);
   }

@@ -61,6 +61,8 @@ public record Backlogs(
     PROGRESS,
     /** Silent partitions to return. */
     OUTAGE,
+    /** A repair that it cannot overtake to end. */
+    TURN,
     /** An operator to apply or discard it. */
     APPROVAL,
     /** An operator to raise its limit on outside effects, or to stop it. */

@@ -29,9 +29,6 @@ final class UnpublishedDraftsTest {
   private static final Field<Long> LAST = PARCELS.integer("last");
   private static final Endpoint<Count> SHIP = new Endpoint<>("shop", "ship", Count.class, "key");
   private static final Endpoint<Count> PACK = new Endpoint<>("shop", "pack", Count.class, "key");
-  private static final Endpoint<Count> UNDECLARED =
-      new Endpoint<>("other", "any", Count.class, "key");
-  private static final int BYSTANDER = 2;
 
   record Count(String key, long count) {}
 
@@ -44,9 +41,6 @@ final class UnpublishedDraftsTest {
                       .handler(Handler.of(SHIP, 1, UnpublishedDraftsTest::ship))
                       .handler(Handler.of(PACK, 1, UnpublishedDraftsTest::pack))
                       .build(),
-                  1)
-              .add(
-                  Service.named("other").handler(Handler.of(UNDECLARED, 1, (_, _) -> {})).build(),
                   1),
           Settings.defaults("test"));
 
@@ -76,7 +70,7 @@ final class UnpublishedDraftsTest {
                 new Control.Author("rogue", "a test", ""),
                 new AmendmentOrder(amendments, "a test", null, null))
             .id();
-    unpick.cluster().group(BYSTANDER).stop(0);
+    var reports = unpick.cluster().network().hold((_, to) -> to == Catalog.COORDINATOR);
     unpick.order(new Control.Apply(unpick.author(), plan, null));
     unpick.cluster().timeline().runFor(Duration.ofSeconds(1));
     unpick.order(
@@ -84,7 +78,7 @@ final class UnpublishedDraftsTest {
             unpick.author(), List.of(new Ruling.Revoke("rogue", 0, Long.MAX_VALUE)), true));
 
     RepairView stopped = unpick.order(new Control.Stop(unpick.author(), plan));
-    unpick.cluster().group(BYSTANDER).start();
+    reports.drop();
     unpick.advance(Duration.ofSeconds(1));
     unpick.settle();
 

@@ -1,0 +1,60 @@
+package dev.unpick.core.coordinator;
+
+import dev.unpick.model.Position;
+import dev.unpick.model.history.Ruling;
+import java.util.Collections;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Which repairs must publish in the order of their approvals, whatever keys they touch. */
+record OrderConflicts(Verdicts verdicts) {
+  /** With more, they are not searched for an action. */
+  private static final int MAX_VERDICTS = 50_000;
+
+  /** A patch finds its actions in one pass over history, and a redo may change any. */
+  static boolean goesAlone(Repair repair) {
+    return repair.redo != null
+        || repair.endedBefore
+        || repair.mayHaveRunBefore
+        || !repair.rulingsOf(Ruling.OnHandler.class).isEmpty();
+  }
+
+  boolean mustFollow(Repair later, Repair earlier) {
+    if (goesAlone(later)
+        || goesAlone(earlier)
+        || !later.rulings.stream().allMatch(OrderConflicts::isPlain)) {
+      return true;
+    }
+
+    // What a recall says depends on earlier verdicts, and on who is revoked.
+    return !earlier.rulingsOf(Ruling.Recall.class).isEmpty()
+        || !Collections.disjoint(principalsOf(later), principalsOf(earlier))
+        || (later.verdicts() > 0 && nameOneAction(later, earlier));
+  }
+
+  private static boolean isPlain(Ruling ruling) {
+    return ruling instanceof Ruling.Revoke
+        || ruling instanceof Ruling.Reinstate
+        || ruling.verdicts() > 0;
+  }
+
+  private static Set<String> principalsOf(Repair repair) {
+    return repair.rulingsOf(Ruling.OnPrincipal.class).stream()
+        .map(Ruling.OnPrincipal::principal)
+        .collect(Collectors.toSet());
+  }
+
+  private boolean nameOneAction(Repair later, Repair earlier) {
+    Set<Position> named = actionsOf(later).collect(Collectors.toSet());
+    return earlier.verdicts() > MAX_VERDICTS || actionsOf(earlier).anyMatch(named::contains);
+  }
+
+  private Stream<Position> actionsOf(Repair repair) {
+    return IntStream.range(0, repair.rulings.size())
+        .boxed()
+        .flatMap(index -> verdicts.at(repair, index).stream())
+        .map(verdict -> verdict.action().position().name());
+  }
+}

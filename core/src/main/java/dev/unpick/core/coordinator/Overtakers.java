@@ -1,0 +1,275 @@
+package dev.unpick.core.coordinator;
+
+import dev.unpick.core.control.Overtaking;
+import dev.unpick.core.control.Report;
+import dev.unpick.model.api.Tally;
+import dev.unpick.model.api.Turn;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets small repairs go before the one that is publishing, one at a time, and has small plans
+ * drafted beside it. Why one may not is not stored, so a new leader tries each once more.
+ */
+final class Overtakers {
+  /** Most repairs are over sooner, and overtaking them would gain nothing. */
+  private static final long GRACE_MICROS = 200_000;
+
+  private static final long DRAFTING_MICROS = 10_000_000;
+
+  /** For this long at most it turns live writes away without having published. */
+  private static final long STARTING_MICROS = 2_000_000;
+
+  private static final long RETRY_MICROS = 500_000;
+  private static final int MAX_DOUBLINGS = 8;
+
+  /** Publishing outdates the plans beside it, so they get this long to be drafted and read. */
+  private static final long PLANS_MICROS = 1_000_000;
+
+  private final RepairStore repairStore;
+  private final Reports reports;
+  private final SecondApproval second;
+  private final PlanSlots slots;
+  private final OrderConflicts conflicts;
+  private final Function<Repair, @Nullable RepairProgress> courses;
+
+  /** By repair, how it has fared beside the epoch that is publishing. */
+  private final Map<Long, Tries> tries = new HashMap<>();
+
+  private long aheadEpoch;
+  private long aheadSince;
+
+  // When the last overtaker began to hold the one ahead up, and when it was last seen to.
+  private long heldFrom;
+  private long heldUntil;
+
+  private boolean plansWereOutdated;
+
+  private static final class Tries {
+    /** Null unless it has to wait. */
+    @Nullable Turn refusal;
+
+    Set<Integer> awaited = Set.of();
+    int failures;
+
+    /** When it began to be drafted, was started, or was given up. */
+    long since;
+
+    /** The approval under which it was compared with those before it. */
+    long comparedAt = -1;
+  }
+
+  Overtakers(
+      RepairStore repairStore,
+      Reports reports,
+      SecondApproval second,
+      PlanSlots slots,
+      Function<Repair, @Nullable RepairProgress> courses) {
+    this.repairStore = repairStore;
+    this.reports = reports;
+    this.second = second;
+    this.slots = slots;
+    this.courses = courses;
+    conflicts = new OrderConflicts(repairStore.verdicts());
+    // The frontier that they were compared with is no longer known.
+    repairStore.keepDrafts(repair -> !repair.overtakes() || repair.phase().mayHavePublished());
+  }
+
+  private @Nullable Repair ahead() {
+    Repair first = repairStore.applying();
+    return first != null && first.phase().isApplying() && !first.overtakes() ? first : null;
+  }
+
+  /** Drops the drafts that are beside a repair which no longer publishes. */
+  void dropOrphans() {
+    Repair ahead = ahead();
+    repairStore.keepDrafts(
+        repair ->
+            !repair.overtakes()
+                || repair.phase().mayHavePublished()
+                || (ahead != null && isBeside(repair, ahead)));
+  }
+
+  private static boolean isBeside(Repair repair, Repair ahead) {
+    return repair.attempt != null && Objects.equals(repair.attempt.ahead(), ahead.epoch());
+  }
+
+  /** Call it in each step, after the frontiers have been worked out. */
+  void run(long now) {
+    dropOrphans();
+    Repair ahead = ahead();
+    if (ahead == null || ahead.epoch() != aheadEpoch) {
+      aheadEpoch = ahead == null ? 0 : ahead.epoch();
+      aheadSince = now;
+      tries.clear();
+    }
+    if (ahead == null || Math.abs(now - aheadSince) < GRACE_MICROS) {
+      return;
+    }
+    for (Repair repair : repairStore.open()) {
+      if (repair.overtakes() && !repair.phase().mayHavePublished()) {
+        review(repair, ahead, now);
+      }
+    }
+    if (repairStore.overtaker() != null) {
+      heldUntil = now;
+      return;
+    }
+    Repair next =
+        repairStore.approved().stream()
+            .filter(repair -> repair.phase() == Phase.QUEUED && mayTry(repair, ahead, now))
+            .findFirst()
+            .orElse(null);
+    if (next != null && isReady(next, now)) {
+      plansWereOutdated =
+          !repairStore.active(it -> it.phase() == Phase.PLAN && it.overtakes()).isEmpty();
+      repairStore.keepDrafts(repair -> repair.equals(ahead) || repair.equals(next));
+      repairStore.start(next);
+      triesOf(next).since = now;
+      heldFrom = now;
+      heldUntil = now;
+      return;
+    }
+    var drafted = new ArrayList<>(slots.choose(plan -> mayTry(plan, ahead, now)));
+    if (next != null) {
+      drafted.addFirst(next);
+    }
+    repairStore.keepDrafts(repair -> repair.equals(ahead) || drafted.contains(repair));
+    for (Repair repair : drafted) {
+      if (repair.attempt == null) {
+        triesOf(repair).since = now;
+        repairStore.draftBeside(repair, ahead);
+      }
+    }
+  }
+
+  private Tries triesOf(Repair repair) {
+    return tries.computeIfAbsent(repair.id, _ -> new Tries());
+  }
+
+  private boolean mayTry(Repair repair, Repair ahead, long now) {
+    Tries made = triesOf(repair);
+    if (made.refusal != null && hasLapsed(made.refusal, made.awaited, now)) {
+      made.refusal = null;
+      made.comparedAt = -1;
+    }
+    if (made.refusal == null && made.comparedAt != repair.approval) {
+      made.comparedAt = repair.approval;
+      made.refusal = compare(repair, ahead);
+    }
+    long pause =
+        made.failures == 0 ? 0 : RETRY_MICROS << Math.min(made.failures - 1, MAX_DOUBLINGS);
+    return made.refusal == null && (repair.attempt != null || Math.abs(now - made.since) >= pause);
+  }
+
+  private boolean hasLapsed(Turn refusal, Set<Integer> awaited, long now) {
+    return !repairStore.is(refusal.ahead(), Phase::isApproved)
+        || (refusal.reason() == Turn.Reason.ABSENT_SERVICE
+            && awaited.stream().anyMatch(partition -> !reports.isSilent(partition, now)));
+  }
+
+  /** Null unless its orders alone show that it has to wait. */
+  private @Nullable Turn compare(Repair repair, Repair ahead) {
+    if (repair.verdicts() > Overtaking.MAX_ACTIONS) {
+      return Turn.of(ahead.id, Turn.Reason.TOO_LARGE);
+    }
+    // One approver has let the repair ahead go for its size, which must then not change.
+    if (second.isLacking(ahead) || repair.isWithheld()) {
+      return Turn.of(ahead.id, Turn.Reason.RELATED_ORDER);
+    }
+    return (repair.phase() == Phase.PLAN ? Stream.of(ahead) : repairStore.approved().stream())
+        .takeWhile(earlier -> !earlier.equals(repair))
+        .filter(earlier -> conflicts.mustFollow(repair, earlier))
+        .map(earlier -> Turn.of(earlier.id, Turn.Reason.RELATED_ORDER))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** The one ahead gets at least as long to itself as it was last held up. */
+  private boolean isReady(Repair next, long now) {
+    RepairProgress course = courses.apply(next);
+    long rest =
+        Math.clamp(heldUntil - heldFrom, plansWereOutdated ? PLANS_MICROS : 0, STARTING_MICROS);
+    return course != null
+        && course.hasCaughtUp()
+        && !repairStore.mayHaveOutgrown(next)
+        && !second.mustSize(next)
+        && Math.abs(now - heldUntil) >= rest;
+  }
+
+  /** Gives up an attempt that cannot get to publish. */
+  private void review(Repair repair, Repair ahead, long now) {
+    RepairProgress course = courses.apply(repair);
+    if (course == null) {
+      return;
+    }
+    Tries made = triesOf(repair);
+    Set<Overtaking.Obstacle> obstacles = obstaclesOf(repair);
+    boolean approved = repair.phase().isApproved();
+    long limit = repair.phase().isApplying() ? STARTING_MICROS : DRAFTING_MICROS;
+    if (obstacles.contains(Overtaking.Obstacle.SHARED_VALUE)) {
+      made.refusal = Turn.of(ahead.id, Turn.Reason.SHARED_VALUE);
+    } else if (obstacles.contains(Overtaking.Obstacle.TOO_LARGE)
+        || RepairProgress.sum(course.shares(), Tally::actionCount) > Overtaking.MAX_ACTIONS) {
+      made.refusal = Turn.of(ahead.id, Turn.Reason.TOO_LARGE);
+    } else if (approved && course.outage() != null && !second.mustSize(repair)) {
+      made.refusal = Turn.of(ahead.id, Turn.Reason.ABSENT_SERVICE);
+      made.awaited = reports.absent(now);
+    } else if (approved && Math.abs(now - made.since) > limit) {
+      made.failures++;
+    } else {
+      made.since = approved ? made.since : now;
+      return;
+    }
+    made.since = now;
+    repairStore.redraft(repair);
+  }
+
+  private Set<Overtaking.Obstacle> obstaclesOf(Repair repair) {
+    return reports.partitions().stream()
+        .map(reports::of)
+        .map(report -> report == null ? null : report.obstacles().get(repair.epoch()))
+        .filter(Objects::nonNull)
+        .collect(Collectors.toSet());
+  }
+
+  /** Call it in the step that lets an overtaker publish. It then counts as the earlier repair. */
+  void publishes(Repair repair) {
+    Repair ahead = Objects.requireNonNull(ahead());
+    for (int partition : reports.partitions()) {
+      Report.Progress progress = reports.of(partition, repair.epoch());
+      if (progress != null && progress.lowMark().equals(Overtaking.DRAFTED)) {
+        ahead.overtakenIn.put(partition, repair.epoch());
+      }
+    }
+    long later = repair.order;
+    repair.order = ahead.order;
+    repair.overtook = ahead.id;
+    ahead.order = later;
+    repairStore.save(ahead);
+  }
+
+  /** What operators are told. */
+  @Nullable Turn turnOf(Repair repair) {
+    if (repair.overtook != null) {
+      return Turn.of(repair.overtook, Turn.Reason.OVERTAKES);
+    }
+    Repair ahead = repair.phase().isOpen() ? ahead() : null;
+    if (ahead == null || ahead.equals(repair)) {
+      return null;
+    }
+    Tries made = ahead.epoch() == aheadEpoch ? tries.get(repair.id) : null;
+    if (made != null && made.refusal != null) {
+      return made.refusal;
+    }
+    return Turn.of(
+        ahead.id, repair.phase().isApplying() ? Turn.Reason.OVERTAKES : Turn.Reason.NEXT);
+  }
+}

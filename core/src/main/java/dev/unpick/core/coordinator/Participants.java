@@ -1,0 +1,54 @@
+package dev.unpick.core.coordinator;
+
+import dev.unpick.core.control.Report;
+import dev.unpick.model.history.Ruling;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * The partitions that a repair has to wait for. Any may have a principal's requests or a handler's
+ * actions. But a verdict names its action, and reaches further only by messages. A partition writes
+ * to whoever reads a wrong cell, so no other can have joined unseen.
+ */
+final class Participants {
+  /** With more, it is not worth reading them to find out. */
+  private static final int MAX_RULINGS = 8;
+
+  private final Repair repair;
+  private final Verdicts verdicts;
+  private final Reports reports;
+  private final Set<Integer> named = new TreeSet<>();
+  private int rulingsRead;
+
+  Participants(Repair repair, Verdicts verdicts, Reports reports) {
+    this.repair = repair;
+    this.verdicts = verdicts;
+    this.reports = reports;
+  }
+
+  /** Those that it has not reached, as far as the reports tell. */
+  Set<Integer> bystanders() {
+    if (repair.redo != null
+        || repair.rulings.size() > MAX_RULINGS
+        || repair.rulings.stream()
+            .anyMatch(it -> it instanceof Ruling.OnPrincipal || it instanceof Ruling.OnHandler)) {
+      return Set.of();
+    }
+    while (rulingsRead < repair.rulings.size()) {
+      verdicts.at(repair, rulingsRead++).forEach(it -> named.add(it.action().partition()));
+    }
+    // An overtaker leaves it work wherever that has published.
+    named.addAll(repair.overtakenIn.keySet());
+    var rest = new HashSet<>(reports.partitions());
+    for (var reached = new ArrayDeque<>(named); !reached.isEmpty(); ) {
+      int partition = reached.remove();
+      Report.Progress progress = reports.of(partition, repair.epoch());
+      if (rest.remove(partition) && progress != null) {
+        reached.addAll(progress.sent().keySet());
+      }
+    }
+    return rest;
+  }
+}

@@ -1,0 +1,404 @@
+package dev.unpick.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.unpick.core.Settings;
+import dev.unpick.core.control.Overtaking;
+import dev.unpick.core.inspect.Viewer;
+import dev.unpick.model.ActionId;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.Json;
+import dev.unpick.model.api.Control;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.api.Reply;
+import dev.unpick.model.api.Turn;
+import dev.unpick.model.history.Ruling;
+import dev.unpick.model.view.Amendment;
+import dev.unpick.model.view.AmendmentOrder;
+import dev.unpick.sdk.Context;
+import dev.unpick.sdk.EffectKind;
+import dev.unpick.sdk.Endpoint;
+import dev.unpick.sdk.Field;
+import dev.unpick.sdk.Handler;
+import dev.unpick.sdk.Row;
+import dev.unpick.sdk.Service;
+import dev.unpick.sdk.Table;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The large repair is held up in a service that has nothing else to do with either. */
+class OvertakingTest {
+  record In(String key, long number) {}
+
+  private static final Table ITEMS = Table.of("shop", "items");
+  private static final Field<Long> PRICE = ITEMS.integer("price");
+  private static final Field<Long> COUNT = ITEMS.integer("count");
+  private static final Field<Long> TOTAL = ITEMS.integer("total");
+  private static final Field<Long> ENOUGH = ITEMS.integer("enough");
+  private static final Field<Long> STOCK = ITEMS.counter("stock");
+  private static final Table BILLS = Table.of("bank", "bills");
+  private static final Field<Long> OWED = BILLS.integer("owed");
+  private static final Table NOTES = Table.of("slow", "notes");
+  private static final Field<Long> NOTE = NOTES.integer("note");
+  private static final Endpoint<In> BUY = new Endpoint<>("shop", "buy", In.class, "key");
+  private static final Endpoint<In> MOVE = new Endpoint<>("shop", "move", In.class, "key");
+  private static final Endpoint<In> CHECK = new Endpoint<>("shop", "check", In.class, "key");
+  private static final Endpoint<In> BILL = new Endpoint<>("bank", "bill", In.class, "key");
+  private static final Endpoint<In> COPY = new Endpoint<>("bank", "copy", In.class, "key");
+  private static final EffectKind<In> LABEL =
+      EffectKind.through("carrier", "label", In.class).voidable();
+  private static final int BANK = 2;
+  private static final int SLOW = 3;
+  private static final Duration BACKLOG = Duration.ofSeconds(20);
+
+  private final TestCluster unpick =
+      TestCluster.of(
+          new Catalog()
+              .add(
+                  Service.named("shop")
+                      .tables(ITEMS)
+                      .effect(LABEL)
+                      .handler(Handler.of(BUY, 1, OvertakingTest::buy))
+                      .handler(Handler.of(MOVE, 1, (it, in) -> item(it).add(STOCK, in.number)))
+                      .handler(Handler.of(CHECK, 1, OvertakingTest::check))
+                      .build(),
+                  1)
+              .add(
+                  Service.named("bank")
+                      .tables(BILLS)
+                      .handler(Handler.of(BILL, 1, (it, in) -> bill(it).set(OWED, in.number)))
+                      .handler(Handler.of(COPY, 1, OvertakingTest::copy))
+                      .build(),
+                  1)
+              .add(
+                  Service.named("slow")
+                      .tables(NOTES)
+                      .handler(
+                          Handler.of(
+                              new Endpoint<>("slow", "any", In.class, "key"), 1, (_, _) -> {}))
+                      .build(),
+                  1),
+          Settings.defaults("test"));
+  private final MemoryCluster cluster = unpick.cluster();
+
+  private static Row item(Context context) {
+    return context.row(ITEMS, context.key());
+  }
+
+  private static Row bill(Context context) {
+    return context.row(BILLS, context.key()).upsert();
+  }
+
+  private static void buy(Context context, In in) {
+    var total = new In(in.key, item(context).get(PRICE) * item(context).get(COUNT));
+    item(context).set(TOTAL, total.number);
+    context.call("bill", BILL, total);
+    context.effect("label", LABEL, in.key, total);
+  }
+
+  private static void check(Context context, In in) {
+    item(context).set(ENOUGH, item(context).atLeast(STOCK, in.number) ? 1L : 0L);
+  }
+
+  private static void copy(Context context, In in) {
+    bill(context).set(OWED, in.number == 0 ? 0L : context.lookUp(ITEMS, in.key).get(PRICE));
+  }
+
+  @BeforeEach
+  void stock() {
+    for (String key : List.of("tea", "jam")) {
+      unpick.as("ann").insert(ITEMS, key, Map.of("price", 2, "count", 3, "stock", 10));
+    }
+  }
+
+  /** The large repair will publish nothing from here on. */
+  private void frontierStopsHere() {
+    unpick.as("large").upsert(NOTES, "a", Map.of(NOTE.name(), 1));
+  }
+
+  private RepairView startLarge() {
+    cluster.setConditions(
+        new Conditions() {
+          @Override
+          public long backlogDelay(int group) {
+            return group == SLOW ? BACKLOG.toNanos() / 1000 : 0;
+          }
+        });
+    return after(unpick.startRevoking("large"));
+  }
+
+  private RepairView after(RepairView repair) {
+    cluster.timeline().runFor(Duration.ofSeconds(1));
+    return unpick.show(repair);
+  }
+
+  private RepairView startAmending(Amendment amendment) {
+    var order = new AmendmentOrder(List.of(amendment), "a test", null, null);
+    long plan = cluster.inspector(Viewer.operator("operator")).amend(unpick.author(), order).id();
+    return unpick.order(new Control.Apply(unpick.author(), plan, null));
+  }
+
+  private void assertOvertakes(RepairView small, RepairView large) {
+    assertThat(after(small).state()).isEqualTo(RepairView.State.DONE);
+    assertThat(unpick.show(small).turn()).isEqualTo(Turn.of(large.id(), Turn.Reason.OVERTAKES));
+    assertThat(unpick.show(large).state()).isEqualTo(RepairView.State.APPLYING);
+    assertThat(unpick.show(small).order()).isLessThan(unpick.show(large).order());
+  }
+
+  private void assertWaits(RepairView small, RepairView ahead, Turn.Reason reason) {
+    assertThat(after(small).turn()).isEqualTo(Turn.of(ahead.id(), reason));
+    assertThat(unpick.show(small).state()).isEqualTo(RepairView.State.WAITING);
+  }
+
+  private void finishAll() {
+    cluster.setConditions(Conditions.CALM);
+    unpick.advance(BACKLOG);
+    unpick.repairs().forEach(unpick::finish);
+  }
+
+  @Test
+  void aSmallRepairEndsFirst_andOnlyItsOwnCompensationsLeave() {
+    unpick.as("large").set(PRICE, "tea", 100L);
+    unpick.as("small").set(PRICE, "jam", 50L);
+    unpick.as("ann").call(BUY, new In("tea", 0));
+    unpick.as("ann").call(BUY, new In("jam", 0));
+    frontierStopsHere();
+    RepairView large = startLarge();
+
+    assertOvertakes(unpick.startRevoking("small"), large);
+
+    assertThat(unpick.get(OWED, "jam")).isEqualTo(6);
+    assertThat(unpick.receivers().sent(LABEL)).endsWith(new In("jam", 150), new In("jam", 6));
+    finishAll();
+    assertThat(unpick.receivers().sent(LABEL)).hasSize(4).endsWith(new In("tea", 6));
+  }
+
+  @Test
+  void theyMayShareARow_andACounterThatNothingChecks() {
+    unpick.as("large").set(PRICE, "tea", 100L);
+    unpick.as("small").set(COUNT, "tea", 50L);
+    unpick.as("large").call(MOVE, new In("jam", 100));
+    unpick.as("small").call(MOVE, new In("jam", 5));
+    frontierStopsHere();
+    RepairView large = startLarge();
+
+    assertOvertakes(unpick.startRevoking("small"), large);
+
+    assertThat(unpick.get(COUNT, "tea")).isEqualTo(3);
+
+    finishAll();
+    assertThat(unpick.get(PRICE, "tea")).isEqualTo(2);
+    assertThat(unpick.get(STOCK, "jam")).isEqualTo(10);
+  }
+
+  @Test
+  void butNotOneWithAGuardThatOnlyBothTogetherFlip() {
+    unpick.as("ann").call(MOVE, new In("tea", 1000));
+    unpick.as("large").call(MOVE, new In("tea", 63));
+    unpick.as("small").call(MOVE, new In("tea", 63));
+    unpick.as("ann").call(CHECK, new In("tea", 1020));
+    frontierStopsHere();
+    RepairView large = startLarge();
+
+    assertWaits(unpick.startRevoking("small"), large, Turn.Reason.SHARED_VALUE);
+
+    finishAll();
+    assertThat(unpick.get(ENOUGH, "tea")).isZero();
+  }
+
+  private void spoilOnePurchase() {
+    unpick.as("large").set(PRICE, "tea", 100L);
+    unpick.as("small").set(COUNT, "tea", 5L);
+    unpick.as("ann").call(BUY, new In("tea", 0));
+  }
+
+  @Test
+  void itWaitsIfTheLargeOneHasPublishedAnActionThatBothChange() {
+    spoilOnePurchase();
+    frontierStopsHere();
+    RepairView large = startLarge();
+
+    assertWaits(unpick.startRevoking("small"), large, Turn.Reason.SHARED_VALUE);
+
+    assertThat(unpick.get(OWED, "tea")).isEqualTo(10);
+    finishAll();
+    assertThat(unpick.get(OWED, "tea")).isEqualTo(6);
+  }
+
+  /** A partition gets a new leader on the way, unless its number is -1. */
+  @ParameterizedTest
+  @CsvSource({"-1, 0", "1, 6", "1, 12", "1, 18", "1, 24", "2, 9", "2, 15", "2, 21", "2, 27"})
+  void otherwiseItGoesFirst_andTheLargeOneDraftsThatAgain(int restarted, int millis) {
+    frontierStopsHere();
+    spoilOnePurchase();
+    RepairView large = startLarge();
+
+    RepairView small = unpick.startRevoking("small");
+    if (restarted >= 0) {
+      cluster.timeline().runFor(Duration.ofMillis(millis));
+      cluster.group(restarted).restart();
+    }
+
+    assertOvertakes(small, large);
+    assertThat(unpick.get(OWED, "tea")).isEqualTo(300);
+    finishAll();
+    assertThat(unpick.get(TOTAL, "tea")).isEqualTo(6);
+    assertThat(unpick.get(OWED, "tea")).isEqualTo(6);
+  }
+
+  @Test
+  void alsoACallThatOnlyTheSmallOneHadChanged() {
+    unpick.as("ann").set(PRICE, "tea", 0L);
+    frontierStopsHere();
+    unpick.as("large").set(PRICE, "tea", 100L);
+    unpick.as("small").set(COUNT, "tea", 0L);
+    unpick.as("ann").call(BUY, new In("tea", 0));
+    RepairView large = startLarge();
+
+    assertOvertakes(unpick.startRevoking("small"), large);
+
+    assertThat(unpick.get(OWED, "tea")).isEqualTo(300);
+    finishAll();
+    assertThat(unpick.get(OWED, "tea")).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void andALookUpThatOnlyTheSmallOneMakes(boolean settled) {
+    if (!settled) {
+      frontierStopsHere();
+    }
+    unpick.as("large").set(PRICE, "tea", 100L);
+    unpick.as("large").call(MOVE, new In("tea", 1)); // A key with a counter switches last.
+    ActionId copy = unpick.as("ann").call(COPY, new In("tea", 0)).action();
+    frontierStopsHere();
+    RepairView large = startLarge();
+
+    RepairView small =
+        startAmending(Amendment.replace(copy, Json.MAPPER.createObjectNode().put("number", 1)));
+
+    if (settled) {
+      assertWaits(small, large, Turn.Reason.SHARED_VALUE);
+    } else {
+      assertOvertakes(small, large);
+    }
+    finishAll();
+    assertThat(unpick.get(OWED, "tea")).isEqualTo(2);
+  }
+
+  @Test
+  void inAnOutageAnAmendmentEnds_andARevocationWaitsForTheService() {
+    unpick.as("large").set(PRICE, "tea", 100L);
+    unpick.as("small").set(COUNT, "jam", 50L);
+    ActionId slip = unpick.as("ann").set(PRICE, "jam", 7L).action();
+    cluster.group(SLOW).stop(0);
+    RepairView large = startLarge();
+
+    assertWaits(unpick.startRevoking("small"), large, Turn.Reason.ABSENT_SERVICE);
+    assertOvertakes(startAmending(Amendment.undo(slip)), large);
+
+    assertThat(unpick.get(PRICE, "jam")).isEqualTo(2);
+    cluster.group(SLOW).start();
+    finishAll();
+    assertThat(unpick.get(COUNT, "jam")).isEqualTo(3);
+  }
+
+  @Test
+  void anAmendmentWaitsForAPartitionThatReadsItsWrongValue_thoughItNamesNothingThere() {
+    ActionId slip = unpick.as("ann").set(PRICE, "jam", 7L).action();
+    var directives =
+        cluster.network().hold((from, to) -> from == Catalog.COORDINATOR && to == BANK);
+    var reports = cluster.network().hold((_, to) -> to == Catalog.COORDINATOR);
+    RepairView repair = after(startAmending(Amendment.undo(slip)));
+    unpick.settleAfterEachWrite(false);
+    unpick.as("ann").call(COPY, new In("jam", 1));
+    reports.drop();
+
+    assertThat(after(repair).state()).isEqualTo(RepairView.State.APPLYING);
+    directives.drop();
+    unpick.finish(repair);
+    assertThat(unpick.get(OWED, "jam")).isEqualTo(2);
+  }
+
+  @Test
+  void ordersAboutOnePrincipalOrOneActionStayInSequence() {
+    ActionId slip = unpick.as("ann").set(PRICE, "tea", 7L).action();
+    unpick.as("large").set(PRICE, "tea", 100L);
+    frontierStopsHere();
+    RepairView large = startLarge();
+
+    RepairView first = startAmending(Amendment.undo(slip));
+    assertWaits(first, large, Turn.Reason.SHARED_VALUE);
+    assertWaits(startAmending(Amendment.undo(slip)), first, Turn.Reason.RELATED_ORDER);
+    assertWaits(
+        unpick.order(new Control.Reinstate(unpick.author(), List.of("large"), true)),
+        large,
+        Turn.Reason.RELATED_ORDER);
+  }
+
+  @Test
+  void aSmallPlanIsDraftedMeanwhile_andALargeOneWaits() {
+    unpick.as("small").set(COUNT, "jam", 50L);
+    unpick.settleAfterEachWrite(false);
+    for (int count = 0; count <= Overtaking.MAX_ACTIONS; count++) {
+      unpick.as("busy").call(MOVE, new In("tea", 1));
+    }
+    frontierStopsHere();
+    RepairView large = startLarge();
+
+    var busy = List.of(new Ruling.Revoke("busy", 0, Long.MAX_VALUE));
+    assertWaits(
+        unpick.order(new Control.Revoke(unpick.author(), busy, false)),
+        large,
+        Turn.Reason.TOO_LARGE);
+    RepairView plan = unpick.plan("small");
+
+    assertThat(plan.draft()).extracting(RepairView.Draft::undone).isEqualTo(1L);
+    assertOvertakes(
+        unpick.order(new Control.Apply(unpick.author(), plan.id(), null, null, plan.draft())),
+        large);
+  }
+
+  @Test
+  void plansTakeTurns_andOneThatIsLookedAtGetsAnother() {
+    var unplanned = new TreeSet<Long>();
+    for (int number = 0; number < 100; number++) {
+      var revocation = List.of(new Ruling.Revoke("agent" + number, 0, Long.MAX_VALUE));
+      unplanned.add(unpick.order(new Control.Revoke(unpick.author(), revocation, false)).id());
+    }
+
+    for (int second = 0; second < 40; second++) {
+      cluster.timeline().runFor(Duration.ofSeconds(1));
+      assertThat(planned()).hasSizeLessThanOrEqualTo(8);
+      unplanned.removeAll(planned());
+    }
+
+    assertThat(unplanned).isEmpty();
+    assertThat(planned()).doesNotContain(1L);
+    assertThat(after(unpick.order(new Control.Show(1))).state())
+        .isEqualTo(RepairView.State.PLANNED);
+  }
+
+  private Set<Long> planned() {
+    var planned = new TreeSet<Long>();
+    cluster
+        .coordinator()
+        .submit(
+            new Control.ListRepairs(Long.MAX_VALUE, 100),
+            reply ->
+                ((Reply.Repairs) reply)
+                    .repairs().stream()
+                        .filter(it -> it.state() == RepairView.State.PLANNED)
+                        .forEach(it -> planned.add(it.id())));
+    cluster.timeline().runFor(Duration.ofMillis(10));
+    return planned;
+  }
+}
