@@ -40,7 +40,7 @@ public final class HistoryCodec {
   public static final Codec<Action> ACTION =
       new Codec<>(HistoryCodec::writeAction, HistoryCodec::readAction);
   public static final Codec<Revision> REVISION =
-      new Codec<>(HistoryCodec::writeRevision, HistoryCodec::readRevision);
+      revisionWith(new Codec<>(RunCodec::write, RunCodec::read));
   public static final Codec<Ruling.Verdict> VERDICT =
       new Codec<>(HistoryCodec::writeVerdict, HistoryCodec::readVerdict);
   public static final Codec<VerdictLog> VERDICTS =
@@ -53,13 +53,13 @@ public final class HistoryCodec {
       new Codec<>(
           (out, revised) -> {
             writeAction(out, revised.action());
-            out.list(revised.revisions(), HistoryCodec::writeRevision)
+            out.list(revised.revisions(), REVISION.writer())
                 .optional(revised.writes(), (o, writes) -> o.list(writes, RunCodec::writeWrite));
           },
           in ->
               new Revised(
                   readAction(in),
-                  in.list(HistoryCodec::readRevision),
+                  in.list(REVISION.reader()),
                   in.optional(i -> i.list(RunCodec::readWrite))));
 
   private HistoryCodec() {}
@@ -152,14 +152,18 @@ public final class HistoryCodec {
     };
   }
 
-  private static void writeRevision(Encoder out, Revision revision) {
+  public static Codec<Revision> revisionWith(Codec<Run> runs) {
+    return new Codec<>((out, it) -> writeRevision(out, it, runs), in -> readRevision(in, runs));
+  }
+
+  private static void writeRevision(Encoder out, Revision revision, Codec<Run> runs) {
     boolean ruled = !revision.verdicts().entries().isEmpty();
     out.number(revision.repair()).optional(revision.offered(), Encoder::text).flag(ruled);
     if (ruled) {
       writeLog(out, revision.verdicts());
       out.number(0); // Release 0.4.0 had a list of repairs here.
     }
-    RunCodec.write(out, revision.run());
+    runs.writer().accept(out, revision.run());
     out.optional(revision.doubt(), HistoryCodec::writeDoubt).flag(revision.wouldSucceed());
     switch (revision.trigger()) {
       case Trigger.Ruled _ -> out.number(0);
@@ -169,7 +173,7 @@ public final class HistoryCodec {
     }
   }
 
-  private static Revision readRevision(Decoder in) {
+  private static Revision readRevision(Decoder in, Codec<Run> runs) {
     long repair = in.number();
     String offered = in.optional(Decoder::text);
     VerdictLog verdicts = VerdictLog.NONE;
@@ -180,12 +184,12 @@ public final class HistoryCodec {
         in.list(Decoder::number);
       }
     }
-    Run run = RunCodec.read(in);
+    Run run = runs.reader().apply(in);
     Doubt doubt = in.optional(HistoryCodec::readDoubt);
     boolean wouldSucceed = in.flag();
     int tag = in.count();
     if (tag == REWORKED) {
-      readRevision(in);
+      readRevision(in, runs);
       tag = in.count();
     }
     return new Revision(repair, offered, verdicts, run, doubt, wouldSucceed, readTrigger(in, tag));

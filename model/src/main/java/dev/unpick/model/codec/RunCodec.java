@@ -8,22 +8,53 @@ import java.util.List;
 
 /** The stored form of a {@link Run}. */
 public final class RunCodec {
-  private static final List<Run.Status> STATUSES = List.of(Run.Status.values());
+  static final List<Run.Status> STATUSES = List.of(Run.Status.values());
 
   /** In place of a call's {@code after}: its former place comes first. */
   private static final int MOVED = -3;
+
+  static final Codec<Reads.Local> LOCAL =
+      new Codec<>(
+          (o, r) -> o.row(r.row()).mask(r.mask()).cells(r.values()),
+          i -> new Reads.Local(i.row(), i.mask(), i.cells()));
+  static final Codec<Reads.Guard> GUARD =
+      new Codec<>(
+          (o, g) -> o.row(g.row()).number(g.cell()).signed(g.floor()).flag(g.held()),
+          i -> new Reads.Guard(i.row(), i.count(), i.signed(), i.flag()));
+  static final Codec<Reads.Scan> SCAN =
+      new Codec<>(
+          (o, s) -> o.number(s.table()).text(s.from()).text(s.to()).list(s.keys(), Encoder::text),
+          i -> new Reads.Scan(i.count(), i.text(), i.text(), i.list(Decoder::text)));
+  static final Codec<Reads.Remote> REMOTE =
+      new Codec<>(
+          (o, r) ->
+              o.number(r.partition())
+                  .row(r.row())
+                  .position(r.point())
+                  .mask(r.mask())
+                  .cells(r.values())
+                  .flag(r.cited()),
+          i -> new Reads.Remote(i.count(), i.row(), i.position(), i.mask(), i.cells(), i.flag()));
+  static final Codec<Write> WRITE = new Codec<>(RunCodec::writeWrite, RunCodec::readWrite);
+  static final Codec<Call> CALL = new Codec<>(RunCodec::writeCall, RunCodec::readCall);
+  static final Codec<Run.Effect> EFFECT =
+      new Codec<>(
+          (o, e) -> o.text(e.name()).text(e.kind()).text(e.reference()).text(e.payload()),
+          i -> new Run.Effect(i.text(), i.text(), i.text(), i.text()));
+  static final Codec<Run.Serial> SERIAL =
+      new Codec<>(
+          (o, s) -> o.text(s.sequence()).text(s.name()).number(s.number()),
+          i -> new Run.Serial(i.text(), i.text(), i.number()));
 
   private RunCodec() {}
 
   public static void write(Encoder out, Run run) {
     out.constant(run.status()).text(run.input()).text(run.answer());
     writeReads(out, run.reads());
-    out.list(run.writes(), RunCodec::writeWrite)
-        .list(run.calls(), RunCodec::writeCall)
-        .list(
-            run.effects(),
-            (o, e) -> o.text(e.name()).text(e.kind()).text(e.reference()).text(e.payload()))
-        .list(run.serials(), (o, s) -> o.text(s.sequence()).text(s.name()).number(s.number()));
+    out.list(run.writes(), WRITE.writer())
+        .list(run.calls(), CALL.writer())
+        .list(run.effects(), EFFECT.writer())
+        .list(run.serials(), SERIAL.writer());
   }
 
   public static Run read(Decoder in) {
@@ -32,39 +63,25 @@ public final class RunCodec {
         in.text(),
         in.text(),
         readReads(in),
-        in.list(RunCodec::readWrite),
-        in.list(RunCodec::readCall),
-        in.list(i -> new Run.Effect(i.text(), i.text(), i.text(), i.text())),
-        in.list(i -> new Run.Serial(i.text(), i.text(), i.number())));
+        in.list(WRITE.reader()),
+        in.list(CALL.reader()),
+        in.list(EFFECT.reader()),
+        in.list(SERIAL.reader()));
   }
 
   public static void writeReads(Encoder out, Reads reads) {
-    out.list(reads.rows(), (o, r) -> o.row(r.row()).mask(r.mask()).cells(r.values()))
-        .list(
-            reads.guards(),
-            (o, g) -> o.row(g.row()).number(g.cell()).signed(g.floor()).flag(g.held()))
-        .list(
-            reads.scans(),
-            (o, s) -> o.number(s.table()).text(s.from()).text(s.to()).list(s.keys(), Encoder::text))
-        .list(
-            reads.remotes(),
-            (o, r) ->
-                o.number(r.partition())
-                    .row(r.row())
-                    .position(r.point())
-                    .mask(r.mask())
-                    .cells(r.values())
-                    .flag(r.cited()));
+    out.list(reads.rows(), LOCAL.writer())
+        .list(reads.guards(), GUARD.writer())
+        .list(reads.scans(), SCAN.writer())
+        .list(reads.remotes(), REMOTE.writer());
   }
 
   public static Reads readReads(Decoder in) {
     return new Reads(
-        in.list(i -> new Reads.Local(i.row(), i.mask(), i.cells())),
-        in.list(i -> new Reads.Guard(i.row(), i.count(), i.signed(), i.flag())),
-        in.list(i -> new Reads.Scan(i.count(), i.text(), i.text(), i.list(Decoder::text))),
-        in.list(
-            i ->
-                new Reads.Remote(i.count(), i.row(), i.position(), i.mask(), i.cells(), i.flag())));
+        in.list(LOCAL.reader()),
+        in.list(GUARD.reader()),
+        in.list(SCAN.reader()),
+        in.list(REMOTE.reader()));
   }
 
   public static void writeWrite(Encoder out, Write write) {

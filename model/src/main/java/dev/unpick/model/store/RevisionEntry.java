@@ -1,9 +1,11 @@
 package dev.unpick.model.store;
 
 import dev.unpick.model.Cells;
+import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.codec.HistoryCodec;
+import dev.unpick.model.codec.RunDelta;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Run;
@@ -13,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What one epoch makes of one action. It is written once, as a draft, and publishing only points at
- * it. It repeats neither the action nor its input.
+ * it. It repeats nothing that the action has recorded.
  *
  * @param created the action, if it is a call that history does not have
  * @param revision null if only the before-images of the action's writes change
@@ -32,6 +34,7 @@ public record RevisionEntry(
   private static final int WAITING = 4;
   private static final int OFFERED_AS_FIRST = 8;
   private static final int INPUT_AS_OFFERED = 16;
+  private static final int DELTA = 32;
 
   /** What a cell of the write with an index held: the value at an address of the same epoch. */
   public record FarImage(int write, int cell, long address) {}
@@ -48,12 +51,13 @@ public record RevisionEntry(
             | (revision == null ? 0 : REVISED)
             | (waiting == null ? 0 : WAITING)
             | (asFirst ? OFFERED_AS_FIRST : 0)
+            | (action.position().isLive() ? DELTA : 0)
             | (asOffered ? INPUT_AS_OFFERED : 0));
     if (created != null) {
       HistoryCodec.ACTION.writer().accept(out, created);
     }
     if (revision != null) {
-      HistoryCodec.REVISION
+      codec(action.position().isLive() ? action : null)
           .writer()
           .accept(
               out,
@@ -76,7 +80,8 @@ public record RevisionEntry(
     Action created = (flags & CREATED) == 0 ? null : HistoryCodec.ACTION.reader().apply(in);
     Revision revision = null;
     if ((flags & REVISED) != 0) {
-      Revision bare = HistoryCodec.REVISION.reader().apply(in);
+      Revision bare =
+          codec((flags & DELTA) == 0 ? null : Objects.requireNonNull(action)).reader().apply(in);
       String offered =
           (flags & OFFERED_AS_FIRST) == 0
               ? bare.offered()
@@ -90,6 +95,12 @@ public record RevisionEntry(
         revision == null ? in.list(Decoder::cells) : List.of(),
         in.list(i -> new FarImage(i.count(), i.count(), i.number())),
         (flags & WAITING) == 0 ? null : new Waiting(in.optional(Decoder::text)));
+  }
+
+  private static Codec<Revision> codec(@Nullable Action base) {
+    return base == null
+        ? HistoryCodec.REVISION
+        : HistoryCodec.revisionWith(RunDelta.from(base.run()));
   }
 
   private static Revision withInputs(Revision revision, @Nullable String offered, String input) {
