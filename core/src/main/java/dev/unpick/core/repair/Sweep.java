@@ -3,7 +3,6 @@ package dev.unpick.core.repair;
 import dev.unpick.core.history.HistoryView;
 import dev.unpick.core.history.ReadAges;
 import dev.unpick.model.Position;
-import dev.unpick.model.Quota;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
@@ -79,11 +78,6 @@ record Sweep(long term, long mask, Position after, long lastClock, @Nullable Win
     }
   }
 
-  /** Is told of each action. It is null if it did not run live. */
-  interface Visitor {
-    void visit(Position position, @Nullable Action action);
-  }
-
   static Sweep at(Position position) {
     return new Sweep(0, 0, position, position.clock(), null);
   }
@@ -105,27 +99,22 @@ record Sweep(long term, long mask, Position after, long lastClock, @Nullable Win
         reads == null ? null : reads.hull(other.reads));
   }
 
-  /** Walks up to a clock value. Returns what is left if the quota runs out first. */
-  @Nullable Sweep walk(HistoryView history, long through, Quota quota, Visitor visitor) {
-    for (Position reached = after; ; ) {
-      if (quota.isSpent()) {
-        return new Sweep(term, mask, reached, lastClock, reads);
-      }
-      Position next = mask == 0 ? after : next(history, reached);
-      if (next == null || next.clock() > Math.min(lastClock, through)) {
-        quota.spend(0);
-        return null;
-      }
-      Action action = history.live(next);
-      quota.spend(action == null ? 0 : action.run().loadedChars() + action.run().outputChars());
-      if (action == null || reads == null || reads.concerns(action)) {
-        visitor.visit(next, action);
-      }
-      if (mask == 0) {
-        return null;
-      }
-      reached = next;
-    }
+  /** The same, for the actions after a position. */
+  Sweep from(Position position) {
+    return mask == 0 || !after.isBefore(position)
+        ? this
+        : new Sweep(term, mask, position, lastClock, reads);
+  }
+
+  /** Its first action up to a clock value, if the index has one. */
+  @Nullable Position first(HistoryView history, long through) {
+    Position first = mask == 0 ? after : next(history, after);
+    return first == null || first.clock() > Math.min(lastClock, through) ? null : first;
+  }
+
+  /** The action is null if it did not run live. */
+  boolean concerns(@Nullable Action action) {
+    return action == null || reads == null || reads.concerns(action);
   }
 
   /** The further an action is past the window, the older a read of it must be to lie within. */
@@ -150,14 +139,5 @@ record Sweep(long term, long mask, Position after, long lastClock, @Nullable Win
     Position start = Position.max(after, from);
     Position next = start.clock() > lastClock ? null : next(history, start);
     return next != null && next.clock() <= lastClock;
-  }
-
-  /** Walks all that lies after a clock value. */
-  void walkAfter(HistoryView history, long through, Visitor visitor) {
-    if (lastClock > through) {
-      Position from = mask == 0 ? after : Position.max(after, Position.after(through));
-      new Sweep(term, mask, from, lastClock, reads)
-          .walk(history, Long.MAX_VALUE, Quota.ofBytes(Long.MAX_VALUE), visitor);
-    }
   }
 }

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -149,10 +150,9 @@ final class Sweeps {
     private final long through;
     private final List<Seed> seeds = new ArrayList<>();
 
-    /** For each sweep, what is left of it if the job's quota ran out, or null. */
-    private final List<@Nullable Sweep> rests = new ArrayList<>();
+    private @Nullable SweepMerge walked;
 
-    private record Seed(Position position, @Nullable Action action) {}
+    private record Seed(Position position, @Nullable String key, Visit visit) {}
 
     SweepJob(List<Open> taken, int most, long through) {
       this.taken = taken;
@@ -167,34 +167,36 @@ final class Sweeps {
 
     @Override
     public void run(JobStore store) {
-      var committed = history.committedIn(store);
-      var quota = Quota.page(most);
-      for (Open open : taken) {
-        rests.add(open.entry.item().walk(committed, through, quota, this::seed));
-      }
+      List<Sweep> sweeps = taken.stream().map(open -> open.entry.item()).toList();
+      walked = new SweepMerge(sweeps, history.committedIn(store), through);
+      walked.walk(Quota.page(most), this::seed);
     }
 
     private void seed(Position position, @Nullable Action action) {
-      seeds.add(new Seed(position, action));
+      seeds.add(new Seed(position, action == null ? null : action.key(), Visit.of(null, action)));
     }
 
     @Override
     public void merge(long now) {
+      var tails = new ArrayList<Sweep>();
       for (int index = 0; index < taken.size(); index++) {
         Open open = taken.get(index);
-        Sweep rest = rests.get(index);
+        Sweep rest = Objects.requireNonNull(walked).rest(index);
         remove(open);
         if (rest != null) {
           add(rest, open.notBefore);
-        } else {
-          // What was not committed when the job began is little, and still in memory.
-          open.entry.item().walkAfter(history, through, this::seed);
+        } else if (open.entry.item().lastClock() > through) {
+          tails.add(open.entry.item().from(Position.after(through)));
         }
       }
+      // What was not committed when the job began is little, and still in memory.
+      new SweepMerge(tails, history, Long.MAX_VALUE)
+          .walk(Quota.ofBytes(Long.MAX_VALUE), this::seed);
       for (Seed seed : seeds) {
-        Action action = seed.action != null ? seed.action : drafts.action(seed.position);
-        if (action != null) {
-          queue.add(action.key(), seed.position, Visit.of(null, seed.action));
+        Action drafted = seed.key == null ? drafts.action(seed.position) : null;
+        String key = drafted == null ? seed.key : drafted.key();
+        if (key != null) {
+          queue.add(key, seed.position, seed.visit);
         }
       }
     }
