@@ -1,5 +1,6 @@
 package dev.unpick.core.repair;
 
+import dev.unpick.core.history.Terms;
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.partition.Reruns;
@@ -222,11 +223,19 @@ final class Publisher {
       leases.add(keys.lend(key, through));
       key.progress = steps.getLast();
       queue.review(key);
-      expected += key.spill != null ? items / 4 : Math.max(2, key.draftSize);
+      expected += expectedItems(key, items);
     }
     return leases.isEmpty()
         ? partial.next(through, frontier)
         : new PublishJob(contexts.forJob(through), frontier, leases, steps, items);
+  }
+
+  /** Behind a key with many rows left, another would get no turn, and stay fenced meanwhile. */
+  private static int expectedItems(OpenKey key, int most) {
+    if (key.finalRows != null) {
+      return most;
+    }
+    return key.spill != null ? most / 4 : Math.max(2, key.draftSize);
   }
 
   PartialPublisher partial() {
@@ -367,12 +376,7 @@ final class Publisher {
       for (int index = 0; index < step.rows().size(); index++) {
         Publication.RowPatch patch = step.rows().get(index);
         if (!keys.hasSwitchedEarly(key, patch.row())) {
-          switchRow(
-              patch,
-              key.ranThrough <= setting.through()
-                  ? Position.END
-                  : Position.after(setting.through()),
-              step.status().last());
+          switchRow(patch, firstUnseen(key, patch.row()), step.status().last());
         }
       }
       if (step.switched()) {
@@ -381,6 +385,15 @@ final class Publisher {
       } else {
         keys.advance(key, step);
       }
+    }
+
+    /** The newest part of the index is in memory, and the row is not. */
+    private Position firstUnseen(OpenKey key, RowRef row) {
+      Position seen = Position.after(setting.through());
+      return key.ranThrough <= setting.through()
+              || parts.history().next(Terms.row(row), Terms.writes(Cells.ALL), seen) == null
+          ? Position.END
+          : seen;
     }
   }
 

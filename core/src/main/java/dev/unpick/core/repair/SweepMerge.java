@@ -1,20 +1,14 @@
 package dev.unpick.core.repair;
 
 import dev.unpick.core.history.HistoryView;
-import dev.unpick.core.history.ReadAges;
 import dev.unpick.model.Position;
 import dev.unpick.model.Quota;
-import dev.unpick.model.RowRef;
-import dev.unpick.model.codec.Codec;
-import dev.unpick.model.codec.Decoder;
-import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.history.Action;
-import dev.unpick.model.history.Reads;
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Walks several sweeps together, in the order of their actions. If each ran to its end in turn, a
@@ -72,7 +66,9 @@ final class SweepMerge {
     }
   }
 
-  /** What is left of the sweep with an index, or null if it has nothing more up to the clock value. */
+  /**
+   * What is left of the sweep with an index, or null if it has nothing more up to the clock value.
+   */
   @Nullable Sweep rest(int index) {
     return rests.get(index);
   }

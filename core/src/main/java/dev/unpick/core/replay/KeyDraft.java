@@ -3,6 +3,7 @@ package dev.unpick.core.replay;
 import dev.unpick.core.history.CommittedHistory;
 import dev.unpick.core.history.Rows;
 import dev.unpick.core.history.Terms;
+import dev.unpick.core.state.KeyFilter;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
 import dev.unpick.model.Quota;
@@ -58,6 +59,10 @@ public final class KeyDraft {
 
   private StoreReader store;
   private @Nullable Spill spill;
+
+  /** The rows in the spill. Null without one, or if an earlier copy of the draft began it. */
+  private @Nullable KeyFilter spilledRows;
+
   private long weight;
   private Position last = Position.START;
   private Position first = Position.END;
@@ -142,7 +147,11 @@ public final class KeyDraft {
   /** How many things it holds, each of a few hundred bytes. */
   public int size() {
     int indexed = scans.isEmpty() ? 0 : scans.values().stream().mapToInt(ScanIndex::size).sum();
-    return entries.size() + rows.size() + past.size() + indexed;
+    return entries.size()
+        + rows.size()
+        + past.size()
+        + indexed
+        + (spilledRows == null ? 0 : spilledRows.bytes() / BYTES_PER_ITEM);
   }
 
   /** About how many bytes it has taken in since the last spill. */
@@ -164,14 +173,23 @@ public final class KeyDraft {
   }
 
   @Nullable DraftRow find(RowRef row) {
-    return spill == null ? rows.get(row) : row(row);
+    DraftRow held = rows.get(row);
+    return held != null || !mayBeSpilled(row) ? held : row(row);
+  }
+
+  private boolean mayBeSpilled(RowRef row) {
+    return spill != null && (spilledRows == null || spilledRows.mayHold(row));
   }
 
   DraftRow row(RowRef ref) {
     DraftRow row = rows.get(ref);
     return row != null
         ? row
-        : hold(ref, spill == null ? null : store.get(spill.space(), spill.rowKey(ref)));
+        : hold(
+            ref,
+            spill == null || !mayBeSpilled(ref)
+                ? null
+                : store.get(spill.space(), spill.rowKey(ref)));
   }
 
   private DraftRow hold(RowRef ref, byte @Nullable [] spilled) {
@@ -436,6 +454,12 @@ public final class KeyDraft {
         .filter(row -> row.dirty)
         .sorted(DraftRow.ORDER)
         .forEach(row -> put.accept(old.rowKey(row.ref), row.encode(pages)));
+    if (spill == null) {
+      spilledRows = new KeyFilter(() -> Quota.PAGE_BYTES);
+    }
+    if (spilledRows != null) {
+      rows.values().stream().filter(row -> row.dirty).map(row -> row.ref).forEach(spilledRows::add);
+    }
     Position lastEntry =
         entries.isEmpty() ? old.lastEntry() : Position.max(old.lastEntry(), entries.lastKey());
     spill = new Spill(old.space(), old.number(), lastEntry, lastPage[0]);

@@ -5,10 +5,11 @@ import java.util.Arrays;
 import java.util.function.LongSupplier;
 
 /**
- * In memory, the keys that have been put on a shelf that began empty. It grows by levels, so a
- * small repair costs little, and once the last level is crowded it only rules less out.
+ * In memory, the keys that have been put in a part of the store that began empty. It grows by
+ * levels, so a small repair costs little, and once the last level is crowded it only rules less
+ * out.
  */
-final class KeyFilter {
+public final class KeyFilter {
   private static final int FIRST_WORDS = 512;
   private static final int GROWTH = 16;
   private static final int MAX_LEVELS = 3;
@@ -20,16 +21,24 @@ final class KeyFilter {
   private int room;
 
   /** It has its first level whatever the bound. */
-  KeyFilter(LongSupplier mostLevelBytes) {
+  public KeyFilter(LongSupplier mostLevelBytes) {
     this.mostLevelBytes = mostLevelBytes;
   }
 
-  boolean mayHold(Object key) {
+  public int bytes() {
+    int bytes = 0;
+    for (long[] words : levels) {
+      bytes += words.length * Long.BYTES;
+    }
+    return bytes;
+  }
+
+  public boolean mayHold(Object key) {
     return mayHoldHash(hash(key));
   }
 
   /** Returns whether the key is certainly new. */
-  boolean add(Object key) {
+  public boolean add(Object key) {
     long hash = hash(key);
     if (mayHoldHash(hash)) {
       return false;
