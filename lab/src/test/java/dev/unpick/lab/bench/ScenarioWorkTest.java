@@ -53,7 +53,7 @@ final class ScenarioWorkTest {
           exchange,   0.02,   700, 2.1, 1.1,  48, 1450, 0.012
           insurer,    0.01,  2000, 3.9, 1.5,  55, 2710, 0.006
           arena,      0.01,  3200, 5.7, 4.6, 105, 5600, 0.021
-          tpcc,       0.004, 1200, 2.7, 1.6,  38, 5170, 0.007
+          tpcc,       0.004, 1200, 1.5, 1.5,  32, 1730, 0.007
           """)
   void aRepairedActionCostsAtMost(
       String scenario,
