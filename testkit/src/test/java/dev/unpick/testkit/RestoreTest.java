@@ -14,10 +14,12 @@ import dev.unpick.model.api.DatedKeys;
 import dev.unpick.model.api.Outcome;
 import dev.unpick.model.api.Question;
 import dev.unpick.model.api.Reply;
+import dev.unpick.model.api.RestoreCommand;
 import dev.unpick.model.view.Decision;
 import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.DecisionOrder;
 import dev.unpick.model.view.Page;
+import dev.unpick.model.view.RestoreStatus;
 import dev.unpick.sdk.EffectKind;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Handler;
@@ -26,6 +28,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
@@ -42,6 +45,8 @@ final class RestoreTest {
   private static final Endpoint<Sum> BILL = new Endpoint<>("bank", "bill", Sum.class, "account");
   private static final EffectKind<Sum> WIRE =
       EffectKind.through("wires", "wire", Sum.class).voidable().deduplicatedFor(Duration.ofDays(1));
+
+  private static final RestoreCommand SHOW = new RestoreCommand.ShowRestore(null, 10);
 
   private final TestCluster unpick =
       TestCluster.of(
@@ -143,6 +148,86 @@ final class RestoreTest {
     }
 
     assertThat(numbers).doesNotHaveDuplicates().isSorted();
+  }
+
+  @Test
+  void anOpenEffectIsHeldAndListed_andLeavesOnceWhenItIsReleased() {
+    restoreWithAnOpenPayment();
+
+    assertThat(mayHaveLeft()).hasSize(1);
+    assertThat(unpick.receivers().standing(WIRE)).isEmpty();
+    for (Group group : unpick.cluster().groups()) {
+      group.restart();
+      unpick.cluster().call(group, new RestoreCommand.ReleaseRestore());
+    }
+    unpick.cluster().timeline().runFor(Duration.ofSeconds(30));
+    assertThat(unpick.receivers().standing(WIRE)).hasSize(1);
+    assertThat(mayHaveLeft()).isEmpty();
+  }
+
+  @Test
+  void itStaysListedWhileARepairWithdrawsIt() {
+    restoreWithAnOpenPayment();
+    var counts = new HashSet<Integer>();
+    Group payer = unpick.cluster().partitionOf("bank", "ann");
+    unpick
+        .cluster()
+        .onCommit(
+            (_, _) ->
+                unpick
+                    .cluster()
+                    .timeline()
+                    .after(
+                        0,
+                        () ->
+                            payer.submit(
+                                SHOW,
+                                reply ->
+                                    counts.add(
+                                        ((Reply.Restored) reply).effects().items().size()))));
+    unpick.revoke("clerk");
+
+    assertThat(counts).containsExactly(1);
+  }
+
+  @Test
+  void soIsOneThatWasBeingWithdrawnAtTheCut() {
+    unpick.receivers().behave(WIRE, _ -> Outcome.notSent("HTTP 429", 0));
+    request("pay", "day-1");
+    unpick.revoke("clerk");
+    unpick.reinstate("clerk");
+    var cuts = new ArrayList<Long>();
+    unpick.cluster().onCommit((group, _) -> cuts.add(unpick.cluster().group(group).commitTime()));
+    unpick.revoke("clerk");
+
+    var payloads = new HashSet<String>();
+    for (long cut : cuts.stream().sorted().toList().reversed()) {
+      restoreTo(cut);
+      mayHaveLeft().forEach(effect -> payloads.add(effect.payload()));
+    }
+    assertThat(payloads).containsExactly(Json.write(new Sum("ann", 500)));
+  }
+
+  private void restoreWithAnOpenPayment() {
+    unpick.receivers().behave(WIRE, _ -> Outcome.notSent("HTTP 429", 0));
+    request("pay", "day-1");
+    unpick.receivers().behave(WIRE, _ -> Outcome.done(""));
+    restoreTo(unpick.cluster().timeline().now());
+    unpick.advance(Duration.ofSeconds(10));
+  }
+
+  private void restoreTo(long cut) {
+    unpick.cluster().network().dropAll();
+    for (Group group : unpick.cluster().groups()) {
+      group.goBackTo(group.pointAt(cut));
+      group.markRestored(cut);
+    }
+    unpick.cluster().groups().forEach(Group::start);
+  }
+
+  private List<RestoreStatus.OpenEffect> mayHaveLeft() {
+    Reply reply = unpick.cluster().call(unpick.cluster().partitionOf("bank", "ann"), SHOW);
+    return ((Reply.Restored) reply).effects().items();
   }
 
   private long bill() {

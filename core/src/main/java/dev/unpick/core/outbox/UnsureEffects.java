@@ -5,6 +5,7 @@ import dev.unpick.model.api.EffectId;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.view.Page;
 import dev.unpick.model.view.RestoreStatus;
+import dev.unpick.sdk.EffectKind;
 import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -15,9 +16,8 @@ record UnsureEffects(String cluster, OutboxStore book, Lanes lanes, Kinds kinds)
     var quota = Quota.page(limit);
     for (EffectId id : book.open(lanes.count(), after, limit)) {
       Entry entry = book.get(id);
-      Kinds.Declared declared = kinds.of(entry);
-      if (entry.isUnsure() && (declared == null || !declared.isInside())) {
-        Run.Effect effect = entry.subject();
+      Run.Effect effect = entry.isUnsure() || !entry.detours.isEmpty() ? subjectOf(entry) : null;
+      if (effect != null && !isPosting(effect)) {
         Operation step = entry.operation;
         String key = step == null ? null : PresumedKeys.plain(entry.key(cluster, step.number));
         found.add(
@@ -30,5 +30,18 @@ record UnsureEffects(String cluster, OutboxStore book, Lanes lanes, Kinds kinds)
       }
     }
     return new Page<>(found, null);
+  }
+
+  /** Of one that a repair has withdrawn before it was sent, only the listing is left. */
+  private static Run.@Nullable Effect subjectOf(Entry entry) {
+    if (entry.operation != null || entry.held != null || entry.wanted != null) {
+      return entry.subject();
+    }
+    return entry.listings.isEmpty() ? null : entry.listings.getLast().subject();
+  }
+
+  private boolean isPosting(Run.Effect effect) {
+    EffectKind<?> kind = kinds.latest(effect.kind());
+    return kind != null && kind.route() instanceof EffectKind.Inside;
   }
 }

@@ -12,6 +12,7 @@ import picocli.CommandLine.Command;
       Old.class,
       Wide.class,
       Heal.class,
+      BackupScenario.class,
       Noisy.class,
       Outage.class,
       FanOut.class,

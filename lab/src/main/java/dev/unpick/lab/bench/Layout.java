@@ -111,6 +111,9 @@ public record Layout(Shape shape, List<Jar> jars, Map<String, Integer> partition
     if (site.replaceAfterSeconds != null) {
       text.append("replaceAfterSeconds: " + site.replaceAfterSeconds + "\n");
     }
+    if (site.backup != null) {
+      text.append("backup: {url: " + Json.write(site.backup) + "}\n");
+    }
     text.append("replicas: " + site.replicas + "\nservices:\n");
     partitions.forEach(
         (name, count) -> text.append("  - {name: " + name + ", partitions: " + count + "}\n"));

@@ -71,6 +71,9 @@ public final class SiteOptions {
   /** Null for the cluster file's default. */
   public @Nullable Integer replaceAfterSeconds;
 
+  /** Where the cluster backs up to, if anywhere. A folder starts from the run's own. */
+  public @Nullable String backup;
+
   /**
    * When the history ends. For one that another run loaded, this errs early, so that a revocation
    * from the start of its night covers the night's first action.

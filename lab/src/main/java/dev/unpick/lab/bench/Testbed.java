@@ -268,6 +268,12 @@ public final class Testbed implements AutoCloseable {
     return operatorClient().inspect(operatorToken(), onMissing);
   }
 
+  /** Whether no call and no effect is on its way. */
+  public boolean isAtRest() {
+    return inspector().backlogs().partitions().stream()
+        .allMatch(it -> it.outbox().count() + it.inbox().count() == 0);
+  }
+
   /** A row's fields, or null if it does not exist. */
   public @Nullable ObjectNode read(Table table, String key) {
     var request = Request.get(table.service(), table.name(), key);

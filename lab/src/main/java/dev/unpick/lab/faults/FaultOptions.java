@@ -1,11 +1,13 @@
 package dev.unpick.lab.faults;
 
+import dev.unpick.lab.bench.Disaster;
 import dev.unpick.lab.bench.Shape;
 import dev.unpick.lab.bench.SiteOptions;
 import dev.unpick.terminal.CommandFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -64,6 +66,16 @@ final class FaultOptions {
               + " The other faults then hit those moves.")
   boolean healing;
 
+  @Option(
+      names = "--restores",
+      arity = "0..1",
+      fallbackValue = Disaster.FOLDER,
+      paramLabel = "URL",
+      description =
+          "In place of the other faults: kill nodes, lose every disk, and restore to a random time."
+              + " The backup is in the run's folder, or in this empty place.")
+  @Nullable String restores;
+
   @Mixin SiteOptions site = new SiteOptions();
 
   void validate() {
@@ -75,8 +87,11 @@ final class FaultOptions {
       throw new CommandFailure("--scale must be above 0 and at most " + MAX_SCALE + ".");
     } else if (only.contains(Fault.DEPLOY) && !only.contains(Fault.ADD_SERVICE)) {
       throw new CommandFailure("deploy needs add-service, whose service it deploys.");
-    } else if (healing && (site.isElsewhere() || shape.processPerReplica())) {
-      throw new CommandFailure("--healing runs on this machine, in the shape shared or compact.");
+    } else if (healing && restores != null) {
+      throw new CommandFailure("--healing cannot go with --restores.");
+    } else if ((healing || restores != null) && (site.isElsewhere() || shape.processPerReplica())) {
+      throw new CommandFailure(
+          "--healing and --restores run on this machine, in the shape shared or compact.");
     } else if (only.equals(List.of(Fault.LONG_OUTAGE)) && !shape.processPerReplica()) {
       throw new CommandFailure("long-outage needs --shape tidewell or fleet.");
     } else if (history < 0) {

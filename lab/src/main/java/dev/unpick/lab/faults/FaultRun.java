@@ -17,9 +17,7 @@ import dev.unpick.lab.load.Gateway;
 import dev.unpick.lab.load.Latencies;
 import dev.unpick.lab.load.LoadGenerator;
 import dev.unpick.lab.load.Schedule;
-import dev.unpick.lab.load.Series;
 import dev.unpick.lab.load.Span;
-import dev.unpick.lab.load.Task;
 import dev.unpick.lab.standin.WaitingEffects;
 import dev.unpick.lab.tidewell.Everyday;
 import dev.unpick.lab.tidewell.Firm;
@@ -63,7 +61,6 @@ final class FaultRun implements AutoCloseable {
   private static final double REINSTATING_SHARE = 0.75;
 
   private static final int WRITES_PER_THREAD = 15_000;
-  private static final int MOST_ESTIMATES = 200;
   private static final int REPEATERS = 4;
 
   private final FaultOptions options;
@@ -240,14 +237,7 @@ final class FaultRun implements AutoCloseable {
 
   /** The new service's traffic begins as soon as the file lists it, before most nodes know it. */
   private Schedule estimates(long startMicros) {
-    Schedule all =
-        Series.atRate(options.seed, Math.min(options.rate / 10.0, MOST_ESTIMATES), startMicros)
-            .each(
-                (item, random) ->
-                    Task.invoke(
-                        Firm.agent(random),
-                        Latecomer.ESTIMATE,
-                        new Latecomer.Estimate("enquiry-" + item, "zone-" + random.nextInt(4))));
+    Schedule all = Latecomer.estimates("enquiry", options.seed, options.rate, startMicros);
     return (from, to, sink) -> {
       if (machines != null && machines.topology().listsLatecomer()) {
         all.onDamage().between(from, to, sink);

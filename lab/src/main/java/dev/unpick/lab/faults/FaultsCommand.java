@@ -34,6 +34,7 @@ public final class FaultsCommand extends TerminalCommand {
   @Override
   protected Object run(Terminal terminal) throws IOException, InterruptedException {
     options.validate();
+    options.site.backup = options.restores;
     if (options.healing) {
       options.site.spareNodes = NodeLosses.SPARE_NODES;
       options.site.replaceAfterSeconds = NodeLosses.GRACE_SECONDS;
@@ -84,12 +85,22 @@ public final class FaultsCommand extends TerminalCommand {
     try (var stores = new Stores(bed, founded.partitionCount())) {
       history = stores.all().stream().mapToLong(Store::recordCount).sum();
     }
+    return play(bed, workload, terminal)
+        .put("history_actions", history)
+        .put("processes", bed.cluster().nodes().size())
+        .put("shape", options.shape.toString())
+        .put("seed", options.seed);
+  }
+
+  private Figures play(Testbed bed, NightWorkload workload, Terminal terminal)
+      throws IOException, InterruptedException {
+    if (options.restores != null) {
+      try (var run = new RestoreRun(options, bed, workload, terminal)) {
+        return run.run();
+      }
+    }
     try (var run = new FaultRun(options, bed, workload, terminal)) {
-      return run.run()
-          .put("history_actions", history)
-          .put("processes", bed.cluster().nodes().size())
-          .put("shape", options.shape.toString())
-          .put("seed", options.seed);
+      return run.run();
     }
   }
 }

@@ -1,5 +1,9 @@
 package dev.unpick.lab.faults;
 
+import dev.unpick.lab.load.Schedule;
+import dev.unpick.lab.load.Series;
+import dev.unpick.lab.load.Task;
+import dev.unpick.lab.tidewell.Firm;
 import dev.unpick.sdk.Context;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Field;
@@ -30,6 +34,7 @@ public final class Latecomer implements ServiceProvider {
 
   private static final Field<Long> QUOTED = ENQUIRIES.integer("quoted");
   private static final String RELEASE = "release";
+  private static final int MOST_ESTIMATES = 200;
 
   public record Quote(String enquiry, long pence) {}
 
@@ -53,6 +58,17 @@ public final class Latecomer implements ServiceProvider {
       service.handler(Handler.of(quote(each), 1, Latecomer::quote).writes(ENQUIRIES).internal());
     }
     return List.of(service.build());
+  }
+
+  /** A tenth of a run's rate, within a limit. The name sets its enquiries apart. */
+  static Schedule estimates(String name, long seed, int rate, long startMicros) {
+    return Series.atRate(seed, Math.min(rate / 10.0, MOST_ESTIMATES), startMicros)
+        .each(
+            (item, random) ->
+                Task.invoke(
+                    Firm.agent(random),
+                    ESTIMATE,
+                    new Estimate(name + "-" + item, "zone-" + random.nextInt(4))));
   }
 
   private static Endpoint<Quote> quote(int release) {

@@ -116,6 +116,17 @@ public final class Acknowledgements {
     acknowledged.increment();
   }
 
+  /** A restore has gone back to before this key's answer. */
+  public void withdraw(String key) {
+    int request = requestOf(key);
+    chunk(request).partitions[request % CHUNK] = 0;
+    acknowledged.decrement();
+  }
+
+  private int requestOf(String key) {
+    return Integer.parseInt(key.substring(prefix.length()), RADIX);
+  }
+
   public long count() {
     return acknowledged.sum();
   }
@@ -142,7 +153,7 @@ public final class Acknowledgements {
         if (action.origin() instanceof Origin.Request origin
             && origin.idempotencyKey().startsWith(prefix)
             && action.run().isDone()) {
-          int request = Integer.parseInt(origin.idempotencyKey().substring(prefix.length()), RADIX);
+          int request = requestOf(origin.idempotencyKey());
           Chunk chunk = chunk(request);
           if (chunk.partitions[request % CHUNK] == partition
               && chunk.clocks[request % CHUNK] == action.position().clock()) {

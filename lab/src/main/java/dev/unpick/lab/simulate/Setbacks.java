@@ -2,6 +2,7 @@ package dev.unpick.lab.simulate;
 
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.api.RestoreCommand;
+import dev.unpick.model.view.Paging;
 import dev.unpick.testkit.Group;
 import dev.unpick.testkit.MemoryCluster;
 import java.time.Duration;
@@ -79,6 +80,7 @@ final class Setbacks {
   }
 
   private void release(Group group) {
+    group.submit(new RestoreCommand.ShowRestore(null, Paging.MAX_LIMIT), _ -> {});
     due++;
     group.submit(
         new RestoreCommand.ReleaseRestore(),
