@@ -121,6 +121,8 @@ final class Simulation {
                 : null);
     var saved = new NoSavedWriteIsLost(cluster);
     var listed = new QuestionsAreListed(inspector, replicas, rollout);
+    var verified =
+        new RightRepairsVerify(new Dice(seed, "verify"), application.catalog(), cluster, repairs);
     afterLoss =
         List.of(
             losses,
@@ -129,7 +131,8 @@ final class Simulation {
             new LossesAreTold(losses, replicas, repairs),
             replay,
             effects,
-            listed);
+            listed,
+            verified);
     checkers =
         List.of(
             losses,
@@ -154,8 +157,8 @@ final class Simulation {
             orders,
             new FixesByHandAreListed(application, cluster, inspector, replicas, repairs),
             listed,
-            new ReportsAreExact(cluster, inspector, replicas, repairs));
-
+            new ReportsAreExact(cluster, inspector, replicas, repairs),
+            verified);
     clients =
         new Clients(new Dice(seed, "clients"), features, application, cluster, this::answered);
     desk = new Desk(new Dice(seed, "desk"), features, cluster, orders);
