@@ -1115,6 +1115,61 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/AuditEntry"}}}
         default: {$ref: "#/components/responses/Refused"}
+  /v1/cut/snapshots:
+    post:
+      operationId: cutSnapshots
+      summary: For `unpick verify` of the same release, snapshots of the groups that this node leads. It needs the nodes' secret
+      x-roles: [operator]
+      parameters:
+        - $ref: "#/components/parameters/Idempotency-Key"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/CutSnapshots"}}}
+      responses:
+        "200":
+          description: One line of JSON that lists files, and then their bytes
+          content: {application/octet-stream: {}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/cut/log:
+    post:
+      operationId: cutLog
+      summary: A group's batches from such a snapshot to one commit time
+      x-roles: [operator]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/CutLog"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/CutLogPage"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/repairs/{id}/verifications:
+    get:
+      operationId: listVerifications
+      summary: A repair's last 100 verifications, newest first
+      x-roles: [operator, auditor]
+      parameters:
+        - $ref: "#/components/parameters/repairId"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Audit"}}}
+        default: {$ref: "#/components/responses/Refused"}
+    post:
+      operationId: noteVerification
+      summary: Record the result of a verification, and the digest of its report
+      x-roles: [operator]
+      parameters:
+        - $ref: "#/components/parameters/repairId"
+        - $ref: "#/components/parameters/Idempotency-Key"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/NoteVerification"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/AuditEntry"}}}
+        default: {$ref: "#/components/responses/Refused"}
   /mcp:
     post:
       operationId: mcp
@@ -1445,6 +1500,10 @@ components:
     WebhookListing: {x-record: dev.unpick.client.wire.Webhooks$Listing}
     NoteToken: {x-record: dev.unpick.client.wire.Orders$NoteToken}
     Audit: {x-record: dev.unpick.client.wire.Orders$Audit}
+    CutSnapshots: {x-record: dev.unpick.node.backup.CutSource$SnapshotsOrder}
+    CutLog: {x-record: dev.unpick.node.backup.CutSource$LogOrder}
+    CutLogPage: {x-record: dev.unpick.node.backup.CutSource$LogPage}
+    NoteVerification: {x-record: dev.unpick.client.wire.Orders$NoteVerification}
     AuditEntry: {x-record: dev.unpick.model.api.AuditEntry}
     Standings: {x-record: dev.unpick.client.wire.Topology$Standings}
     Probe: {x-record: dev.unpick.client.wire.Topology$Probe}

@@ -6,7 +6,7 @@ import java.util.stream.Stream;
 
 /** Any commit time from the first to the second can be restored. */
 public record Window(long earliestMicros, long latestMicros) {
-  boolean contains(long time) {
+  public boolean contains(long time) {
     return earliestMicros <= time && time <= latestMicros;
   }
 

@@ -8,6 +8,7 @@ import dev.unpick.node.local.LocalFailure;
 import dev.unpick.terminal.CommandFailure;
 import dev.unpick.terminal.Terminal;
 import dev.unpick.terminal.TerminalCommand;
+import dev.unpick.verify.VerifyException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -54,6 +55,7 @@ final class Failures {
           case CommandFailure _,
               BackupException _,
               LocalFailure _,
+              VerifyException _,
               IllegalArgumentException _,
               IOException _ ->
               messageOf(cause);

@@ -32,6 +32,7 @@ import dev.unpick.cli.repair.ReinstateCommand;
 import dev.unpick.cli.repair.RepairCommand;
 import dev.unpick.cli.repair.RevokeCommand;
 import dev.unpick.cli.repair.UnblockCommand;
+import dev.unpick.cli.repair.VerifyCommand;
 import dev.unpick.cli.transfer.AmendCommand;
 import dev.unpick.cli.transfer.ExportCommand;
 import dev.unpick.cli.transfer.ImportCommand;
@@ -51,7 +52,7 @@ import picocli.CommandLine.TypeConversionException;
 @Command(
     name = "unpick",
     description = "Revokes one agent and repairs what it did across services.",
-    version = "unpick 0.5.0",
+    version = Unpick.VERSION,
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     usageHelpAutoWidth = true,
@@ -67,6 +68,7 @@ import picocli.CommandLine.TypeConversionException;
       PatchCommand.class,
       RepairCommand.class,
       DecisionCommand.class,
+      VerifyCommand.class,
       UnblockCommand.class,
       ReinstateCommand.class,
       WhyCommand.class,
@@ -95,6 +97,8 @@ import picocli.CommandLine.TypeConversionException;
       LabCommand.class
     })
 public final class Unpick {
+  public static final String VERSION = "unpick 0.5.0";
+
   /** The script answers these. In the annotation, every command would inherit the text. */
   private static final String SCRIPT_OPTIONS =
       """

@@ -123,6 +123,10 @@ class CommandsInAnOutageTest {
   }
 
   private JsonNode exits(int code, String... arguments) {
+    return exits(cluster, code, arguments);
+  }
+
+  static JsonNode exits(Cluster cluster, int code, String... arguments) {
     var all =
         Stream.concat(Stream.of(arguments), Stream.of("--json", "--cluster=" + cluster.file()));
     Ran ran = CommandsTest.run(cluster.file(), all.toArray(String[]::new));

@@ -130,6 +130,11 @@ public final class Operator {
         AuditEntry.class);
   }
 
+  public CompletableFuture<AuditEntry> noteVerification(long repair, Orders.NoteVerification note) {
+    return client.call(
+        token, "POST", "/v1/repairs/" + repair + "/verifications", note, AuditEntry.class);
+  }
+
   public CompletableFuture<Webhooks.Added> addWebhook(Webhooks.Add order) {
     return client.call(token, "POST", "/v1/webhooks", order, Webhooks.Added.class);
   }

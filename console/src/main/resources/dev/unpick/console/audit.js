@@ -57,6 +57,16 @@ const row = ({ action, choice, input, order }) =>
     h("td", {}, order && time(order.atMicros)),
   );
 
+const verificationRow = ({ micros, principal, detail, reason }) =>
+  h(
+    "tr",
+    {},
+    h("td", {}, time(micros)),
+    h("td", {}, principal),
+    h("td.wide", {}, detail),
+    h("td", {}, reason),
+  );
+
 export const reversalBanner = ({ repair, what, order }) =>
   h(
     "p.banner.warn",
@@ -67,6 +77,7 @@ export const reversalBanner = ({ repair, what, order }) =>
 
 export async function auditPage(page, { id }) {
   const { reversals } = await get(`repairs/${id}`);
+  const verifications = (await get(`repairs/${id}/verifications`)).entries;
   const saved = h("p");
   const prepare = async () => {
     const lines = await report(id);
@@ -82,6 +93,12 @@ export async function auditPage(page, { id }) {
     h("h1", {}, "Audit of ", h("a", { href: link("repair", { id }) }, `repair ${id}`)),
     reversals.map(reversalBanner),
     card("Its decisions and amendments", pager(load, draw, "It applies none.")),
+    card(
+      "Its verifications",
+      verifications.length
+        ? table(["Time", "By", "Result", "Reason"], verifications.map(verificationRow))
+        : h("p", {}, `None is on record. Run unpick verify ${id}.`),
+    ),
     card(
       "The whole report",
       h(

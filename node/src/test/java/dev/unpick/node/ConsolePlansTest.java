@@ -58,14 +58,18 @@ class ConsolePlansTest {
     browser.sees("All final");
   }
 
-  private void readTheReopenedRepair() {
+  private void readTheReopenedRepair() throws Exception {
     browser.run("location.hash = '#/repair?id=1'");
     browser.sees("Repair 3 took its decisions back", "by admin");
     assertThat(browser.text()).doesNotContain("Every stored value was right");
+    colleague(
+        "repairs/1/verifications",
+        "\"result\":\"incomplete\",\"report\":\"%1$s\",\"signer\":\"%1$s\""
+            .formatted("0".repeat(64)));
     browser.run("location.hash = '#/audit?id=1'");
     browser.click("Prepare the file");
     // The summary, the amendment, its action, and the take-back.
-    browser.sees("Repair 3 took its decisions back", "(4 lines)");
+    browser.sees("Repair 3 took its decisions back", "(4 lines)", "repair 1 is incomplete");
   }
 
   private void discardAPlanThatGrows(ActionId other) throws Exception {

@@ -299,6 +299,33 @@ class ContractTest {
     call(operator, "lastRestore", "", "");
     call(operator, "effectsOpenAtRestore", "", "");
     call(operator, "releaseRestore", "", "{'reason':'r'}");
+    String proof = PeerProof.of(shop.cluster.secrets(), PeerProof.COPYING);
+    String snapshots = "{'reason':'r','proof':'%s'}";
+    String contents =
+        call(operator, "cutSnapshots", "", snapshots.formatted(proof))
+            .asText()
+            .lines()
+            .findFirst()
+            .orElseThrow();
+    String log =
+        "{'after':"
+            + Json.read(contents, JsonNode.class).at("/snapshots/0")
+            + ",'through':1,'proof':'%s'}";
+    call(operator, "cutLog", "", log.formatted(proof));
+    assertThat(
+            exchange(operator, "cutSnapshots", "", snapshots.formatted("00"))
+                .path("status")
+                .asInt())
+        .isEqualTo(403);
+    assertThat(exchange(operator, "cutLog", "", log.formatted("00")).path("status").asInt())
+        .isEqualTo(403);
+    call(
+        operator,
+        "noteVerification",
+        "1",
+        "{'result':'wrong','report':'%1$s','signer':'%1$s','reason':'r'}"
+            .formatted("0".repeat(64)));
+    assertThat(call(operator, "listVerifications", "1", "").path("entries")).hasSize(1);
     call(operator, "listWebhooks", "", "");
     call(operator, "removeWebhook", "h", "{'reason':'r'}");
     call(operator, "move", "1", "{'reason':'r'}");
@@ -393,7 +420,7 @@ class ContractTest {
     String type =
         response.headers().firstValue("Content-Type").orElseThrow().replaceFirst(";.*", "");
     JsonNode answer =
-        type.equals("text/plain")
+        List.of("text/plain", "application/octet-stream").contains(type)
             ? Json.MAPPER.valueToTree(List.of(response.body())).get(0)
             : Json.read(response.body(), JsonNode.class);
     JsonNode described =

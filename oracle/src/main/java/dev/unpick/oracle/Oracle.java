@@ -212,15 +212,14 @@ public final class Oracle {
     }
     try (var threads = Executors.newFixedThreadPool(stores.size(), threadFactory)) {
       Survey survey = survey(windowActions(), threads);
-      if (lost == null) {
-        var seen = new ArrayList<Effect>();
-        Report report = checkInParallel(survey, effects == null ? _ -> {} : seen::add, threads);
-        if (report.isClean()) {
-          seen.forEach(effectsVisitor());
-          return report;
-        }
-        firstErrors.accept(report.examples());
+      var seen = new ArrayList<Effect>();
+      Report report = checkInParallel(survey, effects == null ? _ -> {} : seen::add, threads);
+      if (report.isClean()) {
+        seen.forEach(effectsVisitor());
+        return report;
       }
+      seen.clear();
+      firstErrors.accept(report.examples());
       return checkSerially(survey, threads);
     }
   }

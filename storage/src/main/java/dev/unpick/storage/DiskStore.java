@@ -105,6 +105,10 @@ public final class DiskStore implements Store, AutoCloseable {
 
   /** Opens a stopped replica at its latest checkpoint, and changes none of its data. */
   public static DiskStore openReadOnly(Path path) {
+    return openReadOnly(path, StoreOptions.DEFAULT);
+  }
+
+  public static DiskStore openReadOnly(Path path, StoreOptions options) {
     RocksLibrary.load();
     StoreFolder folder = StoreFolder.lock(path);
     Path workspace = null;
@@ -113,7 +117,7 @@ public final class DiskStore implements Store, AutoCloseable {
         throw new StoreException("There is no checkpoint in " + path, null);
       }
       workspace = Folders.get(path, () -> Files.createTempDirectory("unpick-store"));
-      return new DiskStore(folder, workspace, StoreOptions.DEFAULT, true);
+      return new DiskStore(folder, workspace, options, true);
     } catch (RuntimeException e) {
       folder.close();
       if (workspace != null) {

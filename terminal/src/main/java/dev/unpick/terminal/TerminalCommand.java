@@ -3,6 +3,7 @@ package dev.unpick.terminal;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 /** A command that tells people what it does, and with {@code --json} gives scripts its result. */
@@ -28,6 +29,11 @@ public abstract class TerminalCommand implements Callable<Integer> {
    * @return the result, a record or a map, which becomes a JSON object
    */
   protected abstract Object run(Terminal terminal) throws Exception;
+
+  /** For a mistake in the arguments that their annotations cannot find. */
+  protected final ParameterException usage(String message) {
+    return new ParameterException(spec.commandLine(), message);
+  }
 
   /** A result that decides the exit code, as a check's does. It is not named like a getter. */
   public interface Judged {

@@ -59,7 +59,9 @@ record Caveats(ClusterCopy copy, RepairView repair, RevisionScan own, Report rep
         copy.lastRepairOfEarlierRelease(),
         "Repairs of earlier releases, whose questions stand as they asked them");
     if (copy.hasLostHistory()) {
-      trusted.add("Callers and values that are not on record were lost in a resume");
+      trusted.add(
+          "A resume or a restore accounts for missing callers, and for actions that were revised"
+              + " twice or to no effect");
     }
     return trusted;
   }

@@ -16,6 +16,7 @@ import dev.unpick.model.api.Reply;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Store;
 import dev.unpick.oracle.GivenOrder;
+import dev.unpick.sdk.Service;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -47,15 +48,17 @@ public final class ClusterCopy {
     coordinator = groups.getFirst();
     partitions = List.copyOf(groups.subList(1, groups.size()));
     archive = new CoordinatorArchive(coordinator);
-    repairs = readRepairs();
+    repairs = repairsIn(coordinator, catalog.partitionCount(), time);
   }
 
-  /** A machine whose batches are never applied changes nothing. */
-  private List<RepairView> readRepairs() {
+  /** A machine whose batches are never applied changes nothing. It needs no code. */
+  static List<RepairView> repairsIn(Store coordinator, int partitions, Instant time) {
+    Catalog catalog = new Catalog().add(Service.named("any").build(), partitions);
+    long last = new CoordinatorArchive(coordinator).lastRepair();
     long now = ChronoUnit.MICROS.between(Instant.EPOCH, time);
     Machine reader =
         Machines.open(Catalog.COORDINATOR, catalog, Settings.defaults(""), coordinator, 0, now);
-    for (long id = 1; id <= archive.lastRepair(); id++) {
+    for (long id = 1; id <= last; id++) {
       reader.submit(id, new Control.ListRepairs(id + 1, 1), now);
     }
     var all = new ArrayList<RepairView>();
@@ -85,27 +88,32 @@ public final class ClusterCopy {
     return repairs;
   }
 
-  /** Throws unless all its values had been published. */
   RepairView doneRepair(long id) {
+    return doneAmong(repairs, id, time);
+  }
+
+  /** Throws unless all its values had been published. */
+  static RepairView doneAmong(List<RepairView> repairs, long id, Instant time) {
     if (id < 1 || id > repairs.size()) {
       throw new VerifyException("There was no repair %d at %s".formatted(id, time));
     }
     RepairView repair = repairs.get((int) id - 1);
-    if (repair.doneMicros() == 0 || repair.state() == RepairView.State.APPLYING) {
+    if (repair.doneMicros() == 0) {
       throw new VerifyException(
           "Repair %d was not done at %s, so it cannot be verified".formatted(id, time));
     }
     return repair;
   }
 
+  /** Whether it has had its turn to publish. */
+  static boolean hasBegun(RepairView repair) {
+    return repair.order() != 0 && repair.state() != RepairView.State.DISCARDED;
+  }
+
   /** The repairs that may be partly published. */
   Set<Long> publishing() {
     return repairs.stream()
-        .filter(
-            repair ->
-                repair.doneMicros() == 0
-                    && repair.order() != 0
-                    && repair.state() != RepairView.State.DISCARDED)
+        .filter(repair -> repair.doneMicros() == 0 && hasBegun(repair))
         .map(RepairView::id)
         .collect(Collectors.toCollection(TreeSet::new));
   }
@@ -128,11 +136,19 @@ public final class ClusterCopy {
     return Upgrade.lastEarlierRepair(coordinator);
   }
 
-  /** Whether a resume has ever left a group with less than the others had heard from it. */
-  boolean hasLostHistory() {
+  /** When a resume or a restore was last noticed, or 0. */
+  long lastLossMicros() {
     return repairs.stream()
         .flatMap(repair -> repair.questions().stream())
-        .anyMatch(question -> question.kind() == Question.Kind.HISTORY_LOST);
+        .filter(question -> question.kind() == Question.Kind.HISTORY_LOST)
+        .mapToLong(Question::askedMicros)
+        .max()
+        .orElse(0);
+  }
+
+  /** Whether a loss can have left its marks on the history that is retained. */
+  boolean hasLostHistory() {
+    return lastLossMicros() > firstClock();
   }
 
   /**
@@ -143,6 +159,12 @@ public final class ClusterCopy {
         .filter(it -> archive.isLost(it.id()) && it.createdMicros() >= firstClock())
         .map(RepairView::id)
         .toList();
+  }
+
+  /** Whether repairs that were done are being done again, since a resume has lost parts of them. */
+  boolean isRedoing() {
+    return repairs.stream()
+        .anyMatch(it -> it.doneMicros() != 0 && it.state() == RepairView.State.APPLYING);
   }
 
   /** Actions before this clock value are past repair, and in no listing. */

@@ -13,9 +13,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Has the oracle judge a copy of a cluster, and says what that shows about one repair. */
 public final class RepairVerifier {
+  private static final int EXAMPLE_CHARS = 4000;
+
   private final ClusterCopy copy;
   private final RepairView repair;
   private final ClusterCopy baseline;
+  private final @Nullable RecordedLosses losses;
 
   /**
    * @param earlier a copy from before the repair, which is of use once history has expired
@@ -29,6 +32,11 @@ public final class RepairVerifier {
           "A resume of the coordinator has lost the orders of the repairs %s, so history cannot be replayed under them"
               .formatted(copy.lostRepairs()));
     }
+    if (copy.isRedoing()) {
+      throw new VerifyException(
+          "At " + copy.time() + " the cluster was redoing repairs that a resume had lost");
+    }
+    losses = copy.hasLostHistory() ? new RecordedLosses(copy) : null;
     baseline = earlier != null && canStartFrom(earlier) ? earlier : copy;
   }
 
@@ -50,7 +58,7 @@ public final class RepairVerifier {
             .withCallsInFlight()
             .startingAt(copy.firstClock(), baseline.partitions())
             .beside(copy.publishing());
-    return copy.hasLostHistory() ? oracle.afterLosing(new RecordedLosses(copy)) : oracle;
+    return losses == null ? oracle : oracle.afterLosing(losses);
   }
 
   /** Runs that oracle. */
@@ -59,8 +67,11 @@ public final class RepairVerifier {
     Report now = oracle.check();
     // Later repairs may have changed what starting rows of the same copy rest on.
     boolean startIsSure = copy.firstClock() == 0 || !baseline.equals(copy);
+    boolean isWhole =
+        losses == null
+            || (losses.orphans().isEmpty() && copy.lastLossMicros() < repair.createdMicros());
     List<Report> reports =
-        own.replaced > 0 && startIsSure && !copy.hasLostHistory()
+        own.replaced > 0 && startIsSure && isWhole
             ? List.of(now, oracle.checkEarlier(Map.of(repair.id(), own.lastReplaced)))
             : List.of(now);
     List<Verification.Check> checks = checks(reports, own);
@@ -72,9 +83,11 @@ public final class RepairVerifier {
         repair.id(),
         checks.stream().anyMatch(check -> check.errors() > 0) ? Verification.Result.WRONG : ifClean,
         repair.orders(),
-        copy.time(),
-        copy.firstClock() == 0 ? null : Instant.EPOCH.plus(copy.firstClock(), ChronoUnit.MICROS),
-        copy.firstClock() == 0 ? null : baseline.time(),
+        copy.time().toString(),
+        copy.firstClock() == 0
+            ? null
+            : Instant.EPOCH.plus(copy.firstClock(), ChronoUnit.MICROS).toString(),
+        copy.firstClock() == 0 ? null : baseline.time().toString(),
         now.actions(),
         copy.repairs().stream().filter(it -> it.doneMicros() != 0).count(),
         own.actions,
@@ -83,6 +96,7 @@ public final class RepairVerifier {
         gaps,
         caveats.trusted(),
         Stream.concat(reports.stream().flatMap(it -> it.examples().stream()), own.examples.stream())
+            .map(it -> it.substring(0, Math.min(it.length(), EXAMPLE_CHARS)))
             .distinct()
             .toList());
   }

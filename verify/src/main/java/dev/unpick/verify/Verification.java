@@ -3,14 +3,13 @@ package dev.unpick.verify;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Status;
-import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the verification of one repair has found.
+ * What the verification of one repair has found. Its own times are in ISO 8601.
  *
  * @param orders those that shaped the repair
  * @param asOf the moment of the state that was checked
@@ -26,9 +25,9 @@ public record Verification(
     long repair,
     Result result,
     List<RepairView.Order> orders,
-    Instant asOf,
-    @Nullable Instant historyFrom,
-    @Nullable Instant startingRowsAsOf,
+    String asOf,
+    @Nullable String historyFrom,
+    @Nullable String startingRowsAsOf,
     long replayedActions,
     long replayedRepairs,
     Map<Status, Long> actions,

@@ -139,7 +139,7 @@ final class RepairVerifierTest {
 
     assertThat(found.result()).isEqualTo(Result.VERIFIED);
     assertThat(found.replayedActions()).isEqualTo(7);
-    assertThat(found.startingRowsAsOf()).isEqualTo(before.time());
+    assertThat(found.startingRowsAsOf()).isEqualTo(before.time().toString());
     assertThat(failed(verify(shop.copyWith(shop.price, "salt", 6), before)))
         .containsExactly("state", "closure");
     assertThat(failed(verify(shop.copyWith(shop.owed, "bob", 6), before))).containsExactly("state");

@@ -53,7 +53,7 @@ public abstract class ConnectedCommand extends TerminalCommand {
   protected abstract Object run(Terminal terminal, Connection connection) throws Exception;
 
   @Override
-  protected final Object run(Terminal terminal) throws Exception {
+  protected Object run(Terminal terminal) throws Exception {
     try (Connection connection = connect()) {
       Object result = run(terminal, connection);
       return Incomplete.ifMissing(connection.missing(), result, terminal);

@@ -128,6 +128,14 @@ public final class Orders {
     public static final int MAX_BYTES = 64 << 20;
   }
 
+  /**
+   * What {@code unpick verify} has found.
+   *
+   * @param report the SHA-256 of its report, in hex
+   * @param signer that of the public key whose signature the report has
+   */
+  public record NoteVerification(String result, String report, String signer, String reason) {}
+
   public record Uploaded(long bytes) {}
 
   /** Has every node run an uploaded release, with the services and connectors of a cluster file. */

@@ -15,25 +15,34 @@ import dev.unpick.model.store.Spaces;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** What operators did outside any repair. Like repairs, its entries are kept for ever. */
 final class AuditTrail {
   private static final int MAX_LISTED = 1000;
+  private static final int MAX_VERIFICATIONS = 100;
 
   private final Register<Long> count;
   private final StateTable<Long, AuditEntry> entries;
   private final StateTable<Long, Long> numbersByOrder;
 
+  /** By repair, the numbers of its latest, newest first. */
+  private final StateTable<Long, List<Long>> verifications;
+
   AuditTrail(Staging staging) {
     count = staging.register(Spaces.META, 'A', Codec.NUMBER, 0L);
     entries = staging.shelf(Spaces.CONTROL, 'A', AuditTrail::key, Codec.json(AuditEntry.class));
     numbersByOrder = staging.shelf(Spaces.CONTROL, 'O', AuditTrail::key, Codec.NUMBER);
+    verifications = staging.shelf(Spaces.CONTROL, 'V', AuditTrail::key, Codec.NUMBERS);
   }
 
   Reply submit(AuditCommand command, long now) {
     return new Reply.Audit(
         switch (command) {
           case AuditCommand.Note note -> List.of(add(note, now));
+          case AuditCommand.NoteVerification note -> List.of(addVerification(note, now));
+          case AuditCommand.ListVerifications(long repair) ->
+              verificationsOf(repair).map(this::entry).toList();
           case AuditCommand.ListEntries(long before, int limit) ->
               LongStream.iterate(Math.clamp(before, 1, count.get() + 1) - 1, n -> n > 0, n -> n - 1)
                   .limit(Math.clamp(limit, 0, MAX_LISTED))
@@ -57,6 +66,21 @@ final class AuditTrail {
         new AuditEntry(
             number, now, author.principal(), note.action(), note.detail(), author.reason()));
     return entry(number);
+  }
+
+  private AuditEntry addVerification(AuditCommand.NoteVerification note, long now) {
+    AuditEntry entry = add(new AuditCommand.Note(note.author(), "verify", note.detail()), now);
+    verifications.put(
+        note.repair(),
+        Stream.concat(Stream.of(entry.number()), verificationsOf(note.repair()))
+            .distinct()
+            .limit(MAX_VERIFICATIONS)
+            .toList());
+    return entry;
+  }
+
+  private Stream<Long> verificationsOf(long repair) {
+    return Objects.requireNonNullElse(verifications.get(repair), List.<Long>of()).stream();
   }
 
   private AuditEntry entry(long number) {

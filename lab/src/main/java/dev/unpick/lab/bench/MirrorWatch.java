@@ -42,18 +42,7 @@ final class MirrorWatch implements AutoCloseable {
     this.bed = bed;
     this.url = url;
     log = bed.folder().resolve("mirror.log");
-    var command =
-        new ProcessBuilder(
-            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-            "-XX:+UseParallelGC",
-            "-cp",
-            System.getProperty("java.class.path"),
-            "dev.unpick.cli.Unpick",
-            "mirror",
-            "--recopy",
-            "--to=" + url,
-            "--cluster=" + bed.folder().resolve("cluster.yaml"));
-    mirror = command.redirectErrorStream(true).redirectOutput(log.toFile()).start();
+    mirror = CommandProcess.start(bed, log, "mirror", "--recopy", "--to=" + url);
     watcher = Thread.ofPlatform().daemon().start(this::watch);
     figures.put("mirror_copy_s", secondsUntilCurrentAs(startMicros));
   }

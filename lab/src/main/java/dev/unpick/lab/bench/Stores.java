@@ -35,6 +35,10 @@ public final class Stores implements AutoCloseable {
             .toList();
   }
 
+  static DiskStore openCoordinator(Testbed bed) {
+    return furthest(bed.storeFolders(groupsAtRest(bed.cluster()).getFirst())).store();
+  }
+
   /** Where a stopped cluster has its groups, by the latest topology that any node saved. */
   public static List<GroupSpec> groupsAtRest(Cluster file) {
     ClusterTopology latest =

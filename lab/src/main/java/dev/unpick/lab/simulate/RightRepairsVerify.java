@@ -44,6 +44,12 @@ final class RightRepairsVerify implements Checker {
     }
   }
 
+  /** Until a loss is noticed and mended, the stores really are wrong. */
+  @Override
+  public void wentBack(int group, long lastClock) {
+    cuts = MOST_CUTS;
+  }
+
   @Override
   public void ended() {
     verifyOne();

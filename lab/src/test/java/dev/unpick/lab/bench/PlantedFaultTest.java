@@ -7,12 +7,21 @@ import dev.unpick.lab.load.Span;
 import dev.unpick.lab.tidewell.BadNight;
 import dev.unpick.lab.tidewell.Firm;
 import dev.unpick.model.api.RepairView;
+import dev.unpick.model.store.Store;
+import dev.unpick.storage.DiskStore;
 import dev.unpick.terminal.Terminal;
+import dev.unpick.verify.ClusterCopy;
+import dev.unpick.verify.RepairVerifier;
+import dev.unpick.verify.Verification;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -42,6 +51,28 @@ class PlantedFaultTest {
       assertFound(check(checker, PlantedFault.SKIPPED_RE_EXECUTION), "wrong_cells");
       assertFound(check(checker, PlantedFault.DOUBLED_COMPENSATION), "duplicate_effects");
       assertFound(check(checker, PlantedFault.CHANGED_OUTSIDE_CELL), "changed_outside_closure");
+      assertVerifyFindsThoseInTheStores(bed);
+    }
+  }
+
+  private static void assertVerifyFindsThoseInTheStores(Testbed bed) {
+    try (var stores = new Stores(bed);
+        DiskStore coordinator = Stores.openCoordinator(bed)) {
+      Function<List<Store>, Verification.Result> verify =
+          partitions -> {
+            var copy =
+                new ClusterCopy(
+                    Instant.now(),
+                    bed.catalog(),
+                    Stream.concat(Stream.of(coordinator), partitions.stream()).toList());
+            var verifier = new RepairVerifier(copy, 1, null);
+            return verifier.verify(verifier.oracle()).result();
+          };
+      assertThat(verify.apply(stores.all())).isEqualTo(Verification.Result.VERIFIED);
+      for (var fault :
+          List.of(PlantedFault.SKIPPED_RE_EXECUTION, PlantedFault.CHANGED_OUTSIDE_CELL)) {
+        assertThat(verify.apply(fault.spoil(stores.all()))).isEqualTo(Verification.Result.WRONG);
+      }
     }
   }
 

@@ -5,6 +5,13 @@ public sealed interface AuditCommand extends Command {
   /** Adds an entry, unless the author's key has added the same one. Answered with that entry. */
   record Note(Control.Author author, String action, String detail) implements AuditCommand {}
 
+  /** The same, for an entry that its repair lists too. */
+  record NoteVerification(Control.Author author, long repair, String detail)
+      implements AuditCommand {}
+
+  /** A repair's latest, newest first. */
+  record ListVerifications(long repair) implements AuditCommand {}
+
   /** Newest first. */
   record ListEntries(long beforeNumber, int limit) implements AuditCommand {}
 }

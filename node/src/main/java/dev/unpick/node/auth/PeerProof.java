@@ -15,6 +15,9 @@ import java.util.List;
  * alone must not add a node or code, which could do all that a node can.
  */
 public final class PeerProof {
+  /** To copy the stores and the jars. */
+  public static final List<String> COPYING = List.of("cut");
+
   private PeerProof() {}
 
   /** The words say what is ordered, so that the proof is good for nothing else. */

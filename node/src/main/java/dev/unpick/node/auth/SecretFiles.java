@@ -14,7 +14,7 @@ import java.nio.file.attribute.PosixFileAttributes;
  * Writes files that a crash leaves whole or untouched. Whoever writes one, it keeps its owner,
  * group and mode, so that its node can still read it. A new one is private to its folder's owner.
  */
-final class SecretFiles {
+public final class SecretFiles {
   private SecretFiles() {}
 
   static void replace(Path file, String text) throws IOException {
@@ -23,7 +23,7 @@ final class SecretFiles {
   }
 
   /** Fails if the file exists, also when another process has only just made it. */
-  static void create(Path file, String text) throws IOException {
+  public static void create(Path file, String text) throws IOException {
     Path draft = draft(file, text);
     try {
       Files.createLink(file, draft);

@@ -143,7 +143,12 @@ public record Cluster(
 
   /** Numbers the partitions of the listed services, given all that the jars provide. */
   public Catalog catalog(List<Service> provided) {
-    var catalog = new Catalog().withFingerprint(Fingerprint.of(jars));
+    return catalog(file, services, provided).withFingerprint(Fingerprint.of(jars));
+  }
+
+  /** The same, for the services that any file lists. */
+  public static Catalog catalog(Path file, List<ServiceSpec> services, List<Service> provided) {
+    var catalog = new Catalog();
     for (ServiceSpec spec : services) {
       List<Service> matches =
           spec.attached() != null

@@ -177,7 +177,7 @@ final class AuditRoutes {
     return groups.execute(group, List.of(command)).thenApply(List::getFirst);
   }
 
-  private static List<AuditEntry> entriesOrThrow(Reply reply) {
+  static List<AuditEntry> entriesOrThrow(Reply reply) {
     if (reply instanceof Reply.Refused refusal) {
       throw new RefusedException(refusal);
     }

@@ -5,6 +5,7 @@ import dev.unpick.model.Catalog;
 import dev.unpick.node.auth.Credentials;
 import dev.unpick.node.auth.Tokens;
 import dev.unpick.node.backup.BackupAgent;
+import dev.unpick.node.backup.CutSource;
 import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.NodeSpec;
 import dev.unpick.node.replica.Groups;
@@ -78,6 +79,8 @@ public final class HttpApi implements AutoCloseable {
     new AttachRoutes(catalog, groups, credentials).mount(routes);
     audit = new AuditRoutes(catalog, groups, credentials, self.data());
     audit.mount(routes);
+    new VerifyRoutes(new CutSource(self.data(), catalog, groups), layout.secrets(), groups, audit)
+        .mount(routes);
     oidc = OidcClient.of(layout.oidc());
     oidc.map(OidcClient::start).ifPresent(credentials::trust);
     metrics.watchOidc(() -> oidc.flatMap(OidcClient::trouble).isPresent());
