@@ -235,6 +235,21 @@ final class Deployed {
         : copies.apply(activation.fingerprint(), latest.repair());
   }
 
+  /** Whether any repair that revised an action may have lacked its release, or a later one. */
+  boolean mayHaveLackedCode(Subject subject) {
+    List<Activation> all = activations.get(subject.partition() - 1);
+    Action action = subject.action();
+    // A posting can go to an earlier release.
+    int first = action.isPosting() ? 0 : all.indexOf(at(subject.partition(), action.codeClock()));
+    return all.stream()
+        .skip(first)
+        .anyMatch(
+            release ->
+                subject.recorded().revisions().stream()
+                    .anyMatch(
+                        it -> copies.apply(release.fingerprint(), it.repair()) != Presence.LOADED));
+  }
+
   private Deployment service(int partition, Activation activation) {
     Catalog release = activation.namesItsCode() ? catalog.release(activation.fingerprint()) : null;
     return Objects.requireNonNullElse(release, catalog).ofPartition(partition);

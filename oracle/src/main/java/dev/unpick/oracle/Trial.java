@@ -126,10 +126,11 @@ final class Trial {
             && !mayHaveLackedItsOwnCode(claimed))) {
       return null;
     }
+    Presence least = deployed.mayHaveLackedCode(subject) ? Presence.MISSING : Presence.LOADED;
     return Stream.of(
             doubt(claimed.cause()),
             doubt(claimed.cause(), code -> code.once(Presence.LOADED)),
-            doubt(claimed.cause(), code -> code.once(Presence.MISSING)))
+            doubt(claimed.cause(), code -> code.once(least)))
         .filter(Judgement::kept)
         .findFirst()
         .orElse(null);

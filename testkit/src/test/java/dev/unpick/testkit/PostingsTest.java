@@ -45,7 +45,6 @@ import dev.unpick.sdk.Rejection;
 import dev.unpick.sdk.Row;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
-import dev.unpick.testsupport.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -152,15 +151,17 @@ final class PostingsTest {
         .toList();
   }
 
-  @Test
-  void anOrderThatOnePartitionRefusesSettlesNothingInAnother() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void anOrderThatOnePartitionRefusesSettlesAndReservesNothingInAnother(int refuser) {
     List<String> ids = List.of(refusedIn(0), refusedIn(1));
-    olga.decide(DecisionOrder.of("leave", "a colleague", ids.subList(0, 1)));
+    leave(ids.get(refuser));
 
     assertThatThrownBy(() -> olga.decide(DecisionOrder.of("happened", "both", ids)))
         .hasMessageContaining("does not await");
 
-    assertThat(open()).containsExactly(ids.getLast());
+    assertThat(open()).containsExactly(ids.get(1 - refuser));
+    leave(ids.get(1 - refuser));
   }
 
   @Test
@@ -278,19 +279,44 @@ final class PostingsTest {
     group.start();
   }
 
-  @Test
-  void anOrderThatAColleagueOvertakesAfterItsCheckSaysWhatItHasSettled() {
-    List<String> ids = List.of(refusedIn(0), refusedIn(1));
-    Leaders overtaken =
+  /** Something happens between the check of Sam's order and the rest. */
+  private Inspection samInterruptedBy(Runnable interruption) {
+    Leaders leaders =
         asks -> {
           if (!asks.isEmpty() && asks.getFirst().command() instanceof OutboxCommand.Resolve) {
-            olga.decide(DecisionOrder.of("leave", "a colleague", ids.subList(0, 1)));
+            interruption.run();
           }
           return asks.stream()
               .map(ask -> unpick.cluster().call(unpick.cluster().group(ask.group()), ask.command()))
               .toList();
         };
-    var slow = new Inspection(unpick.cluster().catalog(), overtaken, Viewer.operator("sam"));
+    return new Inspection(unpick.cluster().catalog(), leaders, Viewer.operator("sam"));
+  }
+
+  private void leave(String id) {
+    olga.decide(DecisionOrder.of("leave", "a colleague", List.of(id)));
+  }
+
+  @Test
+  void noColleagueOvertakesAnOrderAfterItsCheck() {
+    List<String> ids = List.of(refusedIn(0), refusedIn(1));
+    Inspection sam =
+        samInterruptedBy(
+            () -> assertThatThrownBy(() -> leave(ids.getFirst())).hasMessageContaining("by sam"));
+
+    assertThat(sam.decide(DecisionOrder.of("happened", "both", ids)).count()).isEqualTo(2);
+    assertThat(open()).isEmpty();
+  }
+
+  @Test
+  void anOrderThatStallsAfterItsCheckHoldsNobodyUp_andSaysWhatItHasSettled() {
+    List<String> ids = List.of(refusedIn(0), refusedIn(1));
+    Inspection slow =
+        samInterruptedBy(
+            () -> {
+              unpick.advance(Duration.ofSeconds(6));
+              leave(ids.getFirst());
+            });
     Inspection sam = unpick.cluster().inspector(Viewer.operator("sam"));
 
     DecisionOrder order = DecisionOrder.of("happened", "both", ids).withKey("once");
@@ -300,8 +326,6 @@ final class PostingsTest {
       assertThat(answer.refusal()).contains(ids.getFirst());
     }
     assertThat(open()).isEmpty();
-    // An order by ids should be all or nothing.
-    KnownBug.stillBreaks(() -> assertThat(open()).containsExactly(ids.getLast()));
   }
 
   @Test

@@ -8,12 +8,9 @@ import dev.unpick.model.Catalog;
 import dev.unpick.model.Hashes;
 import dev.unpick.model.Json;
 import dev.unpick.model.Quota;
-import dev.unpick.model.api.AuditCommand;
-import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.OutboxCommand;
-import dev.unpick.model.api.OutboxCommand.Resolution;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Query;
 import dev.unpick.model.api.Refusal;
@@ -27,13 +24,11 @@ import dev.unpick.model.view.Paging;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +38,6 @@ final class Deciding {
   /** All verdicts of an order go into one entry of the coordinator's log. */
   private static final int MOST_VERDICTS = 25_000;
 
-  private static final int MOST_IDS_ON_RECORD = 100;
   private static final int MOST_INPUT_CHARS = 4 * 1024 * 1024;
   private static final List<String> ON_ACTIONS = List.of("keep", "undo", "replace", "rerun", "run");
   private static final List<String> ON_EFFECTS =
@@ -84,17 +78,18 @@ final class Deciding {
       gathering.requireAll();
     }
     List<String> ids = order.ids();
+    var resolving = new Resolving(partitions, inbox, order, author);
     if (outside && ids != null && order.seen() == null) {
       // The outbox checks these itself, and also takes word about effects that are not parked.
-      return resolve(ids, Map.of());
+      return resolving.resolve(byPartition(ids), Map.of());
     }
     List<Query.Open> chosen = ids == null ? ofGroup(selection) : named(selection, ids);
     if (outside && chosen.isEmpty()) {
-      return resolvedEarlier(selection);
+      return resolvedEarlier(selection, resolving);
     }
     if (outside) {
-      return resolve(
-          chosen.stream().map(Query.Open::id).toList(),
+      return resolving.resolve(
+          byPartition(chosen.stream().map(Query.Open::id).toList()),
           order.seen() == null
               ? Map.of()
               : chosen.stream().collect(Collectors.toMap(Query.Open::id, Query.Open::seen)));
@@ -344,138 +339,20 @@ final class Deciding {
     };
   }
 
-  /** A question can change after it was read here, so its outbox is told which one was seen. */
-  private Decided resolve(List<String> ids, Map<String, Long> seen) {
-    String answer = order.input() == null ? "" : Json.write(order.input());
-    Map<Integer, List<String>> shares = byPartition(ids);
-    requireEndorsed(ids, answer);
-    Set<Integer> done = Set.of();
-    if (order.group() != null && !author.idempotencyKey().isEmpty()) {
-      // Every holder notes the order, so that a retry takes none that have joined the group since.
-      List<Integer> holders = inbox.holders(order.group(), order.seen());
-      holders.forEach(holder -> shares.putIfAbsent(holder, List.of()));
-      done = whereSaved(holders);
-      shares.keySet().removeAll(done);
-    }
-    var asks = new ArrayList<Leaders.Ask>();
-    var checks = new ArrayList<Leaders.Ask>();
-    for (var own : shares.entrySet()) {
-      List<EffectId> effects =
-          own.getValue().stream()
-              .limit(OutboxCommand.Resolve.MAX_EFFECTS)
-              .map(EffectId::parse)
-              .toList();
-      Map<String, Long> ownSeen =
-          effects.stream()
-              .map(EffectId::toString)
-              .filter(seen::containsKey)
-              .collect(Collectors.toMap(id -> id, seen::get));
-      var share = new OutboxCommand.Resolve(author, effects, resolution(), answer, ownSeen);
-      asks.add(new Leaders.Ask(own.getKey(), share));
-      if (!effects.isEmpty()) {
-        checks.add(new Leaders.Ask(own.getKey(), new OutboxCommand.Check(share)));
-      }
-    }
-    // No partition acts on an order that another would refuse. One that is down stops no other.
-    for (Reply reply : asks.size() > 1 ? partitions.tryAll(checks) : List.<Reply>of()) {
-      if (reply instanceof Reply.Refused refused && !refused.problem().retryable()) {
-        if (order.group() == null && !author.idempotencyKey().isEmpty()) {
-          done = whereSaved(List.copyOf(shares.keySet()));
-        }
-        if (done.isEmpty()) {
-          throw new Refusal(refused.problem(), refused.detail());
-        }
-        break;
-      }
-    }
-    return carryOut(asks, ids.size(), !done.isEmpty());
-  }
-
-  /**
-   * A colleague, a repair or a receiver may have changed a question since the check. The order is
-   * then refused only if it has settled nothing anywhere.
-   */
-  private Decided carryOut(List<Leaders.Ask> asks, int wanted, boolean repeated) {
-    var replies = partitions.tryAll(asks).iterator();
-    Reply.Refused refusal = null;
-    int count = 0;
-    for (Leaders.Ask ask : asks) {
-      if (!(replies.next() instanceof Reply.Refused refused)) {
-        count += ((OutboxCommand.Resolve) ask.command()).effects().size();
-      } else if (refused.problem().retryable()) {
-        throw partitions.refusal(ask, refused);
-      } else {
-        refusal = refused;
-      }
-    }
-    if (refusal != null && count == 0 && !repeated) {
-      throw new Refusal(refusal.problem(), refusal.detail());
-    }
-    putOnRecord(refusal == null ? "" : ", in part");
-    return new Decided(
-        count, null, wanted - count, repeated, refusal == null ? null : refusal.detail());
-  }
-
-  /** Those of some partitions that an earlier try of this order has reached. */
-  private Set<Integer> whereSaved(List<Integer> holders) {
-    var check =
-        new OutboxCommand.Check(
-            new OutboxCommand.Resolve(author, List.of(), resolution(), "", Map.of()));
-    var replies = partitions.tryAll(Partitions.asks(holders, _ -> check)).iterator();
-    var saved = new HashSet<Integer>();
-    for (int holder : holders) {
-      if (!(replies.next() instanceof Reply.Refused refused)) {
-        saved.add(holder);
-      } else if (refused.problem() != Problem.NOT_FOUND) {
-        throw new Refusal(refused.problem(), refused.detail());
-      }
-    }
-    return saved;
-  }
-
   /** For an order whose effects are not open as it describes them, perhaps through its own work. */
-  private Decided resolvedEarlier(Query.Selection selection) {
+  private Decided resolvedEarlier(Query.Selection selection, Resolving resolving) {
     List<String> ids = order.ids();
     List<Integer> holders =
         ids == null ? inbox.holders(order.group()) : List.copyOf(byPartition(ids).keySet());
-    if (whereSaved(holders).isEmpty()) {
+    if (resolving.whereSaved(holders).isEmpty()) {
       throw notOpen();
     }
-    putOnRecord("");
+    resolving.putOnRecord("");
     long open =
         ids == null
             ? members(selection).values().stream().mapToLong(List::size).sum()
             : find(selection, ids, null).size();
     return new Decided(0, null, open, true);
-  }
-
-  /** No repair applies such an order, so the audit trail keeps it. A retry adds no second entry. */
-  private void putOnRecord(String extent) {
-    List<String> ids = Objects.requireNonNullElse(order.ids(), List.of());
-    String what =
-        order.group() != null
-            ? order.group()
-            : ids.stream().limit(MOST_IDS_ON_RECORD).collect(Collectors.joining(", "));
-    if (ids.size() > MOST_IDS_ON_RECORD) {
-      what += ", and " + (ids.size() - MOST_IDS_ON_RECORD) + " more";
-    }
-    var note = new AuditCommand.Note(author, "resolve", order.choice() + extent + ": " + what);
-    partitions.askAll(List.of(new Leaders.Ask(Catalog.COORDINATOR, note)), Reply.Audit.class);
-  }
-
-  /** Throws if the cluster wants a second operator to give the same order. */
-  private void requireEndorsed(List<String> ids, String answer) {
-    long subject = Hashes.of(0, Json.write(List.of(order.choice(), answer, new TreeSet<>(ids))));
-    boolean mayBeMoney =
-        byPartition(ids).keySet().stream()
-            .flatMap(holder -> partitions.catalog.ofPartition(holder).service().effects().stream())
-            .anyMatch(kind -> kind.amount().isPresent());
-    var endorse = new Command.Endorse(author, subject, ids.size(), mayBeMoney);
-    partitions.askAll(List.of(new Leaders.Ask(Catalog.COORDINATOR, endorse)), Reply.Accepted.class);
-  }
-
-  private Resolution resolution() {
-    return Resolution.valueOf(order.choice().toUpperCase(Locale.ROOT));
   }
 
   private Refusal needsSeen() {

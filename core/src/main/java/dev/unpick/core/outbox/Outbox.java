@@ -307,7 +307,7 @@ public final class Outbox {
         yield new Reply.Accepted();
       }
       case OutboxCommand.Release release -> resolver.release(release);
-      case OutboxCommand.Check check -> resolver.check(check.order());
+      case OutboxCommand.Check check -> resolver.check(check.order(), clock.read(now));
       case OutboxCommand.Resolve resolve -> resolver.resolve(resolve, now, clock.read(now));
     };
   }

@@ -38,6 +38,7 @@ final class Resolver {
   private final Operations operations;
   private final Kinds kinds;
   private final EarlierCorrections earlierCorrections;
+  private final Reservations reservations = new Reservations();
 
   /** The authors and keys of the orders that have been carried out here. */
   private final StateTable<String, Boolean> orders;
@@ -73,14 +74,15 @@ final class Resolver {
   private record Failure(Entry.Listing listing, Cause question) {}
 
   /** Answers as {@link #resolve} would. With no effects, says whether the order has been here. */
-  Reply check(Resolve command) {
+  Reply check(Resolve command, long now) {
+    reservations.end(command.author(), now);
     if (command.effects().isEmpty()) {
       return orders.get(keyOf(command)) != null
           ? new Reply.Accepted()
           : Reply.refuse(Problem.NOT_FOUND, "No order with this key has resolved anything here");
     }
     try {
-      var _ = plan(command);
+      reservations.reserve(command.author(), plan(command).carriers.keySet(), now);
       return new Reply.Accepted();
     } catch (Refusal e) {
       return e.refusal();
@@ -88,6 +90,7 @@ final class Resolver {
   }
 
   Reply resolve(Resolve command, long wallMicros, long now) {
+    reservations.end(command.author(), now);
     Plan plan;
     try {
       plan = plan(command);
@@ -155,6 +158,7 @@ final class Resolver {
         Entry carrier = reconciler.carrierOf(entry);
         var _ = chosenReceiver(carrier, command.resolution(), command.answer());
         var _ = givenKey(carrier, command.resolution(), command.answer());
+        reservations.requireFree(carrier.id);
         plan.carriers.put(carrier.id, carrier);
       } else if (earlier == null && !isKnownToHaveFailed(id, plan)) {
         addFailures(entry, Results.parse(command.answer()).path("repair").asLong(), plan);

@@ -99,10 +99,7 @@ final class PartialPublisher {
       keys.all().forEach(this::review);
     }
     int items = ITEMS_PER_SLICE_STEP * parts.settings().sliceSteps();
-    if (!due.hasAnyBefore(clearance.frontier())) {
-      keys.loadCleared(clearance.frontier(), items / 2).forEach(publisher::place);
-    }
-    if (!due.hasAnyBefore(clearance.frontier())) {
+    if (!hasDue(due, clearance.frontier(), items / 2)) {
       return null;
     }
     var exposure =
@@ -114,7 +111,7 @@ final class PartialPublisher {
             clearance.reach(),
             Position.max(floor, Position.before(outage.since())));
     var leases = new ArrayList<Lease>();
-    for (int expected = 0; expected < items && due.hasAnyBefore(clearance.frontier()); ) {
+    for (int expected = 0; expected < items && hasDue(due, clearance.frontier(), 1); ) {
       OpenKey key = due.removeFirst();
       progressOf(key).queued = false;
       if (key.status == null || key.busy || key.progress.switching() || !keys.isSettled(key)) {
@@ -135,6 +132,21 @@ final class PartialPublisher {
     return leases.isEmpty()
         ? null
         : new SwitchJob(contexts.forJob(through), exposure, clearance, leases);
+  }
+
+  /**
+   * Loads stored keys only until one is due. Any others could be stored again before their turn,
+   * and the pass would start over for ever.
+   */
+  private boolean hasDue(PositionQueue<OpenKey> waiting, Position frontier, int mostLoads) {
+    for (int loads = 0; loads < mostLoads && !waiting.hasAnyBefore(frontier); loads++) {
+      List<OpenKey> loaded = keys.loadCleared(frontier, 1);
+      if (loaded.isEmpty()) {
+        break;
+      }
+      publisher.place(loaded.getFirst());
+    }
+    return waiting.hasAnyBefore(frontier);
   }
 
   private static PartialProgress progressOf(OpenKey key) {

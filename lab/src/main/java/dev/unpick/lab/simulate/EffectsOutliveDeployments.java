@@ -83,7 +83,7 @@ record EffectsOutliveDeployments(
   private boolean isNeeded(EffectView asked, List<EffectView> all, int partition) {
     return switch (asked.cause()) {
       case LATE, OUTCOME_UNKNOWN -> true;
-      case TELLS_OF_LEFT -> !left.isEmpty();
+      case TELLS_OF_LEFT -> left.stream().anyMatch(it -> namesAsItsStep(asked, it));
       // A person's word moves with its effect, under a reference that the taker wanted.
       case LEFT_BEFORE ->
           left.stream()
@@ -116,6 +116,11 @@ record EffectsOutliveDeployments(
                   > 1;
       case null, default -> false;
     };
+  }
+
+  /** What a person leaves standing is named after its effect. */
+  private static boolean namesAsItsStep(EffectView message, Decision step) {
+    return Stream.of(" ", "#").anyMatch(end -> message.note().contains(" " + step.id() + end));
   }
 
   private Stream<Run.Effect> formsOf(EffectView asked) {

@@ -87,9 +87,11 @@ final class LostRevisions {
     var told = new ArrayList<Change>();
     for (Change change : everMade) {
       ActionId action = change.id.action();
-      String naming =
-          "%s has lost repair %d,"
-              .formatted(cluster.catalog().groupName(action.partition()), change.repair);
+      String group = cluster.catalog().groupName(action.partition());
+      List<String> warnings =
+          coordinatorWentBack
+              ? List.of(group + " may have lost what", group + " has lost all")
+              : List.of(group + " has lost repair " + change.repair + ",");
       Revised left =
           new Archive(replicas.stores().get(action.partition() - 1)).revised(action.position());
       boolean hasTrace =
@@ -99,8 +101,7 @@ final class LostRevisions {
                       it ->
                           it.equals(change)
                               || (it.id.equals(change.id) && redos.contains(it.repair)));
-      if (!hasTrace
-          && (coordinatorWentBack || notes.stream().anyMatch(it -> it.startsWith(naming)))) {
+      if (!hasTrace && notes.stream().anyMatch(it -> warnings.stream().anyMatch(it::startsWith))) {
         told.add(change);
       }
     }

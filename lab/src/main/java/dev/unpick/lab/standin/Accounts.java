@@ -9,6 +9,7 @@ import dev.unpick.sdk.EffectKind;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -55,6 +56,9 @@ final class Accounts {
 
     /** How many more may stand at once, if each is taken back before its successor is sent. */
     long room;
+
+    /** What was to go in a stage in which another payload was wanted again. */
+    final Set<Item> displaced = new HashSet<>();
 
     private Account(Name name, EffectKind<?> kind) {
       this.name = name;
@@ -156,8 +160,14 @@ final class Accounts {
       }
     }
     for (Map<Item, Long> stage : changes.values()) {
+      boolean anyReturns =
+          stage.entrySet().stream()
+              .anyMatch(it -> it.getValue() > 0 && it.getKey().takeBacksLeft > 0);
       stage.forEach(
           (item, change) -> {
+            if (anyReturns && change < 0) {
+              account.displaced.add(item);
+            }
             item.wanted += change;
             item.returns = Math.min(item.takeBacksLeft, item.returns + Math.max(0, change));
             item.sendsLeft += Math.max(0, change);

@@ -36,8 +36,12 @@ final class ProviderCheck {
   private final Set<Account> amended = new HashSet<>();
   private final List<Early> early = new ArrayList<>();
 
-  /** A send after which more stood than ever should at once. */
-  private record Early(Account account, Received request, long tooMany) {}
+  /**
+   * A send after which more stood than ever should at once.
+   *
+   * @param displaced how many of the {@link Account#displaced} had yet to be taken back
+   */
+  private record Early(Account account, Received request, long tooMany, long displaced) {}
 
   /** By what a message's last correction says and its key, what it said before. */
   private final Map<Item, Map<String, Item>> corrected = new HashMap<>();
@@ -59,7 +63,9 @@ final class ProviderCheck {
       // A recipient's messages do not replace each other.
       boolean replaces = !(account.kind.compensation() instanceof Compensation.Correction);
       if (replaces && !endsOnly && account.room < 0 && allowance(account) == 0) {
-        early.add(new Early(account, request, -account.room));
+        long displaced =
+            account.displaced.stream().mapToLong(it -> Math.min(it.held, it.takeBacksLeft)).sum();
+        early.add(new Early(account, request, -account.room, displaced));
       }
     } else if (!request.amends().stream().allMatch(standing::containsKey)) {
       findings.duplicate("Taken back, and did not stand", request);
@@ -202,7 +208,7 @@ final class ProviderCheck {
    */
   void compare() {
     early.stream()
-        .filter(it -> it.tooMany > spared(it.account))
+        .filter(it -> it.tooMany > Math.min(it.displaced, spared(it.account)))
         .forEach(
             it ->
                 findings.wrong("Sent before the one that it replaces was taken back", it.request));

@@ -227,6 +227,26 @@ class EffectCheckTest {
   }
 
   @Test
+  void aPayloadThatIsRightAgainExcusesNoSendOnceWhatItReplacesIsTakenBack() {
+    var history = new OutsideHistory();
+    for (List<String> stage : List.of(List.of("y", "z"), List.of("y", "x"), List.of("w", "x"))) {
+      history.replayed(
+          new Oracle.Effect(ID, effect("label", "x"), effect("label", stage.getFirst())));
+      history.replayed(
+          new Oracle.Effect(TWIN, effect("label", "z"), effect("label", stage.getLast())));
+      history.endReplay();
+    }
+    Received x = sent("label", 0, "x");
+    Received z = sent("label", 1, "z");
+    Received y = sent("label", 2, "y");
+    Received w = sent("label", 3, "w");
+    Received notZ = got(Verb.VOID, "label", 4, "z", 1);
+    Received notY = got(Verb.VOID, "label", 5, "y", 2);
+    assertThat(errors(history, x, z, y, notZ, notY, w)).containsExactly(0L, 0L, 0L);
+    assertThat(errors(history, x, z, y, notZ, w, notY)).containsExactly(0L, 0L, 1L);
+  }
+
+  @Test
   void anEffectThatAPersonSettledMayBeWrongButNotDoubled() {
     Received wrong = sent("mail", 0, "12");
     var settled = new OpenQuestions(List.of(), Set.of(ID));

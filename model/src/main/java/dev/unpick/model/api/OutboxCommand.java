@@ -40,8 +40,8 @@ public sealed interface OutboxCommand extends Command {
   }
 
   /**
-   * Answered as the order would be, and changes nothing. With no effects, it is accepted only if an
-   * order with this key has been here.
+   * Answered as the order would be, and reserves its effects for a few seconds. With no effects, it
+   * ends that, and is accepted only if an order with this key has been here.
    */
   record Check(Resolve order) implements OutboxCommand {}
 
