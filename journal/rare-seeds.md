@@ -92,25 +92,39 @@ The checkers now wait for a review that is being resent (66004849), know that an
 give a loss time to be noticed (69005696), let a keep of a patched action outlast the return of its own jar (886585494029),
 let a second reinstatement outlast the stop of a first (69000476), and let a fact that first runs in a repair depend on more than it read (68003148).
 
+## Runs that were bent towards one feature
+
+About 1,500 runs that all had stops, or expiry amid orders, or a resumed coordinator, found two wrong answers that 1,500 ordinary seeds did not.
+
+| Seed | Root | Rule |
+|---|---|---|
+| bent | A repeated request's call lost its mark when the callee fetched it from history, as after a resume that the callee was ahead of. It paid a second time, unasked | History keeps the mark for every such caller |
+| bent | An earlier repair's question took over a withheld repair's payment, and reversed it past the limit and past a stop | An effect takes nothing from a withheld repair that does not list it |
+| 70013363 | In an outage, stored keys were loaded by the page. One was stored again before its turn, which restarted the pass, for ever | Keys are loaded only until one is due |
+| none | A colleague answered an effect between an order's check and the rest | The check reserves its effects for 5 s. Partitions are asked in the order of their numbers, or two orders could refuse each other |
+
 ## Open
 
 - **A needless `read-lost`** (77100197, 61007392). A reader cannot tell a value that a redo changes from one whose write was lost. That is mended where it looked up its own partition.
-  Across partitions each look-up would have to record its writer. The third law now loses only repairs, with a commit between them and the traffic.
+  Across partitions each look-up would have to record its writer, at a cost to every live write and look-up. Comparing its value with what the source still has would cost nothing, but is a guess: a lost write may have set the same value.
 - **The order among one action's new calls to different keys** goes by the run that first made each, so it can depend on the sequence of orders. Each result is a serial replay.
 - **`WorkIsLinear`** (61002227, 63005674, 63014124): the known square of a deep chain's positions.
 - **Plans of many amendments on hot rows are drafted again and again** (65004993, 68001978). Three of them took 220,000 executions for 3,000 actions. They end, and are right.
-- **A replaced effect's status** does not follow its taker's. [Refused compensations](refused-compensations.md) says what that needs.
-- **The 20,000 seeds from 70000000**, at c2d50f27, had 15 failures. Eight are mended above, and two in [late rounds](effects-that-move.md#late-rounds). These are not:
-  - 70013363 and 70014504 wait for an absent service that cannot reach them, and 70003749 and 70010989 exceed a bound on work. Their roots are not found.
+- **The 20,000 seeds from 70000000**, at c2d50f27, had 15 failures. Nine are mended above, and two in [late rounds](effects-that-move.md#late-rounds). These are not:
+  - 70014504 waits for an absent service that cannot reach it. No index term finds the direct inserts under one key, so `KeyActions` supposes the worst.
+  - 70003749 and 70010989 exceed a bound on work. Their roots are not found.
 - Seeds 1019, 1168 and 1271 pass at cd759d96, the commit that noted them. They had failed on uncommitted code. What they showed fits 61006355, 62000146 and 63007799.
 
-## Checks that are wider than their reasons
+## Checks that were wider than their reasons
 
-A second reading of the changed checks found these, and they are not yet narrowed.
+| Check | It excused | Now |
+|---|---|---|
+| `tells-of-left` | Any, once anything was left | It must name an effect that a person left |
+| `ProviderCheck` | Early sends for ever, once a payload was right again | Only until what that payload replaces is taken back |
+| `LostRevisions` | Every lost change, if the coordinator went back | A question must name that partition's loss |
+| `Trial` | A keep of what a run without its code gives | Only if one of the action's repairs may have lacked that code |
+| `StateFollowsOrders` | No loss reached back to the traffic | It does. Only a run that asks `read-lost` is played again with a later commit |
 
-- `TELLS_OF_LEFT` passes once anything at all was left.
-- `ProviderCheck.spared` is never used up.
-- `LostRevisions` needs no question about the loss if the coordinator went back.
-- `Trial` tries a run with missing code, with no evidence that it was missing.
-- `StateFollowsOrders` keeps its workload away from a known issue.
+One is left:
+
 - `OutageCheck` gives a listing 30 s. It gave 3 s, and failed on an overloaded machine. The promise is 2 s.

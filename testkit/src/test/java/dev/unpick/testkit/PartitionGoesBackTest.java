@@ -1,5 +1,10 @@
 package dev.unpick.testkit;
 
+import java.util.List;
+import dev.unpick.model.api.Reply;
+import dev.unpick.model.api.Command;
+import dev.unpick.model.api.Caller;
+import dev.unpick.model.Json;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.core.inspect.Viewer;
@@ -336,5 +341,29 @@ final class PartitionGoesBackTest {
     unpick.settle();
     assertThat(shop.sold()).isEqualTo(items);
     assertThat(shop.posted()).isEqualTo(items);
+  }
+
+  @Test
+  void aRepeatedRequestPaysNobodyTwiceThoughItsCallIsFetchedFromHistory() {
+    var sale =
+        new Command.Invoke(
+            Caller.of("clerk"), "once", "sell", Json.write(new TillAndLedger.Sale("ann", "Z")), List.of());
+    Group.Point till = shop.till.point();
+    shop.sell("clerk", "y");
+    Group.Point ledger = shop.ledger.point();
+    unpick.send("till", "ann", sale, Reply.Done.class);
+    unpick.settle();
+    shop.till.resumeFrom(till);
+    shop.ledger.resumeFrom(ledger);
+    Network.Hold apart = unpick.cluster().network().hold((from, to) -> from == 1 && to == 2);
+    List.of(shop.till, shop.ledger).forEach(Group::start);
+    unpick.cluster().timeline().runFor(Duration.ofSeconds(3));
+
+    assertThat(unpick.cluster().call(shop.till, sale)).isInstanceOf(Reply.Done.class);
+    apart.release();
+    unpick.advance(Duration.ofSeconds(5));
+
+    assertThat(shop.posted()).contains("Z");
+    assertThat(unpick.receivers().sent(TillAndLedger.PAYMENT)).map(TillAndLedger.Sale::item).containsOnlyOnce("Z");
   }
 }

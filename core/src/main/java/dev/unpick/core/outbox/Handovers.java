@@ -80,7 +80,10 @@ final class Handovers {
     Run.Effect wanted = round.wanted(entry);
     boolean takesNoTwin =
         entry.linkedTo != null && (entry.held != null || entry.question == Cause.TAKEN_BACK_TWICE);
+    // Neither a repair's limit nor its stop would reach an effect that it does not list.
+    boolean wouldEscape = round.withheld.contains(round.repair) && entry.listing(round.repair) == null;
     return entry.left
+            || wouldEscape
             || takesNoTwin
             || mayHaveGoneOn(entry)
             || fits(had(entry, byPayload), wanted, byPayload)

@@ -80,7 +80,7 @@ public final class Holds {
   }
 
   public boolean wantsReview() {
-    return !rounds.isEmpty()
+    return rounds.due() != null
         || Stream.of(Stage.AWAITING_REVIEW, Stage.WAITING, Stage.GATHERING)
             .anyMatch(stage -> store.first(stage, 0) != null);
   }

@@ -258,7 +258,7 @@ public final class Outbox {
       long repair,
       long epoch,
       long now) {
-    rounds.changed(epoch, repair, reconciler.withheld);
+    rounds.changed(epoch, repair);
     var fresh = LinkedHashMap.<String, Run.Effect>newLinkedHashMap(after.size());
     after.forEach(effect -> fresh.put(effect.name(), effect));
     for (Run.Effect old : before) {
@@ -390,6 +390,7 @@ public final class Outbox {
       dispatcher.wake(Stage.WITHHELD);
     }
     reconciler.withheld = List.copyOf(repairs);
+    rounds.withhold(reconciler.withheld);
   }
 
   /** Every follow-up to the repairs up to this epoch is done, so their corrections may leave. */

@@ -55,7 +55,7 @@ final class Rounds {
     /** So may those of the actions up to this clock value. */
     long doubtedThrough;
 
-    /** The repairs that were withheld while it was published. */
+    /** The repairs that were withheld while it was open. */
     Set<Long> withheld = new TreeSet<>();
 
     boolean hasBegun;
@@ -91,6 +91,8 @@ final class Rounds {
   private final int self;
   private final Register<State> state;
 
+  private List<Long> withheld = List.of();
+
   /** What the next changes pass on to their rounds. */
   LongSupplier inQuestionThrough = () -> 0;
 
@@ -100,15 +102,24 @@ final class Rounds {
   }
 
   /** Notes that a repair has changed an effect here. */
-  void changed(long epoch, long repair, List<Long> withheld) {
+  void changed(long epoch, long repair) {
     Round round = open(epoch);
     long doubtedThrough = inQuestionThrough.getAsLong();
-    if (round.withheld.addAll(withheld)
-        || round.repair != repair
+    if (round.repair != repair
         || round.doubtedThrough < doubtedThrough) {
       round.repair = repair;
       round.doubtedThrough = Math.max(round.doubtedThrough, doubtedThrough);
       save();
+    }
+  }
+
+  /** Notes which repairs are withheld from now on. */
+  void withhold(List<Long> repairs) {
+    withheld = repairs;
+    for (Round round : state.get().open) {
+      if (round.withheld.addAll(repairs)) {
+        save();
+      }
     }
   }
 
@@ -174,6 +185,7 @@ final class Rounds {
       var round = new Round();
       round.epoch = epoch;
       round.peers = List.of(self);
+      round.withheld.addAll(withheld);
       open.add(index, round);
     }
     return open.get(index);

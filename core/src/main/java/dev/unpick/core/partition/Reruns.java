@@ -21,19 +21,30 @@ public final class Reruns {
   /** An action has run that may have run before. */
   public static void note(Parts parts, Action action) {
     parts.loss().ranAgain(action.position().clock());
-    if (parts.loss().foundAt() != 0
-        && (action.isPosting() || !(action.origin() instanceof Origin.Request))) {
+    if (isCallOrPosting(action) || !action.run().calls().isEmpty()) {
       parts.history().index(action.position(), new long[] {Terms.RERUNS, Terms.PRESENT});
     }
+  }
+
+  /** Whether an action may have run before. It is not known of a request that made no call. */
+  public static boolean include(Parts parts, Position position) {
+    return position.equals(parts.history().ceiling(Terms.RERUNS, Terms.PRESENT, position));
+  }
+
+  private static boolean isCallOrPosting(Action action) {
+    return action.isPosting() || !(action.origin() instanceof Origin.Request);
   }
 
   /** A repair has published a revision of an action. */
   public static void revised(Parts parts, Position position, long repair) {
     if (parts.loss().foundAt() == 0
-        || !position.equals(parts.history().ceiling(Terms.RERUNS, Terms.PRESENT, position))) {
+        || !include(parts, position)) {
       return;
     }
     Revised rerun = Objects.requireNonNull(parts.history().get(position));
+    if (!isCallOrPosting(rerun.action())) {
+      return;
+    }
     List<Write> standing = rerun.current().writes().stream().map(Write::effect).toList();
     for (Write write : rerun.action().run().writes()) {
       if (parts.readers().isRead(write.row().table()) && !standing.contains(write.effect())) {

@@ -1,5 +1,6 @@
 package dev.unpick.core.recovery;
 
+import dev.unpick.core.partition.Reruns;
 import dev.unpick.core.link.Delivery;
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.partition.Parts;
@@ -33,7 +34,7 @@ public final class SentCalls {
       for (Call call : action.run().calls()) {
         if (parts.catalog().targetOf(call) == callee
             && (next == null || precedes(action.position(), call, next))) {
-          found.add(deliveryOf(parts, action, asItStands(action.position(), call)));
+          found.add(deliveryOf(parts, action, asItStands(action.position(), call)).againIf(Reruns.include(parts, action.position())));
         }
       }
     }

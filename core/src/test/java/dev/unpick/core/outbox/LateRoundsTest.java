@@ -1,5 +1,8 @@
 package dev.unpick.core.outbox;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.time.Duration;
 import static dev.unpick.core.outbox.Rig.CHARGE;
 import static dev.unpick.core.outbox.Rig.MAIL;
 import static dev.unpick.core.outbox.Rig.effect;
@@ -67,6 +70,29 @@ final class LateRoundsTest {
 
     assertThat(rig.soon()).isEmpty();
     assertThat(rig.view(taker).status()).isEqualTo(Status.PENDING);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noEarlierQuestionReversesAPaymentForAStoppedRepair(boolean roundIsLate) {
+    var rig = new Rig();
+    Run.Effect payment = effect(CHARGE, "ann", "1");
+    EffectId paid = rig.delivered(payment);
+    EffectId late = rig.request(null);
+    assertThat(rig.after(Duration.ofDays(1))).isEmpty();
+    rig.repair(late, effect(CHARGE, "ann", "2"));
+    assertThat(rig.soon()).isEmpty();
+
+    rig.repair(paid, null);
+    rig.outbox.withhold(List.of(rig.repair));
+    if (!roundIsLate) {
+      assertThat(rig.soon()).isEmpty();
+    }
+    rig.repair(paid, payment);
+    rig.outbox.withhold(List.of());
+
+    assertThat(rig.soon()).isEmpty();
+    assertThat(rig.parked()).map(EffectView::id).containsExactly(late);
   }
 
   private static final class Story {
