@@ -26,7 +26,7 @@ A void that took over ten minutes used to lead to two corrections. Its own custo
 ## A partition that is down
 
 A search gave up on a partition after 30 s, and effects that were not waiting yet left. With the approval's partition down just as the repair ended, the customer got
-+20,000, -20,000 and +11,000 again. Now such a search holds everything, like one that has run out of memory. A partition that is down holds nothing if it had no source and no lead goes there.
++20,000, -20,000 and +11,000 again. Now such a search holds the effects of every service that the absent partition may lead to, by the flows that outages use. Holding all services was built first, but a decision can be applied in an outage, and its reversals then waited for any open decision there. A partition that is down holds nothing if it had no source and no lead goes there.
 That rested on its last report, of which a new coordinator had a copy from before the repair. So a report is now stored whenever it says otherwise about its sources.
 
 ## What it costs

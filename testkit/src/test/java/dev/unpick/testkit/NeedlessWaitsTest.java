@@ -1,7 +1,5 @@
 package dev.unpick.testkit;
 
-import dev.unpick.testsupport.KnownBug;
-import dev.unpick.model.api.RepairView;
 import static dev.unpick.testkit.ShopAndBank.ACCOUNTS;
 import static dev.unpick.testkit.ShopAndBank.CHECKOUT;
 import static dev.unpick.testkit.ShopAndBank.LIMIT;
@@ -16,13 +14,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.core.Settings;
 import dev.unpick.model.Catalog;
+import dev.unpick.model.api.RepairView;
 import dev.unpick.testkit.ShopAndBank.In;
+import dev.unpick.testsupport.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** What the bank cannot reach does not wait for it. The repair has no room in memory for its keys. */
+/**
+ * What the bank cannot reach does not wait for it. The repair has no room in memory for its keys.
+ */
 final class NeedlessWaitsTest {
   private static final List<String> KEYS = List.of("b", "c", "d");
 
@@ -51,7 +53,15 @@ final class NeedlessWaitsTest {
       KEYS.forEach(this::spoilVisits);
     }
     Group shop = unpick.cluster().group(1);
-    unpick.cluster().setConditions(new Conditions() { @Override   public int workers(int group) { return 1; } });
+    unpick
+        .cluster()
+        .setConditions(
+            new Conditions() {
+              @Override
+              public int workers(int group) {
+                return 1;
+              }
+            });
     shop.holdRepair(true);
     unpick.startRevoking("bot");
     unpick.cluster().timeline().runFor(Duration.ofSeconds(1));

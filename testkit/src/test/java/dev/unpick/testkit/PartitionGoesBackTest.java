@@ -1,20 +1,20 @@
 package dev.unpick.testkit;
 
-import java.util.List;
-import dev.unpick.model.api.Reply;
-import dev.unpick.model.api.Command;
-import dev.unpick.model.api.Caller;
-import dev.unpick.model.Json;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.core.inspect.Viewer;
+import dev.unpick.model.Json;
+import dev.unpick.model.api.Caller;
+import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Outcome;
 import dev.unpick.model.api.RepairView;
+import dev.unpick.model.api.Reply;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.store.Archive;
 import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.Page;
 import java.time.Duration;
+import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -347,7 +347,11 @@ final class PartitionGoesBackTest {
   void aRepeatedRequestPaysNobodyTwiceThoughItsCallIsFetchedFromHistory() {
     var sale =
         new Command.Invoke(
-            Caller.of("clerk"), "once", "sell", Json.write(new TillAndLedger.Sale("ann", "Z")), List.of());
+            Caller.of("clerk"),
+            "once",
+            "sell",
+            Json.write(new TillAndLedger.Sale("ann", "Z")),
+            List.of());
     Group.Point till = shop.till.point();
     shop.sell("clerk", "y");
     Group.Point ledger = shop.ledger.point();
@@ -364,6 +368,8 @@ final class PartitionGoesBackTest {
     unpick.advance(Duration.ofSeconds(5));
 
     assertThat(shop.posted()).contains("Z");
-    assertThat(unpick.receivers().sent(TillAndLedger.PAYMENT)).map(TillAndLedger.Sale::item).containsOnlyOnce("Z");
+    assertThat(unpick.receivers().sent(TillAndLedger.PAYMENT))
+        .map(TillAndLedger.Sale::item)
+        .containsOnlyOnce("Z");
   }
 }

@@ -7,19 +7,24 @@ import dev.unpick.model.codec.Encoder;
 /**
  * What a partition has to do with the reviews of changed outside effects.
  *
- * @param wanted whether any effect here waits for one, or is about to
+ * @param wantedFrom the least epoch for whose review an effect here waits, or is about to
  * @param stepsEnded rises whenever a repair's step is carried out or left
  */
-public record ReviewStatus(boolean wanted, Part decisions, Part steps, long stepsEnded) {
+public record ReviewStatus(long wantedFrom, Part decisions, Part steps, long stepsEnded) {
   /** For a report that an earlier release stored. */
   static final ReviewStatus UNKNOWN =
-      new ReviewStatus(false, new Part(true, Version.NONE), new Part(true, Version.NONE), 0);
+      new ReviewStatus(
+          Long.MAX_VALUE, new Part(true, Version.NONE), new Part(true, Version.NONE), 0);
 
   static final Codec<ReviewStatus> CODEC =
       new Codec<>(
           (out, it) ->
-              it.steps.write(it.decisions.write(out.flag(it.wanted))).number(it.stepsEnded),
-          in -> new ReviewStatus(in.flag(), Part.read(in), Part.read(in), in.number()));
+              it.steps.write(it.decisions.write(out.number(it.wantedFrom))).number(it.stepsEnded),
+          in -> new ReviewStatus(in.number(), Part.read(in), Part.read(in), in.number()));
+
+  public boolean wants(long epoch) {
+    return wantedFrom <= epoch;
+  }
 
   public boolean hasSameSources(ReviewStatus other) {
     return decisions.hasSources == other.decisions.hasSources

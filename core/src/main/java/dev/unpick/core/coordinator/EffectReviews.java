@@ -38,6 +38,7 @@ final class EffectReviews {
   /** Those that were silent at the start, and had last reported no sources. */
   private final Set<Integer> presumedEmpty = new HashSet<>();
 
+  private OutageSurvey survey;
   private boolean forgotten;
   private long stepsEnded;
   private long startedAt;
@@ -55,6 +56,7 @@ final class EffectReviews {
     this.kind = kind;
     this.reports = reports;
     this.outputs = outputs;
+    survey = new OutageSurvey(reports);
     scope = new ReviewMessage.Scope(new Version(now, 0), kind, -1, 0);
   }
 
@@ -65,7 +67,7 @@ final class EffectReviews {
    * @param resultsAreIn whether no follow-up is under way or about to be
    */
   void run(long epoch, boolean resultsAreIn, long now) {
-    Set<Integer> wanting = wanting();
+    Set<Integer> wanting = wanting(epoch);
     long ended = kind == Review.Kind.STEPS ? stepsEnded() : 0;
     // Steps end all the time, so there is a rest after each search.
     boolean hasRested =
@@ -85,11 +87,11 @@ final class EffectReviews {
     }
   }
 
-  private Set<Integer> wanting() {
+  private Set<Integer> wanting(long epoch) {
     var wanting = new HashSet<Integer>();
     for (int partition : reports.partitions()) {
       Report report = reports.of(partition);
-      if (report != null && report.reviews().wanted() && !silentSince.containsKey(partition)) {
+      if (report != null && report.reviews().wants(epoch) && !silentSince.containsKey(partition)) {
         wanting.add(partition);
       }
     }
@@ -106,11 +108,12 @@ final class EffectReviews {
   }
 
   /** Whether all who want a review have reported one that no step has ended after. */
-  boolean isCurrent() {
+  boolean isCurrent(long epoch) {
     boolean isFresh = stepsEnded == stepsEnded();
     return reports.all(
         report ->
-            !report.reviews().wanted() || (isFresh && partOf(report).last().equals(scope.id())));
+            !report.reviews().wants(epoch)
+                || (isFresh && partOf(report).last().equals(scope.id())));
   }
 
   private boolean isSpoilt() {
@@ -137,6 +140,7 @@ final class EffectReviews {
       }
     }
     search = new ClusterSearch(asked);
+    survey = new OutageSurvey(reports);
     forgotten = false;
     startedAt = now;
     busyUntil = now;
@@ -170,10 +174,11 @@ final class EffectReviews {
     boolean isWhole =
         search.skipped().stream()
             .allMatch(each -> presumedEmpty.contains(each) && !search.hasLedTo(each));
-    Review.Extent extent =
-        search.isFull()
-            ? Review.Extent.TOO_FAR
-            : isWhole ? Review.Extent.WHOLE : Review.Extent.PARTIAL;
+    // A step's search also climbs to callers, which no survey follows.
+    boolean isSurveyed = !isWhole && kind == Review.Kind.DECISIONS;
+    if (isSurveyed && !completeSurvey(now)) {
+      return;
+    }
     for (int partition : reports.partitions()) {
       Report report = reports.of(partition);
       boolean tookPart = search.hasAsked(partition);
@@ -181,11 +186,30 @@ final class EffectReviews {
       Sent last = sent.get(partition);
       boolean isOwed =
           wanting.contains(partition)
-              || (last != null && last.message instanceof ReviewMessage.Step);
+              || (last != null && !(last.message instanceof ReviewMessage.End));
       if (isOwed && report != null && !partOf(report).last().equals(scope.id())) {
+        boolean isOutOfReach = isWhole || (isSurveyed && !survey.reaches(partition));
+        Review.Extent extent =
+            search.isFull()
+                ? Review.Extent.TOO_FAR
+                : isOutOfReach ? Review.Extent.WHOLE : Review.Extent.PARTIAL;
         send(partition, new ReviewMessage.End(scope, extent, tookPart), now);
       }
     }
+  }
+
+  /** Returns whether all who can answer have. */
+  private boolean completeSurvey(long now) {
+    boolean complete = true;
+    for (int partition : survey.unanswered()) {
+      if (silentSince.containsKey(partition) || search.skipped().contains(partition)) {
+        search.skip(partition);
+      } else {
+        send(partition, new ReviewMessage.Survey(scope), now);
+        complete = false;
+      }
+    }
+    return complete;
   }
 
   private void send(int partition, ReviewMessage message, long now) {
@@ -205,6 +229,8 @@ final class EffectReviews {
       search.take(partition, stepped.result());
       busyUntil = now;
       advance(now);
+    } else if (message instanceof ReviewMessage.Surveyed surveyed) {
+      survey.take(partition, surveyed.flows());
     }
   }
 }

@@ -111,7 +111,7 @@ final class Maintenance {
       release(reports.partitions().stream().map(reports::of).filter(Objects::nonNull).toList());
     }
     if (resultsAreIn
-        && stepReviews.isCurrent()
+        && stepReviews.isCurrent(coordinatorState.lastDone)
         && coordinatorState.settled != coordinatorState.lastDone
         && reports.all(
             report -> report.released() == coordinatorState.lastDone && report.unanswered() == 0)) {

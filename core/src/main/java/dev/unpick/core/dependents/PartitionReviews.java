@@ -35,7 +35,7 @@ public final class PartitionReviews {
 
   public ReviewStatus status() {
     return new ReviewStatus(
-        outbox.holds().wantsReview(),
+        outbox.holds().wantsReviewFrom(),
         new ReviewStatus.Part(
             parts.listings().nextUndecidedSince(0, Position.START) != null,
             lastOf(Review.Kind.DECISIONS)),
@@ -49,6 +49,10 @@ public final class PartitionReviews {
 
   public void receive(ReviewMessage message) {
     ReviewMessage.Scope scope = message.scope();
+    if (message instanceof ReviewMessage.Survey) {
+      reply(new ReviewMessage.Surveyed(scope, parts.flows().since(0)));
+      return;
+    }
     Open review = open.get(scope.kind());
     if (review == null || !review.id.equals(scope.id())) {
       if (!scope.id().replaces(review == null ? lastOf(scope.kind()) : review.id)) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.unpick.core.control.Version;
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.outbox.Review;
+import dev.unpick.core.reach.Flows;
 import dev.unpick.model.api.SearchStep;
 import dev.unpick.model.codec.Codec;
 
@@ -26,6 +27,11 @@ public sealed interface ReviewMessage {
   record Step(Scope scope, SearchStep step) implements ReviewMessage {}
 
   record Stepped(Scope scope, SearchStep.Result result) implements ReviewMessage {}
+
+  /** Asks what a partition's handlers read and call, since the search lacks another. */
+  record Survey(Scope scope) implements ReviewMessage {}
+
+  record Surveyed(Scope scope, Flows flows) implements ReviewMessage {}
 
   /**
    * The search is over.

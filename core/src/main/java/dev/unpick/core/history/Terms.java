@@ -18,7 +18,9 @@ public final class Terms {
   /** The mask of terms that are not about cells. */
   public static final long PRESENT = 1;
 
-  /** The callers, calls and postings that ran after a resume or a restore had lost their first runs. */
+  /**
+   * The callers, calls and postings that ran after a resume or a restore had lost their first runs.
+   */
   public static final long RERUNS = Hashes.of(PRINCIPALS, -1);
 
   private Terms() {}

@@ -81,7 +81,8 @@ final class Handovers {
     boolean takesNoTwin =
         entry.linkedTo != null && (entry.held != null || entry.question == Cause.TAKEN_BACK_TWICE);
     // Neither a repair's limit nor its stop would reach an effect that it does not list.
-    boolean wouldEscape = round.withheld.contains(round.repair) && entry.listing(round.repair) == null;
+    boolean wouldEscape =
+        round.withheld.contains(round.repair) && entry.listing(round.repair) == null;
     return entry.left
             || wouldEscape
             || takesNoTwin

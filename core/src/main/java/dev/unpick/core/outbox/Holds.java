@@ -79,10 +79,12 @@ public final class Holds {
     hasNews = true;
   }
 
-  public boolean wantsReview() {
-    return rounds.due() != null
-        || Stream.of(Stage.AWAITING_REVIEW, Stage.WAITING, Stage.GATHERING)
-            .anyMatch(stage -> store.first(stage, 0) != null);
+  /** The least epoch whose review would be of use here, or {@link Long#MAX_VALUE}. */
+  public long wantsReviewFrom() {
+    return Stream.of(Stage.AWAITING_REVIEW, Stage.WAITING, Stage.GATHERING)
+            .anyMatch(stage -> store.first(stage, 0) != null)
+        ? 0
+        : rounds.firstEpoch();
   }
 
   /** The next effect that a message must not tell of as right. */

@@ -38,7 +38,7 @@ public record Review(
   /** How much the search has seen. */
   public enum Extent {
     WHOLE,
-    /** It needed a partition that is down, so everything waits. */
+    /** It needed a partition that is down and may lead here, so everything waits. */
     PARTIAL,
     /** It was given up, so everything waits. */
     TOO_FAR

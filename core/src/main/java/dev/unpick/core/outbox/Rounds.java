@@ -105,8 +105,7 @@ final class Rounds {
   void changed(long epoch, long repair) {
     Round round = open(epoch);
     long doubtedThrough = inQuestionThrough.getAsLong();
-    if (round.repair != repair
-        || round.doubtedThrough < doubtedThrough) {
+    if (round.repair != repair || round.doubtedThrough < doubtedThrough) {
       round.repair = repair;
       round.doubtedThrough = Math.max(round.doubtedThrough, doubtedThrough);
       save();
@@ -197,7 +196,11 @@ final class Rounds {
 
   /** Whether a change in an epoch may still turn out to have a twin. */
   boolean isOpen(long epoch) {
-    return !isEmpty() && epoch >= state.get().open.getFirst().epoch;
+    return epoch >= firstEpoch();
+  }
+
+  long firstEpoch() {
+    return isEmpty() ? Long.MAX_VALUE : state.get().open.getFirst().epoch;
   }
 
   /** The oldest round, once its epoch is done. Call {@link #save} after changing it. */

@@ -37,8 +37,7 @@ public final class Reruns {
 
   /** A repair has published a revision of an action. */
   public static void revised(Parts parts, Position position, long repair) {
-    if (parts.loss().foundAt() == 0
-        || !include(parts, position)) {
+    if (parts.loss().foundAt() == 0 || !include(parts, position)) {
       return;
     }
     Revised rerun = Objects.requireNonNull(parts.history().get(position));

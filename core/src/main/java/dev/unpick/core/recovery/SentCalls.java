@@ -1,9 +1,9 @@
 package dev.unpick.core.recovery;
 
-import dev.unpick.core.partition.Reruns;
 import dev.unpick.core.link.Delivery;
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.partition.Parts;
+import dev.unpick.core.partition.Reruns;
 import dev.unpick.model.Position;
 import dev.unpick.model.Quota;
 import dev.unpick.model.codec.HistoryCodec;
@@ -34,7 +34,9 @@ public final class SentCalls {
       for (Call call : action.run().calls()) {
         if (parts.catalog().targetOf(call) == callee
             && (next == null || precedes(action.position(), call, next))) {
-          found.add(deliveryOf(parts, action, asItStands(action.position(), call)).againIf(Reruns.include(parts, action.position())));
+          found.add(
+              deliveryOf(parts, action, asItStands(action.position(), call))
+                  .againIf(Reruns.include(parts, action.position())));
         }
       }
     }

@@ -1,8 +1,5 @@
 package dev.unpick.core.outbox;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.time.Duration;
 import static dev.unpick.core.outbox.Rig.CHARGE;
 import static dev.unpick.core.outbox.Rig.MAIL;
 import static dev.unpick.core.outbox.Rig.effect;
@@ -12,6 +9,7 @@ import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.Lead;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Status;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -19,6 +17,8 @@ import java.util.Map;
 import java.util.Random;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A round of netting has the same outcome whether or not later repairs are published before it. */
 final class LateRoundsTest {
