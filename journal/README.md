@@ -116,6 +116,7 @@ their day. The current ones are in [performance](../docs/performance.md).
 | [Outside assumptions](outside-assumptions.md) | The code read against its libraries and protocols |
 | [RocksDB](outside-rocksdb.md), [Vert.x and MCP](outside-vertx-mcp.md), [mail](outside-mail.md) | The same against their sources and specifications, and the faults that this found |
 | [Sign-on](sign-on.md) | Agents send the provider's tokens, and people exchange theirs for a session |
+| [Thirty days](thirty-days.md) | Forgotten decisions lapse into a question. Keys are read before the leader takes a write |
 | [Two approvers](two-approvers.md) | One check when a repair's turn comes, in place of one for each order |
 | [Caveats](caveats.md) | Each warning and default reread, and the clock that could expire all history |
 | [A design review](design-review.md) | One write and one repair, followed through the code |

@@ -188,8 +188,9 @@ public final class ControlCodec {
         .list(directive.withheld(), Encoder::number)
         .list(directive.awaitingResults(), Encoder::number)
         .list(directive.drafts(), ControlCodec::writeDrive)
-        .list(directive.questions(), ListSize.CODEC.writer())
-        .number(directive.callees());
+        .list(directive.questions(), ListSize.CODEC.writer());
+    Lapse.CODEC.writer().accept(out, directive.lapse());
+    out.number(directive.callees());
   }
 
   private static Directive readDirective(Decoder in) {
@@ -206,6 +207,7 @@ public final class ControlCodec {
         in.list(Decoder::number),
         in.list(ControlCodec::readDrive),
         in.list(ListSize.CODEC.reader()),
+        Lapse.CODEC.reader().apply(in),
         in.number());
   }
 

@@ -40,6 +40,7 @@ public record Directive(
     List<Long> awaitingResults,
     List<Drive> drafts,
     List<ListSize> questions,
+    Lapse lapse,
     long callees) {
   public boolean closes(long epoch) {
     return standing.hasBegun(epoch) && drafts.stream().noneMatch(drive -> drive.epoch == epoch);

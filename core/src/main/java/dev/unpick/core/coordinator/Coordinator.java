@@ -156,7 +156,8 @@ public final class Coordinator implements Machine {
             case AuditCommand audit -> trail.submit(audit, now);
             case Command.SaveTopology save -> topology.save(save.topology());
             case Query.ShowRepairWaits query ->
-                new Waits(catalog, repairStore, this::courseOf).answer(query, now);
+                new Waits(catalog, repairStore, this::courseOf)
+                    .answer(query, maintenance.expiry.overdue(), now);
             case Query.ShowStanding query ->
                 new Query.Stands(repairStore.standing(query.principal()));
             case Query.ListQuestions _ -> new Query.Questions(repairStore.questions().open());

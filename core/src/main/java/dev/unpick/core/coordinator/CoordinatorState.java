@@ -26,6 +26,12 @@ final class CoordinatorState {
   long settled;
   long horizon;
 
+  /** These three are the parts of a {@link dev.unpick.core.control.Lapse}. */
+  long lapsedBefore;
+
+  long lapsedBy;
+  long listsFrom;
+
   /** An index of the {@linkplain Repair#isActive active} repairs, which a new leader loads. */
   TreeSet<Long> active = new TreeSet<>();
 

@@ -67,6 +67,7 @@ final class DirectiveSender {
               List.copyOf(coordinatorState.awaitingResults),
               courses.values().stream().map(course -> course.drive(partition, courses)).toList(),
               report == null ? List.of() : report.questions(),
+              Expiry.lapseOf(repairStore),
               reports.callees(partition).digest());
       Last last = sent.get(partition);
       if (last == null

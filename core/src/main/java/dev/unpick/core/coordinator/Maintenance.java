@@ -32,13 +32,9 @@ final class Maintenance {
   /** Corrections wait this long for a silent partition, which is far longer than an election. */
   static final long OUTAGE_MICROS = 30_000_000;
 
-  /** The horizon moves in this many steps over one period of retention. */
-  private static final int RETENTION_STEPS = 720;
-
   private final RepairStore repairStore;
   private final Reports reports;
-  private final Supplier<Safeguards> safeguards;
-  private final Uptime uptime;
+  final Expiry expiry;
   private final Map<Integer, Long> silentSince = new HashMap<>();
   private final EffectReviews decisionReviews;
   private final EffectReviews stepReviews;
@@ -56,8 +52,7 @@ final class Maintenance {
     stepReviews = new EffectReviews(Review.Kind.STEPS, reports, outputs, silentSince, now);
     this.repairStore = repairStore;
     this.reports = reports;
-    this.safeguards = safeguards;
-    uptime = new Uptime(staging, now);
+    expiry = new Expiry(staging, repairStore, reports, safeguards, now);
   }
 
   void receive(int partition, ReviewMessage message, long now) {
@@ -117,24 +112,7 @@ final class Maintenance {
             report -> report.released() == coordinatorState.lastDone && report.unanswered() == 0)) {
       repairStore.amend().settled = coordinatorState.lastDone;
     }
-    long firstClock = reports.least(Report::firstClock);
-    long retentionMicros = safeguards.get().retentionMicros();
-    long due = uptime.dueBefore(now, retentionMicros, coordinatorState.horizon, firstClock);
-    // The partitions' clocks have a say, so that this node's alone cannot expire everything.
-    long horizon =
-        Math.min(
-            Math.min(due, reports.furthestClock() - retentionMicros),
-            Math.min(reports.least(Report::pinClock), repairStore.questions().pinClock()));
-    // A verdict that is still to be taken would fall below the horizon, and be dropped. So would
-    // what the stop of a withheld repair has to bring back.
-    if (repairStore.open().isEmpty()
-        && repairStore.withheld().isEmpty()
-        && reports.all(report -> report.followUps().isEmpty())
-        && horizon > firstClock
-        && horizon - coordinatorState.horizon > retentionMicros / RETENTION_STEPS) {
-      repairStore.amend().horizon = horizon;
-      repairStore.questions().expireBefore(horizon);
-    }
+    expiry.advance(silentSince.isEmpty(), now);
   }
 
   /**

@@ -26,6 +26,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +54,8 @@ final class RepairQuestions {
 
   /** Negative if it has to be worked out again. */
   private long pinClock = -1;
+
+  private long pinnedAfter;
 
   private record OfRepair(long repair, List<StoredQuestion> questions) {}
 
@@ -214,26 +217,41 @@ final class RepairQuestions {
         && !RepairProgress.exceedsApproval(repair, repair.shares);
   }
 
-  /** History from here on is needed by an open question. */
-  long pinClock() {
-    var all = openByRepair().values();
-    if (pinClock < 0) {
+  /** History from here on is needed by an open question that has not lapsed. */
+  long pinClock(long lapsedBefore) {
+    openByRepair();
+    if (pinClock < 0 || pinnedAfter != lapsedBefore) {
+      pinnedAfter = lapsedBefore;
       pinClock =
-          all.stream()
-              .flatMap(List::stream)
-              .mapToLong(
-                  each ->
-                      Objects.requireNonNull(find(recordOf(each.repair()), each.key()))
-                          .firstClock())
-              .min()
-              .orElse(Long.MAX_VALUE);
+          firstClock(it -> it.kind() != Question.Kind.LAPSED && it.askedMicros() >= lapsedBefore);
     }
     return pinClock;
   }
 
-  /** Closed questions stay on record, but once their history has gone nothing opens them again. */
-  void expireBefore(long horizon) {
-    lists.expireBefore(horizon);
+  private long firstClock(Predicate<Question> wanted) {
+    return open().stream()
+        .filter(wanted)
+        .mapToLong(it -> Objects.requireNonNull(find(recordOf(it.repair()), it.key())).firstClock())
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  /**
+   * Closed questions stay on record, but once their history has gone nothing opens them again.
+   *
+   * @return the clock value before which lists may go
+   */
+  long expireBefore(long horizon) {
+    long listsFrom = Math.min(horizon, firstClock(_ -> true));
+    lists.expireBefore(listsFrom);
+    for (Question each : open()) {
+      StoredQuestion asked = Objects.requireNonNull(find(recordOf(each.repair()), each.key()));
+      if (each.kind() == Question.Kind.FIXED_BY_HAND
+          && asked.firstClock() < horizon
+          && asked.detail == null) {
+        raise(each.key(), "Adds that have expired are no longer listed", now);
+      }
+    }
     while (!retained.isEmpty()
         && !openByRepair().containsKey(retained.firstKey())
         && retained.firstEntry().getValue().questions.stream()
@@ -243,6 +261,7 @@ final class RepairQuestions {
       stored.put(all.repair, all);
       firstRetained.set(all.repair + 1);
     }
+    return listsFrom;
   }
 
   /** The coordinator's own part of a list. It has only notes. */

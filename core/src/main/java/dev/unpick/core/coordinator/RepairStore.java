@@ -432,6 +432,7 @@ final class RepairStore {
     }
     repair.attempt = null;
     repair.order = 0;
+    noteExpiry(repair, deltaOf(repair));
     save(repair);
   }
 

@@ -20,7 +20,7 @@ record Waits(
     Catalog catalog, RepairStore repairStore, Function<Repair, @Nullable RepairProgress> courses) {
   private static final int HOLDERS_NAMED = 4;
 
-  Query.RepairWaits answer(Query.ShowRepairWaits query, long now) {
+  Query.RepairWaits answer(Query.ShowRepairWaits query, Query.Overdue history, long now) {
     var waits = new ArrayList<OfRepair>();
     for (Repair repair : repairStore.open()) {
       RepairProgress course = courses.apply(repair);
@@ -65,7 +65,7 @@ record Waits(
       Repair repair = repairStore.find(id);
       ages.put(id, repair == null || repair.phase().isOpen() ? 0 : age(repair, now));
     }
-    return new Query.RepairWaits(waits, ages);
+    return new Query.RepairWaits(waits, ages, history);
   }
 
   private static OfRepair forAnswers(long repair, List<Question> open, long now) {

@@ -60,7 +60,7 @@ public final class BacklogReport {
             .distinct()
             .toList();
     boolean withRepairs = groups.contains(Catalog.COORDINATOR);
-    var waits = new Query.RepairWaits(List.of(), Map.of());
+    var waits = new Query.RepairWaits(List.of(), Map.of(), new Query.Overdue(0, 0));
     if (withRepairs || !makers.isEmpty()) {
       var ask = new Leaders.Ask(Catalog.COORDINATOR, new Query.ShowRepairWaits(makers));
       Reply reply = partitions.tryAll(List.of(ask)).getFirst();
@@ -72,6 +72,14 @@ public final class BacklogReport {
     }
     List<Backlogs.OfRepair> repairs = withRepairs ? waits.waits() : List.of();
     repairs.forEach(this::judge);
+    if (withRepairs) {
+      note(
+          waits.history().seconds(),
+          FORGOTTEN,
+          "History has been kept past its retention",
+          "whatever holds it by waiting for a person lapses at "
+              + span(waits.history().limitSeconds()));
+    }
     var backlogs = new ArrayList<Backlogs.OfPartition>();
     for (var each : queues.entrySet()) {
       backlogs.add(dated(each.getKey(), each.getValue(), waits.seconds()));

@@ -3,6 +3,7 @@ package dev.unpick.core.machine;
 import dev.unpick.core.GossipPeers;
 import dev.unpick.core.control.ControlCodec;
 import dev.unpick.core.control.Directive;
+import dev.unpick.core.control.Lapse;
 import dev.unpick.core.control.Lineage;
 import dev.unpick.core.control.Report;
 import dev.unpick.core.control.Version;
@@ -15,6 +16,7 @@ import dev.unpick.core.outbox.Outbox;
 import dev.unpick.core.partition.EarlierFailures;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.partition.SentPostings;
+import dev.unpick.core.query.Lapses;
 import dev.unpick.core.recovery.Recovery;
 import dev.unpick.core.repair.Repairs;
 import dev.unpick.core.revocation.RevocationLog;
@@ -78,6 +80,7 @@ final class CoordinatorClient {
   private long reportedAt;
   private boolean news = true;
   private boolean busy;
+  private Lapse lapse = Lapse.NONE;
 
   CoordinatorClient(
       Parts parts, @Nullable Reported reported, Repairs repairs, Outbox outbox, Recovery recovery) {
@@ -151,6 +154,7 @@ final class CoordinatorClient {
     gossip.tick(now);
     parts.timestamps().tick();
     parts.listings().forgetAnswered(repairs.standing().lastDone());
+    new Lapses(parts, outbox).tick(lapse, now);
     earlierFailures.tick(repairs.standing().horizon());
     if (repairs.standing().openRepairs().isEmpty()) {
       earlierUndos.tick();
@@ -242,12 +246,17 @@ final class CoordinatorClient {
     if (standing.released() != before.released()) {
       outbox.releaseCorrections(standing.released());
     }
+    boolean lapses = directive.lapse().repair() != lapse.repair();
+    lapse = directive.lapse();
+    if (lapses) { // At once, so that the review after its repair sees the result.
+      new Lapses(parts, outbox).tick(lapse, now);
+    }
     if (standing.horizon() != before.horizon()) {
       parts.history().expireBefore(expiredBefore());
       SentPostings.expireBefore(parts.staging(), standing.horizon());
 
       outbox.expire(standing.horizon());
-      parts.questions().expireBefore(standing.horizon());
+      parts.questions().expireBefore(lapse.listsFrom());
       parts.flows().expireBefore(standing.horizon());
     }
     news |= !standing.equals(before);

@@ -462,6 +462,14 @@ public final class Outbox {
         .reduce(Position.END, Position::min);
   }
 
+  /**
+   * Leaves some of the effects before a clock value that wait for a person. Returns them as they
+   * were.
+   */
+  public List<EffectView> lapse(long before, int limit, long now) {
+    return kinds.areKnown() ? resolver.lapse(before, limit, now, clock.read(now)) : List.of();
+  }
+
   /** No repair will touch actions before this clock value again. */
   public void expire(long clock) {
     book.expire(Math.min(clock, pin().clock()));

@@ -146,4 +146,8 @@ final class Evidence {
     budget.spendOn(json);
     return Words.shown(json);
   }
+
+  boolean isRepairable(Position position) {
+    return position.clock() >= repairs.standing().horizon();
+  }
 }

@@ -90,7 +90,9 @@ final class QuestionItems {
   private void show(MovedCounter moved, Position position) {
     Revised stored =
         moved.matches().contains(position) == query.likely() ? history.get(position) : null;
-    if (stored != null && moved.standsFor(stored, query.question().repair())) {
+    if (stored != null
+        && evidence.isRepairable(position)
+        && moved.standsFor(stored, query.question().repair())) {
       Change amounts =
           evidence.words.delta(
               moved.row(),

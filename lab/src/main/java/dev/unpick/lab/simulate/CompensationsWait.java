@@ -74,6 +74,7 @@ final class CompensationsWait implements Checker {
           Revision standing = action.standing();
           boolean isOpen =
               standing.awaitsDecision()
+                  && position.clock() >= Lapsed.dueBefore(cluster)
                   && !standing.restoresIncompleteRow()
                   && !action.action().isPosting();
           Position parent =

@@ -116,6 +116,14 @@ final class EffectsHappenOnce implements Checker, Consumer<Oracle.Effect> {
     }
   }
 
+  /** Nobody answered in time, and a question says so. */
+  void lapsed(String effect, @Nullable Decision question) {
+    if (question != null) {
+      left.add(question);
+    }
+    audit.resolved(EffectId.parse(effect));
+  }
+
   /** Who said so stays in its repair's listing, also once its action has expired. */
   private void checkListed(EffectId effect, long repair) {
     int partition = effect.action().partition();

@@ -24,8 +24,10 @@ final class QuestionsAreListed implements Checker {
   private final Inspector inspector;
   private final Replicas replicas;
   private final Rollout rollout;
+  private final Lapsed lapsed;
 
-  QuestionsAreListed(Inspector inspector, Replicas replicas, Rollout rollout) {
+  QuestionsAreListed(Inspector inspector, Replicas replicas, Rollout rollout, Lapsed lapsed) {
+    this.lapsed = lapsed;
     this.inspector = inspector;
     this.replicas = replicas;
     this.rollout = rollout;
@@ -42,6 +44,7 @@ final class QuestionsAreListed implements Checker {
             .filter(decision -> decision.action() != null)
             .map(Decision::id)
             .collect(Collectors.toCollection(TreeSet::new));
+    lapsed.actions().stream().filter(id -> !listed.contains(id)).forEach(open::remove);
     require(listed.equals(open), () -> "Listed are " + listed + ", but open are " + open);
   }
 

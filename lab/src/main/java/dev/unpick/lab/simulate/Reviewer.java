@@ -13,7 +13,8 @@ import java.util.List;
 import java.util.Objects;
 
 /** Goes through the repairs' questions while the cluster is at rest. */
-record Reviewer(Dice dice, Inspection inspector, Repairs repairs, OrdersAreAsGiven orders) {
+record Reviewer(
+    Dice dice, Inspection inspector, Repairs repairs, OrdersAreAsGiven orders, Lapsed lapsed) {
   private static final String REASON = "fixes by hand";
 
   /** Takes some of the listed adds for fixes, and leaves a plan that undoes them. */
@@ -34,6 +35,7 @@ record Reviewer(Dice dice, Inspection inspector, Repairs repairs, OrdersAreAsGiv
   }
 
   void closeAll() {
+    lapsed.read(inspector);
     for (Question question : inspector.questions()) {
       // The list of a repair that is still publishing is not complete.
       if (repairs.of(question.repair()).doneAt != Repairs.NEVER) {

@@ -28,6 +28,8 @@ import java.util.function.BooleanSupplier;
 /** One seed: traffic, orders and faults for a while, then healing, and then it must all end. */
 final class Simulation {
   /** How long after healing every repair must be done and every client answered. */
+  private static final int LAPSE_HOURS = 240;
+
   private static final Duration PATIENCE = Duration.ofSeconds(60);
 
   private static final Duration POLL = Duration.ofMillis(100);
@@ -73,6 +75,7 @@ final class Simulation {
   private final Desk desk;
   private final Reviewer reviewer;
   private final Operator operator;
+  private final Lapsed lapsed;
   private final EffectsHappenOnce effects;
   private final StateEqualsSerialReplay replay;
   private final CompensationsWait waits;
@@ -120,7 +123,8 @@ final class Simulation {
                 ? new AdoptedOrders(cluster, replicas, repairs)
                 : null);
     var saved = new NoSavedWriteIsLost(cluster);
-    var listed = new QuestionsAreListed(inspector, replicas, rollout);
+    lapsed = new Lapsed(cluster);
+    var listed = new QuestionsAreListed(inspector, replicas, rollout, lapsed);
     var verified =
         new RightRepairsVerify(new Dice(seed, "verify"), application.catalog(), cluster, repairs);
     afterLoss =
@@ -162,7 +166,7 @@ final class Simulation {
     clients =
         new Clients(new Dice(seed, "clients"), features, application, cluster, this::answered);
     desk = new Desk(new Dice(seed, "desk"), features, cluster, orders);
-    reviewer = new Reviewer(new Dice(seed, "reviewer"), inspector, repairs, orders);
+    reviewer = new Reviewer(new Dice(seed, "reviewer"), inspector, repairs, orders, lapsed);
     operator =
         new Operator(new Dice(seed, "operator"), features, cluster, repairs, desk, this::ordered);
     cluster.setConditions(weather);
@@ -320,6 +324,8 @@ final class Simulation {
     if (losses.any()) {
       effects.allowForLosses();
     }
+    lapsed.read(reviewer.inspector());
+    lapsed.effects().forEach(id -> effects.lapsed(id, lapsed.asked().get(id)));
     checkers.forEach(Checker::ended);
     Report report = replay.report();
     return new Coverage(
@@ -460,7 +466,11 @@ final class Simulation {
         cluster.timeline().runFor(A_WHILE);
       }
     }
-    cluster.timeline().jump(cluster.settings().retention().plusHours(dice.oneOf(-24, 2, 48)));
+    int hours = dice.oneOf(-24, 2, 48, LAPSE_HOURS);
+    if (hours == LAPSE_HOURS) {
+      lapsed.remember(reviewer.inspector());
+    }
+    cluster.timeline().jump(cluster.settings().retention().plusHours(hours));
     if (amidOrders) {
       cluster.timeline().runFor(A_WHILE);
       operator.regretOldOrders();

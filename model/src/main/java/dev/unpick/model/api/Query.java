@@ -241,7 +241,11 @@ public sealed interface Query extends Command {
   record Waiting(long count, long seconds, long repair) {}
 
   /** The unfinished repairs, and how long ago each that was asked about ended or had an order. */
-  record RepairWaits(List<Backlogs.OfRepair> waits, Map<Long, Long> seconds) implements Answer {}
+  record RepairWaits(List<Backlogs.OfRepair> waits, Map<Long, Long> seconds, Overdue history)
+      implements Answer {}
+
+  /** How far history is being kept past its retention, and from how far on decisions lapse. */
+  record Overdue(long seconds, long limitSeconds) {}
 
   record Stands(Standing standing) implements Answer {}
 

@@ -81,7 +81,13 @@ public record Question(
         true,
         "These orders found no action. Each action has moved, is no longer made, or was lost in a"
             + " resume or a restore. It may have run elsewhere, under no order",
-        "Where it has, give the order again about that action");
+        "Where it has, give the order again about that action"),
+    LAPSED(
+        false,
+        false,
+        "These waited for a person until their history had to expire. Each action keeps the values"
+            + " that it had while in doubt, and each outside effect is left as it is",
+        "Put right by hand those that should not stand");
 
     private final boolean holdsEffects;
     private final boolean endsWithRepair;

@@ -93,12 +93,9 @@ final class RepairQuestionTest {
     Question question = ask();
     Duration retention = Settings.defaults("test").retention();
 
-    age(retention);
+    age(retention.minusDays(12));
     assertThat(unpick.listed(question)).hasSize(1);
-    assertThat(depot.operator.backlogs().troubles())
-        .singleElement()
-        .asString()
-        .contains(question.id());
+    assertThat(depot.operator.backlogs().troubles()).first().asString().contains(question.id());
 
     unpick.close(question);
     age(retention);

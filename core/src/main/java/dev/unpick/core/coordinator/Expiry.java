@@ -1,0 +1,105 @@
+package dev.unpick.core.coordinator;
+
+import dev.unpick.core.control.Lapse;
+import dev.unpick.core.control.Report;
+import dev.unpick.core.state.Staging;
+import dev.unpick.model.api.Control;
+import dev.unpick.model.api.Query;
+import dev.unpick.model.topology.Safeguards;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/**
+ * Moves the horizon, before which history is not repairable. What waits for a person holds it back
+ * for a time of grace, and then lapses.
+ */
+final class Expiry {
+  private static final Control.Author AUTHOR =
+      new Control.Author("$unpick", "Old history was being kept past its limit", "");
+
+  /** The horizon moves in this many steps over one period of retention. */
+  private static final int STEPS = 720;
+
+  /** Lapses are rarer, since each is a repair with a question, and has all plans drafted again. */
+  private static final int LAPSE_STEPS = 30;
+
+  private final RepairStore repairStore;
+  private final Reports reports;
+  private final Supplier<Safeguards> safeguards;
+  private final Uptime uptime;
+  private long overdueMicros;
+
+  Expiry(
+      Staging staging,
+      RepairStore repairStore,
+      Reports reports,
+      Supplier<Safeguards> safeguards,
+      long now) {
+    this.repairStore = repairStore;
+    this.reports = reports;
+    this.safeguards = safeguards;
+    uptime = new Uptime(staging, now);
+  }
+
+  static Lapse lapseOf(RepairStore repairStore) {
+    CoordinatorState state = repairStore.coordinatorState();
+    return new Lapse(state.lapsedBefore, state.lapsedBy, state.listsFrom);
+  }
+
+  Query.Overdue overdue() {
+    return new Query.Overdue(
+        TimeUnit.MICROSECONDS.toSeconds(overdueMicros),
+        TimeUnit.MICROSECONDS.toSeconds(graceMicros()));
+  }
+
+  /** Call it between repairs, once every partition has reported the last one done. */
+  void advance(boolean allAreHeard, long now) {
+    CoordinatorState state = repairStore.coordinatorState();
+    long retentionMicros = safeguards.get().retentionMicros();
+    long firstClock = reports.least(Report::firstClock);
+    // The partitions' clocks have a say, so that this node's alone cannot expire everything.
+    long due =
+        Math.min(
+            uptime.dueBefore(now, retentionMicros, state.horizon, firstClock),
+            reports.furthestClock() - retentionMicros);
+    long horizon = Math.min(due, pinClock(state));
+    overdueMicros = Math.max(0, due - Math.max(Math.max(horizon, state.horizon), firstClock));
+    // A verdict that is still to be taken would fall below the horizon, and be dropped. So would
+    // what the stop of a withheld repair has to bring back.
+    if (!repairStore.approved().isEmpty()
+        || !repairStore.withheld().isEmpty()
+        || !reports.all(report -> report.followUps().isEmpty())) {
+      return;
+    }
+    if (horizon > firstClock && horizon - state.horizon > retentionMicros / STEPS) {
+      moveTo(horizon);
+    }
+    if (allAreHeard
+        && overdueMicros > graceMicros()
+        && due - graceMicros() - state.lapsedBefore > retentionMicros / LAPSE_STEPS) {
+      Repair repair = repairStore.create(Repair.Kind.FOLLOW_UP, List.of(), AUTHOR, now);
+      repairStore.addDecisions(repair, List.of(), 0);
+      repairStore.approve(repair);
+      repairStore.amend().lapsedBefore = due - graceMicros();
+      repairStore.amend().lapsedBy = repair.id;
+    }
+  }
+
+  private long pinClock(CoordinatorState state) {
+    long ofPlans = repairStore.open().isEmpty() ? Long.MAX_VALUE : state.lapsedBefore;
+    long ofQuestions =
+        Math.max(state.lapsedBefore, repairStore.questions().pinClock(state.lapsedBefore));
+    return Math.min(reports.least(Report::pinClock), Math.min(ofPlans, ofQuestions));
+  }
+
+  private void moveTo(long horizon) {
+    repairStore.amend().horizon = horizon;
+    repairStore.amend().listsFrom = repairStore.questions().expireBefore(horizon);
+    repairStore.open().forEach(repairStore::redraft);
+  }
+
+  private long graceMicros() {
+    return safeguards.get().retentionMicros() / 4;
+  }
+}

@@ -1,0 +1,36 @@
+# Thirty days stay cheap
+
+Two costs grew with the age of a cluster.
+
+## One forgotten decision kept all history
+
+The horizon stopped at the oldest open decision, and did not move while any plan was open. At Tidewell's rate that adds about 213 GB a day to each copy (extrapolated).
+
+| Option | Verdict |
+|---|---|
+| Answer `keep` for the person | No. `keep` can change values, and the audit trail would show a judgement that nobody made |
+| Move the horizon past the decision, and keep a copy as a decision | No. Every listing and order would need a second kind of decision, and a result that arrived later would fall below the horizon unseen |
+| **Move the decision to a question's list first.** Its pin lifts, and the horizon moves by the old rule | Chosen. Questions already have their commands, console view, metrics and webhooks |
+
+The limit is a quarter of the retention, so disks can be sized by one rule. A question belongs to a repair, so each lapse is an empty follow-up by `$unpick`.
+
+Wrong guesses:
+
+- **Effects that wait for a lapsed decision should be left too.** Each partition lapses by itself, so one could release what another had not yet left (simulator seed 220, with expiry forced). They now go on, since nothing can change them.
+- **A listed decision always has its history.** Not in a partition that was resumed from before the lapse (175 and 363).
+- **A repair needs no ruling.** One without any was never briefed, and never ended.
+
+A repair that needs approval still holds history without limit, since stopping it must bring everything back.
+
+## A day of idempotency keys
+
+Each write probes every index run of the last day. At eb0069d9, with 22 million keys and the index not cached, p99 rose from 17 to 260 ms (one run, on a shared machine).
+
+| Option | Verdict |
+|---|---|
+| Filters for keys alone, in hourly files | Not built. It needs 54 MB for each partition's day, and a new format. False hits would still reach the disk for more than one write in a hundred |
+| Trust the date in a key | Not built. Only the Java client's keys have one, and clocks can be wrong |
+| **Read each key's pages on other threads first** | Chosen. It is a hint, so it cannot change an answer. It is on only while index reads wait for the disk |
+
+`PrefetchTest` counts the owner's bytes from disk: none. With 300,000 keys, p99 was 31 ms warm and 21 to 28 ms cold (32 cores, one run, at 44239164).
+**43 million keys are not measured:** loading them over HTTP had not ended after ten minutes.
