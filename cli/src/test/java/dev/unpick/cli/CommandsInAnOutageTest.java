@@ -105,6 +105,22 @@ class CommandsInAnOutageTest {
     }
   }
 
+  @Test
+  void aDecisionThatAwaitsItsApproversNeedsAttentionToo() throws IOException {
+    String file = Files.readString(cluster.file()) + "secondApproval: {actions: 0}\n";
+    cluster = ClusterFile.read(Files.writeString(cluster.file(), file));
+    try (var _ = start("n1");
+        var _ = start("n2")) {
+      exits(0, "edit", "cafe.menu", "tea", "price=90", "--insert", "--as=bot");
+      exits(0, "get", "cafe.menu", "tea", "--as=clerk");
+      JsonNode note = exits(0, "edit", "cafe.tab", HERE, "note=dear", "--insert", "--as=clerk");
+      exits(3, "revoke", "bot", "--apply", "--reason=Wrong", "--as=ann");
+      exits(0, "repair", "apply", "1", "--as=bob");
+
+      exits(3, "decision", "undo", note.get("action").asText(), "--reason=Wrong");
+    }
+  }
+
   private Node start(String name) throws IOException {
     return Node.start(cluster, name, new Cafe().services(Map.of()), () -> {});
   }

@@ -2,6 +2,8 @@ package dev.unpick.cli.repair;
 
 import static dev.unpick.client.UnpickClient.await;
 
+import com.fasterxml.jackson.annotation.JsonValue;
+import dev.unpick.terminal.TerminalCommand;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.cli.access.ConnectedCommand;
 import dev.unpick.cli.access.Connection;
@@ -226,7 +228,7 @@ public final class DecisionCommand {
       return false;
     }
 
-    Decided decide(Terminal terminal, Connection connection, String choice, @Nullable String input)
+    Outcome decide(Terminal terminal, Connection connection, String choice, @Nullable String input)
         throws InterruptedException {
       if (ids.isEmpty() == (group == null)) {
         throw new CommandFailure(
@@ -248,7 +250,7 @@ public final class DecisionCommand {
           decided.repeated()
               ? "An earlier try had saved this."
               : "Saved \"" + choice + "\" for " + Words.count(decided.count(), "decision") + ".");
-      follow(terminal, connection, decided);
+      Outcome outcome = follow(terminal, connection, decided);
       if (decided.refusal() != null) {
         throw new CommandFailure(
             "This order left %s as it found them. %s"
@@ -259,7 +261,7 @@ public final class DecisionCommand {
             Words.number(decided.remaining())
                 + " more did not fit into one order. List them and decide again.");
       }
-      return decided;
+      return outcome;
     }
   }
 
@@ -418,22 +420,25 @@ public final class DecisionCommand {
     protected Object run(Terminal terminal, Connection connection) throws InterruptedException {
       Decided reopened = connection.inspector().reopen(id, reason.text());
       terminal.say("Took back " + Words.count(reopened.count(), "decision") + ".");
-      follow(terminal, connection, reopened);
+      Outcome outcome = follow(terminal, connection, reopened);
       if (reopened.remaining() > 0) {
         terminal.say(
             "It leaves "
                 + Words.count(reopened.remaining(), "decision")
                 + " standing, whose actions have expired.");
       }
-      return reopened;
+      return outcome;
     }
   }
 
-  private static void follow(Terminal terminal, Connection connection, Decided decided)
+  record Outcome(@JsonValue Decided decided, int exitCode) implements TerminalCommand.Judged {}
+
+  private static Outcome follow(Terminal terminal, Connection connection, Decided decided)
       throws InterruptedException {
-    if (decided.repair() != null) {
-      terminal.say("");
-      new Following(terminal, connection, decided.repair()).finish();
+    if (decided.repair() == null) {
+      return new Outcome(decided, 0);
     }
+    terminal.say("");
+    return new Outcome(decided, new Following(terminal, connection, decided.repair()).finish().exitCode());
   }
 }
