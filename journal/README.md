@@ -86,6 +86,7 @@ their day. The current ones are in [performance](../docs/performance.md).
 | [JVM flags](jvm-and-layout.md) | Compilers, collectors and partition counts, measured on a first repair |
 | [A first repair](first-repair.md) | Less inlining, the drill, collectors side by side, and what survived their pauses |
 | [The start cache](start-cache.md) | Starting a JVM quickly, and building on first use |
+| [The record check](record-check.md) | Each promise, how a record of seven failing nodes was judged against it, and what that found |
 | [When every carrier is pinned](starved-carriers.md) | A deadlock of virtual threads that can hang a start, and how a node breaks it |
 | [Scaling out](scaling-out.md) | The curve on separate machines, and what held it back |
 

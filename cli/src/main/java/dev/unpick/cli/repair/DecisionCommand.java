@@ -3,7 +3,6 @@ package dev.unpick.cli.repair;
 import static dev.unpick.client.UnpickClient.await;
 
 import com.fasterxml.jackson.annotation.JsonValue;
-import dev.unpick.terminal.TerminalCommand;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.cli.access.ConnectedCommand;
 import dev.unpick.cli.access.Connection;
@@ -31,6 +30,7 @@ import dev.unpick.terminal.CommandFailure;
 import dev.unpick.terminal.DecisionText;
 import dev.unpick.terminal.QuestionText;
 import dev.unpick.terminal.Terminal;
+import dev.unpick.terminal.TerminalCommand;
 import dev.unpick.terminal.Words;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -439,6 +439,7 @@ public final class DecisionCommand {
       return new Outcome(decided, 0);
     }
     terminal.say("");
-    return new Outcome(decided, new Following(terminal, connection, decided.repair()).finish().exitCode());
+    return new Outcome(
+        decided, new Following(terminal, connection, decided.repair()).finish().exitCode());
   }
 }
