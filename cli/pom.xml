@@ -10,7 +10,8 @@
   <dependencies>
     <dependency><groupId>dev.unpick</groupId><artifactId>unpick-client</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>dev.unpick</groupId><artifactId>unpick-node</artifactId><version>${project.version}</version></dependency>
-    <dependency><groupId>dev.unpick</groupId><artifactId>unpick-lab</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>dev.unpick</groupId><artifactId>unpick-verify</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>dev.unpick</groupId><artifactId>unpick-lab</artifactId><version>${project.version}</version><scope>runtime</scope></dependency>
     <dependency><groupId>org.apache.commons</groupId><artifactId>commons-csv</artifactId><version>1.14.1</version></dependency>
     <dependency><groupId>dev.unpick</groupId><artifactId>unpick-attach</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>dev.unpick</groupId><artifactId>unpick-testsupport</artifactId><version>${project.version}</version><scope>test</scope></dependency>

@@ -36,11 +36,11 @@ import dev.unpick.cli.repair.VerifyCommand;
 import dev.unpick.cli.transfer.AmendCommand;
 import dev.unpick.cli.transfer.ExportCommand;
 import dev.unpick.cli.transfer.ImportCommand;
-import dev.unpick.lab.LabCommand;
-import dev.unpick.lab.demo.DemoCommand;
 import dev.unpick.node.config.ProcessLocale;
+import dev.unpick.terminal.CommandProvider;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ServiceLoader;
 import java.util.function.Function;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -58,7 +58,6 @@ import picocli.CommandLine.TypeConversionException;
     usageHelpAutoWidth = true,
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
-      DemoCommand.class,
       UpCommand.class,
       DownCommand.class,
       StatusCommand.class,
@@ -93,8 +92,7 @@ import picocli.CommandLine.TypeConversionException;
       TokenCommand.class,
       AuditCommand.class,
       WebhooksCommand.class,
-      SecretsCommand.class,
-      LabCommand.class
+      SecretsCommand.class
     })
 public final class Unpick {
   public static final String VERSION = "unpick 0.5.0";
@@ -118,6 +116,8 @@ public final class Unpick {
 
   static CommandLine commandLine() {
     var root = new CommandLine(new Unpick());
+    ServiceLoader.load(CommandProvider.class)
+        .forEach(jar -> jar.commands().forEach(root::addSubcommand));
     root.getCommandSpec().usageMessage().footer(SCRIPT_OPTIONS);
     return root.registerConverter(QualifiedName.class, parsing(QualifiedName::parse))
         .registerConverter(Instant.class, parsing(Times::moment))

@@ -56,7 +56,7 @@ class ArchitectureTest {
           "verify: sdk model core storage backup replication client oracle node",
           "lab: sdk model core storage backup replication connectors client terminal testkit"
               + " examples node postgres attach oracle verify",
-          "cli: sdk model backup client terminal node postgres attach verify lab");
+          "cli: sdk model backup client terminal node postgres attach verify");
 
   /** As {@code Owner.method}: the ways to learn the time, or chance, or to wait. */
   private static final Pattern IMPURE_CALL =

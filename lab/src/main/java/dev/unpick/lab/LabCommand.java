@@ -2,9 +2,12 @@ package dev.unpick.lab;
 
 import dev.unpick.lab.bench.BenchCommand;
 import dev.unpick.lab.bench.Sender;
+import dev.unpick.lab.demo.DemoCommand;
 import dev.unpick.lab.faults.FaultsCommand;
 import dev.unpick.lab.postgres.PostgresCommand;
 import dev.unpick.lab.simulate.SimulateCommand;
+import dev.unpick.terminal.CommandProvider;
+import java.util.List;
 import picocli.CommandLine.Command;
 
 /** {@code unpick lab}. */
@@ -18,4 +21,9 @@ import picocli.CommandLine.Command;
       SimulateCommand.class,
       PostgresCommand.class
     })
-public final class LabCommand {}
+public final class LabCommand implements CommandProvider {
+  @Override
+  public List<Class<?>> commands() {
+    return List.of(DemoCommand.class, LabCommand.class);
+  }
+}
