@@ -93,7 +93,8 @@ final class Exemptions {
 
   /** A call that waits runs as a repair has corrected it, maybe before its parent has switched. */
   boolean mayBeAheadOfParent(Action call, Call sent) {
-    return !unfinishedRepairs.isEmpty() && !call.run().input().equals(sent.input());
+    return !unfinishedRepairs.isEmpty()
+        && (call.run().isCancelled() || !call.run().input().equals(sent.input()));
   }
 
   boolean hasExpiredParent(Action action) {

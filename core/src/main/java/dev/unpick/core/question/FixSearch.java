@@ -117,7 +117,7 @@ public final class FixSearch {
 
   /**
    * An add that only gets its recorded amount back was missed from when a repair or a set took it
-   * away. But it may itself have been a fix of what another repair has mended since.
+   * away. But it may itself have been a fix of what another repair has mended, or have offset one.
    */
   private Position wrongFrom(Position position, long more) {
     Revised action = movedBefore ? repaired.apply(position) : null;
@@ -139,7 +139,10 @@ public final class FixSearch {
     MovedCounter move = earlier.get(away.repair());
     firstBack.putIfAbsent(Long.signum(first), position);
     return move == null
-            || earlier.values().stream().anyMatch(each -> each.wasWrongBefore(position, first))
+            || earlier.values().stream()
+                .anyMatch(
+                    each ->
+                        each.wasWrongBefore(position, first) || each.wasWrongBefore(position, more))
         ? position
         : Position.max(position, takenAwayAt(position, move));
   }

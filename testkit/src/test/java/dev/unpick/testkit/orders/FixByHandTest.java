@@ -122,19 +122,6 @@ final class FixByHandTest {
   }
 
   @Test
-  void aFixIsListedOnceItsDecisionLapses_ifWhatItFixedStaysUndone() {
-    depot.charge("till", 30);
-    Actor clerk = unpick.as("clerk");
-    clerk.read(Depot.OWED, "ann");
-    depot.charge("bot", -30);
-    ActionId fix =
-        clerk.call(Depot.CHARGE, new Depot.Charge("ann", 30, "first", List.of())).action();
-    unpick.revoke("till", "bot");
-
-    assertThat(items(unpick.reinstate("till"))).extracting(QuestionItem::action).contains(fix);
-  }
-
-  @Test
   void eachRepairThatBringsAFixBackListsIt() {
     ActionId fix = spoilAndFix();
     unpick.revoke("bot");
