@@ -20,16 +20,20 @@ import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.DecisionOrder;
 import dev.unpick.model.view.Page;
 import dev.unpick.model.view.RestoreStatus;
+import dev.unpick.sdk.Context;
 import dev.unpick.sdk.EffectKind;
 import dev.unpick.sdk.Endpoint;
+import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Service;
+import dev.unpick.sdk.Table;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -43,6 +47,10 @@ final class RestoreTest {
   private static final Endpoint<Sum> PAY = new Endpoint<>("bank", "pay", Sum.class, "account");
   private static final Endpoint<Sum> ORDER = new Endpoint<>("bank", "order", Sum.class, "account");
   private static final Endpoint<Sum> BILL = new Endpoint<>("bank", "bill", Sum.class, "account");
+  private static final Endpoint<Sum> RAISE = new Endpoint<>("bank", "raise", Sum.class, "account");
+  private static final Endpoint<Sum> PAY_AT = new Endpoint<>("bank", "payAt", Sum.class, "account");
+  private static final Table ACCOUNTS = Table.of("bank", "accounts");
+  private static final Field<Long> LEVEL = ACCOUNTS.integer("level");
   private static final EffectKind<Sum> WIRE =
       EffectKind.through("wires", "wire", Sum.class).voidable().deduplicatedFor(Duration.ofDays(1));
 
@@ -54,6 +62,14 @@ final class RestoreTest {
               .add(
                   Service.named("bank")
                       .effect(WIRE)
+                      .tables(ACCOUNTS)
+                      .handler(
+                          Handler.of(
+                              RAISE,
+                              1,
+                              (c, sum) ->
+                                  c.row(ACCOUNTS, sum.account).upsert().set(LEVEL, sum.amount)))
+                      .handler(Handler.of(PAY_AT, 1, RestoreTest::payAtLevel))
                       .handler(Handler.of(PAY, 1, (c, sum) -> c.effect("w", WIRE, "r", sum)))
                       .handler(Handler.of(ORDER, 1, (c, sum) -> c.call("pay", PAY, sum)))
                       .handler(
@@ -156,11 +172,8 @@ final class RestoreTest {
 
     assertThat(mayHaveLeft()).hasSize(1);
     assertThat(unpick.receivers().standing(WIRE)).isEmpty();
-    for (Group group : unpick.cluster().groups()) {
-      group.restart();
-      unpick.cluster().call(group, new RestoreCommand.ReleaseRestore());
-    }
-    unpick.cluster().timeline().runFor(Duration.ofSeconds(30));
+    unpick.cluster().groups().forEach(Group::restart);
+    release();
     assertThat(unpick.receivers().standing(WIRE)).hasSize(1);
     assertThat(mayHaveLeft()).isEmpty();
   }
@@ -196,16 +209,50 @@ final class RestoreTest {
     request("pay", "day-1");
     unpick.revoke("clerk");
     unpick.reinstate("clerk");
-    var cuts = new ArrayList<Long>();
-    unpick.cluster().onCommit((group, _) -> cuts.add(unpick.cluster().group(group).commitTime()));
-    unpick.revoke("clerk");
 
     var payloads = new HashSet<String>();
-    for (long cut : cuts.stream().sorted().toList().reversed()) {
+    for (long cut : cutsOfRevoking("clerk")) {
       restoreTo(cut);
       mayHaveLeft().forEach(effect -> payloads.add(effect.payload()));
     }
     assertThat(payloads).containsExactly(Json.write(new Sum("ann", 500)));
+  }
+
+  @Test
+  void aPaymentThatWasMovingToAnotherActionAtTheCutIsNotSentAgainUnasked() {
+    unpick.as("clerk").call(RAISE, new Sum("ann", 1));
+    unpick.as("bot").call(RAISE, new Sum("ann", 2));
+    unpick.as("clerk").call(PAY_AT, new Sum("ann", 1));
+    unpick.as("clerk").call(PAY_AT, new Sum("ann", 2));
+    unpick.settle();
+
+    for (long cut : cutsOfRevoking("bot")) {
+      restoreTo(cut);
+      release();
+      assertThat(unpick.receivers().log()).hasSize(1);
+    }
+  }
+
+  private static void payAtLevel(Context context, Sum level) {
+    if (context.row(ACCOUNTS, level.account).get(LEVEL) == level.amount) {
+      context.effect("w", WIRE, "r", new Sum(level.account, 500));
+    }
+  }
+
+  /** The latest first, so that each can be restored in turn. */
+  private List<Long> cutsOfRevoking(String principal) {
+    var cuts = new TreeSet<Long>();
+    unpick.cluster().onCommit((group, _) -> cuts.add(unpick.cluster().group(group).commitTime()));
+    unpick.revoke(principal);
+    return List.copyOf(cuts.reversed());
+  }
+
+  private void release() {
+    unpick
+        .cluster()
+        .groups()
+        .forEach(it -> unpick.cluster().call(it, new RestoreCommand.ReleaseRestore()));
+    unpick.cluster().timeline().runFor(Duration.ofSeconds(30));
   }
 
   private void restoreWithAnOpenPayment() {

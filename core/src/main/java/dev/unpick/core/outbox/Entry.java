@@ -303,6 +303,16 @@ final class Entry {
     return unsureSinceMicros != 0;
   }
 
+  /**
+   * After a loss it can be nobody's twin, and by itself would repeat or void what a twin has. So a
+   * person is asked. Returns whether that is new.
+   */
+  boolean askIfMoving() {
+    boolean asks = stage == Stage.AWAITING_TWINS && question == null && !isRight();
+    question = asks ? Cause.MAYBE_SENT : question;
+    return asks;
+  }
+
   void endDetour() {
     detours = List.copyOf(detours.subList(1, detours.size()));
   }

@@ -160,8 +160,7 @@ final class Netting {
   }
 
   private void doubt(Entry entry) {
-    if (entry.stage == Stage.AWAITING_TWINS && entry.question == null && !entry.isRight()) {
-      entry.question = Cause.MAYBE_SENT;
+    if (entry.askIfMoving()) {
       book.save(entry);
     } else if (entry.stage != Stage.SETTLED && !entry.isUnsure()) {
       // Its open step or question comes first. What follows that may have left at any time.

@@ -146,6 +146,7 @@ final class OutboxStore {
       if (entry.stage != Stage.SETTLED && !entry.isUnsure()) {
         entry.unsureSinceMicros = resumes.get().get(entry.resumes);
       }
+      entry.askIfMoving();
       entry.resumes = resumes.get().size();
     }
     return entry;

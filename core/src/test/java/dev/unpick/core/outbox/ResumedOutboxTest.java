@@ -96,7 +96,9 @@ class ResumedOutboxTest {
   void butNotIfTheVoidWasLost() {
     EffectId id = rig.delivered(effect(SMS, "ann", "9"));
     rig.repair(id, effect(SMS, "ann", "5"));
+    rig.next();
     resume();
+    rig.after(Duration.ofMinutes(5));
     assertOnlyAsked();
 
     say(Resolution.LOST);

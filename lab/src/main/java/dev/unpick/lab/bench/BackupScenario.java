@@ -54,6 +54,7 @@ final class BackupScenario extends Scenario {
       RepairClock clock = revoke(trial);
       trial.awaitDone(clock);
       trial.finishRepair(clock);
+      VerifyTimer.time(trial.bed(), clock.view().id(), trial.figures());
       return trial.check(options.plant);
     }
   }
