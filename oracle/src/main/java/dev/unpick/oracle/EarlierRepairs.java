@@ -2,14 +2,17 @@ package dev.unpick.oracle;
 
 import dev.unpick.model.Position;
 import dev.unpick.model.api.RepairView;
+import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -78,21 +81,60 @@ final class EarlierRepairs {
   }
 
   private void check(RepairView repair, Position last, Executor readers) {
-    Rulings rulings = all.asOf(repair);
+    Position end = repair.overtakes() ? firstMixed(repair, last, readers) : Position.END;
+    Rulings rulings = all.asOf(repair.order());
     World world = survey.newWorld(readers);
-    // The replay of all the rulings has judged the live calls.
-    Calls calls = survey.newCalls(new Findings(), null);
+
     var judge = new Judge(world, rulings, deployed, false);
     Predicate<Revised> published =
         entry ->
-            !entry.revisions().isEmpty() && entry.revisions().getLast().repair() == repair.id();
+            !entry.revisions().isEmpty()
+                && entry.revisions().getLast().repair() == repair.id()
+                && entry.action().position().isBefore(end);
     var audit = new Audit(world, rulings, deployed, published, findings);
-    new Replay(survey.newSerials(), calls, audit, _ -> {})
+    replay(
+        new Player(world, judge, audit, subject -> survey.exemptions().of(subject) != null),
+        rulings,
+        last,
+        readers);
+  }
+
+  /**
+   * The first live action that had seen work of the repair which another overtook, or the end. From
+   * there on the overtaker stands on a half-published history, which no replay gives.
+   */
+  private Position firstMixed(RepairView overtaker, Position last, Executor readers) {
+    Rulings rulings = all.asOf(overtaker.order() - 1);
+    World world = survey.newWorld(readers);
+    var first = new AtomicReference<>(Position.END);
+    Predicate<Subject> asRecorded =
+        subject -> {
+          Reads reads = subject.recorded().current().reads();
+          if (survey.exemptions().of(subject) == null
+              && !(Objects.equals(subject.offered(), subject.recorded().offered())
+                  && world.stillShows(subject.partition(), reads)
+                  && world.stillShows(reads.citations()))) {
+            first.accumulateAndGet(subject.action().position(), Position::min);
+          }
+          return true;
+        };
+    var audit = new Audit(world, rulings, deployed, _ -> false, new Findings());
+    replay(
+        new Player(world, new Judge(world, rulings, deployed, false), audit, asRecorded),
+        rulings,
+        last,
+        readers);
+    return first.get();
+  }
+
+  private void replay(Player player, Rulings rulings, Position last, Executor readers) {
+    // The replay of all the rulings has judged the live calls.
+    Calls calls = survey.newCalls(new Findings(), null);
+    new Replay(survey.newSerials(), calls, player.audit(), _ -> {})
         .run(
             survey.histories().feeds(readers).stream()
                 .map(feed -> new AsOf(feed, rulings, last))
                 .toList(),
-            new Player(world, judge, audit, subject -> survey.exemptions().of(subject) != null)
-                ::play);
+            player::play);
   }
 }

@@ -202,10 +202,10 @@ final class Rulings {
   }
 
   /** The same rulings as they were after one of the repairs. */
-  Rulings asOf(RepairView last) {
+  Rulings asOf(long lastOrder) {
     return new Rulings(
         catalog,
-        repairs.stream().filter(one -> one.order() <= last.order()).toList(),
+        repairs.stream().filter(one -> one.order() <= lastOrder).toList(),
         moves,
         ordersOf,
         lastOfEarlierRelease,

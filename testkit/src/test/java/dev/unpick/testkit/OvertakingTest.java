@@ -1,6 +1,7 @@
 package dev.unpick.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import dev.unpick.core.Settings;
 import dev.unpick.core.control.Overtaking;
@@ -53,6 +54,7 @@ class OvertakingTest {
   private static final Endpoint<In> CHECK = new Endpoint<>("shop", "check", In.class, "key");
   private static final Endpoint<In> BILL = new Endpoint<>("bank", "bill", In.class, "key");
   private static final Endpoint<In> COPY = new Endpoint<>("bank", "copy", In.class, "key");
+  private static final Endpoint<In> OFFER = new Endpoint<>("shop", "offer", In.class, "key");
   private static final EffectKind<In> LABEL =
       EffectKind.through("carrier", "label", In.class).voidable();
   private static final int BANK = 2;
@@ -69,6 +71,7 @@ class OvertakingTest {
                       .handler(Handler.of(BUY, 1, OvertakingTest::buy))
                       .handler(Handler.of(MOVE, 1, (it, in) -> item(it).add(STOCK, in.number)))
                       .handler(Handler.of(CHECK, 1, OvertakingTest::check))
+                      .handler(Handler.of(OFFER, 1, OvertakingTest::offer))
                       .build(),
                   1)
               .add(
@@ -106,6 +109,12 @@ class OvertakingTest {
 
   private static void check(Context context, In in) {
     item(context).set(ENOUGH, item(context).atLeast(STOCK, in.number) ? 1L : 0L);
+  }
+
+  private static void offer(Context context, In in) {
+    if (item(context).get(COUNT) > 0) {
+      context.call("copy", COPY, new In("jam", in.number));
+    }
   }
 
   private static void copy(Context context, In in) {
@@ -156,6 +165,14 @@ class OvertakingTest {
   private void assertWaits(RepairView small, RepairView ahead, Turn.Reason reason) {
     assertThat(after(small).turn()).isEqualTo(Turn.of(ahead.id(), reason));
     assertThat(unpick.show(small).state()).isEqualTo(RepairView.State.WAITING);
+  }
+
+  private void assertOvertakesUnless(boolean settled, RepairView small, RepairView large) {
+    if (settled) {
+      assertWaits(small, large, Turn.Reason.SHARED_VALUE);
+    } else {
+      assertOvertakes(small, large);
+    }
   }
 
   private void finishAll() {
@@ -285,13 +302,99 @@ class OvertakingTest {
     RepairView small =
         startAmending(Amendment.replace(copy, Json.MAPPER.createObjectNode().put("number", 1)));
 
-    if (settled) {
-      assertWaits(small, large, Turn.Reason.SHARED_VALUE);
-    } else {
-      assertOvertakes(small, large);
-    }
+    assertOvertakesUnless(settled, small, large);
     finishAll();
     assertThat(unpick.get(OWED, "tea")).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void andACallThatOnlyTheLargeOneMakes(boolean settled) {
+    if (!settled) {
+      frontierStopsHere();
+    }
+    unpick.as("small").set(PRICE, "jam", 50L);
+    unpick.as("large").set(COUNT, "tea", 0L);
+    unpick.as("ann").call(OFFER, new In("tea", 1));
+    unpick.as("ann").set(PRICE, "jam", 9L);
+    frontierStopsHere();
+    RepairView large = startLarge();
+
+    assertOvertakesUnless(settled, unpick.startRevoking("small"), large);
+
+    finishAll();
+    assertThat(unpick.get(OWED, "jam")).isEqualTo(2);
+  }
+
+  @Test
+  void aSetThatItUndoesNoLongerHidesTheLargeOnesValue() {
+    frontierStopsHere();
+    unpick.as("large").set(PRICE, "tea", 100L);
+    unpick.as("small").set(PRICE, "tea", 100L);
+    unpick.as("ann").call(BUY, new In("tea", 0));
+    RepairView large = startLarge();
+
+    assertOvertakes(unpick.startRevoking("small"), large);
+
+    finishAll();
+    assertThat(unpick.get(OWED, "tea")).isEqualTo(6);
+  }
+
+  @Test
+  void aNewCoordinatorTakesAllOfTheLargeOneForSettled() {
+    unpick.as("large").set(PRICE, "tea", 100L);
+    unpick.as("small").set(PRICE, "tea", 50L);
+    frontierStopsHere();
+    unpick.as("large").set(COUNT, "tea", 9L);
+    RepairView large = startLarge();
+    cluster.coordinator().restart();
+
+    assertWaits(unpick.startRevoking("small"), large, Turn.Reason.SHARED_VALUE);
+  }
+
+  /** Returns once the partitions are asked to vote. The bank's vote is then held back. */
+  private Network.Hold holdVoteOn(RepairView small) {
+    while (unpick.show(small).state() != RepairView.State.APPLYING) {
+      cluster.timeline().runFor(Duration.ofNanos(100_000));
+    }
+    var hold = cluster.network().hold((from, to) -> from == BANK && to == Catalog.COORDINATOR);
+    cluster.timeline().runFor(Duration.ofMillis(50));
+    return hold;
+  }
+
+  @Test
+  void aRequestCannotJoinItOnceItsPartitionHasVoted() {
+    unpick.as("small").set(COUNT, "tea", 5L);
+    frontierStopsHere();
+    RepairView large = startLarge();
+    RepairView small = unpick.startRevoking("small");
+    Network.Hold vote = holdVoteOn(small);
+
+    unpick.settleAfterEachWrite(false);
+    assertThatExceptionOfType(RefusedException.class)
+        .isThrownBy(() -> unpick.as("ann").call(BUY, new In("tea", 0)))
+        .withMessageContaining("UNDER_REPAIR");
+
+    vote.drop();
+    assertOvertakes(small, large);
+  }
+
+  @Test
+  void theLargeOneStandsStillFromTheVoteUntilItHasTakenTheSmallOneIn() {
+    frontierStopsHere();
+    spoilOnePurchase();
+    RepairView large = startLarge();
+    cluster.timeline().runFor(BACKLOG.minusMillis(1200));
+    RepairView small = unpick.startRevoking("small");
+    Network.Hold vote = holdVoteOn(small);
+
+    cluster.setConditions(Conditions.CALM);
+    cluster.timeline().runFor(Duration.ofMillis(400));
+    vote.drop();
+    assertThat(unpick.await(small, RepairView.State.DONE).overtakes()).isTrue();
+    unpick.finish(large);
+
+    assertThat(unpick.get(OWED, "tea")).isEqualTo(6);
   }
 
   @Test

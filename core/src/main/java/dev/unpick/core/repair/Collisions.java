@@ -38,6 +38,11 @@ record Collisions(
         || ofRun(after, position, isSettled);
   }
 
+  /** A change of the other's has reached a position at which it has no action. */
+  boolean ofPlace(Position position, Position settled) {
+    return position.isBefore(settled) && drafts.lists(position);
+  }
+
   private boolean hasBusinessWith(Action action) {
     Position position = action.position();
     return drafts.lists(position)

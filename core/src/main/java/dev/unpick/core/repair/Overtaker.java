@@ -14,6 +14,7 @@ import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Run;
+import dev.unpick.model.history.VerdictLog;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -83,12 +84,27 @@ final class Overtaker {
   /** An action that it leaves as published counts too, since the other may have a draft of it. */
   void judged(Visits made) {
     if (ahead() != 0) {
-      made.forEachJudged(
-          (position, _) -> {
-            judged.put(true, position, 1, true);
-            fresh.add(position);
-            visits.set(visits.get() + 1);
-          });
+      made.forEachJudged((position, _) -> reached(position));
+      made.emptyPositions().forEach(this::reached);
+    }
+  }
+
+  /** So does a position with no action, since the other's draft may make a call there. */
+  void reached(Position position) {
+    if (ahead() != 0) {
+      judged.put(true, position, 1, true);
+      fresh.add(position);
+      visits.set(visits.get() + 1);
+    }
+  }
+
+  /** An order about a call that only the other makes would be lost if it came first. */
+  void ordered(List<VerdictLog.Entry> verdicts, long horizon) {
+    if (ahead() != 0
+        && verdicts.stream()
+            .map(it -> it.verdict().action().position())
+            .anyMatch(it -> !it.isLive() && it.clock() >= horizon && history.get(it) == null)) {
+      obstacles.set(List.of(Overtaking.Obstacle.SHARED_VALUE));
     }
   }
 
@@ -143,7 +159,9 @@ final class Overtaker {
       Revised before = history.get(position);
       Revised after = drafts.drafted(position);
       Run published = before == null ? Run.CANCELLED : before.current();
-      if (after != null && ahead.ofAction(after.action(), published, after.current(), settled)) {
+      if (after == null
+          ? ahead.ofPlace(position, settled)
+          : ahead.ofAction(after.action(), published, after.current(), settled)) {
         return true;
       }
     }

@@ -25,7 +25,8 @@ record Rebaser(
     RepairQueue queue,
     Notices notices,
     Messenger messenger,
-    Findings findings) {
+    Findings findings,
+    Tallies tallies) {
 
   /** An epoch has judged an action. Before a position, that has had no {@link Collisions}. */
   void take(long epoch, Position position, Position settled) {
@@ -58,6 +59,7 @@ record Rebaser(
       findings.count(
           CounterChanges.ofRebasing(
               own.latest(), before == null ? Run.CANCELLED : before.current(), after.current()));
+      tallies.flush();
     }
   }
 }

@@ -121,7 +121,7 @@ public final class RepairAttempt {
     forecasts = new Forecasts(parts, space, outbox, tallies);
     keys = new OpenKeys(staging, space, parts.clock(), parts.settings(), memoryBudget);
     queue = new RepairQueue(staging, space, keys, parts.settings(), memoryBudget);
-    sweeps = new Sweeps(parts, space, queue, drafts, jobs);
+    sweeps = new Sweeps(parts, space, queue, drafts, jobs, overtaker);
     var serials = new ReplaySerials(parts, space, phase);
     previews =
         new Requeue(
@@ -172,7 +172,8 @@ public final class RepairAttempt {
             fenceAdmission,
             missed,
             overtaker);
-    rebaser = new Rebaser(parts.history(), drafts, keys, queue, notices, messenger, findings);
+    rebaser =
+        new Rebaser(parts.history(), drafts, keys, queue, notices, messenger, findings, tallies);
     collisions =
         new Collisions(parts.history(), parts.schema(), rulings, drafts, keys, queue, traces);
     var losses = new LossScan(parts, space, rulings, queue, messenger, notices, host);
@@ -281,6 +282,7 @@ public final class RepairAttempt {
       rulings.take(drive.brief(), horizon, sweeps);
       if (rulings.count() > 0) {
         missed.take(drive.brief().verdicts(), horizon);
+        overtaker.ordered(drive.brief().verdicts(), horizon);
       }
       if (first) {
         patchScan.begin(horizon);

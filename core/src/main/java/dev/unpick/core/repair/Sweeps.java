@@ -29,6 +29,7 @@ final class Sweeps {
   private final RepairQueue queue;
   private final Drafts drafts;
   private final Jobs jobs;
+private final Overtaker overtaker;
   private final PendingLog<Sweep> log;
   private final int seedsPerJob;
   private final TreeSet<Open> all = new TreeSet<>();
@@ -58,7 +59,8 @@ final class Sweeps {
     }
   }
 
-  Sweeps(Parts parts, int space, RepairQueue queue, Drafts drafts, Jobs jobs) {
+  Sweeps(Parts parts, int space, RepairQueue queue, Drafts drafts, Jobs jobs, Overtaker overtaker) {
+this.overtaker = overtaker;
     this.jobs = jobs;
     history = parts.history();
     staging = parts.staging();
@@ -197,7 +199,9 @@ final class Sweeps {
         String key = drafted == null ? seed.key : drafted.key();
         if (key != null) {
           queue.add(key, seed.position, seed.visit);
-        }
+        } else {
+overtaker.reached(seed.position);
+}
       }
     }
   }

@@ -134,6 +134,9 @@ public final class KeyReplay {
     Action created =
         stored != null ? null : earlier != null && !guessed ? earlier.created() : offeredAction;
     stored = created == null ? stored : Revised.never(created);
+    if (stored == null) {
+      bench.visits.foundNothing(position);
+    }
     // The index is a hint, and may lead to another key's action or to none.
     if (stored == null || !stored.action().key().equals(draft.key) || isSettled(stored)) {
       visit.cursors().forEach(cursor -> spread.follow(cursor, position));

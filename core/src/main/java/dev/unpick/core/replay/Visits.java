@@ -23,6 +23,7 @@ public final class Visits {
   private static final int ADDRESS = 1;
 
   private final Positions complete = new Positions(0, 256);
+  private final List<Position> empty = new ArrayList<>(0);
   private final List<Position> waiting = new ArrayList<>(0);
   private final Positions listed = new Positions(2, 256);
   private final Map<String, Counts> counts = new HashMap<>();
@@ -55,6 +56,15 @@ public final class Visits {
   }
 
   /** One that had to ask for a cell is not complete. */
+  /** The index has led to a position with no action. Another epoch's draft may have one there. */
+  void foundNothing(Position position) {
+    empty.add(position);
+  }
+
+  public List<Position> emptyPositions() {
+    return empty;
+  }
+
   void judged(Position position, boolean isComplete) {
     if (isComplete) {
       complete.insert(complete.countBelow(position, true), position);

@@ -65,6 +65,12 @@ public final class NightWorkload implements Workload {
     return this;
   }
 
+  /** Adds work to the night. */
+  NightWorkload alongWith(Function<Span, Schedule> work) {
+    history.add(history.removeLast().with(work.apply(nightSpan)));
+    return this;
+  }
+
   BadNight night() {
     return night;
   }

@@ -3,13 +3,8 @@ package dev.unpick.lab.simulate;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.RepairView;
-import dev.unpick.model.codec.HistoryCodec;
-import dev.unpick.model.history.Revision;
-import dev.unpick.model.store.Batch;
-import dev.unpick.model.store.Spaces;
 import dev.unpick.oracle.Oracle;
 import dev.unpick.oracle.Report;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -30,13 +25,6 @@ final class StateEqualsSerialReplay implements Checker {
   private final Losses losses;
   private final @Nullable AdoptedOrders adopted;
   private @Nullable Report last;
-
-  /**
-   * The clock value from which live actions may have seen the work of the repair that is
-   * publishing. Null until that has published. Before it, an overtaker's work is exactly as if it
-   * had come first.
-   */
-  private @Nullable Long mixedFrom;
 
   StateEqualsSerialReplay(
       Catalog catalog,
@@ -61,33 +49,11 @@ final class StateEqualsSerialReplay implements Checker {
   public void repairDone(RepairView repair) {
     if (!repair.overtakes()) {
       check(oracle().withCallsInFlight());
-      mixedFrom = null;
       return;
     }
     Set<Long> ahead = Set.of(Objects.requireNonNull(repair.turn()).ahead());
     require(oracle().onEffect(_ -> {}).withCallsInFlight().beside(ahead).check());
-    long end = Objects.requireNonNullElse(mixedFrom, Long.MAX_VALUE);
-    require(oracle().checkEarlier(Map.of(repair.id(), Position.before(end))));
-  }
-
-  @Override
-  public void committed(int partition, Batch batch) {
-    for (Batch.Put put : mixedFrom == null ? batch.puts() : List.<Batch.Put>of()) {
-      if (put.space() == Spaces.CORRECTED_CALLS || isOfTheRepairAhead(put)) {
-        mixedFrom = Long.MAX_VALUE;
-      }
-    }
-    if (mixedFrom != null && !batch.records().isEmpty()) {
-      mixedFrom = Math.min(mixedFrom, batch.records().getFirst().clock());
-    }
-  }
-
-  private boolean isOfTheRepairAhead(Batch.Put put) {
-    byte[] value = put.space() == Spaces.REVISED ? put.value() : null;
-    Revision latest = value == null ? null : HistoryCodec.REVISED.decode(value).latest();
-    return latest != null
-        && repairs.publishing().stream()
-            .anyMatch(it -> it.id() == latest.repair() && !it.overtakes());
+    require(oracle().checkEarlier(Map.of(repair.id(), Position.END)));
   }
 
   @Override

@@ -8,6 +8,8 @@ import java.util.Set;
 
 /** Random delays, losses and duplicates. Some links and some disks are much slower than others. */
 final class Weather implements Conditions {
+  private static final long MOST_BACKLOG_MICROS = 1_500_000;
+
   private final Dice dice;
   private final long[][] linkMicros;
   private final long[] commitMicros;
@@ -19,7 +21,7 @@ final class Weather implements Conditions {
   private final boolean reorders;
   private final boolean shortOfMemory;
   private final int lossPercent;
-  private final long backlogMicros;
+  private final long[] backlogMicros;
   private boolean healed;
 
   Weather(Dice dice, Set<Feature> features, MemoryCluster cluster) {
@@ -42,8 +44,12 @@ final class Weather implements Conditions {
       jobMicros[from] = slow ? dice.oneOf(50, 200, 1500) : 100;
       workers[from] = dice.oneOf(1, 2, 4);
     }
-    backlogMicros =
-        features.contains(Feature.OVERTAKING) ? dice.oneOf(30_000, 100_000, 400_000) : 0;
+    backlogMicros = new long[groups];
+    if (features.contains(Feature.OVERTAKING)) {
+      // Behind one very slow partition, the others draft far ahead of the frontier.
+      Arrays.fill(backlogMicros, dice.oneOf(0, 0, 5_000, 30_000, 200_000));
+      backlogMicros[dice.between(1, groups - 1)] = dice.oneOf(400_000, 1_500_000, 1_500_000);
+    }
     lossPercent = features.contains(Feature.LOSS) ? dice.oneOf(2, 10, 25) : 0;
   }
 
@@ -93,7 +99,9 @@ final class Weather implements Conditions {
 
   @Override
   public long backlogDelay(int group) {
-    return healed || backlogMicros == 0 ? 0 : dice.around(backlogMicros);
+    return healed || backlogMicros[group] == 0
+        ? 0
+        : Math.min(dice.around(backlogMicros[group]), MOST_BACKLOG_MICROS);
   }
 
   @Override

@@ -11,6 +11,7 @@ import dev.unpick.lab.load.Series;
 import dev.unpick.lab.load.Span;
 import dev.unpick.lab.load.Task;
 import java.time.Duration;
+import java.util.List;
 import java.util.SplittableRandom;
 
 /** Tidewell's ordinary traffic, on skewed keys. It is the same in history and live. */
@@ -128,6 +129,21 @@ public final class Everyday {
         Firm.agent(random),
         buyer.region().billing().pay,
         new Billing.Amount(buyer.key(), random.nextInt(100_00, 350_00)));
+  }
+
+  /** One request of the usual mix, by a principal. */
+  public Task anyRequest(String principal, SplittableRandom random) {
+    Task usual = mix.draw(random);
+    return new Task(principal, usual.basis(), usual.write(), true);
+  }
+
+  /** An agent changes an order's address, and somebody who has read that adds a note. */
+  public List<Task> misleading(String agent, SplittableRandom random) {
+    Firm.Located order = firm.standingOrder(random);
+    Orders orders = order.region().orders();
+    return List.of(
+        Task.set(agent, orders.address, order.key(), "Care of " + agent).onDamage(),
+        Task.readAndSet(agent + "-reader", orders.note, order.key(), Firm.note(random)).onDamage());
   }
 
   public Task readBadTariff(SplittableRandom random) {
