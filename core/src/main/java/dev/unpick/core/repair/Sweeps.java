@@ -29,7 +29,7 @@ final class Sweeps {
   private final RepairQueue queue;
   private final Drafts drafts;
   private final Jobs jobs;
-private final Overtaker overtaker;
+  private final Overtaker overtaker;
   private final PendingLog<Sweep> log;
   private final int seedsPerJob;
   private final TreeSet<Open> all = new TreeSet<>();
@@ -60,7 +60,7 @@ private final Overtaker overtaker;
   }
 
   Sweeps(Parts parts, int space, RepairQueue queue, Drafts drafts, Jobs jobs, Overtaker overtaker) {
-this.overtaker = overtaker;
+    this.overtaker = overtaker;
     this.jobs = jobs;
     history = parts.history();
     staging = parts.staging();
@@ -200,8 +200,8 @@ this.overtaker = overtaker;
         if (key != null) {
           queue.add(key, seed.position, seed.visit);
         } else {
-overtaker.reached(seed.position);
-}
+          overtaker.reached(seed.position);
+        }
       }
     }
   }

@@ -55,7 +55,6 @@ public final class Visits {
     void list(Position position, long mask, long address);
   }
 
-  /** One that had to ask for a cell is not complete. */
   /** The index has led to a position with no action. Another epoch's draft may have one there. */
   void foundNothing(Position position) {
     empty.add(position);
@@ -65,6 +64,7 @@ public final class Visits {
     return empty;
   }
 
+  /** One that had to ask for a cell is not complete. */
   void judged(Position position, boolean isComplete) {
     if (isComplete) {
       complete.insert(complete.countBelow(position, true), position);

@@ -15,6 +15,7 @@ import picocli.CommandLine.Command;
       BackupScenario.class,
       Noisy.class,
       Outage.class,
+      Together.class,
       FanOut.class,
       HotRow.class,
       Chain.class,

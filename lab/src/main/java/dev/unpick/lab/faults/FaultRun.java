@@ -344,6 +344,7 @@ final class FaultRun implements AutoCloseable {
     List<RepairView> done = all.stream().filter(RepairClock::isDone).toList();
     figures
         .put("repairs", done.size())
+        .put("overtakings", all.stream().filter(RepairView::overtakes).count())
         .put("repair_s", longest(done, RepairView::doneMicros))
         .put("blocked_s", longest(done, RepairView::blockedMicros))
         .put("actions_repaired", sum(done, Tally::actionCount))
