@@ -10,7 +10,7 @@ Nodes were killed, paused, stopped, cut off in one direction or both, wiped, dra
 
 ## The promises
 
-The last column names the edit to a right record that the check must catch.
+The last column names edits to a right record. All 21 were caught.
 
 | Promise | From | Judged by | Spoilt by |
 |---|---|---|---|
