@@ -10,11 +10,23 @@ import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.StoreReader;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Sequences. Each partition of a service issues every n-th number, and never takes one back. */
+/**
+ * Sequences. Each partition of a service issues every n-th number, and never takes one back.
+ *
+ * <p>Once a repair has needed a number of a sequence, its jobs {@linkplain #drawOnWorker draw} the
+ * next ones themselves. All else is for the partition's thread, which stores what they have drawn
+ * before it issues a later number, so a crash leaves no gap.
+ */
 public final class Serials {
   private static final char CLAIMS = 'r';
 
@@ -38,6 +50,21 @@ public final class Serials {
 
   private final int shard;
   private final int shards;
+  private final Staging staging;
+
+  /** How many numbers have been issued of each sequence that jobs may draw from. */
+  private final Map<String, Long> shared = new HashMap<>();
+
+  /** The claims that the store may lack. */
+  private final Map<Claim, Granted> recent = new HashMap<>();
+
+  private final List<Claim> unstored = new ArrayList<>();
+  private final ArrayDeque<Staged> uncommitted = new ArrayDeque<>();
+
+  /** A live run relies on the numbers that it has been shown. */
+  private boolean peeked;
+
+  private record Staged(Claim claim, Granted granted, long batch) {}
 
   private record Claim(long action, String sequence, String name) {
     byte[] key() {
@@ -55,6 +82,7 @@ public final class Serials {
 
   public Serials(Staging staging, Deployment service, int partition, Clock clock) {
     this.clock = clock;
+    this.staging = staging;
     issued = staging.shelf(Spaces.SERIALS, 's', Serials::key, Codec.NUMBER);
     replayed = staging.shelf(Spaces.SERIALS, CLAIMS, Claim::key, GRANTED);
     lost = staging.register(Spaces.SERIALS, 'l', Codec.NUMBER, 0L);
@@ -64,38 +92,110 @@ public final class Serials {
 
   /**
    * The number that would be issued after skipping some. A live run that is dropped leaves no gap.
+   * No job draws a number until {@link #endPeeking}.
    */
-  public long peek(String sequence, long skipped) {
-    return (lost.get() + count(sequence) + skipped) * shards + shard + 1;
+  public synchronized long peek(String sequence, long skipped) {
+    storeDrawn();
+    peeked = true;
+    return numberAfter(lost.get() + count(sequence) + skipped);
+  }
+
+  public synchronized void endPeeking() {
+    peeked = false;
+  }
+
+  private long numberAfter(long count) {
+    return count * shards + shard + 1;
   }
 
   /** Leaves out every number that may have been issued in a time of which there is no record. */
   public void skipLost(long micros) {
+    stopSharing();
     lost.set(lost.get() + micros / MICROS_PER_NUMBER);
   }
 
-  public long issue(String sequence) {
+  public synchronized long issue(String sequence) {
     long number = peek(sequence, 0);
     issued.put(sequence, count(sequence) + 1);
+    shared.computeIfPresent(sequence, (_, count) -> count + 1);
     return number;
   }
 
   /** The number that an action took under a name in any replay, or null if it has none. */
   public @Nullable Long known(Action action, String sequence, String name) {
+    storeDrawn();
     Granted granted = replayed.get(new Claim(action.random(""), sequence, name));
     return granted == null ? null : granted.number;
   }
 
   /** The known number, or else a new one. It is only for a repair that is being applied. */
-  public long forReplay(Action action, String sequence, String name) {
+  public synchronized long forReplay(Action action, String sequence, String name) {
+    storeDrawn();
     var claim = new Claim(action.random(""), sequence, name);
     Granted granted = replayed.get(claim);
     long at = action.position().clock();
     if (granted == null || (granted.clock != UNDATED && granted.clock < at)) {
       granted = new Granted(granted == null ? issue(sequence) : granted.number, at);
-      replayed.put(claim, granted);
+      stage(claim, granted);
     }
+    shared.put(sequence, lost.get() + count(sequence));
+    peeked = false;
     return granted.number;
+  }
+
+  /** The same for a job's thread, or null if only the partition's can tell. */
+  public @Nullable Long drawOnWorker(
+      Action action, String sequence, String name, StoreReader store) {
+    var claim = new Claim(action.random(""), sequence, name);
+    long at = action.position().clock();
+    // A claim leaves memory only once the store has it, and its action's key is with this job.
+    Granted granted = recent(claim);
+    if (granted == null) {
+      byte[] stored = store.get(Spaces.SERIALS, Staging.tagged(CLAIMS, claim.key()));
+      granted = stored == null ? draw(claim, at) : GRANTED.decode(stored);
+    }
+    return granted == null || granted.clock < at ? null : granted.number;
+  }
+
+  private synchronized @Nullable Granted recent(Claim claim) {
+    return recent.get(claim);
+  }
+
+  private synchronized @Nullable Granted draw(Claim claim, long at) {
+    Long count = shared.get(claim.sequence);
+    if (count == null || peeked) {
+      return null;
+    }
+    shared.put(claim.sequence, count + 1);
+    var granted = new Granted(numberAfter(count), at);
+    recent.put(claim, granted);
+    unstored.add(claim);
+    return granted;
+  }
+
+  /** Call it before a job's drafts are stored. */
+  public synchronized void storeDrawn() {
+    for (Claim claim : unstored) {
+      issued.put(claim.sequence, count(claim.sequence) + 1);
+      stage(claim, Objects.requireNonNull(recent.get(claim)));
+    }
+    unstored.clear();
+    while (!uncommitted.isEmpty() && uncommitted.getFirst().batch <= staging.committedBatch()) {
+      Staged committed = uncommitted.removeFirst();
+      recent.remove(committed.claim, committed.granted);
+    }
+  }
+
+  private void stage(Claim claim, Granted granted) {
+    replayed.put(claim, granted);
+    recent.put(claim, granted);
+    uncommitted.add(new Staged(claim, granted, staging.openBatch()));
+  }
+
+  /** An attempt has closed, so its jobs that are still under way must draw nothing. */
+  public synchronized void stopSharing() {
+    storeDrawn();
+    shared.clear();
   }
 
   /** The numbers that a plan would take. None is issued, and all go with the plan's space. */

@@ -101,7 +101,11 @@ public final class Runner {
 
   /** The action is dated no earlier than {@code micros}, and after the one before it. */
   Outcome runAt(Task task, Lookups.Reader reader, long micros, long now) {
-    return run(task, reader, MAX_RERUNS, micros, now);
+    try {
+      return run(task, reader, MAX_RERUNS, micros, now);
+    } finally {
+      parts.serials().endPeeking();
+    }
   }
 
   private Outcome run(Task task, Lookups.Reader reader, int reruns, long micros, long now) {

@@ -63,6 +63,7 @@ final class Findings {
 
   /** Call it before a job's findings are taken. */
   void take(Visits visits, long executions) {
+    parts.serials().storeDrawn();
     tallies.countExecutions(executions);
     visits.counts().forEach(tallies::count);
     count(visits.counters());

@@ -61,6 +61,7 @@ final class JobContexts {
         parts.history(),
         rulings.snapshot(),
         remote,
+        parts.serials(),
         parts.questions(),
         parts.readers().tables(parts.schema().tableCount()),
         parts.settings().sliceSteps(),

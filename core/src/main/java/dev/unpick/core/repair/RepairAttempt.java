@@ -578,6 +578,7 @@ public final class RepairAttempt {
         overtaker.handOver(number, ahead.rebaser);
       }
     }
+    parts.serials().stopSharing();
     parts.questions().epochClosed(repair(), isApplying());
     parts.staging().drop(Spaces.ofEpoch(number));
     // The listing of a kept epoch counts as published, so one with only drafts must go.

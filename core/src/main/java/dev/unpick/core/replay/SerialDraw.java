@@ -8,9 +8,9 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The serial numbers of one judgement. Only the partition's thread issues new ones, so a replay
- * that needs one is paused. It first runs on with guesses, to find as many more as it has been
- * granted, and so takes a few pauses for any number of them.
+ * The serial numbers of one judgement. A replay that needs a new one, and cannot draw it itself, is
+ * paused until the partition's thread has. It first runs on with guesses, to find as many more as
+ * it has been granted, and so takes a few pauses for any number of them.
  */
 final class SerialDraw {
   private record Name(String sequence, String name) {}
@@ -48,6 +48,15 @@ final class SerialDraw {
     Long known = numbers.get(new Name(sequence, name));
     if (known != null) {
       return known;
+    }
+    Long drawn =
+        kind == SerialGrant.Kind.ISSUED && guessed.isEmpty()
+            ? view.setting.serials().drawOnWorker(action, sequence, name, view.bench.store)
+            : null;
+    if (drawn != null) {
+      know(new Run.Serial(sequence, name, drawn));
+      highest.merge(sequence, drawn, Math::max);
+      return drawn;
     }
     long stride = view.setting.catalog().ofPartition(view.setting.partition()).partitions();
     var guess = new Run.Serial(sequence, name, highest.merge(sequence, stride, Long::sum));

@@ -4,13 +4,14 @@ import dev.unpick.core.exec.Code;
 import dev.unpick.core.exec.Executor;
 import dev.unpick.core.history.History;
 import dev.unpick.core.history.Schema;
+import dev.unpick.core.history.Serials;
 import dev.unpick.core.question.QuestionLists;
 import dev.unpick.model.Catalog;
 import java.util.BitSet;
 
 /**
  * What a job knows of its partition and its epoch. None of it changes while the job runs, but for
- * the remote values.
+ * the remote values and the serial numbers.
  *
  * @param through the store has every action up to this clock value
  * @param questions only for publishing
@@ -32,6 +33,7 @@ public record Setting(
     History history,
     RulingSet rulings,
     RemoteValues remote,
+    Serials serials,
     QuestionLists questions,
     BitSet readTables,
     int sliceSteps,

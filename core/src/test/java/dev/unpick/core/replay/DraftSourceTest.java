@@ -107,6 +107,7 @@ final class DraftSourceTest {
             null,
             remote,
             null,
+            null,
             new BitSet(),
             1,
             true,

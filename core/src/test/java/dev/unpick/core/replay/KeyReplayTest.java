@@ -90,6 +90,7 @@ final class KeyReplayTest {
         null,
         new RemoteValues(),
         null,
+        null,
         new BitSet(),
         1,
         true,

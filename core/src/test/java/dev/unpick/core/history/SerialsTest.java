@@ -1,0 +1,102 @@
+package dev.unpick.core.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.unpick.core.Settings;
+import dev.unpick.core.partition.Parts;
+import dev.unpick.core.partition.Workers;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.Position;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Origin;
+import dev.unpick.model.history.Run;
+import dev.unpick.model.store.Batch;
+import dev.unpick.model.store.MemoryStore;
+import dev.unpick.sdk.Service;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SerialsTest {
+  private static final String INVOICES = "invoices";
+
+  private final Catalog catalog = new Catalog().add(Service.named("shop").build(), 1);
+  private final MemoryStore store = new MemoryStore();
+  private long term;
+  private Parts parts;
+  private Serials serials;
+
+  SerialsTest() {
+    elect();
+    assertThat(draw(1)).isNull();
+    assertThat(serials.forReplay(action(1), INVOICES, "it")).isEqualTo(1);
+  }
+
+  @Test
+  void jobsAndLiveActionsTakeTurnsWithNoGap() {
+    assertThat(draw(2)).isEqualTo(2);
+    assertThat(issueLive()).isEqualTo(3);
+    assertThat(draw(3)).isEqualTo(4);
+  }
+
+  @Test
+  void noJobTakesTheNumberThatALiveRunWasShown() {
+    assertThat(serials.peek(INVOICES, 0)).isEqualTo(2);
+    assertThat(draw(2)).isNull();
+    assertThat(issueLive()).isEqualTo(2);
+  }
+
+  @Test
+  void aRedraftGetsItsNumberAgainBeforeAndAfterItIsCommitted() {
+    assertThat(draw(2)).isEqualTo(2);
+    assertThat(draw(2)).isEqualTo(2);
+    serials.storeDrawn();
+    assertThat(draw(2)).isEqualTo(2);
+    commit();
+    serials.storeDrawn();
+    assertThat(draw(2)).isEqualTo(2);
+  }
+
+  @Test
+  void aJobThatIsLostWithItsLeaderLeavesNoGapBeforeALiveNumber() {
+    assertThat(draw(2)).isEqualTo(2);
+    assertThat(issueLive()).isEqualTo(3);
+    commit();
+
+    elect();
+
+    assertThat(draw(2)).isEqualTo(2);
+    assertThat(issueLive()).isEqualTo(4);
+  }
+
+  @Test
+  void theJobsOfAClosedAttemptDrawNothing() {
+    serials.stopSharing();
+    assertThat(draw(2)).isNull();
+  }
+
+  private Long draw(long clock) {
+    return serials.drawOnWorker(action(clock), INVOICES, "it", store);
+  }
+
+  private long issueLive() {
+    long number = serials.issue(INVOICES);
+    serials.endPeeking();
+    return number;
+  }
+
+  private static Action action(long clock) {
+    var origin = new Origin.Request("ann", List.of(), "", 0);
+    return new Action(Position.live(clock, 1), clock, origin, "key", "sell", 1, Run.CANCELLED);
+  }
+
+  private void elect() {
+    parts = Parts.open(1, ++term, catalog, Settings.defaults("test"), store, Workers.INLINE);
+    serials = parts.serials();
+  }
+
+  private void commit() {
+    Batch batch = parts.staging().seal();
+    assertThat(store.apply(batch)).isTrue();
+    parts.staging().committed(batch.id());
+  }
+}
