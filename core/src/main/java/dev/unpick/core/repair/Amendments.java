@@ -1,7 +1,7 @@
 package dev.unpick.core.repair;
 
 import dev.unpick.core.history.History;
-import dev.unpick.core.history.Terms;
+import dev.unpick.core.history.HistoryView;
 import dev.unpick.core.link.Delivery;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.partition.WaitingCalls;
@@ -57,6 +57,28 @@ final class Amendments {
 
   private final Map<Delivery.Lane, TreeSet<Kept>> lanes = new LinkedHashMap<>();
 
+  /**
+   * What a job has found for an amendment, among the actions up to a clock value.
+   *
+   * @param ran the action of a call that was sent live
+   * @param predecessor the live call that a new one must follow
+   */
+  record Found(long through, @Nullable Action ran, @Nullable Position predecessor) {
+    static final Found NOTHING = new Found(0, null, null);
+
+    static Found in(HistoryView history, long through, int source, Message.CallChange amendment) {
+      Call call = amendment.call();
+      Position parent = amendment.position();
+      return call.wasSentLive()
+          ? new Found(through, history.call(parent, call.index(), 0), null)
+          : new Found(
+              through,
+              null,
+              new EarlierCalls(history, new Delivery.Lane(source, call.key()), parent, call.after())
+                  .last(through));
+    }
+  }
+
   private record Kept(long number, int source, Message.CallChange amendment) {
     Delivery.Lane lane() {
       return new Delivery.Lane(source, amendment.call().key());
@@ -84,12 +106,11 @@ final class Amendments {
     }
   }
 
-  /** A job has searched the actions up to a clock value for its call, and may have found it. */
-  void receive(int source, Message.CallChange amendment, @Nullable Action ran, long searched) {
+  void receive(int source, Message.CallChange amendment, Found found) {
     var kept = new Kept(lastNumber.get() + 1, source, amendment);
-    if (ran != null) {
-      offer(amendment, ran, false);
-    } else if (isLagging(kept) || !apply(kept, searched)) {
+    if (found.ran != null) {
+      offer(amendment, found.ran, false);
+    } else if (isLagging(kept) || !apply(kept, found)) {
       lastNumber.set(kept.number);
       stored.create(kept.number, kept);
       file(kept);
@@ -120,7 +141,7 @@ final class Amendments {
 
   void callRan(Delivery.Lane lane) {
     var kept = lanes.get(lane);
-    while (kept != null && !kept.isEmpty() && apply(kept.first(), 0)) {
+    while (kept != null && !kept.isEmpty() && apply(kept.first(), Found.NOTHING)) {
       drop(kept.first());
     }
   }
@@ -174,13 +195,13 @@ final class Amendments {
         .reduce(Position.END, Position::min);
   }
 
-  private boolean apply(Kept kept, long searched) {
+  private boolean apply(Kept kept, Found found) {
     Message.CallChange amendment = kept.amendment;
     Call call = amendment.call();
     Position parent = amendment.position();
 
     if (call.wasSentLive()) {
-      Action ran = parts.history().call(parent, call.index(), searched);
+      Action ran = parts.history().call(parent, call.index(), found.through);
       if (ran != null) {
         offer(amendment, ran, false);
       }
@@ -192,6 +213,11 @@ final class Amendments {
         && kept.awaits(waiting)) {
       return false;
     }
+    var earlier = new EarlierCalls(parts.history(), kept.lane(), parent, call.after());
+    Position predecessor =
+        earlier.next(Math.max(found.through, parent.clock() - 1)) == null
+            ? found.predecessor
+            : earlier.last(parts.clock().read());
     Action created =
         call.create(
             kept.source,
@@ -200,7 +226,7 @@ final class Amendments {
             amendment.wallMicros(),
             amendment.depth(),
             amendment.posted(),
-            predecessor(kept.lane(), parent, call.after()));
+            predecessor);
     Action former = call.former() == null ? namesake(created) : former(kept.lane(), call);
     offer(
         amendment, former == null ? parts.code().place(created) : created.movedFrom(former), true);
@@ -227,7 +253,9 @@ final class Amendments {
     if (place.after() == Call.LIVE) {
       return parts.history().call(place.parent(), place.index(), 0);
     }
-    Position predecessor = predecessor(lane, place.parent(), place.after());
+    Position predecessor =
+        new EarlierCalls(parts.history(), lane, place.parent(), place.after())
+            .last(parts.clock().read());
     Revised former =
         parts.history().get(place.parent().child(place.index(), call.identity(), predecessor));
     return former == null ? null : former.action();
@@ -236,42 +264,5 @@ final class Amendments {
   private void offer(Message.CallChange amendment, Action action, boolean created) {
     signs.amended(action.position(), amendment.depth());
     guesses.amend(action, new Visit.Offer(amendment.input(), created ? action : null));
-  }
-
-  /**
-   * The last call of a lane that had been sent when a parent sent its call of an index, if it ran
-   * after that parent. A lane runs in the order of sending, so a long queue is searched by halves.
-   */
-  private @Nullable Position predecessor(Delivery.Lane lane, Position parent, int index) {
-    Position found = nextSentBy(lane, parent, index, parent.clock() - 1);
-    for (long end = parts.clock().read(); found != null; ) {
-      Position next = nextSentBy(lane, parent, index, found.clock());
-      if (next == null) {
-        break;
-      }
-      long middle = (next.clock() + end) >>> 1;
-      Position far = nextSentBy(lane, parent, index, middle);
-      found = far == null ? next : far;
-      end = far == null ? middle : end;
-    }
-    return found;
-  }
-
-  /** The lane's first call after a clock value, if it had been sent by then. */
-  private @Nullable Position nextSentBy(
-      Delivery.Lane lane, Position parent, int index, long after) {
-    Action next =
-        parts
-            .history()
-            .findLive(
-                Terms.lane(lane.source(), lane.key()),
-                after,
-                action ->
-                    action.origin() instanceof Origin.Called call
-                        && call.source() == lane.source()
-                        && action.key().equals(lane.key()));
-    return next != null && ((Origin.Called) next.origin()).isSentBy(parent, index)
-        ? next.position()
-        : null;
   }
 }

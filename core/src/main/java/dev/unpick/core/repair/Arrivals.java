@@ -8,7 +8,6 @@ import dev.unpick.core.replay.Message;
 import dev.unpick.core.state.Register;
 import dev.unpick.model.Position;
 import dev.unpick.model.codec.Codec;
-import dev.unpick.model.history.Action;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -39,12 +38,8 @@ final class Arrivals {
   private boolean busy;
   private boolean full;
 
-  /**
-   * A message and what was found for it.
-   *
-   * @param ran the action of an amended call
-   */
-  private record Read(Message message, @Nullable Action ran, boolean lookedUp, boolean cited) {}
+  /** A message and what was found for it. */
+  private record Read(Message message, Amendments.Found call, boolean lookedUp, boolean cited) {}
 
   Arrivals(
       Parts parts,
@@ -137,19 +132,15 @@ final class Arrivals {
 
     private Read search(int from, Message message, HistoryView history) {
       return switch (message) {
-        case Message.CallChange amendment when amendment.call().wasSentLive() ->
-            new Read(
-                message,
-                history.call(amendment.position(), amendment.call().index(), 0),
-                false,
-                false);
+        case Message.CallChange amendment ->
+            new Read(message, Amendments.Found.in(history, through, from, amendment), false, false);
         case Message.Notice notice ->
             new Read(
                 message,
-                null,
+                Amendments.Found.NOTHING,
                 Notices.readers(from, notice, false, through).findsAny(history, Position.START),
                 Notices.readers(from, notice, true, through).findsAny(history, Position.START));
-        default -> new Read(message, null, false, false);
+        default -> new Read(message, Amendments.Found.NOTHING, false, false);
       };
     }
 
@@ -166,7 +157,7 @@ final class Arrivals {
     private void take(int from, Read read) {
       parts.clock().advance(read.message.position().clock());
       switch (read.message) {
-        case Message.CallChange amendment -> amendments.receive(from, amendment, read.ran, through);
+        case Message.CallChange amendment -> amendments.receive(from, amendment, read.call);
         case Message.Notice notice -> {
           parts.coverage().noticed(from, notice.row(), epoch);
           notices.receive(from, notice, read.lookedUp, read.cited, through);
