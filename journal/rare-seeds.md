@@ -114,7 +114,7 @@ About 1,500 runs that all had stops, or expiry amid orders, or a resumed coordin
 - **Plans of many amendments on hot rows are drafted again and again** (65004993, 68001978). Three of them took 220,000 executions for 3,000 actions. They end, and are right.
 - **The 20,000 seeds from 70000000**, at c2d50f27, had 15 failures. Nine are mended above, and two in [late rounds](effects-that-move.md#late-rounds). These are not:
   - 70014504 waits for an absent service that cannot reach it. No index term finds the direct inserts under one key, so `KeyActions` supposes the worst.
-  - 70003749 and 70010989 exceed a bound on work. Their roots are not found.
+  - 70003749 and 70010989 exceed a bound on work. The first passes at cc9e579c, and is not traced. In the second, two partitions look each other up, so the long history visits an action three to six times. No one search grows.
 - Seeds 1019, 1168 and 1271 pass at cd759d96, the commit that noted them. They had failed on uncommitted code. What they showed fits 61006355, 62000146 and 63007799.
 
 ## Checks that were wider than their reasons
