@@ -220,7 +220,11 @@ final class WhatRepairsLeaveTest {
     Duration waited = Duration.between(start, unpick.now());
 
     assertThat(reply).isInstanceOf(Reply.Done.class);
-    KnownBug.stillBreaks(() -> assertThat(waited).isLessThan(Duration.ofSeconds(2)));
+    assertThat(waited).isLessThan(Duration.ofSeconds(1));
+    assertThat(unpick.show(repair).state()).isEqualTo(RepairView.State.APPLYING);
+    unpick.await(repair, RepairView.State.DONE);
+    assertThat(unpick.get(bill, "a")).isEqualTo(2);
+    assertThat(unpick.get(quota, "a")).isZero();
   }
 
   private Reply tryBooking(long size) {

@@ -124,7 +124,7 @@ final class OpenKeys {
     return key != null ? key : create(name);
   }
 
-  private @Nullable OpenKey find(String name) {
+  @Nullable OpenKey find(String name) {
     OpenKey key = keys.get(name);
     StoredDrafts.Draft draft = key == null ? stored.of(name) : null;
     return draft == null ? key : load(draft);

@@ -1,26 +1,13 @@
 package dev.unpick.core.repair;
 
 import dev.unpick.core.control.Outage;
-import dev.unpick.core.history.Terms;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.reach.Exposure;
-import dev.unpick.core.reach.HeldCells;
-import dev.unpick.core.replay.Cursor;
-import dev.unpick.core.replay.JobResources;
-import dev.unpick.core.replay.JobStore;
-import dev.unpick.core.replay.KeyView;
 import dev.unpick.core.replay.PartialSwitch;
-import dev.unpick.core.replay.Segment;
-import dev.unpick.core.replay.Setting;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
-import dev.unpick.model.Quota;
 import dev.unpick.model.RowRef;
-import dev.unpick.model.history.Revised;
-import dev.unpick.model.history.Run;
 import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.ToLongFunction;
@@ -36,14 +23,12 @@ final class PartialPublisher {
   /** How near the clock the present partitions' frontier must be for cells to be fenced. */
   private static final long NEAR_MICROS = 300_000;
 
-  /** With more visits queued, a key is taken to need all its cells. */
-  private static final int MOST_VISITS = 256;
-
   private final Parts parts;
   private final OpenKeys keys;
   private final RepairQueue queue;
   private final JobContexts contexts;
   private final Publisher publisher;
+  private final PartialSwitchJobs switches;
   private @Nullable Outage outage;
 
   /** Null until the round has had a clearance. */
@@ -56,6 +41,7 @@ final class PartialPublisher {
     this.queue = queue;
     this.contexts = contexts;
     this.publisher = publisher;
+    switches = new PartialSwitchJobs(parts.history(), keys, queue, publisher);
   }
 
   @Nullable Outage outage() {
@@ -131,7 +117,13 @@ final class PartialPublisher {
     }
     return leases.isEmpty()
         ? null
-        : new SwitchJob(contexts.forJob(through), exposure, clearance, leases);
+        : switches.job(
+            leases,
+            contexts.forJob(through),
+            exposure,
+            clearance.frontier(),
+            Position.after(clearance.order()),
+            (key, found, missed) -> lookedAt(key, found, missed, clearance));
   }
 
   /**
@@ -159,103 +151,13 @@ final class PartialPublisher {
     progressOf(key).missed(cells, work, clock, clock - clearance.frontier().clock() < NEAR_MICROS);
   }
 
-  /** Whether a queued visit has yet to pass a change of some cells on, or may add to it. */
-  private boolean isStillNeeded(OpenKey key, Map<RowRef, Long> cells) {
-    if (key.queue == null || key.queue.size() > MOST_VISITS) {
-      return key.queue != null;
-    }
-    var guards = new HashSet<Long>();
-    cells.forEach(
-        (row, mask) -> {
-          for (long rest = mask; rest != 0; rest &= rest - 1) {
-            guards.add(Terms.guards(row, Cells.first(rest)));
-          }
-        });
-    for (var queued : key.queue) {
-      Revised action = parts.history().get(queued.item().position());
-      Run run = action == null ? Run.CANCELLED : action.current();
-      Map<RowRef, Long> needed = HeldCells.readBy(run.reads());
-      run.writes().forEach(write -> HeldCells.add(needed, write.row(), write.setMask()));
-      for (Cursor cursor : queued.item().visit().cursors()) {
-        if (cursor.row() != null) {
-          HeldCells.add(needed, cursor.row(), cursor.cells());
-        } else if (guards.contains(cursor.term())) {
-          return true;
-        }
-      }
-      if (needed.entrySet().stream()
-          .anyMatch(row -> (row.getValue() & cells.getOrDefault(row.getKey(), 0L)) != 0)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private final class SwitchJob implements Jobs.Job {
-    private final Setting setting;
-    private final Exposure exposure;
-    private final Outage.Clearance clearance;
-    private final List<Lease> leases;
-    private final List<PartialSwitch> switches = new ArrayList<>();
-
-    SwitchJob(Setting setting, Exposure exposure, Outage.Clearance clearance, List<Lease> leases) {
-      this.setting = setting;
-      this.exposure = exposure;
-      this.clearance = clearance;
-      this.leases = leases;
-    }
-
-    @Override
-    public void run(JobStore store) {
-      var resources = new JobResources(setting, store);
-      var quota = Quota.ofBytes(Quota.PAGE_BYTES);
-      Position order = Position.after(clearance.order());
-      for (Lease lease : leases) {
-        var view = new KeyView(resources, lease.open(store));
-        if (!quota.isSpent()) {
-          Position staged = lease.progress.stagedThrough();
-          switches.add(
-              new PartialSwitch(view, exposure, clearance.frontier(), order, staged, quota));
-        }
-      }
-    }
-
-    @Override
-    public void merge(long now) {
-      for (int index = 0; index < leases.size(); index++) {
-        Lease lease = leases.get(index);
-        if (index < switches.size()) {
-          merge(lease, switches.get(index), now);
-        }
-        keys.takeBack(lease);
-        queue.review(lease.key);
-        publisher.review(lease.key);
-      }
-    }
-
-    private void merge(Lease lease, PartialSwitch found, long now) {
-      OpenKey key = lease.key;
-      Segment segment = found.segment();
-      boolean missed = found.leavesFreeParts();
-      if (found.isWhole()) {
-        missed = key.queue != null;
-        if (!missed) {
-          publisher.switchNow(key);
-        }
-      } else if (segment != null) {
-        lease.draft = null;
-        if (isStillNeeded(key, found.cells())) {
-          missed = true;
-        } else {
-          publisher.switchPart(key, found, setting, now);
-        }
-      }
-      if (missed) {
-        Map<RowRef, Long> free = found.freeCells();
-        missed(key, row -> free.getOrDefault(row, 0L), found.work(), clearance);
-      } else {
-        progressOf(key).done(key.status, found.work(), parts.clock().read());
-      }
+  private void lookedAt(
+      OpenKey key, PartialSwitch found, boolean missed, Outage.Clearance clearance) {
+    if (missed) {
+      Map<RowRef, Long> free = found.freeCells();
+      missed(key, row -> free.getOrDefault(row, 0L), found.work(), clearance);
+    } else {
+      progressOf(key).done(key.status, found.work(), parts.clock().read());
     }
   }
 }

@@ -85,6 +85,7 @@ public final class RepairAttempt {
   private final Surveys surveys;
   private final Drafter drafter;
   private final Publisher publisher;
+  private final AwaitedKeys awaitedKeys;
   private final HandFixes handFixes;
   private final DraftSpiller draftSpiller;
 
@@ -186,6 +187,12 @@ public final class RepairAttempt {
         new Arrivals(
             parts, space, number, messenger.links(), amendments, notices, redoing, overtaker);
     drafter = new Drafter(parts, number, keys, queue, contexts, findings, publisher);
+    awaitedKeys =
+        new AwaitedKeys(
+            parts.clock(),
+            contexts,
+            drafter,
+            new PartialSwitchJobs(parts.history(), keys, queue, publisher));
     draftSpiller =
         new DraftSpiller(keys, contexts, OpenKeys.pageSteps(parts.settings()), this::review);
     sources = List.of(previews, beforeNewFields, patchScan, redoing);
@@ -250,6 +257,10 @@ public final class RepairAttempt {
 
   boolean isFinal(Position position) {
     return position.isBefore(frontier.get());
+  }
+
+  AwaitedKeys awaitedKeys() {
+    return awaitedKeys;
   }
 
   Fence fence() {
@@ -445,6 +456,7 @@ public final class RepairAttempt {
     }
     job = job != null ? job : surveys.next(through);
     job = job != null ? job : publisher.next(through);
+    job = job != null || isAlone() ? job : awaitedKeys.next(through, frontier.get());
     if (job != null) {
       return job;
     }

@@ -182,9 +182,7 @@ final class RepairQueue {
       if (at.clock() > through) {
         return null;
       }
-      // A cursor must find the drafts ahead of it in the index.
-      if (keys.isSettled(key)
-          && (key.indexedIn <= staging.committedBatch() || key.indexedThrough.isBefore(at))) {
+      if (isReady(key, through)) {
         return key;
       }
       ready.removeFirst();
@@ -192,6 +190,16 @@ final class RepairQueue {
       parked.add(key);
     }
     return null;
+  }
+
+  /** Whether a job could make a key's first visit now. */
+  boolean isReady(OpenKey key, long through) {
+    Position at = key.readyAt;
+    // A cursor must find the drafts ahead of it in the index.
+    return at != null
+        && at.clock() <= through
+        && keys.isSettled(key)
+        && (key.indexedIn <= staging.committedBatch() || key.indexedThrough.isBefore(at));
   }
 
   /** Takes a key's first visits before a position. They stay pending until they are released. */

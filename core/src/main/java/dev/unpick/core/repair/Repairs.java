@@ -358,7 +358,8 @@ public final class Repairs {
         epoch.fence().stops(action, run, taint, amended, now)
             || (action.origin() instanceof Origin.Request
                 && !run.isDone()
-                && taint.mayHaveFailed(key -> Retrial.failsToo(parts, key, run, again)));
+                && taint.mayHaveFailed(
+                    key -> Retrial.failsToo(parts, key, run, again), epoch.awaitedKeys()));
     return waits ? Problem.UNDER_REPAIR : null;
   }
 
