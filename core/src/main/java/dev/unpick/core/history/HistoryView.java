@@ -102,6 +102,11 @@ public abstract sealed class HistoryView permits History, CommittedHistory {
     return null;
   }
 
+  /** Whether a live action after a clock value is posted under a term with any bit of a mask. */
+  public final boolean hasLive(long term, long mask, long afterClock) {
+    return nextRecord(term, mask, afterClock) != Store.NONE;
+  }
+
   /** The first position after another that is posted under a term with any bit of a mask. */
   public final @Nullable Position next(long term, long mask, Position after) {
     long clock = nextRecord(term, mask, after.clock() - (partition > after.partition() ? 1 : 0));

@@ -59,7 +59,10 @@ final class AwaitedKeys {
     for (var each = awaited.entrySet().iterator(); job == null && each.hasNext(); ) {
       var drafted = each.next();
       OpenKey key = keys.find(drafted.getKey());
-      if (key == null || key.status == null || key.progress.switching() || !key.status.first().isBefore(frontier)) {
+      if (key == null
+          || key.status == null
+          || key.progress.switching()
+          || !key.status.first().isBefore(frontier)) {
         each.remove();
       } else if (key.queue != null && !drafted.getValue()) {
         job = drafter.ahead(key, through);
@@ -82,6 +85,7 @@ final class AwaitedKeys {
         Exposure.none(setting.catalog()),
         frontier,
         Position.START,
-        (_, found, _) -> key.restsUntil = clock.read() + REST_MICROS + REST_MICROS_PER_ACTION * found.work());
+        (_, found, _) ->
+            key.restsUntil = clock.read() + REST_MICROS + REST_MICROS_PER_ACTION * found.work());
   }
 }

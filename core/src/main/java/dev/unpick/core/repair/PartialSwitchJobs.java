@@ -1,8 +1,7 @@
 package dev.unpick.core.repair;
 
-import dev.unpick.core.control.Outage;
+import dev.unpick.core.history.History;
 import dev.unpick.core.history.Terms;
-import dev.unpick.core.partition.Parts;
 import dev.unpick.core.reach.Exposure;
 import dev.unpick.core.reach.HeldCells;
 import dev.unpick.core.replay.Cursor;
@@ -10,7 +9,6 @@ import dev.unpick.core.replay.JobResources;
 import dev.unpick.core.replay.JobStore;
 import dev.unpick.core.replay.KeyView;
 import dev.unpick.core.replay.PartialSwitch;
-import dev.unpick.core.replay.Segment;
 import dev.unpick.core.replay.Setting;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
@@ -22,10 +20,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.function.ToLongFunction;
-import org.jspecify.annotations.Nullable;
-import dev.unpick.core.history.History;
 
 /** Makes the jobs that switch the final parts of some keys. */
 record PartialSwitchJobs(History history, OpenKeys keys, RepairQueue queue, Publisher publisher) {
@@ -38,7 +32,13 @@ record PartialSwitchJobs(History history, OpenKeys keys, RepairQueue queue, Publ
   }
 
   /** See {@link PartialSwitch}. */
-  Jobs.Job job(List<Lease> leases, Setting setting, Exposure exposure, Position frontier, Position order, Listener listener) {
+  Jobs.Job job(
+      List<Lease> leases,
+      Setting setting,
+      Exposure exposure,
+      Position frontier,
+      Position order,
+      Listener listener) {
     var switches = new ArrayList<PartialSwitch>();
     return new Jobs.Job() {
       @Override
@@ -120,5 +120,4 @@ record PartialSwitchJobs(History history, OpenKeys keys, RepairQueue queue, Publ
     }
     return false;
   }
-
 }

@@ -389,11 +389,11 @@ final class Publisher {
 
     /** The newest part of the index is in memory, and the row is not. */
     private Position firstUnseen(OpenKey key, RowRef row) {
-      Position seen = Position.after(setting.through());
-      return key.ranThrough <= setting.through()
-              || parts.history().next(Terms.row(row), Terms.writes(Cells.ALL), seen) == null
-          ? Position.END
-          : seen;
+      long through = setting.through();
+      return key.ranThrough > through
+              && parts.history().hasLive(Terms.row(row), Terms.writes(Cells.ALL), through)
+          ? Position.after(through)
+          : Position.END;
     }
   }
 

@@ -70,8 +70,15 @@ public final class ScanIndex {
     changed.forEach(this::redrafted);
   }
 
+  /** Loading a range now finds the keys that the draft has changed there. */
   void spilled() {
     drafted = null;
+    String gap = "";
+    for (var range : loaded.entrySet()) {
+      candidates.subMap(gap, range.getKey()).clear();
+      gap = range.getValue();
+    }
+    candidates.tailMap(gap).clear();
   }
 
   int size() {
