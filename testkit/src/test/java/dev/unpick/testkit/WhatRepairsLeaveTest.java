@@ -49,6 +49,7 @@ final class WhatRepairsLeaveTest {
   private final Endpoint<Party> offer = new Endpoint<>("hall", "offer", Party.class, "show");
   private final Endpoint<Party> count = new Endpoint<>("hall", "count", Party.class, "show");
   private final Endpoint<Party> pull = new Endpoint<>("hall", "pull", Party.class, "show");
+  private final Endpoint<Party> allot = new Endpoint<>("hall", "allot", Party.class, "show");
   private final Endpoint<Party> list = new Endpoint<>("agency", "list", Party.class, "show");
   private final TestCluster unpick =
       TestCluster.of(new Catalog().add(hall(1, 1), 1).add(agency(), 1), Settings.defaults("test"));
@@ -61,6 +62,7 @@ final class WhatRepairsLeaveTest {
         .handler(Handler.of(offer, 1, this::offer))
         .handler(Handler.of(count, 1, this::count))
         .handler(Handler.of(pull, 1, this::pull))
+        .handler(Handler.of(allot, 1, this::allot))
         .build();
   }
 
@@ -89,6 +91,10 @@ final class WhatRepairsLeaveTest {
 
   private void pull(Context context, Party in) {
     context.row(show, in.show()).set(quota, context.lookUp(listing, in.show()).get(share));
+  }
+
+  private void allot(Context context, Party in) {
+    context.row(show, in.show()).set(seats, context.row(show, in.show()).get(quota));
   }
 
   private void list(Context context, Party in) {
@@ -197,6 +203,36 @@ final class WhatRepairsLeaveTest {
     unpick.as("bot").set(seats, "a", 0L);
     unpick.as("bot").set(quota, "a", 1L);
     passTheQuotaAround(300);
+    RepairView repair = startASlowRepair();
+    assertThat(tryBooking(0)).isInstanceOf(Reply.Done.class);
+
+    Instant start = unpick.now();
+    Reply reply = bookAPair();
+    Duration waited = Duration.between(start, unpick.now());
+
+    assertThat(reply).isInstanceOf(Reply.Done.class);
+    assertThat(waited).isLessThan(Duration.ofSeconds(1));
+    assertThat(unpick.show(repair).state()).isEqualTo(RepairView.State.APPLYING);
+    unpick.await(repair, RepairView.State.DONE);
+    assertThat(unpick.get(bill, "a")).isEqualTo(2);
+    assertThat(unpick.get(quota, "a")).isZero();
+  }
+
+  /** For most of the repair, the draft has nine seats. */
+  @Test
+  void unlessWhatItReadsHangsOnTheEndOfTheRepair() {
+    unpick.as("bot").set(quota, "a", 9L);
+    passTheQuotaAround(100);
+    ann.call(allot, PAIR);
+    unpick.as("bot").set(seats, "a", 0L);
+    startASlowRepair();
+
+    assertThat(bookAPair())
+        .isInstanceOfSatisfying(
+            Reply.Refused.class, it -> assertThat(it.problem()).isEqualTo(Problem.REJECTED));
+  }
+
+  private RepairView startASlowRepair() {
     unpick
         .cluster()
         .setConditions(
@@ -209,22 +245,16 @@ final class WhatRepairsLeaveTest {
     RepairView repair = unpick.startRevoking("bot");
     unpick.cluster().timeline().runFor(Duration.ofSeconds(2));
     assertThat(unpick.show(repair).state()).isNotEqualTo(RepairView.State.DONE);
-    assertThat(tryBooking(0)).isInstanceOf(Reply.Done.class);
+    return repair;
+  }
 
-    Instant start = unpick.now();
+  private Reply bookAPair() {
     Reply reply = tryBooking(2);
     while (reply instanceof Reply.Refused refusal && refusal.problem() == Problem.UNDER_REPAIR) {
       unpick.cluster().timeline().runFor(Duration.ofMillis(100));
       reply = tryBooking(2);
     }
-    Duration waited = Duration.between(start, unpick.now());
-
-    assertThat(reply).isInstanceOf(Reply.Done.class);
-    assertThat(waited).isLessThan(Duration.ofSeconds(1));
-    assertThat(unpick.show(repair).state()).isEqualTo(RepairView.State.APPLYING);
-    unpick.await(repair, RepairView.State.DONE);
-    assertThat(unpick.get(bill, "a")).isEqualTo(2);
-    assertThat(unpick.get(quota, "a")).isZero();
+    return reply;
   }
 
   private Reply tryBooking(long size) {

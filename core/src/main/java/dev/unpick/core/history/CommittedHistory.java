@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CommittedHistory extends HistoryView {
   private static final int CACHED_ACTIONS = 64;
+  private static final int CACHED_ROWS = 16;
   private static final int CACHED_BYTES = 4096;
 
   private final Presence.Reader revisedPositions;
@@ -32,7 +33,8 @@ public final class CommittedHistory extends HistoryView {
   private final @Nullable Action[] actions = new Action[CACHED_ACTIONS];
   private final long headingsFrom;
   private @Nullable RevisionPage page;
-  private @Nullable LoadedRow lastRow;
+  private final @Nullable LoadedRow[] rows = new LoadedRow[CACHED_ROWS];
+  private int lastSlot;
 
   /** A row's cells are asked for one after another. It holds until the store's next batch. */
   private record LoadedRow(RowRef row, long batch, Cells cells) {}
@@ -105,11 +107,18 @@ public final class CommittedHistory extends HistoryView {
   @Override
   public Cells row(RowRef row) {
     long batch = store.lastBatch();
-    if (lastRow == null || lastRow.batch != batch || !lastRow.row.equals(row)) {
+    int slot = (int) Hashes.of(0, row.hashCode()) & (CACHED_ROWS - 1);
+    LoadedRow known = rows[slot];
+    if (known == null || known.batch != batch || !known.row.equals(row)) {
+      // Only the last may be long.
+      LoadedRow last = rows[lastSlot];
+      rows[lastSlot] = last != null && last.cells.chars() <= CACHED_BYTES ? last : null;
       byte[] bytes = store.get(Spaces.ROWS, Keys.of(row));
-      lastRow = new LoadedRow(row, batch, bytes == null ? Cells.EMPTY : Codec.CELLS.decode(bytes));
+      known = new LoadedRow(row, batch, bytes == null ? Cells.EMPTY : Codec.CELLS.decode(bytes));
+      rows[slot] = known;
+      lastSlot = slot;
     }
-    return lastRow.cells;
+    return known.cells;
   }
 
   @Override

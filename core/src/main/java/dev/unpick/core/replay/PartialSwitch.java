@@ -16,7 +16,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Works out what of one key can switch during an outage. Those parts leave the draft, whose other
+ * Works out what of one key can switch before the rest. Those parts leave the draft, whose other
  * entries then lie on top of a history that has them.
  */
 public final class PartialSwitch {
