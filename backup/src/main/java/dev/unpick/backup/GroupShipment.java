@@ -34,18 +34,18 @@ final class GroupShipment {
     shipped = fits ? found.inLineage(group.lineage()) : null;
   }
 
+  /** Whether what the backup holds under this group's number is another cluster's. */
+  boolean isTaken(LedGroup.End end) {
+    long origin = end.last().time().origin();
+    long known = restorable.last().time().origin();
+    return origin != 0 && known != 0 && known != origin && group.lineage() <= restorable.lineage();
+  }
+
   /**
    * Adds the next batches to a file. Once that is uploaded, pass the result to {@link #shipped}.
    */
   Optional<Progress> write(LogWriter file, LedGroup.End end) throws IOException {
-    long origin = end.last().time().origin();
-    long known = restorable.last().time().origin();
-    if (origin == 0) {
-      return Optional.empty();
-    }
-    if (known != 0 && known != origin && group.lineage() <= restorable.lineage()) {
-      problem =
-          "It holds the data of another cluster. Restore from it, or back up to an empty place";
+    if (end.last().time().origin() == 0) {
       return Optional.empty();
     }
     followUpload();

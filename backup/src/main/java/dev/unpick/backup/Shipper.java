@@ -6,6 +6,7 @@ import dev.unpick.model.Catalog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -39,6 +40,11 @@ public final class Shipper {
   /** Of the latest log file that a next one may follow from, whichever node wrote it. */
   private long lastTime;
 
+  /** The last group that the backup's coordinator has announced. Any, if it has none yet. */
+  private int lastAnnounced;
+
+  private boolean placeIsTaken;
+
   /**
    * @param scratch an empty folder on the stores' file system
    * @param uploads runs the uploads of bases, which may take hours
@@ -59,6 +65,7 @@ public final class Shipper {
       List<? extends LedGroup> led, Deployed deployed, Function<String, Path> files)
       throws IOException {
     retain(Set.copyOf(led));
+    placeIsTaken = false;
     if (led.isEmpty()) {
       return false;
     }
@@ -69,9 +76,13 @@ public final class Shipper {
     if (!shipments.keySet().containsAll(led)) {
       takeOver(led, deployed.groups());
     }
-    uploadFiles(deployed, files);
     var ends = new LinkedHashMap<LedGroup, CompletableFuture<LedGroup.End>>();
     led.forEach(group -> ends.put(group, group.end()));
+    if (!ownsPlace(ends)) {
+      retain(Set.of());
+      return false;
+    }
+    uploadFiles(deployed, files);
     Path path = scratch.resolve("log");
     try (var file = new LogWriter(path)) {
       var written = new LinkedHashMap<GroupShipment, Progress>();
@@ -92,8 +103,27 @@ public final class Shipper {
     }
   }
 
+  /**
+   * Only a group that the backup knows can tell whose it is. One more from another cluster would
+   * hold the latest time back for good.
+   */
+  private boolean ownsPlace(Map<LedGroup, CompletableFuture<LedGroup.End>> ends) {
+    boolean canTell = false;
+    for (var each : ends.entrySet()) {
+      LedGroup group = each.getKey();
+      LedGroup.End end = each.getValue().join();
+      placeIsTaken |= requireNonNull(shipments.get(group)).isTaken(end);
+      canTell |= group.number() <= lastAnnounced && end.last().time().origin() != 0;
+    }
+    return canTell && !placeIsTaken;
+  }
+
   /** What holds a group up although the rounds succeed. */
   public Optional<String> problem() {
+    if (placeIsTaken) {
+      return Optional.of(
+          "It holds the data of another cluster. Restore from it, or back up to an empty place");
+    }
     return shipments.values().stream().flatMap(it -> it.problem().stream()).findFirst();
   }
 
@@ -124,6 +154,10 @@ public final class Shipper {
     List<Incarnation.Head> heads = target.heads();
     Map<Integer, Progress> found = Incarnation.merge(heads);
     lastTime = heads.stream().mapToLong(Incarnation.Head::time).reduce(lastTime, Math::max);
+    lastAnnounced =
+        found.containsKey(Catalog.COORDINATOR)
+            ? Collections.max(found.keySet())
+            : Integer.MAX_VALUE;
     head.clear();
     head.putAll(Incarnation.merge(heads.stream().filter(it -> it.node().equals(node)).toList()));
     head.values().removeIf(own -> own.through() < requireNonNull(found.get(own.group())).through());
