@@ -160,7 +160,9 @@ final class Deployed {
   boolean hasRightVersion(int partition, Action action) {
     Activation active = at(partition, action.position().clock());
     int version = active.versionOf(action.handler());
-    if (action.version() == version || action.handler().equals(Action.EDIT)) {
+    if (action.version() == version
+        || Bundles.isOne(action)
+        || action.handler().equals(Action.EDIT)) {
       return true;
     }
     if (action.isPosting() && active.namesItsCode()) {

@@ -27,6 +27,9 @@ final class Judge {
 
   /** Call it once for each action, in the order of its partition. */
   Judgement judge(Subject here) {
+    if (Bundles.isOne(here.action())) {
+      return Bundles.judge(here.action().run(), world);
+    }
     Subject subject = rulings.moves.whole(here, rulings);
     if (thorough && !subject.recorded().revisions().isEmpty()) {
       revisedKeys.add(List.of(subject.partition(), subject.action().key()));

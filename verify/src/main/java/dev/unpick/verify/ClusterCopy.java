@@ -13,7 +13,9 @@ import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Question;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
+import dev.unpick.model.history.Releases;
 import dev.unpick.model.history.Ruling;
+import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
 import dev.unpick.oracle.GivenOrder;
 import dev.unpick.sdk.Service;
@@ -21,6 +23,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
@@ -129,6 +132,18 @@ public final class ClusterCopy {
                     it.names(),
                     it.atMicros(),
                     it.lastRepair()))
+        .toList();
+  }
+
+  /** Those that have run retained history, and of which the cluster has no copy. */
+  List<String> missingReleases() {
+    return partitions.stream()
+        .map(store -> store.get(Spaces.META, new byte[] {Releases.TAG}))
+        .filter(Objects::nonNull)
+        .flatMap(stored -> Releases.CODEC.decode(stored).from(firstClock()).stream())
+        .filter(it -> it.namesItsCode() && catalog.release(it.fingerprint()) == null)
+        .map(it -> Catalog.releaseName(it.fingerprint()))
+        .distinct()
         .toList();
   }
 

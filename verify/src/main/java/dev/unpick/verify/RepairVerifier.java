@@ -71,17 +71,22 @@ public final class RepairVerifier {
         losses == null
             || (losses.orphans().isEmpty() && copy.lastLossMicros() < repair.createdMicros());
     List<Report> reports =
-        own.replaced > 0 && startIsSure && isWhole
+        own.replaced > 0 && startIsSure && isWhole && !repair.overtakes()
             ? List.of(now, oracle.checkEarlier(Map.of(repair.id(), own.lastReplaced)))
             : List.of(now);
     List<Verification.Check> checks = checks(reports, own);
+    boolean isClean = checks.stream().allMatch(check -> check.errors() == 0);
+    if (!isClean && !copy.missingReleases().isEmpty()) {
+      throw new VerifyException(
+          "The replay differs, but it lacks the code of the releases " + copy.missingReleases());
+    }
     var caveats = new Caveats(copy, repair, own, now);
     List<String> gaps = caveats.gaps(startIsSure, reports.size() > 1);
     Verification.Result ifClean =
         gaps.isEmpty() ? Verification.Result.VERIFIED : Verification.Result.INCOMPLETE;
     return new Verification(
         repair.id(),
-        checks.stream().anyMatch(check -> check.errors() > 0) ? Verification.Result.WRONG : ifClean,
+        isClean ? ifClean : Verification.Result.WRONG,
         repair.orders(),
         copy.time().toString(),
         copy.firstClock() == 0

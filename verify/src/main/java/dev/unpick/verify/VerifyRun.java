@@ -9,6 +9,7 @@ import dev.unpick.node.services.Fuel;
 import dev.unpick.oracle.Oracle;
 import dev.unpick.oracle.Scratch;
 import dev.unpick.storage.DiskStore;
+import dev.unpick.storage.error.StoreException;
 import dev.unpick.storage.file.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Consumer;
@@ -133,6 +135,11 @@ public final class VerifyRun implements AutoCloseable {
           CompletableFuture.supplyAsync(
                   () -> verifier.verify(oracle), task -> metered.newThread(task).start())
               .join());
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof IllegalStateException || e.getCause() instanceof StoreException) {
+        throw new VerifyException("History cannot be replayed: " + e.getCause().getMessage(), e);
+      }
+      throw e;
     } finally {
       opened.values().forEach(DiskStore::close);
     }

@@ -3,9 +3,15 @@ package dev.unpick.verify;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.unpick.model.Json;
 import dev.unpick.model.Position;
+import dev.unpick.model.api.Caller;
+import dev.unpick.model.api.Command;
+import dev.unpick.model.api.Reply;
 import dev.unpick.model.codec.HistoryCodec;
 import dev.unpick.model.codec.Keys;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Bundle;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Status;
@@ -21,6 +27,7 @@ import dev.unpick.verify.Verification.Result;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -168,6 +175,32 @@ final class RepairVerifierTest {
 
     assertThat(found.result()).isEqualTo(Result.INCOMPLETE);
     assertThat(found.gaps()).contains("Actions of this repair that have expired: 3");
+  }
+
+  @Test
+  void aBundleOfReadsOutlivesItsAuthorAndSaysHowManyWereWrong() {
+    shop.damage();
+    for (String item : List.of("tea", "jam")) {
+      var cite =
+          new Command.Invoke(
+              new Caller("bot", List.of()),
+              "",
+              Action.CITE,
+              Json.write(new Bundle("bob")),
+              List.of(shop.ann.readRow(shop.items, item, "price").receipt()));
+      var bundle = (Reply.Done) unpick.cluster().call(unpick.cluster().group(Shop.SHOP), cite);
+      unpick
+          .as("cy")
+          .cite(Objects.requireNonNull(bundle.receipt()))
+          .insert(shop.items, "like " + item, Map.of());
+    }
+    unpick.revoke("bot");
+
+    Verification found = verify(shop.copy(), null);
+
+    assertThat(found.examples()).isEmpty();
+    assertThat(found.actions())
+        .isEqualTo(Map.of(Status.UNDONE, 1L, Status.RE_EXECUTED, 3L, Status.AWAITING_DECISION, 1L));
   }
 
   @Test
