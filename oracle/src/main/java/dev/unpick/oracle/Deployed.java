@@ -23,11 +23,14 @@ import dev.unpick.model.store.WholeRevisions;
 import dev.unpick.oracle.Oracle.Presence;
 import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Handler;
+import dev.unpick.sdk.Service;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiFunction;
+import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +46,7 @@ final class Deployed {
   private final List<Long> numberedThrough = new ArrayList<>();
   private final BiFunction<Long, Long, Presence> copies;
   private final Runnable beforeCode;
+  private final Catalog withAllTables;
 
   Deployed(
       Catalog catalog,
@@ -65,6 +69,26 @@ final class Deployed {
               : Releases.CODEC.decode(recorded).activations());
       numberedThrough.add(recorded == null ? 0 : Releases.CODEC.decode(recorded).numberedThrough());
     }
+    withAllTables =
+        catalog.with(catalog.services().stream().map(this::widest).toList(), catalog.fingerprint());
+  }
+
+  /** Tables only grow, but the loaded release may be a rollback from one that had more. */
+  private Service widest(Deployment loaded) {
+    int partition = loaded.firstPartition();
+    return activations.get(partition - 1).stream()
+        .map(it -> service(partition, it).service())
+        .reduce(
+            loaded.service(),
+            BinaryOperator.maxBy(
+                Comparator.comparingInt(
+                    it ->
+                        it.tables().stream().mapToInt(table -> 1 + table.fields().size()).sum())));
+  }
+
+  /** The services, each as the release has it that knows all its tables and fields. */
+  Catalog withAllTables() {
+    return withAllTables;
   }
 
   /** Whether it ran under release 0.3.0, which took a handler's declarations on trust. */
@@ -88,7 +112,10 @@ final class Deployed {
     for (Reads.Remote citation : first.reads().citations()) {
       if (citation.row().table() != RowRef.ANSWERS && !replay.changesNothing()) {
         for (Field<?> field :
-            catalog.ofPartition(citation.partition()).table(citation.row().table()).fields()) {
+            withAllTables
+                .ofPartition(citation.partition())
+                .table(citation.row().table())
+                .fields()) {
           if (!Cells.has(citation.mask(), field.number())
               && isIndependent(subject, first, field)
               && !isIndependent(subject, replay, field)) {
@@ -103,7 +130,8 @@ final class Deployed {
   private boolean isIndependent(Subject subject, Run run, Field<?> read) {
     Deployment own = catalog.ofPartition(subject.partition());
     for (Write write : run.writes()) {
-      List<Field<?>> fields = own.table(write.row().table()).fields();
+      List<Field<?>> fields =
+          withAllTables.ofPartition(subject.partition()).table(write.row().table()).fields();
       if (fields.isEmpty()
           || fields.stream()
               .anyMatch(

@@ -8,6 +8,7 @@ import dev.unpick.model.attach.Attached;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Call;
+import dev.unpick.model.history.Doubt;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Revised;
@@ -111,6 +112,11 @@ final class Exemptions {
     Action action = subject.action();
     if (attached[subject.partition()]) {
       return Oracle.Exemption.ATTACHED;
+    }
+    for (Revision revision : subject.recorded().revisions()) {
+      if (revision.doubt() != null && revision.doubt().cause() == Doubt.Cause.CODE_UNKEPT) {
+        return Oracle.Exemption.UNKEPT_CODE;
+      }
     }
     if (fromClock == 0 && unfinishedRepairs.isEmpty()) {
       return null;

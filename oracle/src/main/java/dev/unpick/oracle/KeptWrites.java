@@ -42,7 +42,10 @@ final class KeptWrites {
                 dormant));
       }
     }
-    return kept.withWrites(writes);
+    return kept.withWrites(
+        writes.stream()
+            .flatMap(it -> CounterRange.within(it, rows.get(it.row())).stream())
+            .toList());
   }
 
   /** An insert does, unless its run found the row there, or the recorded run replaced it. */

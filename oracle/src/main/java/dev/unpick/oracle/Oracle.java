@@ -53,6 +53,8 @@ public final class Oracle {
     EXPIRED_SOURCE,
     /** A repair that is not done has changed its key, or one that it read or was called from. */
     UNDER_REPAIR,
+    /** Its code was never kept, and a later release's has stood in for it. */
+    UNKEPT_CODE,
     /** It is a transaction of an attached database, and has no handler to replay. */
     ATTACHED
   }
@@ -263,7 +265,7 @@ public final class Oracle {
     var findings = new Findings(everyError);
     World world = survey.newWorld(readers);
     Player player = player(survey, world, rulings(), findings);
-    var closure = new Closure(catalog, findings, scratch);
+    var closure = new Closure(survey.catalog(), findings, scratch);
     Calls calls = survey.newCalls(findings, lost);
     new Replay(survey.newSerials(), calls, player.audit(), effectsVisitor())
         .run(
@@ -294,7 +296,7 @@ public final class Oracle {
 
   private Survey survey(int windowActions, Executor readers) {
     return Survey.of(
-        catalog,
+        deployed().withAllTables(),
         new Histories(stores, fromClock),
         new Histories(baseline, fromClock),
         unfinishedRepairs,

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.RepairView;
+import dev.unpick.model.history.Changes;
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.Ruling.Choice;
@@ -21,6 +22,7 @@ import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -352,13 +354,23 @@ final class Orders {
     return !given.isEmpty() && given.containsKey(moves.nameOf(action));
   }
 
+  /** Where an item of a list has gone is the model's to say. */
+  private static boolean mayHaveMoved(JsonNode was, JsonNode is) {
+    return was.size() != is.size()
+        || IntStream.range(0, was.size())
+            .anyMatch(
+                place ->
+                    !was.get(place).equals(is.get(place))
+                        && is.valueStream().anyMatch(was.get(place)::equals));
+  }
+
   private static JsonNode changed(JsonNode old, JsonNode changes) {
     if (!changes.isObject() || !old.isContainerNode() || (old.isArray() && changes.isEmpty())) {
       return changes;
     }
     if (old.isArray() && changes.has("was")) {
-      if (changes.get("was").size() != old.size()) {
-        throw new IllegalStateException("The oracle cannot follow an item to another place");
+      if (mayHaveMoved(changes.get("was"), old)) {
+        return Changes.merge(old, changes);
       }
       return changed(old, ((ObjectNode) changes.deepCopy()).without("was"));
     }

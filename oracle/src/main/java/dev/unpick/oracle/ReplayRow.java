@@ -200,6 +200,9 @@ final class ReplayRow implements Row {
     Execution.require(
         !(value instanceof Value.Text(String text)) || text.length() <= Limits.VALUE_CHARS,
         "a value that is too long");
+    if (!CounterRange.includes(value.count())) {
+      throw new Rejection("A counter would leave its range");
+    }
     setMask |= Cells.bit(cell);
     assigned |= Cells.bit(cell);
     own = own.with(cell, value);
@@ -209,19 +212,28 @@ final class ReplayRow implements Row {
   @Override
   public Row add(Field<Long> counter, long delta) {
     int cell = counterOfExistingRow(counter);
-    own = own.with(cell, Value.ofCount(own.get(cell).count() + delta));
+    long sum = Math.addExact(own.get(cell).count(), delta);
+    boolean fits =
+        Cells.has(setMask, cell)
+            ? CounterRange.includes(sum)
+            : CounterRange.allows(sum, floor -> guard(cell, floor));
+    if (!fits) {
+      throw new Rejection("A counter would leave its range");
+    }
+    own = own.with(cell, Value.ofCount(sum));
     return this;
   }
 
   @Override
   public boolean atLeast(Field<Long> counter, long floor) {
     int cell = counterOfExistingRow(counter);
-    long rest = floor - own.get(cell).count();
-    if (Cells.has(setMask, cell)) {
-      return own.get(cell).count() >= floor;
-    }
-    boolean held = Objects.requireNonNull(reaches).test(cell, rest);
-    guards.add(new Reads.Guard(ref, cell, rest, held));
+    long added = own.get(cell).count();
+    return Cells.has(setMask, cell) ? added >= floor : guard(cell, floor - added);
+  }
+
+  private boolean guard(int cell, long floor) {
+    boolean held = Objects.requireNonNull(reaches).test(cell, floor);
+    guards.add(new Reads.Guard(ref, cell, floor, held));
     return held;
   }
 }

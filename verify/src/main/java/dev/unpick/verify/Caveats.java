@@ -53,6 +53,10 @@ record Caveats(ClusterCopy copy, RepairView repair, RevisionScan own, Report rep
     }
     add(trusted, exempt(Oracle.Exemption.EXPIRED_SOURCE), "Actions that rest on expired history");
     add(trusted, exempt(Oracle.Exemption.ATTACHED), "Transactions of attached databases");
+    add(
+        trusted,
+        exempt(Oracle.Exemption.UNKEPT_CODE),
+        "Actions whose code release 0.3.0 did not keep");
     add(trusted, own.withoutCode, "Actions whose code the nodes said was missing");
     add(
         trusted,
