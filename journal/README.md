@@ -94,6 +94,7 @@ their day. The current ones are in [performance](../docs/performance.md).
 | Checks | |
 |---|---|
 | [The oracle](oracle.md) | One serial replay that judges any number of repairs |
+| [Verifying a repair](verify.md) | The oracle on a live cluster: starting rows, half-published repairs, bounded memory, and the rules that it lacked |
 | [Checks without excuses](checks-without-excuses.md) | An oracle that works kept runs out, three laws, losses in the simulator, and what they found |
 | [The rare seeds](rare-seeds.md) | Every failure of tens of thousands of simulator seeds, sorted by root |
 | [The simulator](simulator.md) | The bugs that it found, its own bugs, and the planted faults |

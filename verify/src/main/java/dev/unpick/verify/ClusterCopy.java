@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Every group's store as of one moment, which nothing else is using. */
 public final class ClusterCopy {
@@ -153,12 +154,17 @@ public final class ClusterCopy {
 
   /** When a resume or a restore was last noticed, or 0. */
   long lastLossMicros() {
+    Stream<Long> redos =
+        repairs.stream()
+            .filter(it -> it.orders().getFirst().command().equals("redo"))
+            .map(RepairView::createdMicros);
+    return Stream.concat(losses().map(Question::askedMicros), redos).reduce(0L, Math::max);
+  }
+
+  private Stream<Question> losses() {
     return repairs.stream()
         .flatMap(repair -> repair.questions().stream())
-        .filter(question -> question.kind() == Question.Kind.HISTORY_LOST)
-        .mapToLong(Question::askedMicros)
-        .max()
-        .orElse(0);
+        .filter(question -> question.kind() == Question.Kind.HISTORY_LOST);
   }
 
   /** Whether a loss can have left its marks on the history that is retained. */
@@ -166,14 +172,10 @@ public final class ClusterCopy {
     return lastLossMicros() > firstClock();
   }
 
-  /**
-   * The repairs whose orders the coordinator has lost, and that may have changed what is retained.
-   */
-  public List<Long> lostRepairs() {
-    return repairs.stream()
-        .filter(it -> archive.isLost(it.id()) && it.createdMicros() >= firstClock())
-        .map(RepairView::id)
-        .toList();
+  /** Whether the coordinator has lost orders that may have changed what is retained. */
+  public boolean hasLostOrders() {
+    return losses()
+        .anyMatch(it -> it.askedMicros() > firstClock() && archive.tellsOfLostOrders(it.key()));
   }
 
   /** Whether repairs that were done are being done again, since a resume has lost parts of them. */

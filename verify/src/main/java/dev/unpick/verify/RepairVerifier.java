@@ -27,10 +27,9 @@ public final class RepairVerifier {
   public RepairVerifier(ClusterCopy copy, long repair, @Nullable ClusterCopy earlier) {
     this.copy = copy;
     this.repair = copy.doneRepair(repair);
-    if (!copy.lostRepairs().isEmpty()) {
+    if (copy.hasLostOrders()) {
       throw new VerifyException(
-          "A resume of the coordinator has lost the orders of the repairs %s, so history cannot be replayed under them"
-              .formatted(copy.lostRepairs()));
+          "A resume of the coordinator has lost orders, so history cannot be replayed under them");
     }
     if (copy.isRedoing()) {
       throw new VerifyException(

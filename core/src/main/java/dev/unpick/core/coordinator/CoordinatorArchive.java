@@ -1,9 +1,12 @@
 package dev.unpick.core.coordinator;
 
 import dev.unpick.core.state.Staging;
+import dev.unpick.model.api.Query;
+import dev.unpick.model.api.Question;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.VerdictLog;
 import dev.unpick.model.store.Store;
+import dev.unpick.model.view.Page;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -40,9 +43,16 @@ public final class CoordinatorArchive {
     return repairs.coordinatorState().horizon;
   }
 
-  /** Whether a repair only stands for one whose record a resume has lost. */
-  public boolean isLost(long repair) {
-    return repairs.findOrThrow(repair).kind == Repair.Kind.LOST;
+  /** Whether a question about a loss says that orders are among what is lost. */
+  public boolean tellsOfLostOrders(Question.Key question) {
+    return Page.all(
+            paging -> {
+              Query.Items page =
+                  repairs.questions().items(new Query.ListItems(question, false, paging));
+              return new Page<>(page.items(), page.next());
+            })
+        .stream()
+        .anyMatch(item -> String.valueOf(item.note()).startsWith(LostOrders.NOTE));
   }
 
   /** Those that a repair's own orders gave, without any that only recall earlier ones. */

@@ -68,7 +68,7 @@ final class RightRepairsVerify implements Checker {
             IntStream.rangeClosed(0, catalog.partitionCount())
                 .mapToObj(it -> cluster.group(it).store())
                 .toList());
-    if (!copy.lostRepairs().isEmpty()) {
+    if (copy.hasLostOrders()) {
       return;
     }
     var verifier = new RepairVerifier(copy, done.get(dice.between(0, done.size() - 1)).id(), null);

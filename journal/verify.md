@@ -1,0 +1,53 @@
+# Verifying a repair
+
+The oracle needed stopped nodes, all history, no half-published repair, and every row in its heap. So it could not judge a cluster that was in use, or older than its retention.
+
+## The starting rows
+
+Once history has expired, the replay has to start from rows. They can be derived: a cell had what its first retained set replaced, or else what is stored, less the adds.
+From the copy that is being checked, that is circular. A wrong cell that nothing sets, or a wrong counter that only gets adds, goes into the start and comes out equal.
+So they are derived from a second cut, from just before the repair. That is sound only while nothing before the start can have changed between the cuts, which is so while the horizon has moved by less than the
+day that expired actions are kept. Otherwise it uses the same copy, and says `incomplete`.
+
+Starting at the repair's earliest action would make the cost follow the damage's age, and not the retention. It was not built: it would have to trust the index to say where that is, and a request that the
+engine had missed is just what the check is for.
+
+## A repair that is half published
+
+| Option | Why not |
+|---|---|
+| Wait for a moment when none is | An overtaker ends inside another repair, and one in an outage can stay open for hours. From a backup such a moment is still preferred |
+| Strip its revisions, and judge what ran before it began | Live actions have read its values, and an overtaker's whole damage can be later |
+| **Leave out the keys that it has reached,** their readers, and the keys that they call | Built. The rest is judged in full, rows included |
+
+## Memory
+
+Rows, the pasts of rows that are read at earlier points, serial numbers and the closure each spill to scratch stores. The set of watched rows became a Bloom filter, where a false positive only costs room.
+The night under 4.07 million actions verified in a heap of 256 MB, on three cores shared with its cluster. Reads of spilled rows were 28% of the samples. Another 27% were the second replay,
+which judges revisions that later repairs replaced. **That one is still serial,** and will bound the time for long histories.
+
+## The cut
+
+The first design armed a time on each node, and had each replica take a checkpoint just before its first later batch. That needs a hook where batches are applied, and state in nodes.
+Instead each leader streams a snapshot, the latest of their commit times is the cut, and each group's batches up to it are fetched while the files still arrive. Nodes keep nothing between requests.
+
+## False alarms
+
+A signed report that blames a right repair is a wrong answer. The simulator now verifies at random commits, from the groups' own stores. It found these:
+
+- A call that was withdrawn while it waited can run before its parent has switched.
+- While repairs are redone after a resume, the stores really are wrong. It refuses.
+- A resumed coordinator can lack a stop or an unblock without lacking a whole repair (4 of 1,400 runs with losses and stops). It refuses if any orders were lost, and takes any redo for a loss.
+
+But its services use only what the oracle already knew. So for one run, each repair that the test kit's own tests finish was verified too. Of 1,814, 12 were called wrong and 19 were refused or threw.
+Most of the 19 were right refusals. The rest, and a reading of the code, showed five rules that the oracle had never needed:
+
+| Rule | Now |
+|---|---|
+| Bundles of reads, which any agent that reads much makes | Judged |
+| A counter's range, and the guard of a large add | Judged |
+| Tables and fields that a rollback has removed | Judged |
+| An amended item that has moved in its list | The model's own function says where it went |
+| Code that 0.3.0 never kept | Taken as recorded, and counted in the report |
+
+A new rule in the engine that the simulator cannot draw will fail in the same way.
