@@ -128,7 +128,7 @@ final class Resolver {
           id != null && id.action().position().clock() < before && lapsed.size() < limit;
           id = book.first(stage, 0)) {
         Entry carrier = reconciler.carrierOf(book.get(id));
-        reconciler.groupOf(carrier).forEach(member -> lapsed.add(questions.view(member)));
+        reconciler.groupOf(carrier).forEach(member -> lapsed.add(questions.standing(member)));
         leaveWhole(carrier, word, now);
         if (book.get(id).stage == stage) {
           break;
