@@ -272,7 +272,9 @@ final class Orders {
           .filter(order -> order.verdict.action().position().clock() >= horizon)
           .forEach(order -> reviewReopenings(order, named));
     }
-    orders.forEach(each -> add(new Order(repair.id(), each)));
+    orders.stream()
+        .filter(each -> each.verdict().action().position().clock() >= repair.expiredBeforeMicros())
+        .forEach(each -> add(new Order(repair.id(), each)));
   }
 
   private void reviewReopenings(Order order, Set<String> named) {

@@ -244,6 +244,7 @@ final class RepairStore {
   private void noteExpiry(Repair repair, RevocationDelta delta) {
     long horizon = coordinatorState().horizon;
     if (delta.changed().stream().anyMatch(revocation -> reachOf(revocation) < horizon)
+        || (repair.earliestClock > 0 && repair.earliestClock < horizon)
         || repair.rulingsOf(Ruling.OnHandler.class).stream()
             .anyMatch(each -> each.patch().sinceMicros() < horizon)) {
       repair.expiredBeforeMicros = horizon;

@@ -45,7 +45,7 @@ final class LateVoidTest extends Scenario {
   @Test
   void alsoIfItHasWaitedForLongerThanHistoryIsKept() {
     historyHasExpired();
-    String tracking = trackingAfterAVoidThatWaits(40);
+    String tracking = trackingAfterAVoidThatWaits(36);
 
     assertThat(tracking).isEqualTo("null");
   }

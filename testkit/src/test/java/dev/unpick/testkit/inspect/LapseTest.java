@@ -2,10 +2,13 @@ package dev.unpick.testkit.inspect;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.unpick.core.inspect.Viewer;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.api.Outcome;
 import dev.unpick.model.api.Question;
 import dev.unpick.model.api.RepairView;
+import dev.unpick.model.view.Amendment;
+import dev.unpick.model.view.AmendmentOrder;
 import dev.unpick.model.view.QuestionItem;
 import dev.unpick.testkit.Group;
 import dev.unpick.testkit.TestCluster;
@@ -86,6 +89,20 @@ final class LapseTest {
     test.apply(plan);
     assertThat(test.get(Teashop.TOTAL, "1")).isEqualTo(9900);
     assertThat(attempts).hasValue(0);
+  }
+
+  @Test
+  void soDoesAPlanOfAmendments() {
+    Teashop.spoil(test, 2);
+    Amendment undo = Amendment.undo(Teashop.remark(test, "clerk", 1));
+    test.cluster()
+        .inspector(Viewer.operator("olga"))
+        .amend(test.author(), new AmendmentOrder(List.of(undo), "Rude", null, false));
+    RepairView plan = test.repairs().getFirst();
+
+    runDays(39);
+
+    assertThat(test.show(plan).expiredBeforeMicros()).isPositive();
   }
 
   private AtomicInteger acceptInvoices() {
