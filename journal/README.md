@@ -16,6 +16,7 @@ their day. The current ones are in [performance](../docs/performance.md).
 | [The night's speed](night-speed.md) | The baseline, where a repair's time goes, and what was done about it |
 | [Deep chains](deep-chains.md) | Hints that lost to a scout, for a chain that the first engine never finished |
 | [What bounds a repair](what-bounds-a-repair.md) | Coupled keys in virtual time, scouts that made wide damage worse, TPC-C, and the work that is not linear |
+| [Wide actions and hot keys](wide-actions.md) | Why TPC-C's repair never ended, revisions as differences, and the key that bounds `arena` |
 | [Notices by cell](notices-by-cell.md) | Telling only those who read a field of a row, the age of a read, and answers that last |
 | [Look-ups](look-ups.md) | Damage that travels by reads of other partitions, and the notices that nobody needed |
 | [Edited handlers](edited-handlers.md) | Noticing that a version's logic has changed, by its behaviour and not its bytes |

@@ -1,22 +1,28 @@
 # A request that its handler rejects waits as long as the repair
 
-**Open.** Only a quicker replay would mend it.
-
 **Found.** A known issue, from the benchmarks: 11 to 21 s in `arena`, against a target of 250 ms.
 
-**Cause.** A request that fails on the stored value, and would succeed on the draft, is held until its key switches. In the test a booking
-waits 22 s of simulated time for the history of a field that it never reads, while one that the handler accepts goes through.
+**Cause.** A request that fails on the stored value, and would succeed on the draft, was held until its key switched. In the test a booking
+waited 22 s of simulated time for the history of a field that it never reads. A counter's key also waited until the frontier had reached the order.
 
-**Why it must wait.** A rejection is final, so it needs the right value. Two histories that agree as far as the replay has come can end on either side of
-the handler's limit. The booking is no exception: an action still to be replayed may, on the right quota, set the seats too. These ways out were worked through, and not built.
-
-| Way | What goes wrong |
+| Way | |
 |---|---|
 | Reject it after a time | [A wrong answer, for good](../one-fence.md#rejections) |
-| Accept it on the draft | Its record has reads that history never had. If the draft is dropped, nothing visits it, and a sale from an empty stock stands with its effects sent |
-| Switch only the cells that it needs | The draft of a key is one fold, and no cell of it is final before the frontier has passed the key's last action |
+| Accept it on the draft (argued) | Its record has reads that history never had, and a draft can be wrong for a while: a sale from an empty stock |
+| Publish an undo before the frontier has passed it (argued) | The undo is final, but its cell is not. If the agent paid in and out, undoing only the second shows money that never existed |
+| Switch only the cells whose last change the frontier has passed (**chosen**) | We had ruled it out, since a later action may yet change such a cell. But that is as true of a whole key, which then switches again |
 
-The [trickle](K42-hot-row-waits.md) makes such a repair up to a seventh longer, and this wait with it.
+**Fix.** `AwaitedKeys` drafts the key's queue, and then has it switch in parts, as in an outage but under the usual frontier. It takes at most every other job, and a key rests between tries.
+With every key treated as awaited, 300 simulated seeds switched 4,064 parts. Their one failure was a bug in overtaking.
 
-**Test.** `WhatRepairsLeaveTest.aRequestThatItsHandlerRejectsDoesNotWaitForTheRepair`, which is expected to fail. Our first try, a request that is
-wrong on both values and reads the end of the long history, did not wait.
+**Cost, and what is left.** `arena` in virtual time, one run each, side by side:
+
+| | Held, then rejected: median | Over 1 s | Longest | Held, then accepted: over 1 s | Executions an action | Repair |
+|---|---|---|---|---|---|---|
+| Without | 4.0 s | 29 | 15 s | 5 | 1.5 | 20.5 s |
+| With | 68 ms | 11 | 20 s | 4 | 2.1 | 24.1 s |
+
+Other runs had 1.8 and 2.1 executions without it, and 2.5 with it, so drafting ahead probably costs some repeats. A cell that changes until the end of history still waits for the whole repair, and
+so does a request that was rejected on another partition's cell.
+
+**Tests.** `WhatRepairsLeaveTest.aRequestThatItsHandlerRejectsDoesNotWaitForTheRepair`, and `unlessWhatItReadsHangsOnTheEndOfTheRepair`.
