@@ -65,6 +65,7 @@ their day. The current ones are in [performance](../docs/performance.md).
 | [Catching up](catching-up.md) | Why skipping files by name copied the whole store, the scrub, and refills that outlast their source |
 | [The cost of an entry](cheap-entries.md) | Cold caches, links without Vert.x, the shared log, fixed threads, and what is left |
 | [Many partitions](many-partitions.md) | Sleeping groups, and what a node does once for all its replicas |
+| [Backup and restore](backup.md) | Commit times on the links, idle groups that vouch by heartbeat, and what restoring under kills found |
 | [The topology](topology.md) | Healing, draining and balancing by a planner that holds only wishes |
 | [Floods](floods.md) | Keeping one principal from delaying the others |
 | [Pacing entries](pacing-entries.md) | How often a leader writes to its log |

@@ -113,8 +113,24 @@ public final class Incarnation {
 
   List<Head> heads() {
     return store.list(key("heads")).stream()
-        .gather(Gatherers.mapConcurrent(REQUESTS, node -> read(key("heads", node), Head.class)))
+        .gather(Gatherers.mapConcurrent(REQUESTS, this::head))
         .toList();
+  }
+
+  /** One small object must not stand in the way of every restore, and the log says the same. */
+  private Head head(String node) {
+    try {
+      return read(key("heads", node), Head.class);
+    } catch (BackupException e) {
+      if (e.isPassing()) {
+        throw e;
+      }
+      return logsBefore(Long.MAX_VALUE)
+          .filter(log -> log.node().equals(node))
+          .findFirst()
+          .map(log -> new Head(node, log.time(), indexOf(log).groups()))
+          .orElse(new Head(node, 0, List.of()));
+    }
   }
 
   static Map<Integer, Progress> merge(List<Head> heads) {

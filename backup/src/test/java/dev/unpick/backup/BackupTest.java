@@ -162,6 +162,7 @@ class BackupTest {
     List<Path> needed =
         store.files().stream()
             .filter(it -> !onlyMarks.contains(it) && Folders.size(it) > 0)
+            .filter(it -> !it.toString().contains("/heads/"))
             .toList();
 
     assertThat(needed).hasSizeGreaterThan(15);
@@ -174,13 +175,18 @@ class BackupTest {
         assertThatThrownBy(() -> cutAt(time).check(), "%s", file).hasMessageContaining("damaged");
       }
       Files.delete(file);
-      if (!file.toString().contains("/heads/")) {
-        assertThatThrownBy(() -> cutAt(time).check(), "%s", file)
-            .hasMessageContaining("incomplete");
-      }
+      assertThatThrownBy(() -> cutAt(time).check(), "%s", file).hasMessageContaining("incomplete");
       Files.write(file, bytes);
     }
     cluster.assertRestores(cutAt(time));
+  }
+
+  @Test
+  void aDamagedHeadIsDoneWithout() throws IOException {
+    long latest = cluster.backup.latestCut().micros();
+    Files.writeString(store.root.resolve("first/heads/a"), "rot");
+
+    assertThat(cluster.backup.latestCut().micros()).isEqualTo(latest);
   }
 
   @Test

@@ -13,6 +13,7 @@ import dev.unpick.testsupport.Ports;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -102,6 +103,46 @@ class CommandsInAnOutageTest {
       assertThat(approve(2).get("state").asText()).isEqualTo("applying");
       incomplete("revoke", "other", "--reason=Wrong");
       assertThat(approve(3).get("state").asText()).isEqualTo("waiting");
+    }
+  }
+
+  @Test
+  void bothDisksAreLost_andEachMachineIsRestoredInTurn() throws Exception {
+    cluster =
+        ClusterFile.read(
+            Files.writeString(
+                cluster.file(), Files.readString(cluster.file()) + "backup: {url: .}\n"));
+    Instant cut;
+    try (var _ = start("n1");
+        var _ = start("n2")) {
+      exits(0, "edit", "cafe.tab", GONE, "note=hello", "--insert", "--as=bot");
+      cut = Instant.now();
+      exits(
+          0,
+          "revoke",
+          "bot",
+          "--service=cafe",
+          "--since=2020-01-01T00:00Z",
+          "--apply",
+          "--reason=Wrong");
+      long done = Instant.now().toEpochMilli() * 1000;
+      while (exits(0, "backup", "list").at("/incarnations/first/0/latestMicros").asLong() < done) {
+        Thread.sleep(100);
+      }
+    }
+    Files.move(folder.resolve("data"), folder.resolve("lost"));
+
+    assertThat(exits(0, "backup", "check", "--at=" + cut).get("groups").asInt()).isEqualTo(3);
+    assertThat(exits(1, "restore", "--at=2d").get("error").asText()).contains("It covers");
+    JsonNode first = exits(0, "restore", "--from=" + folder, "--at=" + cut, "--node=n1");
+    exits(0, "restore", "--node=n2", "--ticket=" + first.get("ticket").asText());
+    try (var _ = start("n1");
+        var _ = start("n2")) {
+      assertThat(exits(0, "get", "cafe.tab", GONE).toString()).contains("hello");
+      assertThat(exits(0, "restore", "status").at("/restore/revocations/0/only/service").asText())
+          .isEqualTo("cafe");
+      exits(1, "restore", "release", "--reason=Checked");
+      exits(0, "restore", "release", "--reason=Checked", "--without-revocations");
     }
   }
 

@@ -37,6 +37,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
@@ -67,6 +68,7 @@ class RestoreTest {
 
   @TempDir Path folder;
   private final List<String> wired = new CopyOnWriteArrayList<>();
+  private final List<String> warnings = new ArrayList<>();
   private volatile boolean bankIsOpen = true;
   private HttpServer bank;
 
@@ -156,8 +158,13 @@ class RestoreTest {
     ShopCluster site = site("site", 3);
     Files.createDirectory(folder.resolve("backup"));
     Instant cut;
+    List<Path> needed;
     try (var client = site.start(SERVICES).client()) {
-      cut = backedUp(client.operator(site.token("olga", Role.OPERATOR)));
+      Operator operator = client.operator(site.token("olga", Role.OPERATOR));
+      cut = backedUp(operator);
+      needed = logFiles();
+      operator.revoke(new Orders.Revoke(List.of(Orders.Target.of("bot")), "r", false)).join();
+      backedUp(operator);
     } finally {
       site.cluster.nodes().forEach(node -> site.stop(node.name()));
     }
@@ -180,9 +187,11 @@ class RestoreTest {
     assertThat(first.data()).doesNotExist();
     assertThat(site.cluster.secrets().resolve("incarnation")).doesNotExist();
 
+    logFiles().stream().filter(it -> !needed.contains(it)).forEach(Folders::delete);
     for (NodeSpec node : lost) {
       restore(site.cluster, node, cut, began);
     }
+    assertThat(warnings).hasSize(2).allMatch(it -> it.contains("no later revocation"));
     try (site) {
       for (NodeSpec node : site.cluster.nodes().reversed()) {
         site.start(node.name(), SERVICES);
@@ -199,6 +208,12 @@ class RestoreTest {
     }
   }
 
+  private List<Path> logFiles() {
+    return Folders.list(folder.resolve("backup/first/log")).stream()
+        .flatMap(hour -> Folders.list(hour).stream())
+        .toList();
+  }
+
   private ShopCluster site(String name, int nodes) throws IOException {
     return new ShopCluster(
         Files.createDirectory(folder.resolve(name)),
@@ -210,7 +225,8 @@ class RestoreTest {
   private List<RestoreStatus.LaterRevocation> restore(
       Cluster cluster, NodeSpec node, Instant time, long began) throws IOException {
     try (Backup backup = Backup.open(cluster.backup().url())) {
-      return new ClusterRestore(cluster, List.of(node), backup.cutAt(time), began).run(false);
+      return new ClusterRestore(cluster, List.of(node), backup.cutAt(time), began)
+          .run(false, warnings::add);
     }
   }
 

@@ -91,7 +91,7 @@ public final class RestoreCommand extends TerminalCommand {
               cut.micros(),
               nodes.stream().map(NodeSpec::name).toList(),
               restore.ticket().toString(),
-              restore.run(otherRelease));
+              restore.run(otherRelease, terminal::warn));
       terminal.say("Restored %s to %s.".formatted(Words.some(restored.nodes()), cut.time()));
       if (given == null && nodes.size() < cluster.nodes().size()) {
         terminal.say("Restore the other nodes with --ticket " + restored.ticket());

@@ -21,6 +21,7 @@ import dev.unpick.model.view.Page;
 import dev.unpick.model.view.RestoreStatus;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * What a restore leaves in each group's store. The first leader takes it for a resume, and outside
@@ -47,7 +48,14 @@ public final class LastRestore {
     // Whatever the clock says, it comes after every resume and restore that the store has had.
     long restored = Math.max(now, Math.max(cutMicros, last.status.get().restoredMicros()) + 1000);
     last.status.set(
-        new RestoreStatus(cutMicros, restored, true, isCoordinator ? revocations : List.of()));
+        new RestoreStatus(
+            cutMicros,
+            restored,
+            true,
+            isCoordinator
+                ? Stream.concat(last.status.get().revocations().stream(), revocations.stream())
+                    .toList()
+                : List.of()));
     if (isCoordinator) {
       TopologyStore.forget(staging);
     }

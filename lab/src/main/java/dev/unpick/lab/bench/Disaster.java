@@ -11,6 +11,7 @@ import dev.unpick.lab.load.Span;
 import dev.unpick.node.backup.ClusterRestore;
 import dev.unpick.node.config.Cluster;
 import dev.unpick.storage.file.Folders;
+import dev.unpick.terminal.CommandFailure;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -41,8 +42,16 @@ public record Disaster(Testbed bed, Backup backup) implements AutoCloseable {
 
   /** Fills every node's folder. The file may have other jars than ran at that time. */
   public void restore(Cluster file, long micros) throws IOException {
-    Cut cut = backup.cutAt(Instant.EPOCH.plus(micros, ChronoUnit.MICROS));
-    new ClusterRestore(file, file.nodes(), cut, Span.nowMicros() / 1000).run(true);
+    new ClusterRestore(file, file.nodes(), cutAt(micros), Span.nowMicros() / 1000)
+        .run(
+            true,
+            damage -> {
+              throw new CommandFailure(damage);
+            });
+  }
+
+  public Cut cutAt(long micros) {
+    return backup.cutAt(Instant.EPOCH.plus(micros, ChronoUnit.MICROS));
   }
 
   public void release() {

@@ -76,6 +76,11 @@ final class FaultOptions {
               + " The backup is in the run's folder, or in this empty place.")
   @Nullable String restores;
 
+  @Option(
+      names = "--backup",
+      description = "Back the cluster up throughout, and check some cuts at the end.")
+  boolean backup;
+
   @Mixin SiteOptions site = new SiteOptions();
 
   void validate() {
@@ -87,6 +92,8 @@ final class FaultOptions {
       throw new CommandFailure("--scale must be above 0 and at most " + MAX_SCALE + ".");
     } else if (only.contains(Fault.DEPLOY) && !only.contains(Fault.ADD_SERVICE)) {
       throw new CommandFailure("deploy needs add-service, whose service it deploys.");
+    } else if (backup && site.isElsewhere()) {
+      throw new CommandFailure("--backup runs on this machine.");
     } else if (healing && restores != null) {
       throw new CommandFailure("--healing cannot go with --restores.");
     } else if ((healing || restores != null) && (site.isElsewhere() || shape.processPerReplica())) {

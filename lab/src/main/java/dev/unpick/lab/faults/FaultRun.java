@@ -6,6 +6,7 @@ import static java.util.function.Predicate.not;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.unpick.client.wire.Grants;
 import dev.unpick.lab.bench.Checker;
+import dev.unpick.lab.bench.Disaster;
 import dev.unpick.lab.bench.Figures;
 import dev.unpick.lab.bench.NightWorkload;
 import dev.unpick.lab.bench.RepairClock;
@@ -94,6 +95,9 @@ final class FaultRun implements AutoCloseable {
   }
 
   Figures run() throws IOException {
+    if (options.backup) {
+      Files.createDirectory(bed.folder().resolve(Disaster.FOLDER));
+    }
     startNodes();
     try (ClientGateway gateway = bed.gateway(threads())) {
       var witness = new Witness(gateway, logbook);
@@ -324,6 +328,9 @@ final class FaultRun implements AutoCloseable {
       bystander.audit(stores.all(), checker.repairs(), figures);
     }
     checker.checkAllButOutsideDecisions(acknowledgements, figures);
+    if (options.backup) {
+      RestoreAudit.judgeCuts(bed, acknowledgements, new SplittableRandom(options.seed), figures);
+    }
     terminal.progress("Comparing the replicas");
     Replicas.compare(bed, placedGroups(), logbook);
   }

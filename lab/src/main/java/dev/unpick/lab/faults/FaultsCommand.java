@@ -1,5 +1,6 @@
 package dev.unpick.lab.faults;
 
+import dev.unpick.lab.bench.Disaster;
 import dev.unpick.lab.bench.Figures;
 import dev.unpick.lab.bench.Layout;
 import dev.unpick.lab.bench.NightWorkload;
@@ -34,7 +35,8 @@ public final class FaultsCommand extends TerminalCommand {
   @Override
   protected Object run(Terminal terminal) throws IOException, InterruptedException {
     options.validate();
-    options.site.backup = options.restores;
+    options.site.backup =
+        options.restores == null && options.backup ? Disaster.FOLDER : options.restores;
     if (options.healing) {
       options.site.spareNodes = NodeLosses.SPARE_NODES;
       options.site.replaceAfterSeconds = NodeLosses.GRACE_SECONDS;

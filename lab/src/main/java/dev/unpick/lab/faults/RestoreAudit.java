@@ -1,5 +1,9 @@
 package dev.unpick.lab.faults;
 
+import dev.unpick.backup.Cut;
+import dev.unpick.backup.Incarnation;
+import dev.unpick.backup.Window;
+import dev.unpick.lab.bench.Disaster;
 import dev.unpick.lab.bench.Figures;
 import dev.unpick.lab.bench.Stores;
 import dev.unpick.lab.bench.Testbed;
@@ -8,17 +12,22 @@ import dev.unpick.lab.standin.Received;
 import dev.unpick.lab.standin.StandIns;
 import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.RepairView;
+import dev.unpick.model.history.Origin;
+import dev.unpick.model.store.Archive;
 import dev.unpick.oracle.Report;
 import dev.unpick.storage.DiskStore;
+import dev.unpick.storage.file.Folders;
 import dev.unpick.verify.ClusterCopy;
 import dev.unpick.verify.RepairVerifier;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /**
@@ -27,6 +36,9 @@ import java.util.stream.Stream;
 final class RestoreAudit {
   /** A stand-in may take this long over a request of a node that has just died. */
   private static final long LATE_MICROS = 1_000_000;
+
+  private static final int CUTS = 10;
+  private static final int PAGE = 4096;
 
   private RestoreAudit() {}
 
@@ -70,6 +82,58 @@ final class RestoreAudit {
           .put("checked_actions", report.actions())
           .put("outside_effects_received", received.size());
     }
+  }
+
+  /** The last cut has every acknowledged write, and none has a call without its caller. */
+  static void judgeCuts(
+      Testbed bed, Acknowledgements acknowledgements, RandomGenerator random, Figures figures) {
+    try (var disaster = Disaster.of(bed)) {
+      List<Window> windows = disaster.backup().incarnation(Incarnation.FIRST).windows();
+      figures.put("backup_windows", windows.size());
+      withStores(
+          bed,
+          disaster.backup().latestCut(),
+          stores -> figures.error("lost_writes", acknowledgements.audit(stores).lost()));
+      for (int count = 0; count < CUTS; count++) {
+        Window window = Loops.pick(windows, random);
+        Cut cut =
+            disaster.cutAt(random.nextLong(window.earliestMicros(), window.latestMicros() + 1));
+        withStores(bed, cut, stores -> figures.error("broken_calls", orphans(stores)));
+      }
+    }
+  }
+
+  private static void withStores(Testbed bed, Cut cut, Consumer<List<DiskStore>> check) {
+    Path folder = bed.folder().resolve("cut");
+    List<DiskStore> partitions =
+        cut.restoreInto(folder).stores().tailMap(1).values().stream()
+            .map(DiskStore::openReadOnly)
+            .toList();
+    try {
+      check.accept(partitions);
+    } finally {
+      partitions.forEach(DiskStore::close);
+      Folders.delete(folder);
+    }
+  }
+
+  private static long orphans(List<DiskStore> partitions) {
+    return partitions.stream()
+        .map(Archive::new)
+        .flatMap(
+            archive ->
+                Stream.iterate(
+                    archive.actions(0, PAGE),
+                    page -> !page.isEmpty(),
+                    page -> archive.actions(page.getLast().position().clock(), PAGE)))
+        .flatMap(List::stream)
+        .filter(
+            action ->
+                action.origin() instanceof Origin.Called call
+                    && call.parent().isLive()
+                    && partitions.get(call.parent().partition() - 1).record(call.parent().clock())
+                        == null)
+        .count();
   }
 
   /** The sends that came while a like one stood, which nothing had voided or corrected. */

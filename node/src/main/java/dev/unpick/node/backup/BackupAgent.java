@@ -52,7 +52,9 @@ public final class BackupAgent implements AutoCloseable {
   private static final Duration PRUNE_EVERY = Duration.ofHours(6);
   private static final Duration PATIENCE = Duration.ofSeconds(2);
   private static final long TROUBLING_LAG_SECONDS = 60;
-  private static final int BASES_AT_ONCE = 2;
+
+  /** Many groups have small stores, whose uploads mostly wait. */
+  private static final int REPLICAS_PER_UPLOAD = 32;
 
   /** What one node tells another. The lag is null unless it leads the coordinator. */
   record Report(
@@ -68,8 +70,7 @@ public final class BackupAgent implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(threads("backup"));
   private final ScheduledExecutorService upkeep =
       Executors.newScheduledThreadPool(2, threads("backup-upkeep"));
-  private final ExecutorService bases =
-      Executors.newFixedThreadPool(BASES_AT_ONCE, threads("backup-base"));
+  private final ExecutorService bases;
   private Runnable lastRound = () -> {};
   private volatile @Nullable String failure;
   private volatile @Nullable String pruningFailure;
@@ -91,6 +92,8 @@ public final class BackupAgent implements AutoCloseable {
     this.groups = groups;
     this.incarnation = incarnation;
     this.backup = backup;
+    int uploads = Math.clamp(groups.localStatus().size() / REPLICAS_PER_UPLOAD, 2, 16);
+    bases = Executors.newFixedThreadPool(uploads, threads("backup-base"));
   }
 
   private static ThreadFactory threads(String name) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.unpick.backup.Cut;
 import dev.unpick.backup.Incarnation;
+import dev.unpick.backup.objects.BackupException;
 import dev.unpick.core.recovery.LastRestore;
 import dev.unpick.core.revocation.RevocationCopy;
 import dev.unpick.core.revocation.RevocationLog;
@@ -30,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -70,6 +72,9 @@ public final class ClusterRestore {
     }
   }
 
+  /** What the backup knows from after the cut. */
+  private record Later(int groups, List<RestoreStatus.LaterRevocation> revocations) {}
+
   public ClusterRestore(Cluster cluster, List<NodeSpec> nodes, Cut cut, long restoredMillis) {
     this.cluster = cluster;
     this.nodes = nodes;
@@ -86,7 +91,8 @@ public final class ClusterRestore {
    *
    * @param otherRelease whether the cluster file may have other jars than ran at the cut
    */
-  public List<RestoreStatus.LaterRevocation> run(boolean otherRelease) throws IOException {
+  public List<RestoreStatus.LaterRevocation> run(boolean otherRelease, Consumer<String> warn)
+      throws IOException {
     checkSetUp(otherRelease);
     Path first = nodes.getFirst().data();
     boolean existed = Files.exists(first);
@@ -95,11 +101,10 @@ public final class ClusterRestore {
     try {
       cut.restoreFiles(work);
       checkLayout(LayoutRecord.readFrom(work));
-      Cut last = cut.lastOfCoordinator();
-      List<RestoreStatus.LaterRevocation> revocations =
-          LastRestore.revokedSince(revocationsAt(cut, work), revocationsAt(last, work));
+      Later later = later(work, warn);
+      List<RestoreStatus.LaterRevocation> revocations = later.revocations;
       // A service that was added after the cut has lost its work too.
-      int groups = Math.min(last.deployed().groups(), cluster.groups().size());
+      int groups = Math.min(later.groups, cluster.groups().size());
       var stores = new TreeMap<Integer, Path>();
       nodes.forEach(
           node ->
@@ -130,6 +135,23 @@ public final class ClusterRestore {
         throw new IOException(e.getMessage(), e);
       }
       throw e;
+    }
+  }
+
+  /** Damage after the cut may be the very reason for an earlier time, so it stops nothing. */
+  private Later later(Path work, Consumer<String> warn) {
+    RevocationLog then = revocationsAt(cut, work);
+    try {
+      Cut last = cut.lastOfCoordinator();
+      return new Later(
+          last.deployed().groups(), LastRestore.revokedSince(then, revocationsAt(last, work)));
+    } catch (BackupException e) {
+      if (e.isPassing()) {
+        throw e;
+      }
+      warn.accept(
+          e.getMessage() + ". That is after this time, but no later revocation can be listed");
+      return new Later(cut.deployed().groups(), List.of());
     }
   }
 

@@ -16,14 +16,17 @@ import dev.unpick.node.auth.Permission;
 import dev.unpick.node.backup.BackupAgent;
 import dev.unpick.node.replica.Groups;
 import java.util.List;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** How the backup fares, and what a restore has left for people to do. */
 record BackupRoutes(BackupAgent agent, Catalog catalog, Groups groups, AuditRoutes audit) {
   private static final int PAGE = 100;
 
-  /** A page of effects ends after this many partitions, however few it has. */
-  private static final int PARTITIONS_PER_PAGE = 256;
+  /** So many are asked at once, to pass over those that have no open effect. */
+  private static final int PARTITIONS_PER_PAGE = 128;
 
   private static final RestoreCommand SHOW = new RestoreCommand.ShowRestore(null, 1);
 
@@ -50,24 +53,27 @@ record BackupRoutes(BackupAgent agent, Catalog catalog, Groups groups, AuditRout
             ? Integer.parseInt(cursor)
             : Math.clamp(after.action().partition(), 1, catalog.partitionCount() + 1);
     int end = Math.min(first + PARTITIONS_PER_PAGE, catalog.partitionCount() + 1);
-    int partition = first;
-    Page<RestoreStatus.OpenEffect> page = new Page<>(List.of(), null);
-    for (; partition < end && page.items().isEmpty() && page.next() == null; partition++) {
+    var asked = new TreeMap<Integer, CompletableFuture<Reply>>();
+    for (int partition = first; partition < end; partition++) {
       if (exchange.identity().scope().reads(catalog.ofPartition(partition).name())) {
-        page =
-            ask(
-                    exchange,
-                    partition,
-                    new RestoreCommand.ShowRestore(
-                        partition == first ? after : null, paging.limit()))
-                .effects();
+        var show =
+            new RestoreCommand.ShowRestore(
+                partition == first ? after : null, partition == first ? paging.limit() : 1);
+        asked.put(partition, Vouched.ask(groups, partition, exchange.identity(), show));
       }
     }
-    return new Backups.OpenEffects(
-        page.items(),
-        page.next() != null || partition > catalog.partitionCount()
-            ? page.next()
-            : Integer.toString(partition));
+    for (var each : asked.entrySet()) {
+      Page<RestoreStatus.OpenEffect> page = orThrow(each.getValue().join()).effects();
+      if (!page.items().isEmpty() || page.next() != null) {
+        return new Backups.OpenEffects(
+            page.items(), page.next() != null ? page.next() : cursorAt(each.getKey() + 1));
+      }
+    }
+    return new Backups.OpenEffects(List.of(), cursorAt(end));
+  }
+
+  private @Nullable String cursorAt(int partition) {
+    return partition > catalog.partitionCount() ? null : Integer.toString(partition);
   }
 
   /** The coordinator comes last, so it says that effects are held for as long as any may be. */

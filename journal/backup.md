@@ -1,0 +1,53 @@
+# Backup and restore
+
+The only backup was to stop every node and copy its folder. A position is no consistent cut, since messages carry no clock and repairs publish at old positions.
+The options that were not chosen below are argued, and were not built.
+
+## The cut
+
+| Where commit times travel | |
+|---|---|
+| In each `Envelope` and `Batch` | Misses postings, which are commands that a node routes, and tells a new leader nothing of what the old one had promised |
+| One clock for each node, on every link | Chosen. The engine knows nothing of it, and votes carry it too. It is a frame of its own, so the handshake of an earlier release can still be read |
+
+The time is a batch's last put. No stored format changed, and a checkpoint knows its own time. A receipt travels through a client, with no clock.
+So under skew a cut can have a citation without its source, and the redo asks about it as after a resume. After a clock that was days ahead, commit times only count until real time has
+caught up. The latest cut is right meanwhile, but `--at` means little.
+
+| How an idle group moves the cut on | |
+|---|---|
+| An empty batch every few seconds | 1,000 entries a second at 2,000 partitions, and no group would sleep |
+| The leader's word | A deposed leader, or a successor with a slower clock, makes it false |
+| Its word, confirmed by the next heartbeats | Chosen. The majority has then seen the time |
+
+A partition without a leader stops the cut for all. Restoring the others to a later time would be a resume of that one, which the engine survives, but no longer a power cut.
+
+## The objects
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| What holds batches while the store is away | The Raft log. Past its end a new base follows a gap | A queue, which needs a bound and a hook in every apply |
+| The unit of upload | One file for each node and round, with an index | One for each group: 1,000 requests a second |
+| A new leader's history files | It trims its own at the end of the last base, and compares a checksum of the record there | Its whole store, since no two replicas' files match |
+| Where a restore's name is kept | In the data folder, and in the secrets for empty folders | In the secrets alone, by which a drill on the same machine would stop the real nodes |
+
+The backup's history is never merged, so a restored store begins with several files for each hour, and merges its runs as it goes. That was not tried at thirty days.
+One rotten history file spoils every later base, and nothing mends that but an empty place.
+
+## The restore
+
+Each store gets one more batch, which the first leader takes for a [resume](a-loss-is-a-question.md). Serial numbers, repeated requests and open effects then follow the rules that were there.
+The hold is new, and is a flag of its own: the question about the loss may stay open for a day, and mail cannot. Raft's first snapshot now has the term of the store's last batch, or batch ids would recur.
+
+## What the checks found
+
+| Check | Found |
+|---|---|
+| `lab faults --restores`, second run | Listing an effect that two repairs had withdrawn threw, and spoiled its partition's machine. 300 simulated restores had not met one |
+| Its third run, against SeaweedFS | 88 bookings were sent again, and their twins voided 0.1 s later. The cut fell into a round of netting. Its effects could no longer be twins, and the round ended before the coordinator had given it up. Resumes had that bug too. Such effects now go to a person |
+| Reading the code | Damage after the cut, or to one head, refused every earlier time too |
+
+300 seeds with a restore at a random commit time passed. With `commit-clock-hears-nothing` planted, 2 of 30 failed.
+
+## Figures
+
