@@ -49,5 +49,29 @@ The hold is new, and is a flag of its own: the question about the loss may stay 
 
 300 seeds with a restore at a random commit time passed. With `commit-clock-hears-nothing` planted, 2 of 30 failed.
 
+## Many partitions
+
+2,000 idle partitions, one replica each, on two nodes and four cores that other work kept busy: the lag was 2.3 to 3.6 s, at two files of 16 KB for each node and round. `restore` took 42 s.
+Then the redo did not end in three minutes, and only 1,272 first bases had gone up, two at a time on each node. A node with many groups now uploads up to 16.
+
+Each partition that reported its loss began the redo anew, and each brief lists every loss in JSON. The coordinator's steps now wait for what the last one sent. In the test kit:
+
+| Partitions | Bytes to and from the coordinator, before | After |
+|---|---|---|
+| 100 | 62 MB | 6.4 MB |
+| 300 | stopped after a minute | 27 MB |
+
+One round of briefs is still the square: about 400 MB at 2,000, by extrapolation. That size was not run again. All of a restore's losses have one cut, so a brief could give them as one.
+
 ## Figures
 
+`lab bench backup --no-references --warm-up 15` at 4960d8f4, on 32 quiet cores, to a folder on the same disk, under 25,000 writes a second. One run each.
+The first was right. The second met its time limit after the repair, so it was **not checked**.
+
+| History | `backup_lag_s` | p99 with; without; in the first backup | `restore_s` | `restore_command_s`; `disk_write_s` | `verify_s`; from the backup |
+|---|---|---|---|---|---|
+| 0.9 million | 2.4 | 18.8; 19.7; 23.2 ms | 3.3 | 1.39; 0.20, for 346 MB | 47.6; 34.3 |
+| 9 million | 2.3 | 16.4; 17.8; 40.2 ms | 3.6 | 1.66; 0.72 | not reached |
+
+**A restore is short of half the disk's speed:** 14% and 43%. The added history went at more than the disk's speed for one writer, so the rest is probably the replay of up to 128 MiB of log
+on one thread for each group. That was not profiled. Nothing paces a first backup, which doubled the p99 for its four seconds.

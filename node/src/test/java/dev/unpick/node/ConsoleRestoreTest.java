@@ -1,14 +1,15 @@
 package dev.unpick.node;
 
 import dev.unpick.backup.Backup;
+import dev.unpick.client.UnpickClient;
+import dev.unpick.node.auth.Role;
 import dev.unpick.node.backup.ClusterRestore;
 import dev.unpick.storage.file.Folders;
 import java.nio.file.Path;
-import dev.unpick.node.auth.Role;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import dev.unpick.client.UnpickClient;
+import org.junit.jupiter.api.io.TempDir;
+
 /** The console's card about the backup, in a browser. */
 @Timeout(180)
 class ConsoleRestoreTest {
@@ -25,7 +26,9 @@ class ConsoleRestoreTest {
 
       shop.stop("n1");
       Folders.delete(folder.resolve("data"));
-      new ClusterRestore(shop.cluster, shop.cluster.nodes(), backup.latestCut(), System.currentTimeMillis()).run(false, _ -> {});
+      new ClusterRestore(
+              shop.cluster, shop.cluster.nodes(), backup.latestCut(), System.currentTimeMillis())
+          .run(false, _ -> {});
       shop.start();
       browser.reload();
       browser.sees("Outside effects are held.");

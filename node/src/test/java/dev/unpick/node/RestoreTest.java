@@ -145,6 +145,7 @@ class RestoreTest {
       assertThatThrownBy(() -> operator.releaseRestore(new Backups.Release("r", null)).join())
           .hasMessageContaining("bot");
       operator.revoke(new Orders.Revoke(List.of(Orders.Target.of("bot")), "r", true)).join();
+      until(() -> operator.lastRestore().join().revocations().isEmpty());
       assertThat(operator.releaseRestore(new Backups.Release("r", null)).join().held()).isFalse();
       until(() -> wired.toString().contains("4000"));
     }

@@ -14,6 +14,7 @@ import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.CommitClock;
 import dev.unpick.model.store.MemoryStore;
 import dev.unpick.model.store.Store;
+import dev.unpick.model.view.RestoreStatus;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -189,8 +190,8 @@ public final class Group {
   }
 
   /** Leaves in the store of a group that is down what {@code unpick restore} does. */
-  public void markRestored(long cutMicros) {
-    commit(LastRestore.mark(number, store, cutMicros, cluster.timeline().now(), List.of()));
+  public void markRestored(long cutMicros, RestoreStatus.LaterRevocation... lost) {
+    commit(LastRestore.mark(number, store, cutMicros, cluster.timeline().now(), List.of(lost)));
   }
 
   /**

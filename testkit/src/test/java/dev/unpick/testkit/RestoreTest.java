@@ -10,6 +10,7 @@ import dev.unpick.model.Catalog;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Command;
+import dev.unpick.model.api.Control;
 import dev.unpick.model.api.DatedKeys;
 import dev.unpick.model.api.Outcome;
 import dev.unpick.model.api.Question;
@@ -34,6 +35,8 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -233,6 +236,58 @@ final class RestoreTest {
     }
   }
 
+  @Test
+  void theRedoOfManyPartitionsDoesNotBeginAnewForEach() {
+    var catalog = new Catalog().add(Service.named("wide").build(), 100);
+    var cluster = MemoryCluster.start(catalog, Settings.defaults("test"));
+    cluster.timeline().runFor(Duration.ofMillis(500));
+    var bytes = new LongAdder();
+    cluster
+        .network()
+        .setTap((from, _, message) -> bytes.add(from == Catalog.COORDINATOR ? message.length : 0));
+    markRestored(cluster, cluster.timeline().now());
+    for (Group group : cluster.groups()) {
+      group.start();
+      cluster.timeline().runFor(Duration.ofMillis(5));
+    }
+    cluster.timeline().runFor(Duration.ofSeconds(2));
+
+    var redo =
+        (Reply.Repairs)
+            cluster.call(cluster.coordinator(), new Control.ListRepairs(Long.MAX_VALUE, 1));
+    assertThat(redo.repairs().getFirst().doneMicros()).isPositive();
+    assertThat(bytes.sum()).isLessThan(15_000_000);
+  }
+
+  @Test
+  void aLostRevocationIsOfferedUntilOneInForceCoversIt() {
+    Group coordinator = unpick.cluster().coordinator();
+    var lost = new RestoreStatus.LaterRevocation("bot", true, null, null, null, 0);
+    coordinator.stop(0);
+    coordinator.markRestored(coordinator.commitTime(), lost);
+    coordinator.start();
+    Supplier<List<RestoreStatus.LaterRevocation>> offered =
+        () -> ((Reply.Restored) unpick.cluster().call(coordinator, SHOW)).status().revocations();
+
+    unpick.plan("bot");
+    assertThat(offered.get()).containsExactly(lost);
+    unpick.revoke("bot");
+    assertThat(offered.get()).isEmpty();
+  }
+
+  @Test
+  void aPartitionThatWasEmptyAtTheCutSkipsOnlyTheNumbersThatItMayHaveIssued() {
+    long lost = bill();
+    for (Group group : unpick.cluster().groups()) {
+      group.goBackTo(group.pointAt(0));
+      group.markRestored(group.commitTime());
+    }
+    unpick.cluster().network().dropAll();
+    unpick.cluster().groups().forEach(Group::start);
+
+    assertThat(bill()).isBetween(lost + 1, 10_000_000_000L);
+  }
+
   private static void payAtLevel(Context context, Sum level) {
     if (context.row(ACCOUNTS, level.account).get(LEVEL) == level.amount) {
       context.effect("w", WIRE, "r", new Sum(level.account, 500));
@@ -264,12 +319,16 @@ final class RestoreTest {
   }
 
   private void restoreTo(long cut) {
-    unpick.cluster().network().dropAll();
-    for (Group group : unpick.cluster().groups()) {
+    markRestored(unpick.cluster(), cut);
+    unpick.cluster().groups().forEach(Group::start);
+  }
+
+  private static void markRestored(MemoryCluster cluster, long cut) {
+    cluster.network().dropAll();
+    for (Group group : cluster.groups()) {
       group.goBackTo(group.pointAt(cut));
       group.markRestored(cut);
     }
-    unpick.cluster().groups().forEach(Group::start);
   }
 
   private List<RestoreStatus.OpenEffect> mayHaveLeft() {

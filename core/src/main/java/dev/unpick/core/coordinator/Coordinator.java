@@ -1,6 +1,7 @@
 package dev.unpick.core.coordinator;
 
 import dev.unpick.core.Machine;
+import dev.unpick.core.Output;
 import dev.unpick.core.Ready;
 import dev.unpick.core.Settings;
 import dev.unpick.core.control.ControlCodec;
@@ -53,6 +54,14 @@ public final class Coordinator implements Machine {
 
   private static final long QUIET_MICROS_PER_PARTITION = 100;
   private static final long QUIET_STEP_MICROS = 50_000;
+
+  /**
+   * Each partition that reports a loss begins the redo anew, and every brief lists all the losses.
+   * After a restore that would send the cube of their number, so a step waits for the last one's.
+   */
+  private static final long REDO_BYTES_PER_MICRO = 10;
+
+  private static final long LONGEST_REDO_PAUSE_MICROS = 2_000_000;
   private static final int MAX_LISTED = 1000;
 
   private final Catalog catalog;
@@ -93,6 +102,7 @@ public final class Coordinator implements Machine {
   private final Map<Long, Cascade> cascades = new TreeMap<>();
 
   private long steppedAt;
+  private long redoBytes;
   private boolean news;
 
   public Coordinator(Catalog catalog, Settings settings, Store store, long term, long now) {
@@ -344,11 +354,18 @@ public final class Coordinator implements Machine {
 
   @Override
   public Ready drain(long now) {
-    if (Math.abs(now - steppedAt) >= pauseMicros()) {
+    long sending = Math.min(redoBytes / REDO_BYTES_PER_MICRO, LONGEST_REDO_PAUSE_MICROS);
+    if (Math.abs(now - steppedAt) >= Math.max(pauseMicros(), sending)) {
       step(now);
     }
     reportValidator.check().stampMessages();
-    return post.drain(staging.seal());
+    Ready ready = post.drain(staging.seal());
+    if (courses.values().stream().anyMatch(RepairProgress::redoes)) {
+      for (Output output : ready.outputs()) {
+        redoBytes += output instanceof Output.Send send ? send.message().length : 0;
+      }
+    }
+    return ready;
   }
 
   private long pauseMicros() {
@@ -361,6 +378,7 @@ public final class Coordinator implements Machine {
 
   private void step(long now) {
     steppedAt = now;
+    redoBytes = 0;
     news = false;
 
     schedule();

@@ -1,11 +1,13 @@
 package dev.unpick.core.recovery;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.core.revocation.PrincipalState;
 import dev.unpick.core.revocation.RevocationLog;
 import dev.unpick.core.revocation.Revocations;
+import dev.unpick.core.state.Clock;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.core.topology.TopologyStore;
@@ -21,6 +23,7 @@ import dev.unpick.model.view.Page;
 import dev.unpick.model.view.RestoreStatus;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /**
@@ -28,6 +31,8 @@ import java.util.stream.Stream;
  * effects are held until an operator releases them.
  */
 public final class LastRestore {
+  private static final long CLOCKS_APART_MICROS = TimeUnit.HOURS.toMicros(1);
+
   private final Register<RestoreStatus> status;
 
   public LastRestore(Staging staging) {
@@ -58,6 +63,9 @@ public final class LastRestore {
                 : List.of()));
     if (isCoordinator) {
       TopologyStore.forget(staging);
+    } else if (store.lastBatch() == 0) {
+      // Its service came after the cut. A loss since 1970 would skip too many serial numbers.
+      new Clock(staging).secure(Math.min(cutMicros, now) - CLOCKS_APART_MICROS);
     }
     return requireNonNull(staging.seal());
   }
@@ -116,11 +124,25 @@ public final class LastRestore {
     RestoreStatus last = status.get();
     List<RestoreStatus.LaterRevocation> open =
         last.revocations().stream()
-            .filter(it -> current.of(it.principal()).lastRevokedBy() <= it.earlierRepair())
+            .filter(it -> !isOrderedAgain(it, current.of(it.principal())))
             .toList();
     return new Reply.Restored(
         new RestoreStatus(last.cutMicros(), last.restoredMicros(), last.held(), open),
         new Page<>(List.of(), null));
+  }
+
+  private static boolean isOrderedAgain(RestoreStatus.LaterRevocation lost, PrincipalState state) {
+    if (!lost.applied()) {
+      return state.lastRevokedBy() > lost.earlierRepair();
+    }
+    return state.inForce().stream()
+        .filter(it -> it.repair() > lost.earlierRepair())
+        .map(PrincipalState.InForce::revocation)
+        .anyMatch(
+            it ->
+                it.sinceMicros() <= requireNonNullElse(lost.sinceMicros(), 0L)
+                    && it.untilMicros() >= requireNonNullElse(lost.untilMicros(), Long.MAX_VALUE)
+                    && (it.only() == null || it.only().equals(lost.only())));
   }
 
   private void take(RestoreCommand command) {

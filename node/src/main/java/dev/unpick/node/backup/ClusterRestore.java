@@ -103,8 +103,11 @@ public final class ClusterRestore {
       checkLayout(LayoutRecord.readFrom(work));
       Later later = later(work, warn);
       List<RestoreStatus.LaterRevocation> revocations = later.revocations;
-      // A service that was added after the cut has lost its work too.
-      int groups = Math.min(later.groups, cluster.groups().size());
+      int groups = later.groups;
+      check(
+          groups <= cluster.groups().size(),
+          "Services were added after that time, and must learn that their work is lost. Use the"
+              + " file that lists them, with --other-release");
       var stores = new TreeMap<Integer, Path>();
       nodes.forEach(
           node ->

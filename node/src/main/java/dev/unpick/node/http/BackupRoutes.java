@@ -87,7 +87,7 @@ record BackupRoutes(BackupAgent agent, Catalog catalog, Groups groups, AuditRout
     if (!status.revocations().isEmpty() && !Boolean.TRUE.equals(order.withoutRevocations())) {
       throw new RefusedException(
           Problem.CONFLICT,
-          "The restore has lost revocations, such as that of %s, whose effects would leave too. Order them again, or release without them"
+          "The restore has lost revocations, such as that of %s, whose effects would leave too. Apply them again, or release without them"
               .formatted(status.revocations().getFirst().principal()));
     }
     audit.admit(exchange, order.reason(), "release", "the effects that the restore held");
