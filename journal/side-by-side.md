@@ -34,3 +34,25 @@ A verdict names its partition, and reaches others only by messages. So the coord
 The trap is a bystander that reads a wrong cell live. Its source now writes to it once, which makes it take part.
 
 The simulator found one more: an overtaker leaves work for the large repair in a partition that was a bystander of that one.
+
+A revocation still opens in every partition, since any may have the principal's requests. One that finds nothing used to exchange 20 messages a second with the coordinator until the end,
+and now exchanges 5 (counted by `OvertakingTest`). `lab bench wide` was not run again. Not opening the epoch there at all is not built.
+
+## What went wrong
+
+- A call that exists only in the large repair's draft is no action to the small one, which passed it by without a trace. So a decision about such a call was lost. Empty positions now count as visits.
+- The large repair's sums of money and counters kept what they had counted against the old history.
+- The oracle could not replay an overtaker once live actions had seen the other's work. It now finds that position, judges exactly before it, and after it only the keys that the other has not reached. The end of the large repair is judged whole.
+- Of 18 planted faults, the first directed tests missed six. No test or seed is known to need the rule that hides the large repair's staged entries, so it has no planted fault.
+
+## Measured
+
+`lab bench together --no-references --warm-up 15 --every 1.5`, 32 cores, one run: `median_small_s` 0.16, `slowest_disjoint_s` 0.22, `repair_s` 50 for 3.5 million actions, live p99 80 ms, longest refusal 148 ms.
+A time limit ended it during its check, so it is **not known to be right**, and it printed no `collided_share`. The run alone met a contended host and did not end, so the cost to the large repair is unknown.
+At scale 0.4 on four busy cores, a run was right, and none of its 25 small repairs collided.
+
+## Left for later
+
+- **A second revocation in an outage** waits, since the absent service may have its requests. To publish a part it would have to stay open beside the first, and could then grow into that one's cells.
+- A large **plan** is still drafted afresh after each repair. The same rebasing could keep it.
+- Epoch numbers end at a billion, and a revocation uses up 4,096.

@@ -3,184 +3,29 @@ package dev.unpick.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
-import dev.unpick.core.Settings;
 import dev.unpick.core.control.Overtaking;
-import dev.unpick.core.inspect.Viewer;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Control;
+import dev.unpick.model.api.Outcome;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.api.Turn;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.view.Amendment;
-import dev.unpick.model.view.AmendmentOrder;
-import dev.unpick.sdk.Context;
-import dev.unpick.sdk.EffectKind;
-import dev.unpick.sdk.Endpoint;
-import dev.unpick.sdk.Field;
-import dev.unpick.sdk.Handler;
-import dev.unpick.sdk.Row;
-import dev.unpick.sdk.Service;
-import dev.unpick.sdk.Table;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import org.junit.jupiter.api.BeforeEach;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The large repair is held up in a service that has nothing else to do with either. */
-class OvertakingTest {
-  record In(String key, long number) {}
-
-  private static final Table ITEMS = Table.of("shop", "items");
-  private static final Field<Long> PRICE = ITEMS.integer("price");
-  private static final Field<Long> COUNT = ITEMS.integer("count");
-  private static final Field<Long> TOTAL = ITEMS.integer("total");
-  private static final Field<Long> ENOUGH = ITEMS.integer("enough");
-  private static final Field<Long> STOCK = ITEMS.counter("stock");
-  private static final Table BILLS = Table.of("bank", "bills");
-  private static final Field<Long> OWED = BILLS.integer("owed");
-  private static final Table NOTES = Table.of("slow", "notes");
-  private static final Field<Long> NOTE = NOTES.integer("note");
-  private static final Endpoint<In> BUY = new Endpoint<>("shop", "buy", In.class, "key");
-  private static final Endpoint<In> MOVE = new Endpoint<>("shop", "move", In.class, "key");
-  private static final Endpoint<In> CHECK = new Endpoint<>("shop", "check", In.class, "key");
-  private static final Endpoint<In> BILL = new Endpoint<>("bank", "bill", In.class, "key");
-  private static final Endpoint<In> COPY = new Endpoint<>("bank", "copy", In.class, "key");
-  private static final Endpoint<In> OFFER = new Endpoint<>("shop", "offer", In.class, "key");
-  private static final EffectKind<In> LABEL =
-      EffectKind.through("carrier", "label", In.class).voidable();
-  private static final int BANK = 2;
-  private static final int SLOW = 3;
-  private static final Duration BACKLOG = Duration.ofSeconds(20);
-
-  private final TestCluster unpick =
-      TestCluster.of(
-          new Catalog()
-              .add(
-                  Service.named("shop")
-                      .tables(ITEMS)
-                      .effect(LABEL)
-                      .handler(Handler.of(BUY, 1, OvertakingTest::buy))
-                      .handler(Handler.of(MOVE, 1, (it, in) -> item(it).add(STOCK, in.number)))
-                      .handler(Handler.of(CHECK, 1, OvertakingTest::check))
-                      .handler(Handler.of(OFFER, 1, OvertakingTest::offer))
-                      .build(),
-                  1)
-              .add(
-                  Service.named("bank")
-                      .tables(BILLS)
-                      .handler(Handler.of(BILL, 1, (it, in) -> bill(it).set(OWED, in.number)))
-                      .handler(Handler.of(COPY, 1, OvertakingTest::copy))
-                      .build(),
-                  1)
-              .add(
-                  Service.named("slow")
-                      .tables(NOTES)
-                      .handler(
-                          Handler.of(
-                              new Endpoint<>("slow", "any", In.class, "key"), 1, (_, _) -> {}))
-                      .build(),
-                  1),
-          Settings.defaults("test"));
-  private final MemoryCluster cluster = unpick.cluster();
-
-  private static Row item(Context context) {
-    return context.row(ITEMS, context.key());
-  }
-
-  private static Row bill(Context context) {
-    return context.row(BILLS, context.key()).upsert();
-  }
-
-  private static void buy(Context context, In in) {
-    var total = new In(in.key, item(context).get(PRICE) * item(context).get(COUNT));
-    item(context).set(TOTAL, total.number);
-    context.call("bill", BILL, total);
-    context.effect("label", LABEL, in.key, total);
-  }
-
-  private static void check(Context context, In in) {
-    item(context).set(ENOUGH, item(context).atLeast(STOCK, in.number) ? 1L : 0L);
-  }
-
-  private static void offer(Context context, In in) {
-    if (item(context).get(COUNT) > 0) {
-      context.call("copy", COPY, new In("jam", in.number));
-    }
-  }
-
-  private static void copy(Context context, In in) {
-    bill(context).set(OWED, in.number == 0 ? 0L : context.lookUp(ITEMS, in.key).get(PRICE));
-  }
-
-  @BeforeEach
-  void stock() {
-    for (String key : List.of("tea", "jam")) {
-      unpick.as("ann").insert(ITEMS, key, Map.of("price", 2, "count", 3, "stock", 10));
-    }
-  }
-
-  /** The large repair will publish nothing from here on. */
-  private void frontierStopsHere() {
-    unpick.as("large").upsert(NOTES, "a", Map.of(NOTE.name(), 1));
-  }
-
-  private RepairView startLarge() {
-    cluster.setConditions(
-        new Conditions() {
-          @Override
-          public long backlogDelay(int group) {
-            return group == SLOW ? BACKLOG.toNanos() / 1000 : 0;
-          }
-        });
-    return after(unpick.startRevoking("large"));
-  }
-
-  private RepairView after(RepairView repair) {
-    cluster.timeline().runFor(Duration.ofSeconds(1));
-    return unpick.show(repair);
-  }
-
-  private RepairView startAmending(Amendment amendment) {
-    var order = new AmendmentOrder(List.of(amendment), "a test", null, null);
-    long plan = cluster.inspector(Viewer.operator("operator")).amend(unpick.author(), order).id();
-    return unpick.order(new Control.Apply(unpick.author(), plan, null));
-  }
-
-  private void assertOvertakes(RepairView small, RepairView large) {
-    assertThat(after(small).state()).isEqualTo(RepairView.State.DONE);
-    assertThat(unpick.show(small).turn()).isEqualTo(Turn.of(large.id(), Turn.Reason.OVERTAKES));
-    assertThat(unpick.show(large).state()).isEqualTo(RepairView.State.APPLYING);
-    assertThat(unpick.show(small).order()).isLessThan(unpick.show(large).order());
-  }
-
-  private void assertWaits(RepairView small, RepairView ahead, Turn.Reason reason) {
-    assertThat(after(small).turn()).isEqualTo(Turn.of(ahead.id(), reason));
-    assertThat(unpick.show(small).state()).isEqualTo(RepairView.State.WAITING);
-  }
-
-  private void assertOvertakesUnless(boolean settled, RepairView small, RepairView large) {
-    if (settled) {
-      assertWaits(small, large, Turn.Reason.SHARED_VALUE);
-    } else {
-      assertOvertakes(small, large);
-    }
-  }
-
-  private void finishAll() {
-    cluster.setConditions(Conditions.CALM);
-    unpick.advance(BACKLOG);
-    unpick.repairs().forEach(unpick::finish);
-  }
-
+class OvertakingTest extends SlowRepair {
   @Test
   void aSmallRepairEndsFirst_andOnlyItsOwnCompensationsLeave() {
     unpick.as("large").set(PRICE, "tea", 100L);
@@ -219,10 +64,11 @@ class OvertakingTest {
   @Test
   void butNotOneWithAGuardThatOnlyBothTogetherFlip() {
     unpick.as("ann").call(MOVE, new In("tea", 1000));
-    unpick.as("large").call(MOVE, new In("tea", 63));
-    unpick.as("small").call(MOVE, new In("tea", 63));
-    unpick.as("ann").call(CHECK, new In("tea", 1020));
+    unpick.as("large").call(MOVE, new In("tea", 1000));
+    unpick.as("small").call(MOVE, new In("tea", 2));
+    unpick.as("ann").call(CHECK, new In("tea", 1011));
     frontierStopsHere();
+    unpick.as("large").set(PRICE, "tea", 100L);
     RepairView large = startLarge();
 
     assertWaits(unpick.startRevoking("small"), large, Turn.Reason.SHARED_VALUE);
@@ -327,6 +173,74 @@ class OvertakingTest {
   }
 
   @Test
+  void anOrderAboutSuchACallWaits() {
+    unpick.as("large").set(COUNT, "tea", 0L);
+    unpick.as("ann").call(OFFER, new In("tea", 1));
+    frontierStopsHere();
+    RepairView large = startLarge();
+    ActionId call =
+        unpick.revised().keySet().stream()
+            .filter(it -> it.partition() == BANK)
+            .findFirst()
+            .orElseThrow();
+
+    assertWaits(startAmending(Amendment.undo(call)), large, Turn.Reason.SHARED_VALUE);
+
+    finishAll();
+    assertThat(unpick.exists(BILLS, "jam")).isFalse();
+  }
+
+  @Test
+  void asDoesAnOldChangeOfAValueThatTheLargeOneHasAskedFor() {
+    unpick.as("small").set(PRICE, "jam", 50L);
+    frontierStopsHere();
+    unpick.as("large").set(COUNT, "tea", 0L);
+    unpick.as("ann").call(OFFER, new In("tea", 1));
+    RepairView large = startLarge();
+
+    RepairView small = after(unpick.startRevoking("small"));
+
+    finishAll();
+    assertThat(unpick.get(OWED, "jam")).isEqualTo(2);
+    assertThat(small.turn()).isEqualTo(Turn.of(large.id(), Turn.Reason.SHARED_VALUE));
+  }
+
+  @Test
+  void aFollowUpOvertakesToo() {
+    unpick
+        .receivers()
+        .behave(LABEL, attempt -> Outcome.done(Json.write(Map.of("code", attempt.key()))));
+    unpick.as("small").set(PRICE, "jam", 50L);
+    unpick.as("ann").call(BUY, new In("jam", 0));
+    frontierStopsHere();
+    RepairView large = startLarge();
+
+    unpick.startRevoking("small");
+    cluster.timeline().runFor(Duration.ofSeconds(8));
+
+    assertThat(unpick.get(CODE, "jam")).isEqualTo(unpick.receivers().log().getLast().key());
+    assertThat(unpick.receivers().sent(LABEL)).hasSize(2);
+    assertThat(unpick.show(large).state()).isEqualTo(RepairView.State.APPLYING);
+  }
+
+  @Test
+  void aPartitionThatARepairHasNotTouchedSaysAndHearsLittle() {
+    frontierStopsHere();
+    startLarge();
+    var messages = new AtomicInteger();
+    cluster
+        .network()
+        .setTap(
+            (from, to, _) ->
+                messages.addAndGet(
+                    Set.of(BANK, Catalog.COORDINATOR).containsAll(List.of(from, to)) ? 1 : 0));
+
+    cluster.timeline().runFor(Duration.ofSeconds(10));
+
+    assertThat(messages).hasValueBetween(20, 55);
+  }
+
+  @Test
   void aSetThatItUndoesNoLongerHidesTheLargeOnesValue() {
     frontierStopsHere();
     unpick.as("large").set(PRICE, "tea", 100L);
@@ -342,10 +256,8 @@ class OvertakingTest {
 
   @Test
   void aNewCoordinatorTakesAllOfTheLargeOneForSettled() {
-    unpick.as("large").set(PRICE, "tea", 100L);
-    unpick.as("small").set(PRICE, "tea", 50L);
     frontierStopsHere();
-    unpick.as("large").set(COUNT, "tea", 9L);
+    spoilOnePurchase();
     RepairView large = startLarge();
     cluster.coordinator().restart();
 
@@ -380,10 +292,23 @@ class OvertakingTest {
   }
 
   @Test
-  void theLargeOneStandsStillFromTheVoteUntilItHasTakenTheSmallOneIn() {
+  void theLargeOnesFrontierStandsStillUntilItHasTakenTheSmallOneIn() {
     frontierStopsHere();
     spoilOnePurchase();
+    endTheBacklogDuringAVote(startLarge());
+  }
+
+  @Test
+  void norDoesItDraftOnValuesThatAreAboutToChange() {
+    unpick.as("large").call(RELAY, new In("tea", 100));
+    unpick.as("small").set(COUNT, "tea", 5L);
+    unpick.as("ann").call(BUY, new In("tea", 0));
     RepairView large = startLarge();
+    cluster.coordinator().restart();
+    endTheBacklogDuringAVote(large);
+  }
+
+  private void endTheBacklogDuringAVote(RepairView large) {
     cluster.timeline().runFor(BACKLOG.minusMillis(1200));
     RepairView small = unpick.startRevoking("small");
     Network.Hold vote = holdVoteOn(small);

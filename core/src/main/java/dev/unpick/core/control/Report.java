@@ -73,6 +73,15 @@ public record Report(
       return new Progress(epoch, rulings, applying, mark, sent, received, tally);
     }
 
+    /** Whether it has its rulings, and they have given it nothing to do so far. */
+    public boolean isUntouched() {
+      return rulings > 0
+          && isIdle()
+          && sent.isEmpty()
+          && received.isEmpty()
+          && tally.actionCount() == 0;
+    }
+
     public boolean isIdle() {
       return lowMark.equals(Position.END);
     }

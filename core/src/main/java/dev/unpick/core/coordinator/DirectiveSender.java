@@ -45,13 +45,16 @@ final class DirectiveSender {
     for (int partition : reports.partitions()) {
       Report report = reports.of(partition);
       boolean blocks = report != null && report.blockVersion() == revocations.version();
+      List<Directive.Drive> drives =
+          courses.values().stream().map(course -> course.drive(partition, courses)).toList();
       boolean current =
           report != null
               && blocks
               && report.lastDone() == coordinatorState.lastDone
               && report.released() == coordinatorState.released
               && report.withheld().equals(withheld)
-              && report.drafts().isEmpty();
+              && report.drafts().size() == drives.size()
+              && drives.stream().allMatch(drive -> leavesAlone(drive, report));
       Lineage.Mandate mandate = reportValidator.mandateFor(partition);
       var directive =
           new Directive(
@@ -65,14 +68,14 @@ final class DirectiveSender {
               coordinatorState.nettingLostThrough.getOrDefault(partition, 0L),
               withheld(withheld, report, redoing),
               List.copyOf(coordinatorState.awaitingResults),
-              courses.values().stream().map(course -> course.drive(partition, courses)).toList(),
+              drives,
               report == null ? List.of() : report.questions(),
               Expiry.lapseOf(repairStore),
               reports.callees(partition).digest());
       Last last = sent.get(partition);
       if (last == null
           || mandate.isNewsAfter(last.mandate)
-          || Math.abs(now - last.at) >= (current && courses.isEmpty() ? QUIET_MICROS : BUSY_MICROS)
+          || Math.abs(now - last.at) >= (current ? QUIET_MICROS : BUSY_MICROS)
           || isNews(directive, last.directive, report)) {
         count++;
         sent.put(partition, new Last(directive, mandate, now));
@@ -82,6 +85,18 @@ final class DirectiveSender {
                 ControlCodec.DIRECTIVE.encode(directive), Lineage.Mandate.CODEC.encode(mandate)));
       }
     }
+  }
+
+  /** Whether an epoch has nothing for a partition to do, and that has said so. */
+  private static boolean leavesAlone(Directive.Drive drive, Report report) {
+    Report.Progress progress = report.progress(drive.epoch());
+    return progress != null
+        && progress.isUntouched()
+        && progress.applying() == drive.applying()
+        && drive.brief() == null
+        && drive.outage() == null
+        && report.survey() == null
+        && !drive.wideFence();
   }
 
   /** A partition that went back may lack the take-back of a repair that has been released since. */

@@ -25,6 +25,7 @@ final class Maintenance {
           "Results of compensations, code that was missing, or calls whose caller was lost",
           "");
   private static final long FOLLOW_UP_MICROS = 250_000;
+  private static final long FOLLOW_UP_BESIDE_REPAIR_MICROS = 2_000_000;
 
   /** A follow-up outdates every plan, so they are rarer while somebody may be reading one. */
   private static final long FOLLOW_UP_BESIDE_PLANS_MICROS = 60_000_000;
@@ -39,6 +40,7 @@ final class Maintenance {
   private final EffectReviews decisionReviews;
   private final EffectReviews stepReviews;
   private long lastApplied;
+  private long lastIdle;
   private long lastFollowUp;
 
   Maintenance(
@@ -52,6 +54,7 @@ final class Maintenance {
     stepReviews = new EffectReviews(Review.Kind.STEPS, reports, outputs, silentSince, now);
     this.repairStore = repairStore;
     this.reports = reports;
+    lastIdle = now;
     expiry = new Expiry(staging, repairStore, reports, safeguards, now);
   }
 
@@ -76,18 +79,20 @@ final class Maintenance {
   private void advance(long now) {
     CoordinatorState coordinatorState = repairStore.coordinatorState();
     releaseInOutage(now);
-    Repair applying = repairStore.applying();
-    if (applying != null) {
-      lastApplied = now;
-      lastFollowUp =
-          applying.kind == Repair.Kind.FOLLOW_UP && applying.redo == null ? now : lastFollowUp;
-      return;
-    }
+
     if (!coordinatorState.followUpsUnderWay.isEmpty()
         && repairStore.approved().stream().noneMatch(it -> it.kind == Repair.Kind.FOLLOW_UP)) {
       repairStore.amend().followUpsTaken.putAll(coordinatorState.followUpsUnderWay);
       coordinatorState.followUpsUnderWay.clear();
     }
+    Repair applying = repairStore.applying();
+    if (applying != null) {
+      lastApplied = now;
+      boolean isFollowUp = applying.kind == Repair.Kind.FOLLOW_UP && applying.redo == null;
+      lastFollowUp = isFollowUp || followUpBeside(applying, now) ? now : lastFollowUp;
+      return;
+    }
+    lastIdle = now;
     if (coordinatorState.followUpsUnderWay.isEmpty()
         && Math.abs(now - lastApplied) >= FOLLOW_UP_MICROS
         && (repairStore.open().isEmpty()
@@ -115,9 +120,20 @@ final class Maintenance {
     expiry.advance(silentSince.isEmpty(), now);
   }
 
+  /** One that is made while a repair takes long may overtake that. */
+  private boolean followUpBeside(Repair ahead, long now) {
+    boolean hasPlans = repairStore.open().size() > repairStore.approved().size();
+    return !OrderConflicts.goesAlone(ahead)
+        && repairStore.coordinatorState().followUpsUnderWay.isEmpty()
+        && Math.abs(now - lastIdle) >= FOLLOW_UP_BESIDE_REPAIR_MICROS
+        && Math.abs(now - lastFollowUp)
+            >= (hasPlans ? FOLLOW_UP_BESIDE_PLANS_MICROS : FOLLOW_UP_BESIDE_REPAIR_MICROS)
+        && followUp(now);
+  }
+
   /**
-   * No follow-up can end during an outage. If one is due, corrections wait for it as they would for
-   * a slow receiver. After that a second correction is better than none at all.
+   * A follow-up may need a partition that is away. If one is due, corrections wait for it as they
+   * would for a slow receiver. After that a second correction is better than none at all.
    */
   private void releaseInOutage(long now) {
     var heard = new ArrayList<Report>();

@@ -43,6 +43,7 @@ final class CoordinatorClient {
   private static final long NEWS_MICROS = 3_000;
   private static final long BOUNDING_MICROS = 10_000;
   private static final long BUSY_MICROS = 100_000;
+  private static final long UNTOUCHED_MICROS = 250_000;
   private static final long QUIET_MICROS = 500_000;
   private static final int FOLLOW_UPS_PER_REPORT = 2000;
 
@@ -289,7 +290,7 @@ final class CoordinatorClient {
             ? NEWS_MICROS
             : repairs.isBounding()
                 ? BOUNDING_MICROS
-                : busy || repairs.isOpen() ? BUSY_MICROS : QUIET_MICROS;
+                : busy ? BUSY_MICROS : repairs.isOpen() ? UNTOUCHED_MICROS : QUIET_MICROS;
     if (Math.abs(now - reportedAt) < pause) {
       return;
     }
@@ -345,6 +346,10 @@ final class CoordinatorClient {
                 ControlCodec.REPORT.encode(report), Lineage.Footing.CODEC.encode(footing)));
     reportedAt = now;
     news = false;
-    busy = report.unanswered() > 0 || !verdicts.isEmpty();
+    busy =
+        report.unanswered() > 0
+            || !verdicts.isEmpty()
+            || report.survey() != null
+            || !drafts.stream().allMatch(Report.Progress::isUntouched);
   }
 }
