@@ -26,6 +26,11 @@ Rows, the pasts of rows that are read at earlier points, serial numbers and the 
 The night under 4.07 million actions verified in a heap of 256 MB, on three cores shared with its cluster. Reads of spilled rows were 28% of the samples. Another 27% were the second replay,
 which judges revisions that later repairs replaced. **That one is still serial,** and will bound the time for long histories.
 
+## Speed
+
+One run of `lab bench backup` at 4960d8f4, on the night's 0.93 million actions and the live ones: 47.6 s from the running cluster, and 34.3 s from the backup.
+At ten times the history the run's time limit cut it off, so there is no figure.
+
 ## The cut
 
 The first design armed a time on each node, and had each replica take a checkpoint just before its first later batch. That needs a hook where batches are applied, and state in nodes.
@@ -37,7 +42,8 @@ A signed report that blames a right repair is a wrong answer. The simulator now 
 
 - A call that was withdrawn while it waited can run before its parent has switched.
 - While repairs are redone after a resume, the stores really are wrong. It refuses.
-- A resumed coordinator can lack a stop or an unblock without lacking a whole repair (4 of 1,400 runs with losses and stops). It refuses if any orders were lost, and takes any redo for a loss.
+- A resumed coordinator can lack a stop or an unblock without lacking a whole repair (4 of 1,400 runs with losses and stops). It can also lose a decision and note nothing. So verify refuses if the coordinator went back, and takes any redo for a loss.
+  Such a decision would still be reported as an error if a partition went back at the same time, and lost a repair that is on record.
 
 But its services use only what the oracle already knew. So for one run, each repair that the test kit's own tests finish was verified too. Of 1,814, 12 were called wrong and 19 were refused or threw.
 Most of the 19 were right refusals. The rest, and a reading of the code, showed five rules that the oracle had never needed:

@@ -156,8 +156,8 @@ public final class ClusterCopy {
   long lastLossMicros() {
     Stream<Long> redos =
         repairs.stream()
-            .filter(it -> it.orders().getFirst().command().equals("redo"))
-            .map(RepairView::createdMicros);
+            .filter(it -> archive.redoes(it.id()))
+            .map(it -> Math.max(it.createdMicros(), it.doneMicros()));
     return Stream.concat(losses().map(Question::askedMicros), redos).reduce(0L, Math::max);
   }
 
@@ -175,7 +175,10 @@ public final class ClusterCopy {
   /** Whether the coordinator has lost orders that may have changed what is retained. */
   public boolean hasLostOrders() {
     return losses()
-        .anyMatch(it -> it.askedMicros() > firstClock() && archive.tellsOfLostOrders(it.key()));
+            .anyMatch(it -> it.askedMicros() > firstClock() && archive.tellsOfLostOrders(it.key()))
+        || repairs.stream()
+            .anyMatch(
+                it -> it.doneMicros() > firstClock() && archive.redoesForCoordinator(it.id()));
   }
 
   /** Whether repairs that were done are being done again, since a resume has lost parts of them. */

@@ -43,6 +43,18 @@ public final class CoordinatorArchive {
     return repairs.coordinatorState().horizon;
   }
 
+  /** Whether a repair also does again what a resume or a restore may have lost. */
+  public boolean redoes(long repair) {
+    return repairs.findOrThrow(repair).redo != null;
+  }
+
+  /** Whether it does so for no partition's loss, or for work of which there is no record. */
+  public boolean redoesForCoordinator(long repair) {
+    Redos.Redo redo = repairs.findOrThrow(repair).redo;
+    return redo != null
+        && (redo.losses().isEmpty() || (redo.mayHaveLeft() && redo.repairs().isEmpty()));
+  }
+
   /** Whether a question about a loss says that orders are among what is lost. */
   public boolean tellsOfLostOrders(Question.Key question) {
     return Page.all(
