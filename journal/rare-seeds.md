@@ -102,6 +102,7 @@ About 1,500 runs that all had stops, or expiry amid orders, or a resumed coordin
 | bent | An earlier repair's question took over a withheld repair's payment, and reversed it past the limit and past a stop | An effect takes nothing from a withheld repair that does not list it |
 | 10229 | An amendment had offset a fix by hand, and the repair that changed it back did not list that fix | An add that gets its amount back also goes by the direction of that change |
 | bent | The oracle took a waiting call for wrong, which a repair that was still publishing had withdrawn | It allows for that as for a changed input |
+| 81012317 | A replay's scan took each stored row for one that exists. A missing row is stored while an outage holds one of its cells | It reads the row's first cell |
 | 70013363 | In an outage, stored keys were loaded by the page. One was stored again before its turn, which restarted the pass, for ever | Keys are loaded only until one is due |
 | none | A colleague answered an effect between an order's check and the rest | The check reserves its effects for 5 s. Partitions are asked in the order of their numbers, or two orders could refuse each other |
 

@@ -15,6 +15,7 @@ import dev.unpick.model.store.StoreReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -127,24 +128,44 @@ public final class Rows {
     long batch = store.lastBatch();
     var keys = new ArrayList<String>();
     var live = new ArrayList<String>();
-    String until = collect(store, Spaces.TOMBSTONES, new RowRef(table, from), to, limit, keys);
-    until = collect(store, Spaces.ROWS, new RowRef(table, from), until, limit, live);
+    var start = new RowRef(table, from);
+    String until = visitPage(store, Spaces.TOMBSTONES, start, to, limit, (key, _) -> keys.add(key));
+    until =
+        visitPage(
+            store,
+            Spaces.ROWS,
+            start,
+            until,
+            limit,
+            (key, cells) -> {
+              keys.add(key);
+              // One that does not exist is stored for as long as it has other cells.
+              if (Codec.CELLS.decode(cells).exists()) {
+                live.add(key);
+              }
+            });
     if (store.lastBatch() != batch) {
       // A row may have been deleted between the two scans.
-      until = collect(store, Spaces.TOMBSTONES, new RowRef(table, from), until, limit, keys);
+      until = visitPage(store, Spaces.TOMBSTONES, start, until, limit, (key, _) -> keys.add(key));
     }
-    keys.addAll(live);
     return new Candidates(keys, live, until);
   }
 
-  /** Adds a page of a space's keys to a list, and returns where that ends. */
-  private static String collect(
-      StoreReader store, int space, RowRef from, String to, int limit, List<String> keys) {
+  /** Shows a page of a space's keys and values, and returns where that ends. */
+  private static String visitPage(
+      StoreReader store,
+      int space,
+      RowRef from,
+      String to,
+      int limit,
+      BiConsumer<String, byte[]> visitor) {
     var quota = Quota.page(limit);
     byte[] end = Keys.of(new RowRef(from.table(), to));
+    String last = from.key();
     for (Store.Entry entry : store.scan(space, Keys.of(from), end, quota)) {
-      keys.add(Keys.row(entry.key()).key());
+      last = Keys.row(entry.key()).key();
+      visitor.accept(last, entry.value());
     }
-    return quota.isSpent() ? keys.getLast() + "\0" : to;
+    return quota.isSpent() ? last + "\0" : to;
   }
 }
