@@ -110,6 +110,7 @@ About 1,500 runs that all had stops, or expiry amid orders, or a resumed coordin
 
 - **A needless `read-lost`** (77100197, 61007392). A reader cannot tell a value that a redo changes from one whose write was lost. That is mended where it looked up its own partition.
   Across partitions each look-up would have to record its writer, at a cost to every live write and look-up. Comparing its value with what the source still has would cost nothing, but is a guess: a lost write may have set the same value.
+- **A lapsed revocation outlives a reinstatement** (81020241). A reinstatement is refused while a plan revokes its principal, but an approval can lapse after that check.
 - **The order among one action's new calls to different keys** goes by the run that first made each, so it can depend on the sequence of orders. Each result is a serial replay.
 - **`WorkIsLinear`** (61002227, 63005674, 63014124): the known square of a deep chain's positions.
 - **Plans of many amendments on hot rows are drafted again and again** (65004993, 68001978). Three of them took 220,000 executions for 3,000 actions. They end, and are right.

@@ -10,6 +10,7 @@ import dev.unpick.model.history.Ruling;
 import dev.unpick.model.view.Amendment;
 import dev.unpick.testkit.Network;
 import dev.unpick.testkit.TestCluster;
+import dev.unpick.testsupport.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,6 +46,25 @@ final class OutdatedPlansTest {
     depot.assertOwed(905);
     unpick.finish(applyAsShown(grown));
     depot.assertOwed(0);
+  }
+
+  @Test
+  void aRevocationWhoseApprovalLapsesDoesNotOutliveALaterReinstatement() {
+    RepairView amendment = unpick.amend(Amendment.undo(large));
+    RepairView shown = unpick.plan("bot");
+    Network.Hold silence = unpick.cluster().network().hold((_, _) -> true);
+    unpick.order(new Control.Reopen(unpick.author(), amendment.id()));
+    applyAsShown(shown);
+    RepairView reinstatement = unpick.order(new Control.Reinstate(unpick.author(), "bot", true));
+    silence.release();
+
+    unpick.finish(reinstatement);
+
+    assertThat(unpick.show(shown).orders()).anyMatch(order -> order.command().equals("lapse"));
+    KnownBug.stillBreaks(
+        () ->
+            assertThat(unpick.show(shown).state())
+                .isIn(RepairView.State.DISCARDED, RepairView.State.DONE));
   }
 
   @ParameterizedTest
