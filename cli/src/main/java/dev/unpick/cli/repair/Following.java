@@ -41,7 +41,16 @@ public record Following(Terminal terminal, Connection connection, long id) {
 
   /** It also returns if an outage keeps a plan from being finished, and notes who is missing. */
   RepairView await(Predicate<RepairView> goal) throws InterruptedException {
-    var stall = new StalledPlan(connection);
+    return await(goal, new StalledPlan(connection, false));
+  }
+
+  /** No outage delays an approval, even of a repair that somebody else has queued. */
+  RepairView awaitDraft() throws InterruptedException {
+    return await(RepairWatch::isDrafted, new StalledPlan(connection, true));
+  }
+
+  private RepairView await(Predicate<RepairView> goal, StalledPlan stall)
+      throws InterruptedException {
     return RepairWatch.until(terminal, () -> connection.repair(id), goal.or(stall::hasLasted));
   }
 

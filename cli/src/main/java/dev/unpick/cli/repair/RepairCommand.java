@@ -188,9 +188,7 @@ public final class RepairCommand {
       var shown = ShownPlans.of(connection.token());
       RepairView plan = connection.repair(id);
       if (!unlimited && limit == null) {
-        limit =
-            Following.limitFor(
-                RepairText.sum(following.await(RepairWatch::isDrafted), Tally::outsideCount));
+        limit = Following.limitFor(RepairText.sum(following.awaitDraft(), Tally::outsideCount));
         warnIfDraftIsPartial(terminal, connection.missing());
       }
       var approval =

@@ -17,9 +17,11 @@ final class StalledPlan {
   private static final int REPAIRS_PER_PAGE = 100;
 
   private final Connection connection;
+  private final boolean evenIfApproved;
   private long movedAtNanos = System.nanoTime();
 
-  StalledPlan(Connection connection) {
+  StalledPlan(Connection connection, boolean evenIfApproved) {
+    this.evenIfApproved = evenIfApproved;
     this.connection = connection;
   }
 
@@ -47,7 +49,9 @@ final class StalledPlan {
         !repair.hasLapsed()
             && repair.orders().stream()
                 .anyMatch(order -> List.of("apply", "take-back").contains(order.command()));
-    return repair.state() == RepairView.State.WAITING && !approved ? holdingUpOthers() : List.of();
+    return repair.state() == RepairView.State.WAITING && (evenIfApproved || !approved)
+        ? holdingUpOthers()
+        : List.of();
   }
 
   private List<String> holdingUpOthers() {

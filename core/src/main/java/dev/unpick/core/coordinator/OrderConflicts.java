@@ -37,6 +37,7 @@ record OrderConflicts(Verdicts verdicts) {
   private static boolean isPlain(Ruling ruling) {
     return ruling instanceof Ruling.Revoke
         || ruling instanceof Ruling.Reinstate
+        || ruling instanceof Ruling.Amend // A file's first and last pages are empty.
         || ruling.verdicts() > 0;
   }
 

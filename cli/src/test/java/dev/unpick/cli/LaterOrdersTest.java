@@ -1,0 +1,147 @@
+package dev.unpick.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.unpick.backup.Backup;
+import dev.unpick.model.Catalog;
+import dev.unpick.node.Node;
+import dev.unpick.node.auth.KeyRing;
+import dev.unpick.node.config.Cluster;
+import dev.unpick.node.config.ClusterFile;
+import dev.unpick.testsupport.KnownBug;
+import dev.unpick.testsupport.Ports;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Orders that come after a repair which an outage holds up, or after a restore. */
+@Timeout(180)
+@SuppressWarnings("NullAway.Init") // JUnit sets the folder.
+class LaterOrdersTest {
+  private static final String ON_N1 =
+      Stream.iterate("k", key -> key + "k")
+          .filter(key -> Catalog.shard(key, 2) == 0)
+          .findFirst()
+          .orElseThrow();
+
+  @TempDir Path folder;
+  private Cluster cluster;
+  private String home;
+
+  @BeforeEach
+  void configure() throws IOException {
+    home = System.setProperty("user.home", folder.toString());
+    String file =
+        """
+        name: cafe
+        replicas: 1
+        backup: {url: .}
+        services: [{name: cafe, partitions: 2, placement: [[n1], [n2]]}]
+        coordinator: {placement: [n1]}
+        nodes: [{name: n1, port: %s, peerPort: %s}, {name: n2, port: %s, peerPort: %s}]
+        """
+            .formatted(Stream.generate(Ports::reserve).limit(4).toArray());
+    cluster = ClusterFile.read(Files.writeString(folder.resolve("cluster.yaml"), file));
+    KeyRing.createIfMissing(cluster.secrets());
+  }
+
+  @AfterEach
+  void goHome() {
+    System.setProperty("user.home", home);
+  }
+
+  @Test
+  void amendmentsFromAFileOvertake() throws IOException {
+    try (var _ = start("n1")) {
+      holdUpARepair();
+      String note = edit("cafe.tab", "note=oops", "clerk");
+      Path file = Files.writeString(folder.resolve("undo.csv"), "action,undo\n" + note + ",yes\n");
+
+      CommandsTest.run(
+          cluster.file(), "amend", file.toString(), "--reason=Slip", "--cluster=" + cluster.file());
+      JsonNode approved = exits(0, "repair", "apply", "2", "--no-limit", "--no-wait");
+
+      assertThat(approved.at("/repair/turn/reason").asText()).isNotEqualTo("related-order");
+      assertThat(exits(0, "repair", "apply", "2", "--no-limit").at("/repair/state").asText())
+          .isEqualTo("done");
+    }
+  }
+
+  @Test
+  void aSecondApprovalOfOneThatWaitsIsSavedAtOnce() throws IOException {
+    try (var _ = start("n1")) {
+      holdUpARepair();
+      exits(3, "reinstate", "bot", "--reason=Innocent");
+      exits(0, "repair", "apply", "2", "--no-wait", "--no-limit", "--as=ann");
+
+      JsonNode second = exits(0, "repair", "apply", "2", "--no-wait", "--as=bob");
+
+      assertThat(second.at("/repair/orders").findValuesAsText("principal")).endsWith("ann", "bob");
+    }
+  }
+
+  @Test
+  void aSecondRestoreOffersTheRevocationsThatFollowedTheFirst() throws Exception {
+    String at;
+    try (var _ = start("n1");
+        var _ = start("n2")) {
+      edit("cafe.menu", "price=90", "bot");
+      at = "--at=" + backedUp();
+    }
+    Files.move(folder.resolve("data"), folder.resolve("lost"));
+    exits(0, "restore", at);
+    try (var _ = start("n1");
+        var _ = start("n2")) {
+      exits(0, "revoke", "bot", "--apply", "--reason=Wrong");
+      backedUp();
+    }
+    Files.move(folder.resolve("data"), folder.resolve("lost-again"));
+
+    JsonNode offered = exits(0, "restore", at).get("revocations");
+
+    KnownBug.stillBreaks(() -> assertThat(offered.findValuesAsText("principal")).contains("bot"));
+  }
+
+  private void holdUpARepair() throws IOException {
+    try (var _ = start("n2")) {
+      edit("cafe.menu", "price=90", "bot");
+    }
+    exits(3, "revoke", "bot", "--reason=Wrong");
+    exits(0, "repair", "apply", "1", "--no-wait", "--no-limit");
+  }
+
+  private String edit(String table, String field, String principal) {
+    return exits(0, "edit", table, ON_N1, field, "--insert", "--as=" + principal)
+        .get("action")
+        .asText();
+  }
+
+  /** Waits for the backup to reach the present, and returns its latest time. */
+  private Instant backedUp() throws InterruptedException {
+    Instant now = Instant.now();
+    try (Backup backup = Backup.open(folder.toString())) {
+      while (backup.windows().values().stream()
+          .allMatch(it -> it.getLast().latest().isBefore(now))) {
+        Thread.sleep(100);
+      }
+      return backup.latestCut().time();
+    }
+  }
+
+  private Node start(String name) throws IOException {
+    return Node.start(cluster, name, new Cafe().services(Map.of()), () -> {});
+  }
+
+  private JsonNode exits(int code, String... arguments) {
+    return CommandsInAnOutageTest.exits(cluster, code, arguments);
+  }
+}
