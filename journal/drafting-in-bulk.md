@@ -67,6 +67,20 @@ A plan draws none, and still pauses for each that it previews.
 | At most 2,048 | 4.1 and 7.1 s |
 | Three times the memory for drafts | A third fewer segments read again, and no gain in time |
 
+## On a cluster
+
+32 cores, 25,000 writes a second, `--history 0 --no-references`, in turns. The old runs were stopped once repaired, and so not checked. The new ones have every change since, the end of pairing too.
+
+| `repair_s` | `eb0069d9` | Now | Target |
+|---|---|---|---|
+| `app exchange --warm-up 20` | 51.1, 47.9, 41.7 | 8.1, 7.7, 7.3, all right | Missed: 6.2 times, not 10 |
+
+Live p99 during those was 49 to 54 ms, and the longest refusals were 4,696, 174 and 112 ms. They ran before workers found new calls' places.
+
+`fan-in` and `app insurer` met a host that held the CPUs up for 1,000 to 1,900 s a run, and every run reached its time limit, so **they are not measured**.
+Where a repair ended, `fan-in` took 30 and 35 s before, and 40, 18 and 13 s now. The last two were checked, and right. `insurer` took 46 s before and 30 now.
+`queue`, `look-ups` and the night were not timed on a cluster, and `night --scale 30` was not run.
+
 ## What is left
 
 - The partition's thread bounds four of the six. Its largest parts are pages that are rewritten for one item: replays' postings, the listing and the index of revisions.
