@@ -22,3 +22,18 @@ Time is charged by sampling: each half millisecond goes to whoever completes it.
 Such batches keep their order, except for a throttled principal's lines. A throttled request is refused from the head of its queue, after 250 ms. Refused at once, a client that repeats at once would move the flood to the I/O threads.
 
 A slow node needed nothing new: [its leaders already leave](topology.md#balance).
+
+## Runs
+
+In [the first set of runs on latency](live-latency.md#the-runs), the flood of `noisy` followed the repair, and was measured from 4 to 8 s. One unchecked run each:
+
+| | The others' p99, ms: quiet, flooded | The flood's writes a second |
+|---|---|---|
+| The old gaps | 20, 21 | 68,000 |
+| A gap of 1 ms | 10, 16 | 83,000 |
+| With Shenandoah | 9, 19 | 23,000 |
+| With ZGC | 9, 23 | 70,000 |
+
+Turns were not timed without the throttle. In a profile they took 3.5% of the time that a leader spent on commands.
+
+A flood of calls is still open. They wait at their receiver in one queue, where somebody else's once ran 12 s late, and their time is charged to nobody.
