@@ -1,4 +1,4 @@
-# Prometheus rules for a cluster whose nodes are scraped by one job with "unpick" in its name. See docs/monitoring.md.
+# Prometheus rules for a cluster whose nodes are scraped by one job with "unpick" in its name. See docs/operate/monitoring.md.
 # Most series come from a group's leader, so the rules drop each node's own labels and outlast a handover.
 groups:
   - name: unpick

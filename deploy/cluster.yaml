@@ -1,5 +1,5 @@
 # Three machines, each with one replica of every partition. Every machine gets the same file.
-# The hosts are not loopback, so TLS is on: run `unpick secrets create` once, and see docs/deploying.md.
+# The hosts are not loopback, so TLS is on: run `unpick secrets create` once, and see docs/operate/deploying.md.
 name: shop
 secrets: /etc/unpick/secrets
 

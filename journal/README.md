@@ -1,7 +1,7 @@
 # Journal
 
 Why Unpick is built as it is: each problem, the options, their numbers, and the wrong guesses. Figures here are those of
-their day. The current ones are in [performance](../docs/performance.md).
+their day. The current ones are in [performance](../docs/reference/performance.md).
 
 [Bugs](bugs/README.md) has a file for each one that was found in release c61fad5d or in its fixes.
 [What the fixes cost](cost-of-the-fixes.md) compares the bad night before and after them.

@@ -5,7 +5,7 @@ So the checks could not see the places where most open bugs were.
 
 ## The oracle
 
-It was ported from the rule's words in docs/repair.md, without reading the engine's change. The two agreed on the first runs of seeds 1 to 1,000. Later differences:
+It was ported from the rule's words in docs/reference/repair.md, without reading the engine's change. The two agreed on the first runs of seeds 1 to 1,000. Later differences:
 
 | Found by | Wrong | Cause |
 |---|---|---|

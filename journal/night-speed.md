@@ -1,7 +1,7 @@
 # The night's speed
 
 The target is 3 s for about 354,000 actions under 25,000 live writes a second. It is missed. The current figures are in
-[performance](../docs/performance.md).
+[performance](../docs/reference/performance.md).
 
 ## The baseline
 

@@ -15,23 +15,23 @@ The last column names edits to a right record. All 21 were caught.
 | Promise | From | Judged by | Spoilt by |
 |---|---|---|---|
 | What is acknowledged is in the record, and stays | Brief | Each answer against the exported history | Dropping an action |
-| A refusal that says so has saved nothing | [API](../docs/api.md) | No action lacks an answer | Adding one |
-| A repeated key gets its first answer | [Concepts](../docs/concepts.md) | Repeats of old requests, some with other input | Changing one |
+| A refusal that says so has saved nothing | [API](../docs/reference/api.md) | No action lacks an answer | Adding one |
+| A repeated key gets its first answer | [Concepts](../docs/start/concepts.md) | Repeats of old requests, some with other input | Changing one |
 | Reads are linearizable, and nothing outside the closure changes at any moment | Brief | Each read and look-up fits a moment of its request, under rulings that could show then | An old value |
-| A key goes straight from recorded to repaired, and a plan changes nothing | [Repair](../docs/repair.md) | The same for each live answer, in order | Changing one |
+| A key goes straight from recorded to repaired, and a plan changes nothing | [Repair](../docs/reference/repair.md) | The same for each live answer, in order | Changing one |
 | State equals a serial replay under the rulings, and each re-execution counts once | Brief | Every row, at each quiet point | A row, or a ruling |
 | A revoked agent is blocked, until it is unblocked | Repair | Each answer's time against the blocks | Moving a block |
 | Each compensation happens once, and the old goes before the new | Brief | The provider's log, and a ledger of postings | A second payment, a lost void |
 | Everything affected is listed, and ends | Brief | Listings against the model. Nothing is pending once decisions are answered or steps released | Emptying a listing |
 | A status only moves forward | Brief | Listings every second, during repairs | Lowering one |
-| No decision is missing or needless, and a receipt is stale only if it is wrong | [Decisions](../docs/decisions.md) | The open decisions against the model | Dropping one |
+| No decision is missing or needless, and a receipt is stale only if it is wrong | [Decisions](../docs/reference/decisions.md) | The open decisions against the model | Dropping one |
 | Live writes go on, and are fenced only in a repair | Brief | Every request ends. No read is refused | Redating a refusal |
-| The feed has every change | [Mirror](../docs/mirror.md) | A follower's copy against the export | A difference |
-| What an absent service cannot change is published without it | [Outages](../docs/outages.md) | Seven tables against the model, while billing is down | Judging by the rulings before |
+| The feed has every change | [Mirror](../docs/build/mirror.md) | A follower's copy against the export | A difference |
+| What an absent service cannot change is published without it | [Outages](../docs/operate/outages.md) | Seven tables against the model, while billing is down | Judging by the rulings before |
 | A listing names what is down | API | One in each outage | Calling it whole |
-| A large repair shows nothing until two have applied it | [Security](../docs/security.md) | Its orders, and all reads before the second | Dropping or delaying the second |
-| Each end is told, signed, under one id | [Webhooks](../docs/webhooks.md) | A receiver that fails one request in ten | Dropping or redating events |
-| A dead or drained node's replicas move, and a deployment ends, while the cluster serves | [Nodes](../docs/nodes.md) | Waiting for each | The first run's deployment failed |
+| A large repair shows nothing until two have applied it | [Security](../docs/reference/security.md) | Its orders, and all reads before the second | Dropping or delaying the second |
+| Each end is told, signed, under one id | [Webhooks](../docs/operate/webhooks.md) | A receiver that fails one request in ten | Dropping or redating events |
+| A dead or drained node's replicas move, and a deployment ends, while the cluster serves | [Nodes](../docs/operate/nodes.md) | Waiting for each | The first run's deployment failed |
 
 **Not judged:** the brief's sizes (25,000 writes a second, 200,000 readers, 50 services, 30 days), mail, money, patches, labels, MCP, sign-on, attached databases, resumes, restores, power cuts and wrong clocks.
 

@@ -1,4 +1,4 @@
-/** Attaches an existing PostgreSQL database: see docs/attach.md. */
+/** Attaches an existing PostgreSQL database: see docs/build/attach.md. */
 @NullMarked
 package dev.unpick.attach;
 

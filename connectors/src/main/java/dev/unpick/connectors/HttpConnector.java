@@ -44,8 +44,8 @@ import org.apache.hc.core5.util.Timeout;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Speaks the HTTP contract of docs/outside-effects.md. Apache's client is used because it tells
- * whether a request has begun to leave, and knows when a receiver will close its connection.
+ * Speaks the HTTP contract of docs/reference/outside-effects.md. Apache's client is used because it
+ * tells whether a request has begun to leave, and knows when a receiver will close its connection.
  */
 final class HttpConnector implements Connector {
   private static final int MAX_CONNECTIONS = 64;

@@ -18,8 +18,9 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The run that an action keeps while it is in doubt, as docs/repair.md defines it. It follows from
- * the action's record, the orders in force and the world as it is, and from no revision.
+ * The run that an action keeps while it is in doubt, as docs/reference/repair.md defines it. It
+ * follows from the action's record, the orders in force and the world as it is, and from no
+ * revision.
  */
 final class KeptRun {
   private final World world;

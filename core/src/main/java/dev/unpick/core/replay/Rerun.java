@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Works out what an action that is not cancelled becomes. The cases are those of "What becomes of
- * each action" in docs/repair.md, in that order.
+ * each action" in docs/reference/repair.md, in that order.
  */
 final class Rerun {
   private final ReplayContext replayContext;

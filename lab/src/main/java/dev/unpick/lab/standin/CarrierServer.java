@@ -16,7 +16,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
-/** A {@link Carrier} behind the HTTP contract of docs/outside-effects.md, on loopback. */
+/** A {@link Carrier} behind the HTTP contract of docs/reference/outside-effects.md, on loopback. */
 final class CarrierServer implements AutoCloseable {
   private static final int BACKLOG = 4096;
 

@@ -29,7 +29,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** Each case of the table in docs/outside-effects.md, through the whole engine. */
+/** Each case of the table in docs/reference/outside-effects.md, through the whole engine. */
 class OutsideEffectsTest extends Scenario {
   private static final Outcome DOWN = Outcome.notSent("Connection refused", 0);
 
