@@ -1,5 +1,6 @@
 package dev.unpick.core;
 
+import dev.unpick.model.HeapShare;
 import dev.unpick.model.api.ApprovalPolicy;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
@@ -38,8 +39,6 @@ public record Settings(
 
   /** Less than the largest entry of the log, by what shares a batch with such an action. */
   private static final long MOST_ACTION_BYTES = 48 << 20;
-
-  private static final int HEAP_PER_ACTION_BYTE = 24;
 
   /** For a host with a node's usual heap. */
   public Settings(
@@ -124,7 +123,7 @@ public record Settings(
   }
 
   public static long actionBytesFor(long heapBytes) {
-    return Math.min(heapBytes / HEAP_PER_ACTION_BYTE, MOST_ACTION_BYTES);
+    return Math.min(HeapShare.LARGEST_ACTION.of(heapBytes), MOST_ACTION_BYTES);
   }
 
   public static Settings defaults(String cluster) {

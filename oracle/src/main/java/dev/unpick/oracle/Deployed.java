@@ -19,6 +19,7 @@ import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Write;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
+import dev.unpick.model.store.Tables;
 import dev.unpick.model.store.WholeRevisions;
 import dev.unpick.oracle.Oracle.Presence;
 import dev.unpick.sdk.Field;
@@ -58,10 +59,10 @@ final class Deployed {
     this.stores = stores;
     this.copies = copies;
     for (Store store : stores) {
-      byte[] fields = store.get(Spaces.META, new byte[] {'n'});
+      byte[] fields = store.get(Spaces.META, new byte[] {Tables.Meta.ADDED_FIELDS});
       added.add(
           fields == null ? List.of() : Codec.json(AddedFields.class).decode(fields).additions());
-      byte[] recorded = store.get(Spaces.META, new byte[] {Releases.TAG});
+      byte[] recorded = store.get(Spaces.META, new byte[] {Tables.Meta.RELEASES});
       Deployment service = catalog.ofPartition(activations.size() + 1);
       activations.add(
           recorded == null

@@ -6,6 +6,7 @@ import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.Outcome;
 import dev.unpick.model.history.Releases;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import dev.unpick.sdk.EffectKind;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
@@ -73,7 +74,8 @@ public final class FakeReceivers implements Receiver {
 
   /** Newest first. A receiver keeps its word after a kind has left the jar. */
   private Stream<Catalog> releases(int partition) {
-    byte[] stored = cluster.group(partition).store().get(Spaces.META, new byte[] {Releases.TAG});
+    byte[] stored =
+        cluster.group(partition).store().get(Spaces.META, new byte[] {Tables.Meta.RELEASES});
     return Releases.CODEC.decode(Objects.requireNonNull(stored)).activations().reversed().stream()
         .map(cluster.catalog()::copyOf)
         .filter(Objects::nonNull);

@@ -10,6 +10,7 @@ import dev.unpick.model.history.Doubt;
 import dev.unpick.model.history.Releases;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import dev.unpick.model.view.Decided;
 import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.DecisionGroup;
@@ -90,7 +91,7 @@ final class EditedHandlerTest {
     var put =
         new Batch.Put(
             Spaces.META,
-            new byte[] {Releases.TAG},
+            new byte[] {Tables.Meta.RELEASES},
             Releases.CODEC.encode(Releases.NONE.plus(unkept)));
     for (Group group : unpick.cluster().partitions()) {
       group.stop(0);

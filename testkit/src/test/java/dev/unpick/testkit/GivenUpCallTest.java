@@ -8,6 +8,7 @@ import dev.unpick.model.history.Releases;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Handler;
@@ -50,7 +51,7 @@ final class GivenUpCallTest {
     assertThat(unpick.decisions()).hasSize(1);
     Group books = unpick.cluster().partitionOf("books", "ann");
     books.stop(0);
-    byte[] key = {Releases.TAG};
+    byte[] key = {Tables.Meta.RELEASES};
     Releases releases = Releases.CODEC.decode(requireNonNull(books.store().get(Spaces.META, key)));
     var put =
         new Batch.Put(

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.unpick.model.history.Releases;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import dev.unpick.sdk.Context;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Field;
@@ -161,7 +162,7 @@ final class OwnDeclarationTest {
   }
 
   private static void markUpgrade(TestCluster unpick) {
-    byte[] key = {Releases.TAG};
+    byte[] key = {Tables.Meta.RELEASES};
     for (Group group : unpick.cluster().partitions()) {
       group.stop(0);
       byte[] stored = Objects.requireNonNull(group.store().get(Spaces.META, key));

@@ -17,6 +17,7 @@ import dev.unpick.model.history.Releases;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
+import dev.unpick.model.store.Tables;
 import dev.unpick.oracle.GivenOrder;
 import dev.unpick.sdk.Service;
 import java.time.Instant;
@@ -139,7 +140,7 @@ public final class ClusterCopy {
   /** Those that have run retained history, and of which the cluster has no copy. */
   List<String> missingReleases() {
     return partitions.stream()
-        .map(store -> store.get(Spaces.META, new byte[] {Releases.TAG}))
+        .map(store -> store.get(Spaces.META, new byte[] {Tables.Meta.RELEASES}))
         .filter(Objects::nonNull)
         .flatMap(stored -> Releases.CODEC.decode(stored).from(firstClock()).stream())
         .filter(it -> it.namesItsCode() && catalog.release(it.fingerprint()) == null)

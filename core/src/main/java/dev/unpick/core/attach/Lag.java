@@ -6,18 +6,19 @@ import dev.unpick.model.attach.Sync;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
+import dev.unpick.model.store.Tables;
 import java.util.concurrent.TimeUnit;
 
 /** When all of the database's transactions were last recorded. */
 public final class Lag {
-  private static final char TAG = 'c';
   private static final long NOTED_EVERY_MICROS = 5_000_000;
 
   /** 0 while no database is attached. */
   private final Register<Long> currentMicros;
 
   public Lag(Staging staging) {
-    currentMicros = staging.register(Spaces.ATTACHED, TAG, Codec.NUMBER, 0L);
+    currentMicros =
+        staging.register(Spaces.ATTACHED, Tables.Attached.RECORDED_THROUGH, Codec.NUMBER, 0L);
   }
 
   public void note(Sync sync, long now) {
@@ -29,7 +30,7 @@ public final class Lag {
   }
 
   public static long seconds(Store store, long now) {
-    byte[] stored = store.get(Spaces.ATTACHED, new byte[] {TAG});
+    byte[] stored = store.get(Spaces.ATTACHED, new byte[] {Tables.Attached.RECORDED_THROUGH});
     long current = stored == null ? 0 : Codec.NUMBER.decode(stored);
     return current == 0 ? 0 : TimeUnit.MICROSECONDS.toSeconds(Math.max(0, now - current));
   }

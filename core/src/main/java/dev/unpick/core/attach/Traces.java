@@ -13,6 +13,7 @@ import dev.unpick.model.attach.Sync;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -45,9 +46,13 @@ public final class Traces {
   public Traces(String service, Staging staging) {
     this.service = service;
     Function<RowName, byte[]> key = row -> Keys.of(CellTable.Page.of(row, 0).ref());
-    parents = staging.shelf(Spaces.ATTACHED, 'p', key, Codec.json(RowChange.class));
-    replaced = staging.shelf(Spaces.ATTACHED, 'r', key, Codec.json(Replaced.class));
-    lastUndoMicros = staging.register(Spaces.ATTACHED, 'u', Codec.NUMBER, 0L);
+    parents =
+        staging.table(
+            Spaces.ATTACHED, Tables.Attached.CASCADE_PARENTS, key, Codec.json(RowChange.class));
+    replaced =
+        staging.table(
+            Spaces.ATTACHED, Tables.Attached.REPLACED_ROWS, key, Codec.json(Replaced.class));
+    lastUndoMicros = staging.register(Spaces.ATTACHED, Tables.Attached.LAST_UNDO, Codec.NUMBER, 0L);
   }
 
   /** An entry's rows, after those that they refer to, as the database then held them. */

@@ -10,6 +10,7 @@ import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -32,9 +33,9 @@ final class Answers {
   Answers(Staging staging, RepairStore repairStore) {
     this.repairStore = repairStore;
     orders =
-        staging.shelf(
+        staging.table(
             Spaces.CONTROL,
-            'w',
+            Tables.Control.ANSWERED_ORDERS,
             id -> new Encoder().position(id.position()).number(id.partition()).toBytes(),
             new Codec<>(
                 (out, all) -> out.list(all, (o, each) -> o.number(each.repair).number(each.order)),

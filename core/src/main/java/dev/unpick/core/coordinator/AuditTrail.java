@@ -12,6 +12,7 @@ import dev.unpick.model.api.Reply;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.LongStream;
@@ -30,10 +31,17 @@ final class AuditTrail {
   private final StateTable<Long, List<Long>> verifications;
 
   AuditTrail(Staging staging) {
-    count = staging.register(Spaces.META, 'A', Codec.NUMBER, 0L);
-    entries = staging.shelf(Spaces.CONTROL, 'A', AuditTrail::key, Codec.json(AuditEntry.class));
-    numbersByOrder = staging.shelf(Spaces.CONTROL, 'O', AuditTrail::key, Codec.NUMBER);
-    verifications = staging.shelf(Spaces.CONTROL, 'V', AuditTrail::key, Codec.NUMBERS);
+    count = staging.register(Spaces.META, Tables.Meta.AUDIT_COUNT, Codec.NUMBER, 0L);
+    entries =
+        staging.table(
+            Spaces.CONTROL,
+            Tables.Control.AUDIT_ENTRIES,
+            AuditTrail::key,
+            Codec.json(AuditEntry.class));
+    numbersByOrder =
+        staging.table(Spaces.CONTROL, Tables.Control.AUDIT_BY_ORDER, AuditTrail::key, Codec.NUMBER);
+    verifications =
+        staging.table(Spaces.CONTROL, Tables.Control.VERIFICATIONS, AuditTrail::key, Codec.NUMBERS);
   }
 
   Reply submit(AuditCommand command, long now) {

@@ -36,6 +36,7 @@ import dev.unpick.model.codec.Codec;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
+import dev.unpick.model.store.Tables;
 import dev.unpick.model.topology.Safeguards;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -117,7 +118,7 @@ public final class Coordinator implements Machine {
     scheduler = new Scheduler(staging, repairStore, second, slots);
     inheritedThrough = repairStore.coordinatorState().lastEpoch;
     outdated = new OutdatedPlans(repairStore);
-    losingEpoch = staging.register(Spaces.CONTROL, 'S', Codec.NUMBER, 0L);
+    losingEpoch = staging.register(Spaces.CONTROL, Tables.Control.LOSING_EPOCH, Codec.NUMBER, 0L);
     trail = new AuditTrail(staging);
     readSets = new ReadSets(staging);
     lastRestore = new LastRestore(staging);

@@ -6,19 +6,24 @@ import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.StateTable;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
 
 /** By principal or grant, the repairs in which it has given decisions or amendments. */
 final class Deciders {
-  private static final char TAG = 'd';
 
   /** By the principal, a NUL and the repair. */
   private final StateTable<String, Long> repairs;
 
   Deciders(Staging staging) {
-    repairs = staging.shelf(Spaces.CONTROL, TAG, key -> key.getBytes(UTF_8), Codec.NUMBER);
+    repairs =
+        staging.table(
+            Spaces.CONTROL,
+            Tables.Control.REPAIRS_BY_DECIDER,
+            key -> key.getBytes(UTF_8),
+            Codec.NUMBER);
   }
 
   /** Notes a repair's last order. */
@@ -46,6 +51,6 @@ final class Deciders {
   }
 
   private static byte[] key(String start) {
-    return Staging.tagged(TAG, start.getBytes(UTF_8));
+    return Staging.tagged(Tables.Control.REPAIRS_BY_DECIDER, start.getBytes(UTF_8));
   }
 }

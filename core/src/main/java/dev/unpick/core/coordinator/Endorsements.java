@@ -8,6 +8,7 @@ import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import dev.unpick.model.topology.Safeguards;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -37,7 +38,12 @@ final class Endorsements {
   Endorsements(Staging staging, Supplier<Safeguards> safeguards, RepairStore repairStore) {
     this.safeguards = safeguards;
     this.repairStore = repairStore;
-    recent = staging.register(Spaces.CONTROL, '2', Codec.json(Recent.class), new Recent(List.of()));
+    recent =
+        staging.register(
+            Spaces.CONTROL,
+            Tables.Control.ENDORSEMENTS,
+            Codec.json(Recent.class),
+            new Recent(List.of()));
   }
 
   Reply submit(Command.Endorse order, long now) {

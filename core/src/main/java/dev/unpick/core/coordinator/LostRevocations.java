@@ -8,6 +8,7 @@ import dev.unpick.core.state.StateTable;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +24,12 @@ final class LostRevocations {
 
   LostRevocations(Staging staging, RevocationLog log) {
     this.log = log;
-    merged = staging.shelf(Spaces.CONTROL, '=', hash -> Keys.of(hash.longValue()), Codec.NUMBER);
+    merged =
+        staging.table(
+            Spaces.CONTROL,
+            Tables.Control.MERGED_REVOCATIONS,
+            hash -> Keys.of(hash.longValue()),
+            Codec.NUMBER);
   }
 
   /** Takes a digest, or a change's hash. */

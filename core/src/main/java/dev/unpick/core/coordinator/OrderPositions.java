@@ -8,6 +8,7 @@ import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -28,7 +29,7 @@ final class OrderPositions {
     stored =
         staging.register(
             Spaces.CONTROL,
-            'M',
+            Tables.Control.ORDER_POSITIONS,
             new Codec<>(
                 (out, clocks) -> out.map(clocks, Encoder::count, Encoder::number),
                 in -> in.map(Decoder::count, Decoder::number)),

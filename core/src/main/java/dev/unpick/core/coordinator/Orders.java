@@ -13,6 +13,7 @@ import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -43,7 +44,11 @@ final class Orders {
     this.repairStore = repairStore;
     this.second = second;
     known =
-        staging.shelf(Spaces.CONTROL, 'k', key -> new Encoder().text(key).toBytes(), Codec.NUMBER);
+        staging.table(
+            Spaces.CONTROL,
+            Tables.Control.ORDER_KEYS,
+            key -> new Encoder().text(key).toBytes(),
+            Codec.NUMBER);
     courses = new RepairOrders(repairStore, reversals, second, views);
     principals = new PrincipalOrders(repairStore, moments, courses, catalog, known);
     verdicts = new VerdictOrders(staging, repairStore, catalog);

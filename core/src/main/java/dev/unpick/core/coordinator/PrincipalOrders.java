@@ -35,7 +35,7 @@ final class PrincipalOrders {
   private final Catalog catalog;
   private final StateTable<String, Long> known;
 
-  /** The shelf has repairs by the content of the order that made them. */
+  /** The table has repairs by the content of the order that made them. */
   PrincipalOrders(
       RepairStore repairStore,
       OrderPositions moments,

@@ -7,6 +7,7 @@ import dev.unpick.model.api.Control;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -22,7 +23,6 @@ import org.jspecify.annotations.Nullable;
  * journal/going-back-in-time.md.
  */
 final class Redos {
-  private static final char DONE_TAG = 'D';
   private static final Control.Author AUTHOR =
       new Control.Author("$unpick", "A resume or a restore may have lost earlier work", "");
 
@@ -58,8 +58,11 @@ final class Redos {
   }
 
   static StateTable<Long, Long> doneByEpoch(Staging staging) {
-    return staging.shelf(
-        Spaces.CONTROL, DONE_TAG, epoch -> Keys.of(epoch.longValue()), Codec.NUMBER);
+    return staging.table(
+        Spaces.CONTROL,
+        Tables.Control.DONE_EPOCHS,
+        epoch -> Keys.of(epoch.longValue()),
+        Codec.NUMBER);
   }
 
   void noteDone(Repair repair) {
@@ -140,8 +143,8 @@ final class Redos {
   private List<Long> doneBetween(long epoch, long end) {
     return doneByEpoch
         .scan(
-            Staging.tagged(DONE_TAG, Keys.of(epoch)),
-            Staging.tagged(DONE_TAG, Keys.of(end)),
+            Staging.tagged(Tables.Control.DONE_EPOCHS, Keys.of(epoch)),
+            Staging.tagged(Tables.Control.DONE_EPOCHS, Keys.of(end)),
             Integer.MAX_VALUE)
         .stream()
         .map(StateTable.Found::value)

@@ -7,6 +7,7 @@ import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -19,9 +20,9 @@ final class Reinstated {
 
   Reinstated(Staging staging) {
     ended =
-        staging.shelf(
+        staging.table(
             Spaces.CONTROL,
-            'e',
+            Tables.Control.REINSTATED,
             name -> new Encoder().text(name).toBytes(),
             Codec.json(Ended[].class));
   }

@@ -18,6 +18,7 @@ import dev.unpick.model.api.RepairView;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import dev.unpick.model.view.QuestionItem;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -35,7 +36,6 @@ import org.jspecify.annotations.Nullable;
  * record, its repair and the revocations in force, so a stop or a revocation has nothing to update.
  */
 final class RepairQuestions {
-  private static final char TAG = 'q';
 
   private final RepairStore repairStore;
   private final StateTable<Long, OfRepair> stored;
@@ -62,9 +62,13 @@ final class RepairQuestions {
   RepairQuestions(Staging staging, RepairStore repairStore) {
     this.repairStore = repairStore;
     stored =
-        staging.shelf(
-            Spaces.QUESTIONS, TAG, id -> Keys.of(id.longValue()), Codec.json(OfRepair.class));
-    firstRetained = staging.register(Spaces.QUESTIONS, 'r', Codec.NUMBER, 0L);
+        staging.table(
+            Spaces.QUESTIONS,
+            Tables.Questions.BY_REPAIR,
+            id -> Keys.of(id.longValue()),
+            Codec.json(OfRepair.class));
+    firstRetained =
+        staging.register(Spaces.QUESTIONS, Tables.Questions.FIRST_RETAINED, Codec.NUMBER, 0L);
     lists = new QuestionLists(staging, () -> now);
     retainFrom(firstRetained.get());
   }
@@ -127,7 +131,10 @@ final class RepairQuestions {
 
   private void retainFrom(long repair) {
     stored
-        .scan(Staging.tagged(TAG, Keys.of(repair)), new byte[] {TAG + 1}, Integer.MAX_VALUE)
+        .scan(
+            Staging.tagged(Tables.Questions.BY_REPAIR, Keys.of(repair)),
+            new byte[] {Tables.Questions.BY_REPAIR + 1},
+            Integer.MAX_VALUE)
         .forEach(found -> retained.putIfAbsent(found.value().repair, found.value()));
     if (repair != firstRetained.get()) {
       firstRetained.set(repair);

@@ -17,6 +17,7 @@ import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import dev.unpick.model.view.Standing;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -49,9 +50,12 @@ final class RepairStore {
   RepairStore(Staging staging) {
     coordinatorState =
         staging.register(
-            Spaces.META, 'B', Codec.json(CoordinatorState.class), new CoordinatorState());
+            Spaces.META,
+            Tables.Meta.COORDINATOR_STATE,
+            Codec.json(CoordinatorState.class),
+            new CoordinatorState());
 
-    stored = staging.shelf(Spaces.REPAIRS, id -> Keys.of(id.longValue()), Repair.CODEC);
+    stored = staging.table(Spaces.REPAIRS, id -> Keys.of(id.longValue()), Repair.CODEC);
     revocations = new RevocationLog(staging);
     verdicts = new Verdicts(staging, id -> Objects.requireNonNull(find(id)));
     reinstated = new Reinstated(staging);

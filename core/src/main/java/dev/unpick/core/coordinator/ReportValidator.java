@@ -15,6 +15,7 @@ import dev.unpick.model.Catalog;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -79,7 +80,12 @@ final class ReportValidator {
             tenures,
             () -> repairStore.coordinatorState().lastRepair,
             new HistoryCheck.Listener() {});
-    heeded = staging.shelf(Spaces.CONTROL, '^', id -> Keys.of(id.longValue()), Heeded.CODEC);
+    heeded =
+        staging.table(
+            Spaces.CONTROL,
+            Tables.Control.HEEDED_REPORTS,
+            id -> Keys.of(id.longValue()),
+            Heeded.CODEC);
     lostRevocations = new LostRevocations(staging, repairStore.revocations());
   }
 

@@ -10,6 +10,7 @@ import dev.unpick.model.Catalog;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,12 +43,18 @@ final class Reports {
   Reports(Staging staging, Catalog catalog) {
     this.catalog = catalog;
     stored =
-        staging.shelf(
-            Spaces.CONTROL, 'r', partition -> Keys.of(partition.longValue()), ControlCodec.REPORT);
+        staging.table(
+            Spaces.CONTROL,
+            Tables.Control.REPORTS,
+            partition -> Keys.of(partition.longValue()),
+            ControlCodec.REPORT);
     callees =
-        staging.shelf(
-            Spaces.CONTROL, '@', partition -> Keys.of(partition.longValue()), Callees.CODEC);
-    enlisted = staging.register(Spaces.CONTROL, 'n', Codec.NUMBER, 0L);
+        staging.table(
+            Spaces.CONTROL,
+            Tables.Control.CALLEES,
+            partition -> Keys.of(partition.longValue()),
+            Callees.CODEC);
+    enlisted = staging.register(Spaces.CONTROL, Tables.Control.ENLISTED, Codec.NUMBER, 0L);
     for (int partition : partitions()) {
       Report report = stored.get(partition);
       if (report != null) {

@@ -4,6 +4,7 @@ import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -22,7 +23,9 @@ final class Scheduler {
     this.slots = slots;
     this.second = second;
     this.repairStore = repairStore;
-    plansTurn = staging.register(Spaces.META, 'P', Codec.json(PlansTurn.class), new PlansTurn());
+    plansTurn =
+        staging.register(
+            Spaces.META, Tables.Meta.PLANS_TURN, Codec.json(PlansTurn.class), new PlansTurn());
   }
 
   /**

@@ -5,6 +5,7 @@ import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
@@ -57,7 +58,7 @@ final class Uptime {
   private boolean resumed;
 
   Uptime(Staging staging, long termStart) {
-    stored = staging.register(Spaces.META, 'U', Codec.json(Log.class), new Log());
+    stored = staging.register(Spaces.META, Tables.Meta.UPTIME, Codec.json(Log.class), new Log());
     this.termStart = termStart;
   }
 

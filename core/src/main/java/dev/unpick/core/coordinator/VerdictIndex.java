@@ -6,6 +6,7 @@ import dev.unpick.model.ActionId;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 
 /**
  * For each action, the last repair that published a verdict on it up to value format 2. Such a
@@ -16,9 +17,9 @@ public final class VerdictIndex {
 
   public VerdictIndex(Staging staging) {
     repairs =
-        staging.shelf(
+        staging.table(
             Spaces.CONTROL,
-            'v',
+            Tables.Control.VERDICT_INDEX,
             id -> new Encoder().position(id.position()).number(id.partition()).toBytes(),
             Codec.NUMBER);
   }

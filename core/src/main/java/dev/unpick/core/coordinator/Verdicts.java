@@ -13,6 +13,7 @@ import dev.unpick.model.codec.HistoryCodec;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.VerdictLog;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import dev.unpick.model.view.Paging;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -53,9 +54,9 @@ final class Verdicts {
     this.repairs = repairs;
     earlier = new VerdictIndex(staging);
     pages =
-        staging.shelf(
+        staging.table(
             Spaces.CONTROL,
-            'p',
+            Tables.Control.VERDICT_PAGES,
             key -> new Encoder().number(key.repair).number(key.ruling).toBytes(),
             new Codec<>(
                 (out, page) -> out.list(page, HistoryCodec.VERDICT.writer()),

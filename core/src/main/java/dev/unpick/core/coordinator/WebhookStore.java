@@ -15,6 +15,7 @@ import dev.unpick.model.api.Reply;
 import dev.unpick.model.api.WebhookCommand;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import dev.unpick.model.webhook.DeliveryQueue;
 import dev.unpick.model.webhook.EventCursor;
 import dev.unpick.model.webhook.Subscription;
@@ -25,7 +26,6 @@ import java.util.TreeMap;
 /** Keeps the webhooks. The node that leads finds their events, and sends them. */
 final class WebhookStore {
   private static final int MAX_WEBHOOKS = 16;
-  private static final char TAG = 'w';
 
   private final StateTable<String, Subscription> byName;
   private final Register<Long> lastRemoval;
@@ -37,10 +37,15 @@ final class WebhookStore {
     this.repairs = repairs;
     this.trail = trail;
     byName =
-        staging.shelf(
-            Spaces.WEBHOOKS, TAG, name -> name.getBytes(UTF_8), Codec.json(Subscription.class));
-    additions = staging.shelf(Spaces.WEBHOOKS, 'a', name -> name.getBytes(UTF_8), Codec.NUMBER);
-    lastRemoval = staging.register(Spaces.WEBHOOKS, 'r', Codec.NUMBER, 0L);
+        staging.table(
+            Spaces.WEBHOOKS,
+            Tables.Webhooks.BY_NAME,
+            name -> name.getBytes(UTF_8),
+            Codec.json(Subscription.class));
+    additions =
+        staging.table(
+            Spaces.WEBHOOKS, Tables.Webhooks.ADDITIONS, name -> name.getBytes(UTF_8), Codec.NUMBER);
+    lastRemoval = staging.register(Spaces.WEBHOOKS, Tables.Webhooks.LAST_REMOVAL, Codec.NUMBER, 0L);
   }
 
   Reply submit(WebhookCommand command, long now) {
@@ -114,7 +119,7 @@ final class WebhookStore {
   }
 
   private List<Subscription> all() {
-    return byName.all(TAG).stream().map(StateTable.Found::value).toList();
+    return byName.all(Tables.Webhooks.BY_NAME).stream().map(StateTable.Found::value).toList();
   }
 
   private void requireUnrevoked(Control.Author author) {

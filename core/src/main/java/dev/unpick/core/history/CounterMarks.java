@@ -9,6 +9,7 @@ import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.StoreReader;
+import dev.unpick.model.store.Tables;
 import java.util.Objects;
 
 /**
@@ -17,7 +18,6 @@ import java.util.Objects;
  * outside their closures. Instead they mark the row.
  */
 public final class CounterMarks {
-  private static final char TAG = 'k';
   private static final Codec<Mark> CODEC =
       new Codec<>((out, mark) -> out.number(mark.clock).number(mark.swing), CounterMarks::read);
 
@@ -42,7 +42,7 @@ public final class CounterMarks {
   }
 
   public CounterMarks(Staging staging) {
-    marks = staging.shelf(Spaces.POSTINGS, TAG, Keys::of, CODEC);
+    marks = staging.table(Spaces.POSTINGS, Tables.Postings.COUNTER_MARKS, Keys::of, CODEC);
   }
 
   public static long widen(long swing, long more) {
@@ -58,7 +58,8 @@ public final class CounterMarks {
   }
 
   static Mark of(StoreReader store, RowRef row) {
-    byte[] bytes = store.get(Spaces.POSTINGS, Staging.tagged(TAG, Keys.of(row)));
+    byte[] bytes =
+        store.get(Spaces.POSTINGS, Staging.tagged(Tables.Postings.COUNTER_MARKS, Keys.of(row)));
     return bytes == null ? Mark.NONE : CODEC.decode(bytes);
   }
 

@@ -20,14 +20,12 @@ import dev.unpick.model.store.RevisionRef;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
 import dev.unpick.model.store.StoreReader;
+import dev.unpick.model.store.Tables;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** History as the partition's thread sees and changes it, with all that is not committed yet. */
 public final class History extends HistoryView {
-  public static final char LONGEST_TEXT_TAG = 'x';
-
-  private static final char REPLAYS_TAG = 'p';
 
   final Presence revisedPositions;
   final Presence replayTerms;
@@ -63,14 +61,21 @@ public final class History extends HistoryView {
     this.revisions = revisions;
     log = new RecordLog(staging);
     index = new RevisionIndex(staging);
-    revisedPositions = new Presence(staging, Spaces.POSTINGS, 'a');
-    replayTerms = new Presence(staging, Spaces.POSTINGS, 't');
+    revisedPositions = new Presence(staging, Spaces.POSTINGS, Tables.Postings.REVISED_POSITIONS);
+    replayTerms = new Presence(staging, Spaces.POSTINGS, Tables.Postings.REPLAY_TERMS);
     replayPostings =
-        new Timelines<>(staging, Spaces.POSTINGS, REPLAYS_TAG, Encoder::fixed, Timelines.NO_VALUE);
-    firstClock = staging.register(Spaces.META, 'f', Codec.NUMBER, Long.MAX_VALUE);
-    headingsFrom = staging.register(Spaces.META, '+', Codec.NUMBER, Long.MAX_VALUE);
+        new Timelines<>(
+            staging,
+            Spaces.POSTINGS,
+            Tables.Postings.OF_REPLAYS,
+            Encoder::fixed,
+            Timelines.NO_VALUE);
+    firstClock =
+        staging.register(Spaces.META, Tables.Meta.FIRST_CLOCK, Codec.NUMBER, Long.MAX_VALUE);
+    headingsFrom =
+        staging.register(Spaces.META, Tables.Meta.HEADINGS_FROM, Codec.NUMBER, Long.MAX_VALUE);
     firstWithHeadings = headingsFrom.get();
-    storedLongestText = staging.register(Spaces.META, LONGEST_TEXT_TAG, Codec.NUMBER, 0L);
+    storedLongestText = staging.register(Spaces.META, Tables.Meta.LONGEST_TEXT, Codec.NUMBER, 0L);
     longestText = storedLongestText.get().intValue();
   }
 
@@ -92,7 +97,7 @@ public final class History extends HistoryView {
 
   static TimelineSearch<Long, Boolean> replaysIn(StoreReader store) {
     return new CommittedTimelines<>(
-        store, Spaces.POSTINGS, REPLAYS_TAG, Encoder::fixed, Timelines.NO_VALUE);
+        store, Spaces.POSTINGS, Tables.Postings.OF_REPLAYS, Encoder::fixed, Timelines.NO_VALUE);
   }
 
   /** For a job that writes no blocks. Any thread may ask. */
@@ -186,7 +191,9 @@ public final class History extends HistoryView {
     revisions.expireBefore(clock);
     staging.clearBelow(Spaces.REVISED, Keys.of(Position.before(clock)));
     // No other tag of that space sorts before this one.
-    staging.clearBelow(Spaces.POSTINGS, Staging.tagged('a', Keys.of(clock >> CLOCK_PAGE_SHIFT)));
+    staging.clearBelow(
+        Spaces.POSTINGS,
+        Staging.tagged(Tables.Postings.REVISED_POSITIONS, Keys.of(clock >> CLOCK_PAGE_SHIFT)));
   }
 
   /** The first term that replays are indexed under, from one on in unsigned order. */

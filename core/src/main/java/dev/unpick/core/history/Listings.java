@@ -12,6 +12,7 @@ import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Status;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
+import dev.unpick.model.store.Tables;
 import org.jspecify.annotations.Nullable;
 
 /** The actions that each repair has published, and those that await a decision now. */
@@ -30,7 +31,6 @@ public final class Listings {
 
   private static final int FIRST_HANDLER_BIT = 16;
   private static final int FORGOTTEN_AT_ONCE = 256;
-  private static final char EPOCH_TAG = 'l';
 
   private final Store store;
   private final RevisionStore revisions;
@@ -46,15 +46,25 @@ public final class Listings {
   public Listings(Staging staging, RevisionStore revisions) {
     store = staging.store();
     this.revisions = revisions;
-    earlier = new Timelines<>(staging, Spaces.POSTINGS, 'r', Encoder::number, Timelines.NO_VALUE);
-    undecided = new Timelines<>(staging, Spaces.POSTINGS, 'u', Encoder::flag, Timelines.NO_VALUE);
-    answered = new Timelines<>(staging, Spaces.POSTINGS, 'v', Encoder::flag, Codec.NUMBER);
+    earlier =
+        new Timelines<>(
+            staging,
+            Spaces.POSTINGS,
+            Tables.Postings.EARLIER_LISTINGS,
+            Encoder::number,
+            Timelines.NO_VALUE);
+    undecided =
+        new Timelines<>(
+            staging, Spaces.POSTINGS, Tables.Postings.UNDECIDED, Encoder::flag, Timelines.NO_VALUE);
+    answered =
+        new Timelines<>(
+            staging, Spaces.POSTINGS, Tables.Postings.ANSWERED, Encoder::flag, Codec.NUMBER);
   }
 
   /** An open epoch's drafts, each with its address. They stay as its listing if it is applied. */
   public static Timelines<Boolean, Long> ofEpoch(Staging staging, long epoch) {
     return new Timelines<>(
-        staging, Spaces.ofRevisions(epoch), EPOCH_TAG, Encoder::flag, Codec.NUMBER);
+        staging, Spaces.ofRevisions(epoch), Tables.Revisions.LISTING, Encoder::flag, Codec.NUMBER);
   }
 
   @SuppressWarnings("EnumOrdinal") // Stored enums only ever gain constants at the end.
@@ -101,7 +111,11 @@ public final class Listings {
   public @Nullable Position nextOfEpoch(long epoch, Position after, long mask) {
     var item =
         new CommittedTimelines<Boolean, Long>(
-                store, Spaces.ofRevisions(epoch), EPOCH_TAG, Encoder::flag, Codec.NUMBER)
+                store,
+                Spaces.ofRevisions(epoch),
+                Tables.Revisions.LISTING,
+                Encoder::flag,
+                Codec.NUMBER)
             .next(true, after, mask);
     return item == null ? null : item.position();
   }

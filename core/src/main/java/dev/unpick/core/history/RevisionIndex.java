@@ -33,7 +33,7 @@ final class RevisionIndex {
     Position from;
     final Position until;
 
-    /** The shelf has no page for it, though it may still show one that has expired. */
+    /** The table has no page for it, though it may still show one that has expired. */
     boolean empty;
 
     long changedIn;
@@ -51,7 +51,7 @@ final class RevisionIndex {
 
   RevisionIndex(Staging staging) {
     this.staging = staging;
-    stored = staging.shelf(Spaces.REVISION_INDEX, Keys::of, RevisionPage.CODEC);
+    stored = staging.table(Spaces.REVISION_INDEX, Keys::of, RevisionPage.CODEC);
     keptRanges = RANGES_PER_CACHE_ENTRY * staging.cacheEntries();
     trimAt = keptRanges;
   }

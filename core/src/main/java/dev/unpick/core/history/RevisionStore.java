@@ -9,6 +9,7 @@ import dev.unpick.model.codec.Keys;
 import dev.unpick.model.store.RevisionBlocks;
 import dev.unpick.model.store.RevisionRef;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  * an epoch that published anything stay until all its actions have expired.
  */
 public final class RevisionStore {
-  private static final char KEPT_TAG = 'e';
   private static final int RECENT_BYTES_PER_CACHE_ENTRY = 4096;
 
   private static final Codec<List<Long>> EPOCHS =
@@ -73,9 +73,13 @@ public final class RevisionStore {
   RevisionStore(Staging staging) {
     maxRecentBytes = (long) RECENT_BYTES_PER_CACHE_ENTRY * staging.cacheEntries();
     this.staging = staging;
-    kept = staging.shelf(Spaces.POSTINGS, KEPT_TAG, Kept::key, Codec.NUMBER);
+    kept = staging.table(Spaces.POSTINGS, Tables.Postings.KEPT_EPOCHS, Kept::key, Codec.NUMBER);
     epochsByRepair =
-        staging.shelf(Spaces.POSTINGS, 'f', repair -> Keys.of(repair.longValue()), EPOCHS);
+        staging.table(
+            Spaces.POSTINGS,
+            Tables.Postings.EPOCHS_BY_REPAIR,
+            repair -> Keys.of(repair.longValue()),
+            EPOCHS);
   }
 
   public void put(long epoch, long block, byte[] bytes) {
@@ -126,7 +130,7 @@ public final class RevisionStore {
 
   /** The closed epochs from one on that have published something here. */
   public List<Long> keptFrom(long first) {
-    return kept.all(KEPT_TAG).stream()
+    return kept.all(Tables.Postings.KEPT_EPOCHS).stream()
         .map(StateTable.Found::value)
         .filter(epoch -> epoch >= first)
         .toList();
@@ -134,17 +138,21 @@ public final class RevisionStore {
 
   /** Those that have closed from one clock value until another. */
   public List<Long> closedBetween(long clock, long end) {
-    byte[] from = Staging.tagged(KEPT_TAG, new Kept(clock, 0).key());
+    byte[] from = Staging.tagged(Tables.Postings.KEPT_EPOCHS, new Kept(clock, 0).key());
     return kept
-        .scan(from, Staging.tagged(KEPT_TAG, new Kept(end, 0).key()), Integer.MAX_VALUE)
+        .scan(
+            from,
+            Staging.tagged(Tables.Postings.KEPT_EPOCHS, new Kept(end, 0).key()),
+            Integer.MAX_VALUE)
         .stream()
         .map(StateTable.Found::value)
         .toList();
   }
 
   void expireBefore(long clock) {
-    byte[] end = Staging.tagged(KEPT_TAG, new Kept(clock, 0).key());
-    for (StateTable.Found<Long> found : kept.scan(new byte[] {KEPT_TAG}, end, Integer.MAX_VALUE)) {
+    byte[] end = Staging.tagged(Tables.Postings.KEPT_EPOCHS, new Kept(clock, 0).key());
+    for (StateTable.Found<Long> found :
+        kept.scan(new byte[] {Tables.Postings.KEPT_EPOCHS}, end, Integer.MAX_VALUE)) {
       var key = new Decoder(Staging.untagged(found.key()));
       var expired = new Kept(key.fixed(), key.fixed());
       kept.put(expired, null);

@@ -31,8 +31,8 @@ public final class Rows {
 
   public Rows(Staging staging, Schema schema) {
     this.schema = schema;
-    rows = staging.shelf(Spaces.ROWS, Keys::of, Codec.CELLS);
-    tombstones = staging.shelf(Spaces.TOMBSTONES, Keys::of, Timelines.NO_VALUE);
+    rows = staging.table(Spaces.ROWS, Keys::of, Codec.CELLS);
+    tombstones = staging.table(Spaces.TOMBSTONES, Keys::of, Timelines.NO_VALUE);
   }
 
   public Cells get(RowRef row) {

@@ -10,6 +10,7 @@ import dev.unpick.model.codec.Codec;
 import dev.unpick.model.history.AddedFields;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
+import dev.unpick.model.store.Tables;
 import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Table;
 import java.util.ArrayList;
@@ -24,7 +25,6 @@ import org.jspecify.annotations.Nullable;
  * jar may put something else in its place.
  */
 public final class Schema {
-  private static final char TAG = 's';
   private static final Codec<Stored> CODEC = Codec.json(Stored.class);
 
   private final List<Layout> tables;
@@ -55,7 +55,7 @@ public final class Schema {
    * thread.
    */
   public static @Nullable String misfit(Store store, Deployment service) {
-    byte[] stored = store.get(Spaces.META, Staging.tagged(TAG, new byte[0]));
+    byte[] stored = store.get(Spaces.META, Staging.tagged(Tables.Meta.SCHEMA, new byte[0]));
     try {
       if (stored != null) {
         var _ = merge(service, CODEC.decode(stored));
@@ -85,7 +85,9 @@ public final class Schema {
   public Schema(Staging staging, Catalog catalog, int partition, Clock clock) {
     Deployment service = catalog.ofPartition(partition);
     String place = catalog.groupName(partition) + " of " + service.partitions();
-    register = staging.register(Spaces.META, TAG, CODEC, new Stored(place, List.of(), null));
+    register =
+        staging.register(
+            Spaces.META, Tables.Meta.SCHEMA, CODEC, new Stored(place, List.of(), null));
     if (!register.get().place.equals(place)) {
       throw new IllegalStateException(
           "Group %d holds partition %s, but the cluster file makes it %s. Add services only at the end, and keep their partition counts"
@@ -96,7 +98,9 @@ public final class Schema {
     fieldNames = tables.stream().map(table -> fieldNames(service, table)).toList();
     counters = masksOf(Set.of(Field.Type.COUNTER));
     texts = masksOf(Set.of(Field.Type.TEXT, Field.Type.BYTES));
-    var added = staging.register(Spaces.META, 'n', Codec.json(AddedFields.class), AddedFields.NONE);
+    var added =
+        staging.register(
+            Spaces.META, Tables.Meta.ADDED_FIELDS, Codec.json(AddedFields.class), AddedFields.NONE);
     addedFields = grown(added.get(), register.get().tables, clock.read());
     if (!addedFields.equals(added.get())) {
       added.set(addedFields);

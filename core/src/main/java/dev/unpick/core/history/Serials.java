@@ -11,6 +11,7 @@ import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.StoreReader;
+import dev.unpick.model.store.Tables;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,7 +29,6 @@ import org.jspecify.annotations.Nullable;
  * before it issues a later number, so a crash leaves no gap.
  */
 public final class Serials {
-  private static final char CLAIMS = 'r';
 
   /** No partition issues the numbers of one sequence faster than this for long. */
   private static final long MICROS_PER_NUMBER = 10;
@@ -83,9 +83,9 @@ public final class Serials {
   public Serials(Staging staging, Deployment service, int partition, Clock clock) {
     this.clock = clock;
     this.staging = staging;
-    issued = staging.shelf(Spaces.SERIALS, 's', Serials::key, Codec.NUMBER);
-    replayed = staging.shelf(Spaces.SERIALS, CLAIMS, Claim::key, GRANTED);
-    lost = staging.register(Spaces.SERIALS, 'l', Codec.NUMBER, 0L);
+    issued = staging.table(Spaces.SERIALS, Tables.Serials.ISSUED, Serials::key, Codec.NUMBER);
+    replayed = staging.table(Spaces.SERIALS, Tables.Serials.CLAIMS, Claim::key, GRANTED);
+    lost = staging.register(Spaces.SERIALS, Tables.Serials.LOST, Codec.NUMBER, 0L);
     shard = partition - service.firstPartition();
     shards = service.partitions();
   }
@@ -151,7 +151,7 @@ public final class Serials {
     // A claim leaves memory only once the store has it, and its action's key is with this job.
     Granted granted = recent(claim);
     if (granted == null) {
-      byte[] stored = store.get(Spaces.SERIALS, Staging.tagged(CLAIMS, claim.key()));
+      byte[] stored = store.get(Spaces.SERIALS, Staging.tagged(Tables.Serials.CLAIMS, claim.key()));
       granted = stored == null ? draw(claim, at) : GRANTED.decode(stored);
     }
     return granted == null || granted.clock < at ? null : granted.number;
@@ -204,8 +204,8 @@ public final class Serials {
     private final StateTable<Claim, Long> shown;
 
     public Preview(Staging staging, int space) {
-      drawn = staging.shelf(space, 'X', Serials::key, Codec.NUMBER);
-      shown = staging.shelf(space, 'Y', Claim::key, Codec.NUMBER);
+      drawn = staging.table(space, Tables.Epoch.SERIALS_DRAWN, Serials::key, Codec.NUMBER);
+      shown = staging.table(space, Tables.Epoch.SERIALS_SHOWN, Claim::key, Codec.NUMBER);
     }
 
     public long number(Action action, String sequence, String name) {
@@ -227,8 +227,8 @@ public final class Serials {
    */
   byte @Nullable [] sweep(byte[] from, int limit, long expiredBefore) {
     return replayed.visitPage(
-        from.length == 0 ? new byte[] {CLAIMS} : from,
-        new byte[] {CLAIMS + 1},
+        from.length == 0 ? new byte[] {Tables.Serials.CLAIMS} : from,
+        new byte[] {Tables.Serials.CLAIMS + 1},
         limit,
         found -> {
           Granted granted = found.value();

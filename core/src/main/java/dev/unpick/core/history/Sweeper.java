@@ -7,6 +7,7 @@ import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -64,7 +65,7 @@ public final class Sweeper {
     this.history = history;
     this.rows = rows;
     strideMicros = TimeUnit.MICROSECONDS.convert(retention) / PASSES_PER_RETENTION;
-    swept = staging.register(Spaces.META, 'w', Codec.NUMBER, 0L);
+    swept = staging.register(Spaces.META, Tables.Meta.SWEPT, Codec.NUMBER, 0L);
   }
 
   /** Takes a few steps, if a pass is due. Nothing reads history before the clock value again. */

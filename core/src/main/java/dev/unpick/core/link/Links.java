@@ -8,6 +8,7 @@ import dev.unpick.model.Quota;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
+import dev.unpick.model.store.Tables;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -91,11 +92,13 @@ public final class Links<M> {
     this.epoch = epoch;
     this.post = post;
     this.codec = codec;
-    peers = staging.register(space, 'L', new Codec<>(Links::write, Links::read), new TreeMap<>());
+    peers =
+        staging.register(
+            space, Tables.Link.PEERS, new Codec<>(Links::write, Links::read), new TreeMap<>());
     packets =
-        staging.shelf(
+        staging.table(
             space,
-            'P',
+            Tables.Link.PACKETS,
             key -> new Encoder().number(key.peer).fixed(key.number).toBytes(),
             Codec.BYTES);
   }

@@ -6,6 +6,7 @@ import dev.unpick.core.state.Staging;
 import dev.unpick.model.Limits;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -37,7 +38,8 @@ final class KeyLifetime {
 
   KeyLifetime(Staging staging, Clock clock) {
     this.clock = clock;
-    periods = staging.register(Spaces.META, 'k', CODEC, List.of(new Period(0, 0)));
+    periods =
+        staging.register(Spaces.META, Tables.Meta.KEY_LIFETIMES, CODEC, List.of(new Period(0, 0)));
     uptimeMicros = periods.get().getLast().uptimeMicros;
   }
 

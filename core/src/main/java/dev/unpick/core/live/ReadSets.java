@@ -12,6 +12,7 @@ import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -36,9 +37,6 @@ public final class ReadSets {
 
   /** Each new task looks at this many others for expiry, so sweeping keeps up with any rate. */
   private static final int SWEPT_PER_TASK = 8;
-
-  private static final char TASKS = 't';
-  private static final char READS = 'r';
 
   private static final Codec<Read> READ =
       new Codec<>(
@@ -86,8 +84,8 @@ public final class ReadSets {
   private final StateTable<Slot, Read> reads;
 
   public ReadSets(Staging staging) {
-    tasks = staging.shelf(Spaces.READ_SETS, TASKS, ReadSets::keyOf, Task.CODEC);
-    reads = staging.shelf(Spaces.READ_SETS, READS, Slot::key, READ);
+    tasks = staging.table(Spaces.READ_SETS, Tables.ReadSets.TASKS, ReadSets::keyOf, Task.CODEC);
+    reads = staging.table(Spaces.READ_SETS, Tables.ReadSets.READS, Slot::key, READ);
   }
 
   public Reply submit(ReadSetCommand command, long now) {
@@ -110,9 +108,11 @@ public final class ReadSets {
   }
 
   private Task begin(String name, long now) {
-    byte[] own = Staging.tagged(TASKS, keyOf(name));
-    var others = new ArrayList<>(tasks.scan(own, new byte[] {TASKS + 1}, SWEPT_PER_TASK));
-    others.addAll(tasks.scan(new byte[] {TASKS}, own, SWEPT_PER_TASK - others.size()));
+    byte[] own = Staging.tagged(Tables.ReadSets.TASKS, keyOf(name));
+    var others =
+        new ArrayList<>(tasks.scan(own, new byte[] {Tables.ReadSets.TASKS + 1}, SWEPT_PER_TASK));
+    others.addAll(
+        tasks.scan(new byte[] {Tables.ReadSets.TASKS}, own, SWEPT_PER_TASK - others.size()));
     others.forEach(found -> expire(found.value(), now));
     return new Task(name, now, 0, 0, List.of());
   }
@@ -169,8 +169,8 @@ public final class ReadSets {
 
   private Map<Slot, Read> readsOf(Task task) {
     var found = new LinkedHashMap<Slot, Read>();
-    byte[] from = Staging.tagged(READS, new Slot(task.name, 0).key());
-    byte[] to = Staging.tagged(READS, new Slot(task.name, -1).key());
+    byte[] from = Staging.tagged(Tables.ReadSets.READS, new Slot(task.name, 0).key());
+    byte[] to = Staging.tagged(Tables.ReadSets.READS, new Slot(task.name, -1).key());
     for (StateTable.Found<Read> each : reads.scan(from, to, task.reads)) {
       long number = ByteBuffer.wrap(each.key()).getLong(each.key().length - Long.BYTES);
       found.put(new Slot(task.name, number), each.value());

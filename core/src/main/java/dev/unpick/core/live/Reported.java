@@ -40,6 +40,7 @@ import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Archive;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import dev.unpick.sdk.Handler;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -98,7 +99,10 @@ public final class Reported {
     this.runner = runner;
     this.followUps = followUps;
     var none = new Progress(0, 0, 0, 0, false);
-    stored = parts.staging().register(Spaces.ATTACHED, 'n', Codec.json(Progress.class), none);
+    stored =
+        parts
+            .staging()
+            .register(Spaces.ATTACHED, Tables.Attached.REPORTED, Codec.json(Progress.class), none);
     traces = new Traces(parts.service().name(), parts.staging());
     steps = new StepQueue(outbox);
     lag = new Lag(parts.staging());

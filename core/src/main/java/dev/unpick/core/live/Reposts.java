@@ -12,6 +12,7 @@ import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import java.util.Objects;
 import java.util.function.Consumer;
 
@@ -38,9 +39,13 @@ public final class Reposts {
     queue =
         parts
             .staging()
-            .shelf(Spaces.INBOX, 'p', number -> Keys.of(number.longValue()), Posting.CODEC);
-    first = parts.staging().register(Spaces.INBOX, 'q', Codec.NUMBER, 0L);
-    end = parts.staging().register(Spaces.INBOX, 'r', Codec.NUMBER, 0L);
+            .table(
+                Spaces.INBOX,
+                Tables.Inbox.REPOSTS,
+                number -> Keys.of(number.longValue()),
+                Posting.CODEC);
+    first = parts.staging().register(Spaces.INBOX, Tables.Inbox.FIRST_REPOST, Codec.NUMBER, 0L);
+    end = parts.staging().register(Spaces.INBOX, Tables.Inbox.REPOSTS_END, Codec.NUMBER, 0L);
   }
 
   /** It does no harm if the posting is here after all. */

@@ -32,6 +32,7 @@ import dev.unpick.model.codec.HistoryCodec;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -91,19 +92,27 @@ final class CoordinatorClient {
     this.repairs = repairs;
     this.outbox = outbox;
     Staging staging = parts.staging();
-    obeyed = staging.register(Spaces.META, 'v', ControlCodec.VERSION, Version.NONE);
-    stamp = staging.register(Spaces.PACKETS, 'C', Lineage.Stamp.CODEC, Lineage.Stamp.NONE);
+    obeyed = staging.register(Spaces.META, Tables.Meta.OBEYED, ControlCodec.VERSION, Version.NONE);
+    stamp =
+        staging.register(
+            Spaces.PACKETS,
+            Tables.Packets.COORDINATOR_STAMP,
+            Lineage.Stamp.CODEC,
+            Lineage.Stamp.NONE);
     revocations = parts.revocations();
     gossip = new Gossip(revocations, parts.post(), parts.id(), parts.catalog().partitionCount());
     earlierFailures = new EarlierFailures(parts);
     earlierUndos = new EarlierUndos(parts);
     reviews = new PartitionReviews(parts, outbox);
     followUps =
-        staging.shelf(
-            Spaces.META, 'u', number -> Keys.of(number.longValue()), HistoryCodec.VERDICT);
-    followUpsMade = staging.register(Spaces.META, 'm', Codec.NUMBER, 0L);
-    followUpsTaken = staging.register(Spaces.META, 't', Codec.NUMBER, 0L);
-    withheld = staging.register(Spaces.META, 'W', Codec.NUMBERS, List.of());
+        staging.table(
+            Spaces.META,
+            Tables.Meta.FOLLOW_UPS,
+            number -> Keys.of(number.longValue()),
+            HistoryCodec.VERDICT);
+    followUpsMade = staging.register(Spaces.META, Tables.Meta.FOLLOW_UPS_MADE, Codec.NUMBER, 0L);
+    followUpsTaken = staging.register(Spaces.META, Tables.Meta.FOLLOW_UPS_TAKEN, Codec.NUMBER, 0L);
+    withheld = staging.register(Spaces.META, Tables.Meta.WITHHELD, Codec.NUMBERS, List.of());
     outbox.withhold(withheld.get());
     outbox.releaseCorrections(repairs.standing().released());
     outbox.mayHaveLeftThrough(parts.loss()::inQuestionThrough);

@@ -8,6 +8,7 @@ import dev.unpick.model.api.Refusal;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.store.Store;
+import dev.unpick.model.store.Tables;
 import dev.unpick.sdk.Compensation;
 import dev.unpick.sdk.EffectKind;
 import java.util.ArrayList;
@@ -40,7 +41,11 @@ final class EarlierCorrections {
   }
 
   private static Register<String> nextKey(Staging staging) {
-    return staging.register(OutboxStore.QUEUES, 'E', Codec.json(String.class), DONE);
+    return staging.register(
+        OutboxStore.QUEUES,
+        Tables.OutboxQueues.EARLIER_CORRECTIONS,
+        Codec.json(String.class),
+        DONE);
   }
 
   static void begin(Staging staging) {

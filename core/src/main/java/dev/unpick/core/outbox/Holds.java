@@ -9,6 +9,7 @@ import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Status;
+import dev.unpick.model.store.Tables;
 import dev.unpick.sdk.Compensation;
 import java.util.EnumMap;
 import java.util.Map;
@@ -57,19 +58,27 @@ public final class Holds {
     this.kinds = kinds;
     this.rounds = rounds;
     this.isExempt = isExempt;
-    steps = new EffectSets<>(staging, OutboxStore.HOLDS, 's', partition, (_, _) -> {});
+    steps =
+        new EffectSets<>(
+            staging, OutboxStore.HOLDS, Tables.OutboxHolds.STEPS, partition, (_, _) -> {});
     waiting =
         new EffectSets<>(
             staging,
             OutboxStore.HOLDS,
-            'w',
+            Tables.OutboxHolds.WAITING,
             partition,
             (out, set) -> out.number(set.repair).text(set.kind));
-    releasedEffects = new EffectSets<>(staging, OutboxStore.HOLDS, 'e', partition, Encoder::number);
-    releasedRepairs =
-        staging.shelf(
+    releasedEffects =
+        new EffectSets<>(
+            staging,
             OutboxStore.HOLDS,
-            'r',
+            Tables.OutboxHolds.RELEASED_EFFECTS,
+            partition,
+            Encoder::number);
+    releasedRepairs =
+        staging.table(
+            OutboxStore.HOLDS,
+            Tables.OutboxHolds.RELEASED_REPAIRS,
             (Long repair) -> Keys.of(repair),
             new Codec<>(Encoder::flag, Decoder::flag));
   }

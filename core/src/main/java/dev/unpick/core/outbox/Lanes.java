@@ -8,6 +8,7 @@ import dev.unpick.model.api.Attempt;
 import dev.unpick.model.attach.Attached;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.history.Run;
+import dev.unpick.model.store.Tables;
 import dev.unpick.sdk.EffectKind;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -44,7 +45,7 @@ final class Lanes {
         new Codec<>(
             (out, all) -> out.list(all, (o, name) -> o.text(name.kind).number(name.partition)),
             in -> in.list(i -> new Name(i.text(), i.count())));
-    names = staging.register(OutboxStore.QUEUES, 'l', codec, List.of());
+    names = staging.register(OutboxStore.QUEUES, Tables.OutboxQueues.LANE_NAMES, codec, List.of());
     for (Name name : names.get()) {
       add(name);
     }

@@ -8,6 +8,7 @@ import dev.unpick.model.Json;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.history.Run;
+import dev.unpick.model.store.Tables;
 import dev.unpick.sdk.EffectKind;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -31,9 +32,9 @@ final class LeftEffects {
     this.kinds = kinds;
     this.results = results;
     notices =
-        staging.shelf(
+        staging.table(
             OutboxStore.HOLDS,
-            'l',
+            Tables.OutboxHolds.NOTICES_OF_LEFT,
             OutboxStore::key,
             new Codec<>(
                 (out, it) -> out.count(it.number).text(it.kind).text(it.reference).text(it.news),

@@ -8,6 +8,7 @@ import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Status;
+import dev.unpick.model.store.Tables;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -52,9 +53,19 @@ final class Listings {
   }
 
   Listings(Staging staging, int partition) {
-    members = new EffectSets<>(staging, OutboxStore.LISTINGS, 'm', partition, Encoder::number);
+    members =
+        new EffectSets<>(
+            staging,
+            OutboxStore.LISTINGS,
+            Tables.OutboxListings.MEMBERS,
+            partition,
+            Encoder::number);
     counts =
-        staging.shelf(OutboxStore.LISTINGS, 'c', (Long repair) -> Keys.of(repair), Counts.CODEC);
+        staging.table(
+            OutboxStore.LISTINGS,
+            Tables.OutboxListings.COUNTS,
+            (Long repair) -> Keys.of(repair),
+            Counts.CODEC);
   }
 
   /** Lists an entry as pending in a repair, unless that repair already lists it. */

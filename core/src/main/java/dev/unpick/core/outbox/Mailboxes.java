@@ -12,6 +12,7 @@ import dev.unpick.core.state.StateTable;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
+import dev.unpick.model.store.Tables;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -50,16 +51,18 @@ final class Mailboxes {
     this.staging = staging;
     links = new Links<>(staging, OutboxStore.NETTING, Outbox.LINK, post, PAGE);
     pages =
-        staging.shelf(
+        staging.table(
             OutboxStore.NETTING,
-            'm',
+            Tables.OutboxNetting.MAILBOX_PAGES,
             slot -> new Encoder().number(slot.peer).fixed(slot.page).toBytes(),
             PAGE);
     Codec<Map<Integer, Range>> codec =
         new Codec<>(
             (out, all) -> out.map(all, Encoder::count, (o, r) -> o.number(r.first).number(r.end)),
             in -> new TreeMap<>(in.map(Decoder::count, i -> new Range(i.number(), i.number()))));
-    ranges = staging.register(OutboxStore.NETTING, 'r', codec, new TreeMap<>());
+    ranges =
+        staging.register(
+            OutboxStore.NETTING, Tables.OutboxNetting.MAILBOX_RANGES, codec, new TreeMap<>());
   }
 
   Links<?> links() {

@@ -29,7 +29,7 @@ final class Matcher {
   Matcher(Staging staging) {
     this.staging = staging;
     stacks =
-        staging.shelf(
+        staging.table(
             OutboxStore.OFFERS,
             at -> new Encoder(24).fixed(at.pass).fixed(at.digest).number(at.depth).toBytes(),
             new Codec<>(

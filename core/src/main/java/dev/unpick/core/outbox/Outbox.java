@@ -27,6 +27,7 @@ import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Status;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
+import dev.unpick.model.store.Tables;
 import dev.unpick.model.view.Page;
 import dev.unpick.model.view.RestoreStatus;
 import java.util.ArrayList;
@@ -113,8 +114,11 @@ public final class Outbox {
     kinds = new Kinds(catalog, partition, settings, host::releases, unrecorded);
     lanes = new Lanes(staging, catalog, service, kinds);
     unsure = new UnsureEffects(settings.cluster(), book, lanes, kinds);
-    releasedEpoch = staging.register(OutboxStore.QUEUES, 'e', Codec.NUMBER, 0L);
-    awaitingResults = staging.register(OutboxStore.QUEUES, 'W', Codec.NUMBERS, List.of());
+    releasedEpoch =
+        staging.register(OutboxStore.QUEUES, Tables.OutboxQueues.RELEASED_EPOCH, Codec.NUMBER, 0L);
+    awaitingResults =
+        staging.register(
+            OutboxStore.QUEUES, Tables.OutboxQueues.AWAITING_RESULTS, Codec.NUMBERS, List.of());
     rounds = new Rounds(staging, partition);
     results = new Results(kinds, host);
     mailboxes = new Mailboxes(staging, post, partition);
@@ -196,11 +200,12 @@ public final class Outbox {
   }
 
   private static Register<Long> unrecordedReleases(Staging staging) {
-    return staging.register(OutboxStore.QUEUES, 'U', Codec.NUMBER, 0L);
+    return staging.register(
+        OutboxStore.QUEUES, Tables.OutboxQueues.UNRECORDED_RELEASES, Codec.NUMBER, 0L);
   }
 
   private static Releases releasesIn(Staging staging) {
-    byte[] stored = staging.store().get(Spaces.META, new byte[] {Releases.TAG});
+    byte[] stored = staging.store().get(Spaces.META, new byte[] {Tables.Meta.RELEASES});
     return stored == null ? Releases.NONE : Releases.CODEC.decode(stored);
   }
 

@@ -13,6 +13,7 @@ import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -72,29 +73,45 @@ final class OutboxStore {
   OutboxStore(Staging staging, int partition) {
     this.staging = staging;
     this.partition = partition;
-    entries = staging.shelf(ENTRIES, OutboxStore::key, EntryCodec.ENTRY);
+    entries = staging.table(ENTRIES, OutboxStore::key, EntryCodec.ENTRY);
     queues =
         new EffectSets<>(
-            staging, QUEUES, 'q', partition, (out, q) -> out.constant(q.stage()).number(q.lane()));
-    answered = staging.shelf(LISTINGS, 'a', OutboxStore::key, EntryCodec.ENTRY);
-    answeredByRepair = new EffectSets<>(staging, LISTINGS, 'A', partition, Encoder::number);
+            staging,
+            QUEUES,
+            Tables.OutboxQueues.BY_LANE,
+            partition,
+            (out, q) -> out.constant(q.stage()).number(q.lane()));
+    answered =
+        staging.table(LISTINGS, Tables.OutboxListings.ANSWERED, OutboxStore::key, EntryCodec.ENTRY);
+    answeredByRepair =
+        new EffectSets<>(
+            staging,
+            LISTINGS,
+            Tables.OutboxListings.ANSWERED_BY_REPAIR,
+            partition,
+            Encoder::number);
     slowResults =
         staging.register(
             QUEUES,
-            'w',
+            Tables.OutboxQueues.SLOW_RESULTS,
             new Codec<>(
                 (out, all) -> out.map(all, Encoder::number, Encoder::number),
                 in -> in.map(Decoder::number, Decoder::number)),
             Map.of());
-    left = new EffectSets<>(staging, QUEUES, 'L', partition, (_, _) -> {});
-    recipients = new EffectSets<>(staging, QUEUES, 'r', partition, Encoder::text);
-    corrections = new EffectSets<>(staging, QUEUES, 'c', partition, Encoder::text);
-    timers = new Timelines<>(staging, QUEUES, 't', (_, _) -> {}, EntryCodec.ID);
-    unanswered = staging.register(QUEUES, 'u', Codec.NUMBER, 0L);
-    awaited = staging.register(QUEUES, 'a', Codec.NUMBER, 0L);
-    parked = staging.register(QUEUES, 'p', Codec.NUMBER, 0L);
-    expiredBefore = staging.register(QUEUES, 'x', Codec.NUMBER, 0L);
-    resumes = staging.register(QUEUES, 'R', Codec.NUMBERS, List.of());
+    left = new EffectSets<>(staging, QUEUES, Tables.OutboxQueues.LEFT, partition, (_, _) -> {});
+    recipients =
+        new EffectSets<>(
+            staging, QUEUES, Tables.OutboxQueues.BY_RECIPIENT, partition, Encoder::text);
+    corrections =
+        new EffectSets<>(
+            staging, QUEUES, Tables.OutboxQueues.CORRECTIONS, partition, Encoder::text);
+    timers =
+        new Timelines<>(staging, QUEUES, Tables.OutboxQueues.TIMERS, (_, _) -> {}, EntryCodec.ID);
+    unanswered = staging.register(QUEUES, Tables.OutboxQueues.UNANSWERED, Codec.NUMBER, 0L);
+    awaited = staging.register(QUEUES, Tables.OutboxQueues.AWAITED, Codec.NUMBER, 0L);
+    parked = staging.register(QUEUES, Tables.OutboxQueues.PARKED, Codec.NUMBER, 0L);
+    expiredBefore = staging.register(QUEUES, Tables.OutboxQueues.EXPIRED_BEFORE, Codec.NUMBER, 0L);
+    resumes = staging.register(QUEUES, Tables.OutboxQueues.RESUMES, Codec.NUMBERS, List.of());
   }
 
   /** Keys start with the action's clock, so that old entries can be cleared as one range. */

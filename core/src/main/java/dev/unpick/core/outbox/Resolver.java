@@ -18,6 +18,7 @@ import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Refusal;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.codec.Encoder;
+import dev.unpick.model.store.Tables;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -61,8 +62,11 @@ final class Resolver {
     this.kinds = kinds;
     this.operations = operations;
     orders =
-        staging.shelf(
-            OutboxStore.QUEUES, 'k', key -> new Encoder().text(key).toBytes(), Timelines.NO_VALUE);
+        staging.table(
+            OutboxStore.QUEUES,
+            Tables.OutboxQueues.ORDER_KEYS,
+            key -> new Encoder().text(key).toBytes(),
+            Timelines.NO_VALUE);
     this.book = book;
     this.lateNews = lateNews;
     this.reconciler = reconciler;

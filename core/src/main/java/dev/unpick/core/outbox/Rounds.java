@@ -6,6 +6,7 @@ import dev.unpick.core.state.Staging;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.history.Run;
+import dev.unpick.model.store.Tables;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -98,7 +99,9 @@ final class Rounds {
 
   Rounds(Staging staging, int self) {
     this.self = self;
-    state = staging.register(OutboxStore.NETTING, 's', Codec.json(State.class), new State());
+    state =
+        staging.register(
+            OutboxStore.NETTING, Tables.OutboxNetting.ROUND, Codec.json(State.class), new State());
   }
 
   /** Notes that a repair has changed an effect here. */

@@ -4,6 +4,7 @@ import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.api.Attempt;
 import dev.unpick.model.codec.Codec;
+import dev.unpick.model.store.Tables;
 
 /**
  * The time in which the outbox stores its waits and ages. It runs with the leader's wall clock, but
@@ -22,9 +23,10 @@ final class SteadyClock {
   private final Register<Long> lostTrackAt;
 
   SteadyClock(Staging staging) {
-    last = staging.register(OutboxStore.QUEUES, 'n', Codec.NUMBER, 0L);
-    ahead = staging.register(OutboxStore.QUEUES, 'o', Codec.NUMBER, 0L);
-    lostTrackAt = staging.register(OutboxStore.QUEUES, 'T', Codec.NUMBER, 0L);
+    last = staging.register(OutboxStore.QUEUES, Tables.OutboxQueues.LAST_TIME, Codec.NUMBER, 0L);
+    ahead = staging.register(OutboxStore.QUEUES, Tables.OutboxQueues.CLOCK_AHEAD, Codec.NUMBER, 0L);
+    lostTrackAt =
+        staging.register(OutboxStore.QUEUES, Tables.OutboxQueues.LOST_TRACK_AT, Codec.NUMBER, 0L);
   }
 
   /** Whatever is stored with a reading commits with it, so no stored time is in the future. */

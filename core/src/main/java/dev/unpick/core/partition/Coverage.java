@@ -11,6 +11,7 @@ import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
@@ -59,9 +60,9 @@ public final class Coverage {
   Coverage(Staging staging, Clock clock) {
     this.clock = clock;
     watched =
-        staging.shelf(
+        staging.table(
             Spaces.META,
-            'G',
+            Tables.Meta.COVERAGE,
             key -> Keys.of(key.longValue()),
             new Codec<>(Encoder::mask, Decoder::mask));
   }

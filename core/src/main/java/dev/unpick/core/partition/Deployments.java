@@ -14,6 +14,7 @@ import dev.unpick.model.codec.Codec;
 import dev.unpick.model.history.Releases;
 import dev.unpick.model.history.Releases.Activation;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import java.util.function.Function;
 
 /**
@@ -45,12 +46,13 @@ public final class Deployments {
     this.partition = partition;
     this.executor = executor;
     this.clock = clock;
-    releases = staging.register(Spaces.META, Releases.TAG, Releases.CODEC, Releases.NONE);
+    releases = staging.register(Spaces.META, Tables.Meta.RELEASES, Releases.CODEC, Releases.NONE);
     flows = new FlowStore(staging, catalog, partition, !releases.get().activations().isEmpty());
     if (releases.get().activations().isEmpty()) {
       releases.set(releases.get().plus(loadedAt(clock.read())));
     }
-    patches = staging.register(Spaces.META, 'p', Codec.json(Patches.class), Patches.NONE);
+    patches =
+        staging.register(Spaces.META, Tables.Meta.PATCHES, Codec.json(Patches.class), Patches.NONE);
     code = new Code(releases.get(), catalog, partition, executor).with(patches.get());
     Activation active = releases.get().active();
     pending = !active.equals(loadedAt(active.clock()));
@@ -59,7 +61,8 @@ public final class Deployments {
       flows.activated(clock.read());
     }
 
-    Register<Long> mostPartitions = staging.register(Spaces.META, 'N', Codec.NUMBER, 0L);
+    Register<Long> mostPartitions =
+        staging.register(Spaces.META, Tables.Meta.MOST_PARTITIONS, Codec.NUMBER, 0L);
     if (mostPartitions.get() < catalog.partitionCount()) {
       mostPartitions.setLazily((long) catalog.partitionCount());
     }

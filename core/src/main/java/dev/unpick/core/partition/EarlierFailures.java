@@ -11,6 +11,7 @@ import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import java.util.List;
 import java.util.Objects;
 
@@ -29,7 +30,8 @@ public final class EarlierFailures {
   public EarlierFailures(Parts parts) {
     this.parts = parts;
     lastClock = lastClock(parts);
-    readThrough = parts.staging().register(Spaces.META, '>', Codec.NUMBER, 0L);
+    readThrough =
+        parts.staging().register(Spaces.META, Tables.Meta.EARLIER_FAILURES_READ, Codec.NUMBER, 0L);
   }
 
   /**

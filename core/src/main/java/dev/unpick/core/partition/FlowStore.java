@@ -9,6 +9,7 @@ import dev.unpick.model.Catalog;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -38,11 +39,11 @@ public final class FlowStore {
   FlowStore(Staging staging, Catalog catalog, int partition, boolean hasHistory) {
     this.partition = partition;
     loaded = Flows.declaredBy(catalog.ofPartition(partition));
-    periods = staging.register(Spaces.META, '@', PERIODS, List.of());
+    periods = staging.register(Spaces.META, Tables.Meta.FLOW_PERIODS, PERIODS, List.of());
     if (periods.get().isEmpty()) {
       periods.set(List.of(new Period(0, hasHistory ? Flows.UNKNOWN : loaded)));
     }
-    stored = staging.register(Spaces.META, '*', Flows.CODEC, Flows.NONE);
+    stored = staging.register(Spaces.META, Tables.Meta.FLOWS, Flows.CODEC, Flows.NONE);
     learned = new LearnedReads(catalog, stored.get());
   }
 

@@ -8,6 +8,7 @@ import dev.unpick.model.Limits;
 import dev.unpick.model.api.DatedKeys;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import java.util.concurrent.TimeUnit;
 
 /** What a partition has last lost of its history, and whether a person has dealt with that. */
@@ -31,10 +32,11 @@ public final class LastLoss {
   private final Register<Long> lastRerun;
 
   public LastLoss(Staging staging) {
-    foundAt = staging.register(Spaces.PACKETS, 'S', Codec.NUMBER, 0L);
-    closed = staging.register(Spaces.PACKETS, 'D', Codec.NUMBER, 0L);
-    lost = staging.register(Spaces.PACKETS, 'B', HistoryLost.CODEC, HistoryLost.NONE);
-    lastRerun = staging.register(Spaces.PACKETS, 'r', Codec.NUMBER, 0L);
+    foundAt = staging.register(Spaces.PACKETS, Tables.Packets.LOSS_FOUND_AT, Codec.NUMBER, 0L);
+    closed = staging.register(Spaces.PACKETS, Tables.Packets.LOSS_CLOSED, Codec.NUMBER, 0L);
+    lost =
+        staging.register(Spaces.PACKETS, Tables.Packets.LOSS, HistoryLost.CODEC, HistoryLost.NONE);
+    lastRerun = staging.register(Spaces.PACKETS, Tables.Packets.LAST_RERUN, Codec.NUMBER, 0L);
   }
 
   public void add(HistoryLost found, long now) {

@@ -10,6 +10,7 @@ import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -63,20 +64,20 @@ public final class Readers {
   Readers(Staging staging, Clock clock) {
     this.clock = clock;
     byTable =
-        staging.shelf(
+        staging.table(
             Spaces.META,
-            'r',
+            Tables.Meta.READERS_BY_TABLE,
             table -> Keys.of(table.longValue()),
             new Codec<>(
                 (out, list) -> out.list(list, (o, partition) -> o.number(partition)),
                 in -> in.list(Decoder::count)));
     watched =
-        staging.shelf(
+        staging.table(
             Spaces.META,
-            'J',
+            Tables.Meta.READERS_WATCHED,
             table -> Keys.of(table.longValue()),
             new Codec<>(Encoder::mask, Decoder::mask));
-    byRow = staging.shelf(Spaces.READERS, Keys::of, OfRow.CODEC);
+    byRow = staging.table(Spaces.READERS, Keys::of, OfRow.CODEC);
   }
 
   public void addToTable(int table, int partition) {

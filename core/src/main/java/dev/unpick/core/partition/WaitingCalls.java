@@ -11,6 +11,7 @@ import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  * so any number can wait: each call under its number, and for each lane a chain of those numbers.
  */
 public final class WaitingCalls {
-  private static final char LANES = 'l';
 
   /** A number's first byte is 0, so it sorts before every tag. */
   private static final byte[] END_OF_CALLS = {1};
@@ -52,11 +52,15 @@ public final class WaitingCalls {
 
   WaitingCalls(Staging staging) {
     this.staging = staging;
-    calls = staging.shelf(Spaces.INBOX, number -> Keys.of(number.longValue()), Delivery.CODEC);
+    calls = staging.table(Spaces.INBOX, number -> Keys.of(number.longValue()), Delivery.CODEC);
     following =
-        staging.shelf(Spaces.INBOX, 'n', number -> Keys.of(number.longValue()), Codec.NUMBER);
-    lanes = staging.shelf(Spaces.INBOX, LANES, WaitingCalls::keyOf, ENDS);
-    counts = staging.register(Spaces.INBOX, '#', COUNTS, new Counts(0, 0, 0));
+        staging.table(
+            Spaces.INBOX,
+            Tables.Inbox.FOLLOWING,
+            number -> Keys.of(number.longValue()),
+            Codec.NUMBER);
+    lanes = staging.table(Spaces.INBOX, Tables.Inbox.LANES, WaitingCalls::keyOf, ENDS);
+    counts = staging.register(Spaces.INBOX, Tables.Inbox.COUNTS, COUNTS, new Counts(0, 0, 0));
     if (lastNumber() == 0) {
       // Up to value format 2, only the calls themselves were stored.
       staging
@@ -143,8 +147,10 @@ public final class WaitingCalls {
 
   /** Some lanes after one, or the first of all, in an order of their own. */
   public List<Delivery.Lane> lanesAfter(Delivery.@Nullable Lane lane, int limit) {
-    byte[] key = Staging.tagged(LANES, lane == null ? new byte[0] : keyOf(lane));
-    return lanes.scan(Arrays.copyOf(key, key.length + 1), new byte[] {LANES + 1}, limit).stream()
+    byte[] key = Staging.tagged(Tables.Inbox.LANES, lane == null ? new byte[0] : keyOf(lane));
+    return lanes
+        .scan(Arrays.copyOf(key, key.length + 1), new byte[] {Tables.Inbox.LANES + 1}, limit)
+        .stream()
         .map(found -> new Decoder(Staging.untagged(found.key())))
         .map(in -> new Delivery.Lane((int) in.fixed(), in.text()))
         .toList();

@@ -9,6 +9,7 @@ import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.StoreReader;
+import dev.unpick.model.store.Tables;
 import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -22,10 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One group's parts of the lists of repairs' questions. The coordinator knows only their sizes. */
 public final class QuestionLists {
-  /** The least tag of the space, so that expired lists can be cleared at once. */
-  private static final char ENTRIES = 'E';
-
-  private static final char HEADS = 'h';
 
   private final Staging staging;
   private final LongSupplier clock;
@@ -91,11 +88,18 @@ public final class QuestionLists {
   public QuestionLists(Staging staging, LongSupplier clock) {
     this.staging = staging;
     this.clock = clock;
-    entries = staging.shelf(Spaces.QUESTIONS, ENTRIES, Place::key, ListEntry.CODEC);
+    entries =
+        staging.table(Spaces.QUESTIONS, Tables.Questions.LIST_ENTRIES, Place::key, ListEntry.CODEC);
     stored =
-        staging.shelf(Spaces.QUESTIONS, HEADS, number -> Keys.of(number.longValue()), Head.CODEC);
-    lastNumber = staging.register(Spaces.QUESTIONS, 'n', Codec.NUMBER, 0L);
-    stored.all(HEADS).forEach(found -> heads.put(found.value().size.question(), found.value()));
+        staging.table(
+            Spaces.QUESTIONS,
+            Tables.Questions.LIST_HEADS,
+            number -> Keys.of(number.longValue()),
+            Head.CODEC);
+    lastNumber = staging.register(Spaces.QUESTIONS, Tables.Questions.LAST_LIST, Codec.NUMBER, 0L);
+    stored
+        .all(Tables.Questions.LIST_HEADS)
+        .forEach(found -> heads.put(found.value().size.question(), found.value()));
     reportAll();
   }
 
@@ -126,7 +130,9 @@ public final class QuestionLists {
               question.kind() == Question.Kind.FIXED_BY_HAND && question.subject().equals(subject)
                   ? store.get(
                       Spaces.QUESTIONS,
-                      Staging.tagged(ENTRIES, new Place(head.number, Section.ALL, name).key()))
+                      Staging.tagged(
+                          Tables.Questions.LIST_ENTRIES,
+                          new Place(head.number, Section.ALL, name).key()))
                   : null;
           if (bytes != null) {
             found.put(
@@ -184,12 +190,17 @@ public final class QuestionLists {
       return null;
     }
     var start = new Place(head.number, likely ? Section.LIKELY : Section.LISTED, name);
-    var found = entries.scan(Staging.tagged(ENTRIES, start.key()), startOf(start.prefix() + 1), 1);
+    var found =
+        entries.scan(
+            Staging.tagged(Tables.Questions.LIST_ENTRIES, start.key()),
+            startOf(start.prefix() + 1),
+            1);
     return found.isEmpty() ? null : found.getFirst().value();
   }
 
   private static byte[] startOf(long prefix) {
-    return Staging.tagged(ENTRIES, ByteBuffer.allocate(Long.BYTES).putLong(prefix).array());
+    return Staging.tagged(
+        Tables.Questions.LIST_ENTRIES, ByteBuffer.allocate(Long.BYTES).putLong(prefix).array());
   }
 
   /** The clock value at which a question's repair ended here, or the greatest long. */

@@ -17,6 +17,7 @@ import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -108,11 +109,18 @@ public final class CallRecovery {
                             i.flag(),
                             i.number(),
                             i.number())));
-    searches = parts.staging().register(Spaces.PACKETS, 'R', codec, new TreeMap<>());
+    searches =
+        parts
+            .staging()
+            .register(Spaces.PACKETS, Tables.Packets.CALL_SEARCHES, codec, new TreeMap<>());
     marks =
         parts
             .staging()
-            .shelf(Spaces.PACKETS, 'M', source -> Keys.of(source.longValue()), Codec.NUMBER);
+            .table(
+                Spaces.PACKETS,
+                Tables.Packets.CALL_MARKS,
+                source -> Keys.of(source.longValue()),
+                Codec.NUMBER);
   }
 
   public boolean isUnderway(int source) {

@@ -10,6 +10,7 @@ import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -43,14 +44,15 @@ public final class CallsInDoubt {
 
   public CallsInDoubt(Parts parts) {
     this.parts = parts;
-    resumedAt = parts.staging().register(Spaces.INBOX, 's', Codec.NUMBER, 0L);
-    lastWaiting = parts.staging().register(Spaces.INBOX, 't', Codec.NUMBER, 0L);
+    resumedAt = parts.staging().register(Spaces.INBOX, Tables.Inbox.RESUMED_AT, Codec.NUMBER, 0L);
+    lastWaiting =
+        parts.staging().register(Spaces.INBOX, Tables.Inbox.LAST_WAITING, Codec.NUMBER, 0L);
     firsts =
         parts
             .staging()
-            .shelf(
+            .table(
                 Spaces.INBOX,
-                'u',
+                Tables.Inbox.FIRST_CALLS,
                 source -> Keys.of(source.longValue()),
                 new Codec<>(
                     (out, it) -> out.number(it.resumedAt).number(it.clock),

@@ -10,6 +10,7 @@ import dev.unpick.core.state.StateTable;
 import dev.unpick.model.Hashes;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -70,8 +71,15 @@ public final class HistoryCheck {
     this.mark = mark;
     this.listener = listener;
     latestLeaders = tenures.earlier(LEADERS_PER_MESSAGE);
-    heard = staging.shelf(Spaces.PACKETS, 'H', peer -> Keys.of(peer.longValue()), Stamp.CODEC);
-    disowned = staging.shelf(Spaces.PACKETS, 'h', peer -> Keys.of(peer.longValue()), Stamp.CODEC);
+    heard =
+        staging.table(
+            Spaces.PACKETS, Tables.Packets.HEARD, peer -> Keys.of(peer.longValue()), Stamp.CODEC);
+    disowned =
+        staging.table(
+            Spaces.PACKETS,
+            Tables.Packets.DISOWNED,
+            peer -> Keys.of(peer.longValue()),
+            Stamp.CODEC);
   }
 
   /** Whether a message's frames may be taken. If not, its sender is told why. */
@@ -143,7 +151,10 @@ public final class HistoryCheck {
   }
 
   private static byte[] heardKey(int peer) {
-    return ByteBuffer.allocate(1 + Long.BYTES).put((byte) 'H').put(Keys.of(peer)).array();
+    return ByteBuffer.allocate(1 + Long.BYTES)
+        .put((byte) Tables.Packets.HEARD)
+        .put(Keys.of(peer))
+        .array();
   }
 
   /** Stamps all that is in the post. Call it last before a seal. */

@@ -19,6 +19,7 @@ import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
+import dev.unpick.model.store.Tables;
 import dev.unpick.model.view.Page;
 import dev.unpick.model.view.RestoreStatus;
 import java.util.ArrayList;
@@ -37,7 +38,11 @@ public final class LastRestore {
 
   public LastRestore(Staging staging) {
     status =
-        staging.register(Spaces.BACKUP, 'r', Codec.json(RestoreStatus.class), RestoreStatus.NONE);
+        staging.register(
+            Spaces.BACKUP,
+            Tables.Backup.LAST_RESTORE,
+            Codec.json(RestoreStatus.class),
+            RestoreStatus.NONE);
   }
 
   /** The batch that turns a group's store at the cut into the first state of a new cluster. */

@@ -10,6 +10,7 @@ import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.codec.Keys;
+import dev.unpick.model.store.Tables;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -61,8 +62,9 @@ public final class LeaderTerms {
 
   public LeaderTerms(Staging staging, int space, long term, Issued issued, long now) {
     this.staging = staging;
-    ended = staging.shelf(space, '<', tenure -> Keys.of(tenure.longValue()), End.CODEC);
-    latest = staging.register(space, '>', Leader.CODEC, new Leader(NOBODY, null));
+    ended =
+        staging.table(space, Tables.Terms.ENDED, tenure -> Keys.of(tenure.longValue()), End.CODEC);
+    latest = staging.register(space, Tables.Terms.LATEST, Leader.CODEC, new Leader(NOBODY, null));
     predecessor = latest.get();
     long previous = Objects.requireNonNullElse(predecessor.previous, NOBODY);
     ended.putLazily(predecessor.tenure, new End(staging.store().lastBatch(), issued, previous));

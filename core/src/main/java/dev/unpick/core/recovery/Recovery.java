@@ -18,6 +18,7 @@ import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import java.util.Collection;
 import java.util.Optional;
 import java.util.Set;
@@ -57,13 +58,27 @@ public final class Recovery implements HistoryCheck.Listener {
     check = new HistoryCheck(staging, post, tenures, parts.clock()::read, this);
     idleLinkProbe =
         new IdleLinkProbe(post, check, parts.id(), parts.catalog().partitionCount(), now);
-    calls = new Alignment(staging, 'A', parts.calls(), post, check::lossSeenBy, recovery::begin);
+    calls =
+        new Alignment(
+            staging,
+            Tables.Packets.CALLS_ALIGNMENT,
+            parts.calls(),
+            post,
+            check::lossSeenBy,
+            recovery::begin);
     // The outbox's messages are about a repair's changes, and were lost together with those.
     Alignment.Losses passOver = (peer, theirs) -> outboxLinks.passOver(peer, theirs.acknowledged());
-    outbox = new Alignment(staging, 'O', outboxLinks, post, check::lossSeenBy, passOver);
+    outbox =
+        new Alignment(
+            staging,
+            Tables.Packets.OUTBOX_ALIGNMENT,
+            outboxLinks,
+            post,
+            check::lossSeenBy,
+            passOver);
     relay = new Relay(parts.id(), post, check, tenures.own(), parts.calls(), repairs::links);
     window = new RedoWindow(parts.history().revisions(), parts.listings());
-    lineage = staging.register(Spaces.PACKETS, 'N', Codec.NUMBER, 0L);
+    lineage = staging.register(Spaces.PACKETS, Tables.Packets.LINEAGE, Codec.NUMBER, 0L);
     if (tenures.followsUnstamped()) {
       for (int peer = 1; peer <= parts.catalog().partitionCount(); peer++) {
         realign(peer, tenures.lostBefore(now));

@@ -16,6 +16,7 @@ import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Call;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Revised;
+import dev.unpick.model.store.Tables;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -31,7 +32,6 @@ import org.jspecify.annotations.Nullable;
  * or the call that a new one must follow, is kept until that has run.
  */
 final class Amendments {
-  private static final char TAG = 'a';
   private static final Comparator<Kept> ORDER =
       Comparator.<Kept, Position>comparing(kept -> kept.amendment.position())
           .thenComparingInt(Kept::awaitedIndex)
@@ -99,10 +99,13 @@ final class Amendments {
     this.parts = parts;
     this.signs = signs;
     this.guesses = guesses;
-    stored = parts.staging().shelf(space, TAG, number -> Keys.of(number.longValue()), KEPT);
-    lastNumber = parts.staging().register(space, 'A', Codec.NUMBER, 0L);
+    stored =
+        parts
+            .staging()
+            .table(space, Tables.Epoch.AMENDMENTS, number -> Keys.of(number.longValue()), KEPT);
+    lastNumber = parts.staging().register(space, Tables.Epoch.LAST_AMENDMENT, Codec.NUMBER, 0L);
     if (lastNumber.get() > 0) {
-      stored.all(TAG).forEach(found -> file(found.value()));
+      stored.all(Tables.Epoch.AMENDMENTS).forEach(found -> file(found.value()));
     }
   }
 

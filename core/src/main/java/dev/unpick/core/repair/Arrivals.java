@@ -8,6 +8,7 @@ import dev.unpick.core.replay.Message;
 import dev.unpick.core.state.Register;
 import dev.unpick.model.Position;
 import dev.unpick.model.codec.Codec;
+import dev.unpick.model.store.Tables;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -57,7 +58,8 @@ final class Arrivals {
     this.links = links;
     this.amendments = amendments;
     this.notices = notices;
-    latestNotice = parts.staging().register(space, 'N', Codec.POSITION, Position.START);
+    latestNotice =
+        parts.staging().register(space, Tables.Epoch.LATEST_NOTICE, Codec.POSITION, Position.START);
   }
 
   /**

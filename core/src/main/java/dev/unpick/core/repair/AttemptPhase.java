@@ -5,6 +5,7 @@ import dev.unpick.core.state.Staging;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -25,7 +26,7 @@ public enum AttemptPhase {
       new Codec<>(Encoder::constant, in -> in.constant(List.of(values())));
 
   public static Register<AttemptPhase> stored(Staging staging, long epoch) {
-    return staging.register(Spaces.ofEpoch(epoch), 'y', CODEC, DRAFTING);
+    return staging.register(Spaces.ofEpoch(epoch), Tables.Epoch.PHASE, CODEC, DRAFTING);
   }
 
   private Set<AttemptPhase> successors() {

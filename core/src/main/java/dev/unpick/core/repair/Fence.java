@@ -12,6 +12,7 @@ import dev.unpick.model.codec.Codec;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Run;
+import dev.unpick.model.store.Tables;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
@@ -73,8 +74,9 @@ final class Fence {
     clock = parts.clock();
     this.keys = keys;
     this.frontier = frontier;
-    widenedAt = parts.staging().register(space, 's', Codec.NUMBER, NARROW);
-    count = parts.staging().register(space, '0', Codec.NUMBER, 0L);
+    widenedAt =
+        parts.staging().register(space, Tables.Epoch.FENCE_WIDENED_AT, Codec.NUMBER, NARROW);
+    count = parts.staging().register(space, Tables.Epoch.FENCE_COUNT, Codec.NUMBER, 0L);
     inherited = isWidened();
   }
 

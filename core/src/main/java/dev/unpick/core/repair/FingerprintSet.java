@@ -31,14 +31,14 @@ final class FingerprintSet {
   private int size;
 
   /** It takes two tags, from the given one on. */
-  FingerprintSet(Staging staging, int space, char tag) {
+  FingerprintSet(Staging staging, int space, char tag, char sizeTag) {
     chunks =
-        staging.shelf(
+        staging.table(
             space,
             tag,
             number -> Keys.of(number.longValue()),
             new Codec<>(Encoder::bytes, Decoder::bytes));
-    chunkCount = staging.register(space, (char) (tag + 1), Codec.NUMBER, 0L);
+    chunkCount = staging.register(space, sizeTag, Codec.NUMBER, 0L);
   }
 
   boolean mayContain(long hash) {

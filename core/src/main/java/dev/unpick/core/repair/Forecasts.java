@@ -14,6 +14,7 @@ import dev.unpick.model.api.Tally;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Run;
+import dev.unpick.model.store.Tables;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -39,15 +40,15 @@ final class Forecasts {
 
   Forecasts(Parts parts, int space, Outbox outbox, Tallies tallies) {
     Staging staging = parts.staging();
-    stored = shelf(staging, space);
-    money = staging.shelf(space, '3', Keys::of, ControlCodec.SUMS);
+    stored = table(staging, space);
+    money = staging.table(space, Tables.Epoch.FORECAST_MONEY, Keys::of, ControlCodec.SUMS);
     this.outbox = outbox;
     this.tallies = tallies;
     twins = new TwinForecasts(staging, space, tallies);
   }
 
-  static StateTable<Position, List<Forecast>> shelf(Staging staging, int space) {
-    return staging.shelf(space, 'e', Keys::of, CODEC);
+  static StateTable<Position, List<Forecast>> table(Staging staging, int space) {
+    return staging.table(space, Tables.Epoch.FORECASTS, Keys::of, CODEC);
   }
 
   boolean has(Position position) {

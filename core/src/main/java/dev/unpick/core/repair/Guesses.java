@@ -13,6 +13,7 @@ import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.codec.HistoryCodec;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Action;
+import dev.unpick.model.store.Tables;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,6 @@ import org.jspecify.annotations.Nullable;
  * everyone else, this partition merely seems slow.
  */
 final class Guesses {
-  private static final char TAG = 'g';
 
   /** A store keeps only the real offer, since a new leader withdraws every guess. */
   private static final Codec<Visit.Offer> REAL =
@@ -63,11 +63,11 @@ final class Guesses {
     this.drafts = drafts;
     this.signs = signs;
     Staging staging = parts.staging();
-    stored = staging.shelf(space, TAG, Keys::of, REAL);
-    count = staging.register(space, 'G', Codec.NUMBER, 0L);
+    stored = staging.table(space, Tables.Epoch.GUESSES, Keys::of, REAL);
+    count = staging.register(space, Tables.Epoch.GUESS_COUNT, Codec.NUMBER, 0L);
     if (count.get() > 0) {
       stored
-          .all(TAG)
+          .all(Tables.Epoch.GUESSES)
           .forEach(found -> open.put(Keys.position(Staging.untagged(found.key())), found.value()));
       withdrawAll();
     }

@@ -30,7 +30,7 @@ public final class InheritedWork {
     visits = RepairQueue.log(staging, space).after(after);
     sweeps = Sweeps.log(staging, space).after(after);
     remote = RemoteCellCache.log(staging, space).after(after);
-    forecasts = Forecasts.shelf(staging, space);
+    forecasts = Forecasts.table(staging, space);
   }
 
   public void visit(String key, Position position, Visit visit) {

@@ -6,6 +6,7 @@ import dev.unpick.core.replay.Setting;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.codec.Codec;
+import dev.unpick.model.store.Tables;
 
 /** Tells each job of an epoch what it needs to know of the partition, as things stand. */
 final class JobContexts {
@@ -29,12 +30,12 @@ final class JobContexts {
     this.epoch = epoch;
     this.rulings = rulings;
     this.remote = remote;
-    lastJob = parts.staging().register(space, 'j', Codec.NUMBER, 0L);
+    lastJob = parts.staging().register(space, Tables.Epoch.LAST_JOB, Codec.NUMBER, 0L);
     inherited = inheritedBatches(parts.staging(), space).get() > 0;
   }
 
   static Register<Long> inheritedBatches(Staging staging, int space) {
-    return staging.register(space, 'I', Codec.NUMBER, 0L);
+    return staging.register(space, Tables.Epoch.INHERITED_BATCHES, Codec.NUMBER, 0L);
   }
 
   /** A number that no job has had. */

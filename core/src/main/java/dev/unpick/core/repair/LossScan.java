@@ -19,6 +19,7 @@ import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Ruling;
+import dev.unpick.model.store.Tables;
 
 /**
  * In a {@linkplain Directive.Redo redo}, finds what this partition still has of the histories that
@@ -58,9 +59,15 @@ final class LossScan {
     this.messenger = messenger;
     this.notices = notices;
     this.host = host;
-    actions = parts.staging().register(space, ',', Codec.POSITION, Position.END);
-    lastClock = parts.staging().register(space, ';', Codec.NUMBER, 0L);
-    postings = parts.staging().register(space, ':', Codec.POSITION, Position.END);
+    actions =
+        parts
+            .staging()
+            .register(space, Tables.Epoch.LOSS_SCAN_ACTIONS, Codec.POSITION, Position.END);
+    lastClock = parts.staging().register(space, Tables.Epoch.LOSS_SCAN_CLOCK, Codec.NUMBER, 0L);
+    postings =
+        parts
+            .staging()
+            .register(space, Tables.Epoch.LOSS_SCAN_POSTINGS, Codec.POSITION, Position.END);
   }
 
   /** Call it when the rulings have come. */

@@ -10,6 +10,7 @@ import dev.unpick.model.Position;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
+import dev.unpick.model.store.Tables;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -51,7 +52,7 @@ final class Messenger {
             .staging()
             .register(
                 space,
-                'm',
+                Tables.Epoch.MESSAGE_LOGS,
                 new Codec<>(
                     (out, all) ->
                         out.map(

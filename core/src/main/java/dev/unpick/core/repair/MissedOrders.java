@@ -11,6 +11,7 @@ import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.VerdictLog;
+import dev.unpick.model.store.Tables;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -34,8 +35,10 @@ final class MissedOrders {
     this.parts = parts;
     this.rulings = rulings;
     this.drafts = drafts;
-    watched = parts.staging().shelf(space, '$', Keys::of, HistoryCodec.VERDICTS);
-    watching = parts.staging().register(space, '%', RepairAttempt.FLAG, false);
+    watched =
+        parts.staging().table(space, Tables.Epoch.WATCHED_ORDERS, Keys::of, HistoryCodec.VERDICTS);
+    watching =
+        parts.staging().register(space, Tables.Epoch.WATCHING_ORDERS, RepairAttempt.FLAG, false);
   }
 
   /** Takes the verdicts of a brief, which may be a repeated one. */

@@ -19,6 +19,7 @@ import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Write;
 import dev.unpick.model.store.StoreReader;
+import dev.unpick.model.store.Tables;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -100,9 +101,14 @@ final class OpenKeys {
     this.memoryBudget = memoryBudget;
     stored = new StoredDrafts(staging, space);
     progress =
-        staging.shelf(
-            space, 'p', key -> new Encoder().text(key).toBytes(), Publication.Progress.CODEC);
-    log = new PendingLog<>(staging, space, 'K', new Codec<>(Encoder::bytes, Decoder::bytes));
+        staging.table(
+            space,
+            Tables.Epoch.KEY_PROGRESS,
+            key -> new Encoder().text(key).toBytes(),
+            Publication.Progress.CODEC);
+    log =
+        new PendingLog<>(
+            staging, space, Tables.Epoch.OPEN_KEYS, new Codec<>(Encoder::bytes, Decoder::bytes));
     log.recover(
         entry -> {
           Segment segment = Segment.read(entry.item());

@@ -11,6 +11,7 @@ import dev.unpick.model.codec.Codec;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import java.util.Arrays;
 
 /**
@@ -23,8 +24,6 @@ final class OrderTrail {
    * as its losses reach.
    */
   private static final int MOST_CALLERS = 64;
-
-  private static final char TAG = 'o';
 
   private final Parts parts;
   private final Drafts drafts;
@@ -40,9 +39,17 @@ final class OrderTrail {
     this.drafts = drafts;
     this.messenger = messenger;
     Staging staging = parts.staging();
-    notes = staging.shelf(Spaces.ofRevisions(epoch), TAG, CallKey::bytes, OrderedCall.CODEC);
-    hasNotes = staging.register(Spaces.ofEpoch(epoch), '|', RepairAttempt.FLAG, false);
-    reminded = staging.register(Spaces.ofEpoch(epoch), '/', Codec.BYTES, new byte[0]);
+    notes =
+        staging.table(
+            Spaces.ofRevisions(epoch),
+            Tables.Revisions.ORDER_TRAIL,
+            CallKey::bytes,
+            OrderedCall.CODEC);
+    hasNotes =
+        staging.register(
+            Spaces.ofEpoch(epoch), Tables.Epoch.HAS_ORDER_TRAIL, RepairAttempt.FLAG, false);
+    reminded =
+        staging.register(Spaces.ofEpoch(epoch), Tables.Epoch.REMINDED, Codec.BYTES, new byte[0]);
   }
 
   boolean hasNotes() {
@@ -73,7 +80,10 @@ final class OrderTrail {
   /** Tells the callees of some more of a closed epoch's notes. Returns whether that was all. */
   boolean remind(long closed, long horizon, Quota quota) {
     byte[] last = reminded.get();
-    byte[] from = last.length == 0 ? new byte[] {TAG} : Arrays.copyOf(last, last.length + 1);
+    byte[] from =
+        last.length == 0
+            ? new byte[] {Tables.Revisions.ORDER_TRAIL}
+            : Arrays.copyOf(last, last.length + 1);
     var entries =
         parts
             .staging()
@@ -81,7 +91,7 @@ final class OrderTrail {
             .entries(
                 Spaces.ofRevisions(closed),
                 from,
-                new byte[] {TAG + 1},
+                new byte[] {Tables.Revisions.ORDER_TRAIL + 1},
                 parts.settings().sliceSteps());
     while (entries.hasNext() && !quota.isSpent()) {
       var entry = entries.next();

@@ -10,6 +10,7 @@ import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import java.util.function.Consumer;
 
 /**
@@ -28,8 +29,15 @@ final class OrphanedOrders {
   OrphanedOrders(Parts parts, Consumer<Ruling.Verdict> followUps) {
     this.parts = parts;
     this.followUps = followUps;
-    awaited = parts.staging().shelf(Spaces.PACKETS, 'w', CallKey::bytes, OrderedCall.CODEC);
-    count = parts.staging().register(Spaces.PACKETS, 'W', Codec.NUMBER, 0L);
+    awaited =
+        parts
+            .staging()
+            .table(
+                Spaces.PACKETS, Tables.Packets.ORPHANED_ORDERS, CallKey::bytes, OrderedCall.CODEC);
+    count =
+        parts
+            .staging()
+            .register(Spaces.PACKETS, Tables.Packets.ORPHANED_ORDER_COUNT, Codec.NUMBER, 0L);
   }
 
   void remindedOf(OrderedCall call) {

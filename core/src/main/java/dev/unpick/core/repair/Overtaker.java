@@ -15,6 +15,7 @@ import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.VerdictLog;
+import dev.unpick.model.store.Tables;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -49,19 +50,23 @@ final class Overtaker {
   Overtaker(Staging staging, int space, History history, Drafts drafts) {
     this.history = history;
     this.drafts = drafts;
-    overtaking = staging.register(space, (char) 5, Overtaking.CODEC, Overtaking.NONE);
+    overtaking =
+        staging.register(space, Tables.Epoch.OVERTAKING, Overtaking.CODEC, Overtaking.NONE);
     obstacles =
         staging.register(
             space,
-            (char) 6,
+            Tables.Epoch.OBSTACLES,
             new Codec<>(
                 (out, all) -> out.list(all, Encoder::constant),
                 in -> in.list(Overtaking.Obstacle::read)),
             List.of());
-    judged = new Timelines<>(staging, space, (char) 7, Encoder::flag, Timelines.NO_VALUE);
-    visits = staging.register(space, (char) 8, Codec.NUMBER, 0L);
-    asks = staging.shelf(space, (char) 9, number -> Keys.of(number.longValue()), Message.CODEC);
-    askCount = staging.register(space, (char) 10, Codec.NUMBER, 0L);
+    judged =
+        new Timelines<>(staging, space, Tables.Epoch.JUDGED, Encoder::flag, Timelines.NO_VALUE);
+    visits = staging.register(space, Tables.Epoch.VISITS, Codec.NUMBER, 0L);
+    asks =
+        staging.table(
+            space, Tables.Epoch.ASKS, number -> Keys.of(number.longValue()), Message.CODEC);
+    askCount = staging.register(space, Tables.Epoch.ASK_COUNT, Codec.NUMBER, 0L);
   }
 
   /** Call it for each directive up to the first that applies the attempt. */

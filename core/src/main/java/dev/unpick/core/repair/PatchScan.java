@@ -11,6 +11,7 @@ import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Archive;
+import dev.unpick.model.store.Tables;
 import java.util.List;
 
 /**
@@ -37,8 +38,12 @@ final class PatchScan implements WorkSource {
     this.parts = parts;
     this.rulings = rulings;
     this.queue = queue;
-    live = parts.staging().register(space, '(', Codec.POSITION, Position.END);
-    created = parts.staging().register(space, ')', Codec.POSITION, Position.END);
+    live =
+        parts.staging().register(space, Tables.Epoch.PATCH_SCAN_LIVE, Codec.POSITION, Position.END);
+    created =
+        parts
+            .staging()
+            .register(space, Tables.Epoch.PATCH_SCAN_CREATED, Codec.POSITION, Position.END);
   }
 
   /** Call it when the rulings have come. */

@@ -21,6 +21,7 @@ import dev.unpick.model.RowRef;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -99,15 +100,24 @@ final class Publisher {
     this.forecasts = forecasts;
     this.fence = fence;
     this.handFixes = handFixes;
-    var opened = parts.staging().register(Spaces.ofEpoch(epoch), 'B', Codec.NUMBER, 0L);
+    var opened =
+        parts.staging().register(Spaces.ofEpoch(epoch), Tables.Epoch.OPENED, Codec.NUMBER, 0L);
     if (opened.get() == 0) {
       opened.setLazily(Math.max(1, parts.clock().read()));
     }
     began = Position.before(opened.get());
-    published = parts.staging().register(Spaces.ofEpoch(epoch), 'H', RepairAttempt.FLAG, false);
+    published =
+        parts
+            .staging()
+            .register(Spaces.ofEpoch(epoch), Tables.Epoch.PUBLISHED, RepairAttempt.FLAG, false);
     partial = new PartialPublisher(parts, keys, queue, contexts, this);
     switchedInParts =
-        new Timelines<>(parts.staging(), Spaces.ofEpoch(epoch), '@', Encoder::flag, Codec.NUMBER);
+        new Timelines<>(
+            parts.staging(),
+            Spaces.ofEpoch(epoch),
+            Tables.Epoch.SWITCHED_IN_PARTS,
+            Encoder::flag,
+            Codec.NUMBER);
     keys.all().forEach(this::place);
     inherited = new ArrayDeque<>(keys.all());
   }

@@ -17,6 +17,7 @@ import dev.unpick.model.history.Call;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Run;
+import dev.unpick.model.store.Tables;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -77,9 +78,12 @@ final class Recheck {
     this.findings = findings;
     this.guesses = guesses;
     this.horizon = horizon;
-    epochs = parts.staging().register(space, '[', Codec.NUMBERS, List.of());
-    reached = parts.staging().register(space, ']', Codec.POSITION, Position.START);
-    corrected = parts.staging().register(space, '`', Codec.NUMBER, ALL);
+    epochs = parts.staging().register(space, Tables.Epoch.RECHECK_EPOCHS, Codec.NUMBERS, List.of());
+    reached =
+        parts
+            .staging()
+            .register(space, Tables.Epoch.RECHECK_REACHED, Codec.POSITION, Position.START);
+    corrected = parts.staging().register(space, Tables.Epoch.RECHECK_CORRECTED, Codec.NUMBER, ALL);
   }
 
   void begin(long fromEpoch) {

@@ -7,6 +7,7 @@ import dev.unpick.core.state.PendingLog;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.Value;
 import dev.unpick.model.history.Reads;
+import dev.unpick.model.store.Tables;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +46,8 @@ final class RemoteCellCache {
   }
 
   static PendingLog<RemoteValues.Assignment> log(Staging staging, int space) {
-    return new PendingLog<>(staging, space, 'R', RemoteValues.Assignment.CODEC);
+    return new PendingLog<>(
+        staging, space, Tables.Epoch.REMOTE_CELLS, RemoteValues.Assignment.CODEC);
   }
 
   RemoteValues remote() {

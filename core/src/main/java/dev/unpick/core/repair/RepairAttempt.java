@@ -27,6 +27,7 @@ import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -108,8 +109,8 @@ public final class RepairAttempt {
     this.number = number;
     this.parts = parts;
     phase = AttemptPhase.stored(staging, number);
-    frontier = staging.register(space, 'F', Codec.POSITION, Position.START);
-    horizon = staging.register(space, '}', Codec.NUMBER, 0L);
+    frontier = staging.register(space, Tables.Epoch.FRONTIER, Codec.POSITION, Position.START);
+    horizon = staging.register(space, Tables.Epoch.HORIZON, Codec.NUMBER, 0L);
     traces = new Traces(staging, space);
     memoryBudget = new MemoryBudget(parts, this::memoryShares);
     jobs = new Jobs(staging, parts.workers());
@@ -130,15 +131,16 @@ public final class RepairAttempt {
             queue,
             Listings.PREVIEWS,
             parts.settings().sliceSteps(),
-            staging.register(space, 'Z', Codec.POSITION, Position.END));
+            staging.register(space, Tables.Epoch.PREVIEW_SCAN, Codec.POSITION, Position.END));
     var beforeNewFields =
         new Requeue(
             drafts,
             queue,
             Cells.ALL,
             parts.settings().sliceSteps(),
-            staging.register(space, '5', Codec.POSITION, Position.END));
-    heedNewFields(staging.register(space, '6', Codec.NUMBER, 0L), beforeNewFields);
+            staging.register(space, Tables.Epoch.NEW_FIELDS_SCAN, Codec.POSITION, Position.END));
+    heedNewFields(
+        staging.register(space, Tables.Epoch.KNOWN_FIELDS, Codec.NUMBER, 0L), beforeNewFields);
     patchScan = new PatchScan(parts, space, rulings, queue);
     var remote = new RemoteValues();
     var contexts = new JobContexts(parts, space, number, rulings, remote, phase);

@@ -10,6 +10,7 @@ import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.history.Action;
+import dev.unpick.model.store.Tables;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -266,7 +267,7 @@ final class RepairQueue {
   }
 
   static PendingLog<Queued> log(Staging staging, int space) {
-    return new PendingLog<>(staging, space, 'Q', CODEC);
+    return new PendingLog<>(staging, space, Tables.Epoch.QUEUE, CODEC);
   }
 
   /** Call it before each seal. */

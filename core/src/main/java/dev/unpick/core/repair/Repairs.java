@@ -25,6 +25,7 @@ import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -66,9 +67,16 @@ public final class Repairs {
     this.outbox = outbox;
 
     standing =
-        parts.staging().register(Spaces.META, 'S', ControlCodec.STANDING, Directive.Standing.NONE);
-    epochs = parts.staging().register(Spaces.META, 'E', Codec.NUMBERS, List.of());
-    lostThrough = parts.staging().register(Spaces.PACKETS, 'E', Codec.NUMBER, 0L);
+        parts
+            .staging()
+            .register(
+                Spaces.META, Tables.Meta.STANDING, ControlCodec.STANDING, Directive.Standing.NONE);
+    epochs =
+        parts.staging().register(Spaces.META, Tables.Meta.OPEN_EPOCHS, Codec.NUMBERS, List.of());
+    lostThrough =
+        parts
+            .staging()
+            .register(Spaces.PACKETS, Tables.Packets.EPOCHS_LOST_THROUGH, Codec.NUMBER, 0L);
     epochs
         .get()
         .forEach(

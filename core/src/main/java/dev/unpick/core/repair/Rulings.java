@@ -22,6 +22,7 @@ import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.VerdictLog;
+import dev.unpick.model.store.Tables;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -57,11 +58,11 @@ final class Rulings {
     brief =
         staging.register(
             space,
-            'b',
+            Tables.Epoch.BRIEF,
             Codec.json(Directive.Brief.class),
             new Directive.Brief(0, 0, 0, List.of(), List.of(), List.of(), List.of(), null, null));
-    verdicts = staging.shelf(space, RulingSet.VERDICTS, Keys::of, HistoryCodec.VERDICTS);
-    verdictCount = staging.register(space, 'V', Codec.NUMBER, 0L);
+    verdicts = staging.table(space, Tables.Epoch.VERDICTS, Keys::of, HistoryCodec.VERDICTS);
+    verdictCount = staging.register(space, Tables.Epoch.VERDICT_COUNT, Codec.NUMBER, 0L);
     index();
   }
 

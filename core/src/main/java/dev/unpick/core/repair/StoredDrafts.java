@@ -7,6 +7,7 @@ import dev.unpick.model.Quota;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
+import dev.unpick.model.store.Tables;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -18,7 +19,6 @@ import org.jspecify.annotations.Nullable;
  * become due, so publishing reads them in one pass. Each stays until its key switches.
  */
 final class StoredDrafts {
-  private static final char TAG = 'w';
   private static final Codec<List<byte[]>> SEGMENTS =
       new Codec<>((out, all) -> out.list(all, Encoder::bytes), in -> in.list(Decoder::bytes));
 
@@ -41,9 +41,14 @@ final class StoredDrafts {
   }
 
   StoredDrafts(Staging staging, int space) {
-    byPlace = staging.shelf(space, TAG, Place::bytes, SEGMENTS);
-    dueByKey = staging.shelf(space, 'W', key -> new Encoder().text(key).toBytes(), Codec.NUMBER);
-    count = staging.register(space, 'x', Codec.NUMBER, 0L);
+    byPlace = staging.table(space, Tables.Epoch.DRAFTS, Place::bytes, SEGMENTS);
+    dueByKey =
+        staging.table(
+            space,
+            Tables.Epoch.DRAFTS_BY_KEY,
+            key -> new Encoder().text(key).toBytes(),
+            Codec.NUMBER);
+    count = staging.register(space, Tables.Epoch.DRAFT_COUNT, Codec.NUMBER, 0L);
   }
 
   boolean isEmpty() {
@@ -63,7 +68,7 @@ final class StoredDrafts {
     byPlace.put(place, draft.segments);
     dueByKey.put(draft.key, draft.due);
     count.set(count.get() + 1);
-    byte[] bytes = Staging.tagged(TAG, place.bytes());
+    byte[] bytes = Staging.tagged(Tables.Epoch.DRAFTS, place.bytes());
     due.rewind(bytes, draft.due);
     if (!held) {
       cleared.rewind(bytes, draft.due);
@@ -79,13 +84,13 @@ final class StoredDrafts {
   /** Goes through them in order. */
   final class Pass {
     /** Those before this have been handed out. A new leader starts again. */
-    private byte[] next = {TAG};
+    private byte[] next = {Tables.Epoch.DRAFTS};
 
     /** None from there on is due before this clock value. */
     private long nextDue;
 
     void restart() {
-      rewind(new byte[] {TAG}, 0);
+      rewind(new byte[] {Tables.Epoch.DRAFTS}, 0);
     }
 
     private void rewind(byte[] place, long clock) {
@@ -103,7 +108,7 @@ final class StoredDrafts {
       var quota = Quota.page(limit);
       byPlace.visit(
           next,
-          new byte[] {TAG + 1},
+          new byte[] {Tables.Epoch.DRAFTS + 1},
           limit + 1,
           found -> {
             var place = new Decoder(Staging.untagged(found.key()));

@@ -9,6 +9,7 @@ import dev.unpick.core.state.Staging;
 import dev.unpick.model.Position;
 import dev.unpick.model.Quota;
 import dev.unpick.model.history.Action;
+import dev.unpick.model.store.Tables;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -138,7 +139,7 @@ final class Sweeps {
   }
 
   static PendingLog<Sweep> log(Staging staging, int space) {
-    return new PendingLog<>(staging, space, 'S', Sweep.CODEC);
+    return new PendingLog<>(staging, space, Tables.Epoch.SWEEPS, Sweep.CODEC);
   }
 
   /** Call it before each seal. */

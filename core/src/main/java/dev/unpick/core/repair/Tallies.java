@@ -6,6 +6,7 @@ import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.api.Sum;
 import dev.unpick.model.api.Tally;
+import dev.unpick.model.store.Tables;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -28,7 +29,7 @@ final class Tallies {
   private long relapses;
 
   Tallies(Staging staging, int space) {
-    stored = staging.register(space, 't', ControlCodec.TALLY, Tally.EMPTY);
+    stored = staging.register(space, Tables.Epoch.TALLIES, ControlCodec.TALLY, Tally.EMPTY);
     Tally tally = stored.get();
     actions = new HashMap<>(tally.actions());
     outside = new TreeMap<>(tally.outside());

@@ -7,6 +7,7 @@ import dev.unpick.model.Cells;
 import dev.unpick.model.Hashes;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
+import dev.unpick.model.store.Tables;
 
 /**
  * What an attempt has done that its drafts no longer show, and that an {@link Overtaker} must know.
@@ -18,8 +19,10 @@ final class Traces {
   private final FingerprintSet told;
 
   Traces(Staging staging, int space) {
-    switched = new FingerprintSet(staging, space, (char) 1);
-    told = new FingerprintSet(staging, space, (char) 3);
+    switched =
+        new FingerprintSet(
+            staging, space, Tables.Epoch.SWITCHED_KEYS, Tables.Epoch.SWITCHED_KEYS_SIZE);
+    told = new FingerprintSet(staging, space, Tables.Epoch.TOLD_KEYS, Tables.Epoch.TOLD_KEYS_SIZE);
   }
 
   /** Some cells get their repaired values in the open batch. */

@@ -9,6 +9,7 @@ import dev.unpick.model.api.Tally;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Run;
+import dev.unpick.model.store.Tables;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -54,9 +55,9 @@ final class TwinForecasts {
   TwinForecasts(Staging staging, int space, Tallies tallies) {
     this.tallies = tallies;
     candidates =
-        staging.shelf(
+        staging.table(
             space,
-            '1',
+            Tables.Epoch.TWIN_CANDIDATES,
             Keys::of,
             new Codec<>(
                 (out, all) ->
@@ -64,9 +65,9 @@ final class TwinForecasts {
                         all, (o, c) -> o.text(c.kind).fixed(c.digest).flag(c.isGone).flag(c.asks)),
                 in -> in.list(i -> new Candidate(i.text(), i.fixed(), i.flag(), i.flag()))));
     pools =
-        staging.shelf(
+        staging.table(
             space,
-            '2',
+            Tables.Epoch.TWIN_POOLS,
             digest -> Keys.of(digest.longValue()),
             new Codec<>(
                 (out, p) ->

@@ -11,6 +11,7 @@ import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.VerdictLog;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.StoreReader;
+import dev.unpick.model.store.Tables;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -30,8 +31,6 @@ public record RulingSet(
     boolean hasVerdicts,
     Set<Long> recoders,
     Map<Integer, HistoryLost> losses) {
-  /** Their tag in the epoch's space. There may be a million, so they are not held in memory. */
-  public static final char VERDICTS = 'v';
 
   boolean revokes(Action action) {
     return revocations.revokes(service, action);
@@ -57,7 +56,8 @@ public record RulingSet(
   private List<VerdictLog.Entry> given(StoreReader store, long epoch, Position position) {
     byte[] stored =
         hasVerdicts
-            ? store.get(Spaces.ofEpoch(epoch), Staging.tagged(VERDICTS, Keys.of(position)))
+            ? store.get(
+                Spaces.ofEpoch(epoch), Staging.tagged(Tables.Epoch.VERDICTS, Keys.of(position)))
             : null;
     if (stored == null) {
       return List.of();

@@ -9,6 +9,7 @@ import dev.unpick.model.codec.Keys;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.Store;
 import dev.unpick.model.store.StoreReader;
+import dev.unpick.model.store.Tables;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Collections;
@@ -32,7 +33,6 @@ public record Spill(int space, long number, Position lastEntry, long lastPage) {
           (out, s) -> out.number(s.space).number(s.number).position(s.lastEntry).number(s.lastPage),
           in -> new Spill(in.count(), in.number(), in.position(), in.number()));
 
-  private static final char TAG = '#';
   private static final int ENTRIES = 0;
   private static final int ROWS = 1;
   private static final int PAGES = 2;
@@ -56,7 +56,7 @@ public record Spill(int space, long number, Position lastEntry, long lastPage) {
 
   private byte[] key(int kind, byte[] rest) {
     return ByteBuffer.allocate(PREFIX_BYTES + rest.length)
-        .put((byte) TAG)
+        .put((byte) Tables.Epoch.SPILLS)
         .putLong(number)
         .put((byte) kind)
         .put(rest)

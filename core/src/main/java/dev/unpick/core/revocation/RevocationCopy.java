@@ -5,6 +5,7 @@ import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.MemoryStore;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
+import dev.unpick.model.store.Tables;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -20,8 +21,8 @@ public final class RevocationCopy {
 
   /** On the store's own thread. Any one thread may use the result. */
   public RevocationCopy(Store store) {
-    byte[] first = {RevocationLog.TAG};
-    byte[] end = {RevocationLog.TAG + 1};
+    byte[] first = {Tables.Meta.REVOCATION_LOG};
+    byte[] end = {Tables.Meta.REVOCATION_LOG + 1};
     var puts = new ArrayList<Batch.Put>();
     store
         .entries(Spaces.META, first, end, PAGE)
@@ -33,7 +34,7 @@ public final class RevocationCopy {
   public void take(Batch batch) {
     List<Batch.Put> puts =
         batch.puts().stream()
-            .filter(it -> it.space() == Spaces.META && it.key()[0] == RevocationLog.TAG)
+            .filter(it -> it.space() == Spaces.META && it.key()[0] == Tables.Meta.REVOCATION_LOG)
             .toList();
     copy.apply(new Batch(batch.id(), batch.follows(), puts, List.of(), List.of(), 0));
   }

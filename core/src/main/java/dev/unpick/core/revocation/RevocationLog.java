@@ -7,6 +7,7 @@ import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -20,7 +21,6 @@ import java.util.TreeSet;
  * back in time, the {@link #digest} shows which copies are not.
  */
 public final class RevocationLog {
-  static final char TAG = 'R';
   private static final int PRINCIPALS_PER_MESSAGE = 2000;
 
   /**
@@ -61,8 +61,13 @@ public final class RevocationLog {
   private final Set<String> principals = new TreeSet<>();
 
   public RevocationLog(Staging staging) {
-    changes = staging.shelf(Spaces.META, TAG, number -> Keys.of(number.longValue()), Change.CODEC);
-    changes.all(TAG).forEach(found -> apply(found.value()));
+    changes =
+        staging.table(
+            Spaces.META,
+            Tables.Meta.REVOCATION_LOG,
+            number -> Keys.of(number.longValue()),
+            Change.CODEC);
+    changes.all(Tables.Meta.REVOCATION_LOG).forEach(found -> apply(found.value()));
   }
 
   /** Of the last change, or 0. */

@@ -2,6 +2,7 @@ package dev.unpick.core.state;
 
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 
 /**
  * A partition's hybrid logical clock, in microseconds. A committed ceiling stays ahead of every
@@ -23,7 +24,7 @@ public final class Clock {
 
   public Clock(Staging staging) {
     this.staging = staging;
-    ceiling = staging.register(Spaces.META, 'c', Codec.NUMBER, 0L);
+    ceiling = staging.register(Spaces.META, Tables.Meta.CLOCK_CEILING, Codec.NUMBER, 0L);
     value = ceiling.get();
   }
 

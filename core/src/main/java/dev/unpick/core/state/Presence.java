@@ -43,7 +43,7 @@ public final class Presence {
   public Presence(Staging staging, int space, char tag) {
     this.space = space;
     this.tag = tag;
-    pages = staging.shelf(space, tag, page -> Keys.of(page.longValue()), CODEC);
+    pages = staging.table(space, tag, page -> Keys.of(page.longValue()), CODEC);
   }
 
   public boolean mayHold(long page, long hash) {

@@ -4,12 +4,12 @@ import java.util.Objects;
 
 /** One stored value that is always in memory. */
 public final class Register<V> {
-  private final StateTable<Boolean, V> shelf;
+  private final StateTable<Boolean, V> table;
   private V value;
 
-  Register(StateTable<Boolean, V> shelf, V initial) {
-    this.shelf = shelf;
-    value = Objects.requireNonNullElse(shelf.get(true), initial);
+  Register(StateTable<Boolean, V> table, V initial) {
+    this.table = table;
+    value = Objects.requireNonNullElse(table.get(true), initial);
   }
 
   public V get() {
@@ -18,12 +18,12 @@ public final class Register<V> {
 
   public void set(V next) {
     value = next;
-    shelf.put(true, next);
+    table.put(true, next);
   }
 
   /** See {@link StateTable#putLazily}. */
   public void setLazily(V next) {
     value = next;
-    shelf.putLazily(true, next);
+    table.putLazily(true, next);
   }
 }

@@ -31,7 +31,7 @@ public final class Staging {
   private final Store store;
   private final int cacheEntries;
   private final LongSupplier memory;
-  private final List<StateTable<?, ?>> shelves = new ArrayList<>();
+  private final List<StateTable<?, ?>> tables = new ArrayList<>();
   private final Set<Integer> begunEmpty = new HashSet<>();
   private final Set<Tag> tags = new HashSet<>();
   private List<Batch.Put> puts = new ArrayList<>();
@@ -81,19 +81,19 @@ public final class Staging {
   }
 
   /** A table in a space of its own. */
-  public <K, V> StateTable<K, V> shelf(int space, Function<K, byte[]> key, Codec<V> codec) {
+  public <K, V> StateTable<K, V> table(int space, Function<K, byte[]> key, Codec<V> codec) {
     return add(
         new StateTable<K, V>(
             this, space, key, value -> codec.encode(value, scratch), codec::decode, cacheEntries));
   }
 
-  private <K, V> StateTable<K, V> add(StateTable<K, V> shelf) {
-    shelves.add(shelf);
-    return shelf;
+  private <K, V> StateTable<K, V> add(StateTable<K, V> table) {
+    tables.add(table);
+    return table;
   }
 
   /**
-   * Says that nothing was ever put in a space, so that its shelves need not ask the store about new
+   * Says that nothing was ever put in a space, so that its tables need not ask the store about new
    * keys.
    */
   public void begin(int space) {
@@ -105,13 +105,13 @@ public final class Staging {
   }
 
   /** One of several tables in a space, told apart by a tag before each key. */
-  public <K, V> StateTable<K, V> shelf(
+  public <K, V> StateTable<K, V> table(
       int space, char tag, Function<K, byte[]> key, Codec<V> codec) {
     claim(space, tag);
-    return shelf(space, k -> tagged(tag, key.apply(k)), codec);
+    return table(space, k -> tagged(tag, key.apply(k)), codec);
   }
 
-  /** Each class chooses its own tags, and two that chose alike would overwrite each other. */
+  /** A table that two classes opened would have two caches, which would disagree. */
   char claim(int space, char tag) {
     if (!tags.add(new Tag(space, tag))) {
       throw new IllegalStateException("Two tables have the tag " + tag + " in space " + space);
@@ -121,7 +121,7 @@ public final class Staging {
 
   /** A single value. */
   public <V> Register<V> register(int space, char tag, Codec<V> codec, V initial) {
-    return new Register<>(shelf(space, tag, _ -> new byte[0], codec), initial);
+    return new Register<>(table(space, tag, _ -> new byte[0], codec), initial);
   }
 
   public static byte[] tagged(char tag, byte[] key) {
@@ -135,21 +135,21 @@ public final class Staging {
     return Arrays.copyOfRange(key, 1, key.length);
   }
 
-  /** Deletes a whole space. Its shelves must not be used again. */
+  /** Deletes a whole space. Its tables must not be used again. */
   public void drop(int space) {
     release(space);
     clears.add(new Batch.Clear(space, null));
     changed = true;
   }
 
-  /** Forgets the shelves of a space, all of whose changes are committed. */
+  /** Forgets the tables of a space, all of whose changes are committed. */
   public void release(int space) {
-    shelves.removeIf(shelf -> shelf.space() == space);
+    tables.removeIf(table -> table.space() == space);
     begunEmpty.remove(space);
     tags.removeIf(tag -> tag.space == space);
   }
 
-  /** Sets or deletes a key that no shelf has, and that is not read until it is committed. */
+  /** Sets or deletes a key that no table has, and that is not read until it is committed. */
   public void put(int space, byte[] key, byte @Nullable [] value) {
     puts.add(new Batch.Put(space, key, value));
     hold(value == null ? 0 : value.length);
@@ -243,7 +243,7 @@ public final class Staging {
     Batch batch = null;
     if (changed) {
 
-      shelves.forEach(shelf -> shelf.flush(puts));
+      tables.forEach(table -> table.flush(puts));
       batch = new Batch(open, sealed, puts, clears, records, expireBefore);
       sealed = open++;
       puts = new ArrayList<>();
@@ -259,22 +259,22 @@ public final class Staging {
     return batch;
   }
 
-  /** Each shelf has a capacity, and so have all of them together. They have two generations. */
+  /** Each table has a capacity, and so have all of them together. They have two generations. */
   private void trim() {
     long young = 0;
-    for (StateTable<?, ?> shelf : shelves) {
-      young += shelf.youngBytes();
+    for (StateTable<?, ?> table : tables) {
+      young += table.youngBytes();
     }
     boolean crowded = young > memory.getAsLong() / CACHES_PART / 2;
     mayBeFull = false;
-    for (StateTable<?, ?> shelf : shelves) {
-      mayBeFull |= shelf.trim(crowded);
+    for (StateTable<?, ?> table : tables) {
+      mayBeFull |= table.trim(crowded);
     }
     heldAtTrim = heldBytes;
     sealsSinceTrim = 0;
   }
 
-  /** The most that one shelf's {@link KeyFilter} may grow by. */
+  /** The most that one table's {@link KeyFilter} may grow by. */
   long filterBytes() {
     return memory.getAsLong() / FILTER_PART;
   }

@@ -28,7 +28,7 @@ public final class StateTable<K, V> {
   private static final int AVERAGE_BYTES = 128;
   private static final int MOST_PAGE = 4096;
 
-  /** A shelf with less has nothing worth giving up for the others. */
+  /** A table with less has nothing worth giving up for the others. */
   private static final int LEAST_BYTES = 4096;
 
   private final Staging staging;
@@ -37,7 +37,7 @@ public final class StateTable<K, V> {
   private final Function<V, byte[]> encoder;
   private final Function<byte[], V> decoder;
 
-  /** Null unless the shelf began empty under this leader. */
+  /** Null unless the table began empty under this leader. */
   private final @Nullable KeyFilter everPut;
 
   private final long capacityBytes;
@@ -212,7 +212,7 @@ public final class StateTable<K, V> {
   /**
    * Shows the entries with {@code from <= key < to} in order, uncommitted changes included, for as
    * long as the visitor returns true. It holds one page of the store at a time. The bounds are
-   * whole store keys, with the tag if the shelf has one.
+   * whole store keys, with the tag if the table has one.
    *
    * @param expected about how many the visitor will want
    */
@@ -253,7 +253,7 @@ public final class StateTable<K, V> {
         : next.getValue();
   }
 
-  /** Every entry of a tagged shelf. Only for those whose size has a bound. */
+  /** Every entry of a tagged table. Only for those whose size has a bound. */
   public List<Found<V>> all(char tag) {
     return scan(new byte[] {(byte) tag}, new byte[] {(byte) (tag + 1)}, Integer.MAX_VALUE);
   }
@@ -284,7 +284,7 @@ public final class StateTable<K, V> {
     slot.weight = weight;
   }
 
-  /** Each change is sorted by the first scan that follows it, so other shelves pay nothing. */
+  /** Each change is sorted by the first scan that follows it, so other tables pay nothing. */
   private void sortChanges() {
     forgetCommitted();
     uncommitted.forEach(this::sort);
@@ -335,7 +335,7 @@ public final class StateTable<K, V> {
   }
 
   /**
-   * The argument says that the leader's shelves together hold too much. Returns whether this one
+   * The argument says that the leader's tables together hold too much. Returns whether this one
    * did.
    */
   boolean trim(boolean crowded) {

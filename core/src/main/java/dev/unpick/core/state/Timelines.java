@@ -45,8 +45,8 @@ public final class Timelines<K, V> extends TimelineSearch<K, V> {
     this.tag = tag;
     this.values = values;
     this.key = key;
-    roots = staging.shelf(space, tag, list -> Staging.untagged(key(tag, key, list, ROOT)), codec);
-    pages = staging.shelf(space, page -> key(tag, key, page.list, page.page), codec);
+    roots = staging.table(space, tag, list -> Staging.untagged(key(tag, key, list, ROOT)), codec);
+    pages = staging.table(space, page -> key(tag, key, page.list, page.page), codec);
   }
 
   /** The first list with any items from one on, in the order of their encoded keys. */

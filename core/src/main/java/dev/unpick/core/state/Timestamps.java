@@ -5,6 +5,7 @@ import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.HistoryCodec;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -35,9 +36,11 @@ public final class Timestamps {
 
   public Timestamps(Staging staging) {
     this.staging = staging;
-    pass = staging.register(Spaces.META, '?', Codec.json(Pass.class), Pass.DONE);
-    last = staging.register(Spaces.META, 'T', Codec.NUMBER, 0L);
-    setBackFrom = staging.register(Spaces.META, '<', Codec.NUMBER, 0L);
+    pass =
+        staging.register(
+            Spaces.META, Tables.Meta.TIMESTAMP_PASS, Codec.json(Pass.class), Pass.DONE);
+    last = staging.register(Spaces.META, Tables.Meta.LAST_TIMESTAMP, Codec.NUMBER, 0L);
+    setBackFrom = staging.register(Spaces.META, Tables.Meta.SET_BACK_FROM, Codec.NUMBER, 0L);
   }
 
   /** Just after the time of the last action, unless a wrong clock gave it that. */

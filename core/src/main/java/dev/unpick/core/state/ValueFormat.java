@@ -3,6 +3,7 @@ package dev.unpick.core.state;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
+import dev.unpick.model.store.Tables;
 
 /**
  * One version for all the keyed values of a store: the numbers of spaces, the tags and keys in
@@ -10,9 +11,6 @@ import dev.unpick.model.store.Store;
  */
 public final class ValueFormat {
   static final long CURRENT = 4;
-
-  /** The marker's own place and encoding never change, so that every release can read it. */
-  private static final char TAG = 'F';
 
   public static final long FIRST = 1;
 
@@ -42,7 +40,7 @@ public final class ValueFormat {
   }
 
   public static long of(Store store) {
-    byte[] marker = store.get(Spaces.META, new byte[] {TAG});
+    byte[] marker = store.get(Spaces.META, new byte[] {Tables.Meta.VALUE_FORMAT});
     if (marker == null) {
       return store.lastBatch() == 0 ? CURRENT : FIRST;
     }
@@ -50,6 +48,6 @@ public final class ValueFormat {
   }
 
   private static Register<Long> marker(Staging staging) {
-    return staging.register(Spaces.META, TAG, Codec.NUMBER, FIRST);
+    return staging.register(Spaces.META, Tables.Meta.VALUE_FORMAT, Codec.NUMBER, FIRST);
   }
 }

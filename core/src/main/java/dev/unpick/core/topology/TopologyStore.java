@@ -5,6 +5,7 @@ import dev.unpick.core.state.Staging;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import dev.unpick.model.topology.ClusterTopology;
 import dev.unpick.model.topology.Safeguards;
 
@@ -20,7 +21,10 @@ public final class TopologyStore {
 
   private static Register<ClusterTopology> register(Staging staging) {
     return staging.register(
-        Spaces.CONTROL, 'Y', Codec.json(ClusterTopology.class), ClusterTopology.NONE);
+        Spaces.CONTROL,
+        Tables.Control.TOPOLOGY,
+        Codec.json(ClusterTopology.class),
+        ClusterTopology.NONE);
   }
 
   public Safeguards safeguards() {

@@ -6,7 +6,7 @@ import dev.unpick.model.Catalog;
 /** Brings one kind of keyed value from one format to the next. */
 interface Conversion {
   /**
-   * Reads the old values from {@link Staging#store}, and puts the new ones on shelves. All of a
+   * Reads the old values from {@link Staging#store}, and puts the new ones on tables. All of a
    * store's conversions commit in one batch, so each runs once, and none sees another's work. That
    * batch is held in memory: a table that grows with history needs a codec that reads both forms.
    *

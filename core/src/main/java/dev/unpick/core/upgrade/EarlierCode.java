@@ -11,6 +11,7 @@ import dev.unpick.model.history.Releases;
 import dev.unpick.model.history.Releases.Activation;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
+import dev.unpick.model.store.Tables;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -35,10 +36,10 @@ final class EarlierCode implements Conversion {
     }
     Store store = staging.store();
     Deployment service = catalog.ofPartition(group);
-    byte[] ceiling = store.get(Spaces.META, new byte[] {'c'});
+    byte[] ceiling = store.get(Spaces.META, new byte[] {Tables.Meta.CLOCK_CEILING});
     long upgradedAt = ceiling == null ? 0 : Codec.NUMBER.decode(ceiling);
     long unknownUntil = upgradedAt;
-    byte[] mark = store.get(Spaces.META, new byte[] {'L'});
+    byte[] mark = store.get(Spaces.META, new byte[] {Tables.Meta.FORMER_CODE_MARK});
     if (mark != null) {
       var in = new Decoder(mark);
       if (in.fixed() == catalog.fingerprint()) {
@@ -53,7 +54,7 @@ final class EarlierCode implements Conversion {
             catalog.partitionCount(),
             service.latestVersions()));
     staging
-        .register(Spaces.META, Releases.TAG, Releases.CODEC, Releases.NONE)
+        .register(Spaces.META, Tables.Meta.RELEASES, Releases.CODEC, Releases.NONE)
         .set(new Releases(activations, upgradedAt));
   }
 

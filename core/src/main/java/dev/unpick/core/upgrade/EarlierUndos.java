@@ -11,6 +11,7 @@ import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.store.Archive;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import java.util.List;
 
 /**
@@ -25,7 +26,14 @@ public final class EarlierUndos {
 
   public EarlierUndos(Parts parts) {
     this.parts = parts;
-    cursor = parts.staging().register(Spaces.QUESTIONS, 'u', Codec.POSITION, Position.START);
+    cursor =
+        parts
+            .staging()
+            .register(
+                Spaces.QUESTIONS,
+                Tables.Questions.EARLIER_UNDOS_READ,
+                Codec.POSITION,
+                Position.START);
   }
 
   /**

@@ -5,13 +5,14 @@ import dev.unpick.core.state.Staging;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 
 /**
  * Format 3 had two flags for an open epoch. The first reads as a phase, and this adds the other.
  */
 final class EpochPhases implements Conversion {
-  private static final byte[] OPEN = {'E'};
-  private static final byte[] ENDS_ALONE = {'~'};
+  private static final byte[] OPEN = {Tables.Meta.OPEN_EPOCHS};
+  private static final byte[] ENDS_ALONE = {Tables.Epoch.FORMER_ENDS_ALONE};
 
   @Override
   public void convert(int group, Catalog catalog, Staging staging) {

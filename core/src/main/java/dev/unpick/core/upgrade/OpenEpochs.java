@@ -1,5 +1,11 @@
 package dev.unpick.core.upgrade;
 
+import static dev.unpick.model.store.Tables.Epoch.FORMER_DRAFTS;
+import static dev.unpick.model.store.Tables.Epoch.FORMER_PUBLISHED;
+import static dev.unpick.model.store.Tables.Epoch.FORMER_QUEUE;
+import static dev.unpick.model.store.Tables.Epoch.FORMER_REMOTE;
+import static dev.unpick.model.store.Tables.Epoch.FRONTIER;
+
 import dev.unpick.core.history.Terms;
 import dev.unpick.core.repair.InheritedWork;
 import dev.unpick.core.replay.Cursor;
@@ -24,6 +30,7 @@ import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
+import dev.unpick.model.store.Tables;
 import dev.unpick.model.store.WholeRevisions;
 import java.util.List;
 import java.util.Objects;
@@ -34,24 +41,6 @@ import org.jspecify.annotations.Nullable;
  * plan may be of any size. Their messages, rulings and tallies have not changed.
  */
 final class OpenEpochs {
-  private static final char DRAFTS = 'd';
-  private static final char QUEUE = 'q';
-  private static final char REMOTE = 'f';
-
-  /** An epoch that has only published has nothing else to convert, and must still be marked. */
-  private static final char PUBLISHED_UP_TO = 'u';
-
-  /**
-   * It is dropped, and found again. Drafts below it are made again, and until they all have been,
-   * what they tell each other is not final.
-   */
-  private static final char FRONTIER = 'F';
-
-  /**
-   * The coordinator's last reports of the partitions, from which it would find the old frontier.
-   */
-  private static final char REPORTS = 'r';
-
   private static final long ENDLESS = -1;
 
   // What a step of a remote cell's values says.
@@ -80,16 +69,20 @@ final class OpenEpochs {
 
   /** Returns false, having changed nothing, if nothing is left. */
   static boolean convertSome(int group, Staging staging) {
-    byte[] open = staging.store().get(Spaces.META, new byte[] {'E'});
+    byte[] open = staging.store().get(Spaces.META, new byte[] {Tables.Meta.OPEN_EPOCHS});
     if (group == Catalog.COORDINATOR || open == null) {
       return group == Catalog.COORDINATOR && dropReports(staging);
     }
     for (long epoch : new Decoder(open).list(Decoder::number)) {
       int space = Spaces.ofEpoch(epoch);
 
-      // A draft comes before the queue, whose offers are newer.
-      for (char tag : new char[] {DRAFTS, QUEUE, REMOTE, PUBLISHED_UP_TO, FRONTIER}) {
-        byte[] end = tag == REMOTE ? new byte[] {REMOTE, 1} : new byte[] {(byte) (tag + 1)};
+      // A draft comes before the queue, whose offers are newer. An epoch that has only published
+      // must still be marked. The frontier is dropped, and found again: drafts below it are made
+      // again, and until they all have been, what they tell each other is not final.
+      for (char tag :
+          new char[] {FORMER_DRAFTS, FORMER_QUEUE, FORMER_REMOTE, FORMER_PUBLISHED, FRONTIER}) {
+        byte[] end =
+            tag == FORMER_REMOTE ? new byte[] {FORMER_REMOTE, 1} : new byte[] {(byte) (tag + 1)};
         var page =
             staging
                 .store()
@@ -103,12 +96,17 @@ final class OpenEpochs {
     return false;
   }
 
+  /** The coordinator would find the old frontier from the partitions' last reports. */
   private static boolean dropReports(Staging staging) {
-    byte[] end = {REPORTS + 1};
+    byte[] end = {Tables.Control.REPORTS + 1};
     var page =
         staging
             .store()
-            .scan(Spaces.CONTROL, new byte[] {REPORTS}, end, Quota.ofBytes(QuotaMeter.LIMIT));
+            .scan(
+                Spaces.CONTROL,
+                new byte[] {Tables.Control.REPORTS},
+                end,
+                Quota.ofBytes(QuotaMeter.LIMIT));
     page.forEach(report -> staging.put(Spaces.CONTROL, report.key(), null));
     return !page.isEmpty();
   }
@@ -116,13 +114,17 @@ final class OpenEpochs {
   private void convert(char tag, List<Store.Entry> page) {
     var remote =
         new CommittedTimelines<RemoteCell, Value>(
-            store, space, REMOTE, RemoteCell::write, new Codec<>(Encoder::value, Decoder::value));
+            store,
+            space,
+            FORMER_REMOTE,
+            RemoteCell::write,
+            new Codec<>(Encoder::value, Decoder::value));
     for (Store.Entry entry : page) {
       byte[] key = Staging.untagged(entry.key());
       switch (tag) {
-        case DRAFTS -> draft(Keys.position(key), new Decoder(entry.value()));
-        case QUEUE -> visit(Keys.position(key), new Decoder(entry.value()));
-        case REMOTE -> remote(new Decoder(key, 1), remote);
+        case FORMER_DRAFTS -> draft(Keys.position(key), new Decoder(entry.value()));
+        case FORMER_QUEUE -> visit(Keys.position(key), new Decoder(entry.value()));
+        case FORMER_REMOTE -> remote(new Decoder(key, 1), remote);
         default -> {}
       }
       staging.put(space, entry.key(), null);

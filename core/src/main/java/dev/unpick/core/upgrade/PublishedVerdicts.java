@@ -10,6 +10,7 @@ import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -34,13 +35,14 @@ final class PublishedVerdicts {
 
   /** Returns whether more is left for another batch. */
   static boolean convertSome(int group, Staging staging) {
-    byte[] stored = staging.store().get(Spaces.META, new byte[] {'B'});
+    byte[] stored = staging.store().get(Spaces.META, new byte[] {Tables.Meta.COORDINATOR_STATE});
     if (group != Catalog.COORDINATOR || stored == null) {
       return false;
     }
     JsonNode coordinatorState = JSON.decode(stored);
     var verdicts = new PublishedVerdicts(staging, coordinatorState.path("horizon").asLong());
-    Register<Long> converted = staging.register(Spaces.META, '%', Codec.NUMBER, 0L);
+    Register<Long> converted =
+        staging.register(Spaces.META, Tables.Meta.VERDICTS_CONVERTED, Codec.NUMBER, 0L);
     long id = converted.get();
     for (int items = 0; id < coordinatorState.path("lastRepair").asLong(); ) {
       if (items >= BATCH_ITEMS) {

@@ -9,13 +9,14 @@ import dev.unpick.model.Catalog;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import java.util.List;
 import java.util.Objects;
 
 /** Gives each repair the phase and the kind that format 3 spread over flags and lists. */
 final class RepairPhases {
   private static final Codec<ObjectNode> JSON = Codec.json(ObjectNode.class);
-  private static final byte[] BOOKS = {'B'};
+  private static final byte[] BOOKS = {Tables.Meta.COORDINATOR_STATE};
   private static final List<String> LISTS = List.of("open", "approved", "withheld", "resumed");
 
   /** The members that a repair no longer has. */
@@ -28,7 +29,7 @@ final class RepairPhases {
 
   /** The last repair that has been converted. */
   static Register<Long> converted(Staging staging) {
-    return staging.register(Spaces.META, '&', Codec.NUMBER, 0L);
+    return staging.register(Spaces.META, Tables.Meta.PHASES_CONVERTED, Codec.NUMBER, 0L);
   }
 
   /** Returns whether more is left for another batch. */

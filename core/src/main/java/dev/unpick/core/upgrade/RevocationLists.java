@@ -15,6 +15,7 @@ import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -35,7 +36,10 @@ final class RevocationLists implements Conversion {
   private static RevocationLog.Change fromBooks(Staging staging) {
     Register<ObjectNode> stored =
         staging.register(
-            Spaces.META, 'B', Codec.json(ObjectNode.class), Json.MAPPER.createObjectNode());
+            Spaces.META,
+            Tables.Meta.COORDINATOR_STATE,
+            Codec.json(ObjectNode.class),
+            Json.MAPPER.createObjectNode());
     ObjectNode coordinatorState = stored.get();
     var inForce = new HashMap<String, List<PrincipalState.InForce>>();
     for (JsonNode node : coordinatorState.path("inForce")) {
@@ -47,7 +51,7 @@ final class RevocationLists implements Conversion {
     var states = new TreeMap<String, PrincipalState>();
     inForce.forEach((name, all) -> states.put(name, new PrincipalState(name, 0, 0, all)));
     StateTable<Long, JsonNode> repairs =
-        staging.shelf(Spaces.REPAIRS, id -> Keys.of(id.longValue()), Codec.json(JsonNode.class));
+        staging.table(Spaces.REPAIRS, id -> Keys.of(id.longValue()), Codec.json(JsonNode.class));
     for (var blocked : coordinatorState.path("blocked").properties()) {
       String name = blocked.getKey();
       long repair = blocked.getValue().asLong();
@@ -63,9 +67,9 @@ final class RevocationLists implements Conversion {
 
   private static RevocationLog.Change fromNames(Staging staging) {
     StateTable<Boolean, List<String>> blocked =
-        staging.shelf(
+        staging.table(
             Spaces.META,
-            'b',
+            Tables.Meta.FORMER_BLOCKED,
             _ -> new byte[0],
             new Codec<>(
                 (out, names) -> out.list(names, Encoder::text), in -> in.list(Decoder::text)));
@@ -75,7 +79,7 @@ final class RevocationLists implements Conversion {
             .toList();
     blocked.put(true, null);
     // The list's version comes first in the standing.
-    byte[] standing = staging.store().get(Spaces.META, new byte[] {'S'});
+    byte[] standing = staging.store().get(Spaces.META, new byte[] {Tables.Meta.STANDING});
     return new RevocationLog.Change(
         standing == null ? 0 : new Decoder(standing).number(), true, states);
   }

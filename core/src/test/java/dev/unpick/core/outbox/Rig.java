@@ -25,6 +25,7 @@ import dev.unpick.model.history.Run;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.MemoryStore;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import dev.unpick.sdk.EffectKind;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Handler;
@@ -322,7 +323,9 @@ final class Rig implements Outbox.Host {
               .toList();
       book.save(entry);
     }
-    staging.register(Spaces.META, Releases.TAG, Releases.CODEC, Releases.NONE).set(releases);
+    staging
+        .register(Spaces.META, Tables.Meta.RELEASES, Releases.CODEC, Releases.NONE)
+        .set(releases);
     commit();
     // Nor did it keep copies of the entries that people had answered.
     store.forEach(

@@ -29,7 +29,7 @@ class StateTableTest {
 
   /** The first leader's filter fills a level, and the second has none. */
   @Property(tries = 20)
-  void aShelfThatBeganEmptyAgreesWithAMapAcrossLateCommitsAndLeaders(@ForAll long seed) {
+  void aTableThatBeganEmptyAgreesWithAMapAcrossLateCommitsAndLeaders(@ForAll long seed) {
     var random = new SplittableRandom(seed);
     var store = new MemoryStore();
     var expected = new TreeMap<Long, Long>();
@@ -38,21 +38,21 @@ class StateTableTest {
       if (term == 1) {
         staging.begin(SPACE);
       }
-      StateTable<Long, Long> shelf =
-          staging.shelf(SPACE, key -> Keys.of(key.longValue()), Codec.NUMBER);
+      StateTable<Long, Long> table =
+          staging.table(SPACE, key -> Keys.of(key.longValue()), Codec.NUMBER);
       var proposed = new ArrayDeque<Batch>();
       for (long step = 0; step < 4 * KEYS; step++) {
         long key = random.nextLong(random.nextLong(KEYS) + 1);
-        assertThat(shelf.get(key)).isEqualTo(expected.get(key));
+        assertThat(table.get(key)).isEqualTo(expected.get(key));
         Long value = random.nextInt(4) == 0 ? null : step;
-        shelf.put(key, value);
+        table.put(key, value);
         expected.compute(key, (_, _) -> value);
         // Some batches see many scans, and some none.
         if (random.nextInt(32) == 0) {
           long from = Math.max(0, key - random.nextInt(8));
           long to = from + random.nextInt(32);
           int limit = 1 + random.nextInt(16);
-          assertThat(shelf.scan(Keys.of(from), Keys.of(to), limit))
+          assertThat(table.scan(Keys.of(from), Keys.of(to), limit))
               .map(StateTable.Found::value)
               .containsExactlyElementsOf(
                   expected.subMap(from, to).values().stream().limit(limit).toList());
@@ -74,7 +74,7 @@ class StateTableTest {
   void aReadThatEndsInAnErrorLeavesNoTraceInTheCache() {
     var store = new MemoryStore();
     var first = new Staging(store, 1, 16);
-    first.<Long, Long>shelf(SPACE, key -> Keys.of(key.longValue()), Codec.NUMBER).put(7L, 1000L);
+    first.<Long, Long>table(SPACE, key -> Keys.of(key.longValue()), Codec.NUMBER).put(7L, 1000L);
     store.apply(Objects.requireNonNull(first.seal()));
     var overflows = new AtomicBoolean(true);
     var fragile =
@@ -86,15 +86,15 @@ class StateTableTest {
               }
               return in.number();
             });
-    StateTable<Long, Long> shelf =
-        new Staging(store, 2, 16).shelf(SPACE, key -> Keys.of(key.longValue()), fragile);
+    StateTable<Long, Long> table =
+        new Staging(store, 2, 16).table(SPACE, key -> Keys.of(key.longValue()), fragile);
 
-    assertThatThrownBy(() -> shelf.get(7L)).isInstanceOf(StackOverflowError.class);
-    assertThat(shelf.get(7L)).isEqualTo(1000);
+    assertThatThrownBy(() -> table.get(7L)).isInstanceOf(StackOverflowError.class);
+    assertThat(table.get(7L)).isEqualTo(1000);
   }
 
   @Example
-  void allOfALeadersShelvesTogetherKeepWithinItsMemory() {
+  void allOfALeadersTablesTogetherKeepWithinItsMemory() {
     var store = new MemoryStore();
     var staging = new Staging(store, 1, 2048, () -> 4 << 20);
     var loads = new AtomicInteger();
@@ -105,24 +105,24 @@ class StateTableTest {
               loads.incrementAndGet();
               return in.number();
             });
-    List<StateTable<Long, Long>> shelves =
+    List<StateTable<Long, Long>> tables =
         IntStream.range(0, 20)
             .mapToObj(
                 space ->
-                    staging.<Long, Long>shelf(
+                    staging.<Long, Long>table(
                         SPACE + space, key -> Keys.of(key.longValue()), counting))
             .toList();
     for (long key = 0; key < 2000; key++) {
-      for (StateTable<Long, Long> shelf : shelves) {
-        shelf.put(key, key);
+      for (StateTable<Long, Long> table : tables) {
+        table.put(key, key);
       }
       Batch batch = Objects.requireNonNull(staging.seal());
       store.apply(batch);
       staging.committed(batch.id());
     }
 
-    for (StateTable<Long, Long> shelf : shelves) {
-      LongStream.range(0, 2000).forEach(key -> assertThat(shelf.get(key)).isEqualTo(key));
+    for (StateTable<Long, Long> table : tables) {
+      LongStream.range(0, 2000).forEach(key -> assertThat(table.get(key)).isEqualTo(key));
     }
     int measuredBytesPerEntry = 250;
     assertThat((20 * 2000 - loads.get()) * measuredBytesPerEntry).isBetween(1, 2 << 20);

@@ -16,6 +16,7 @@ import dev.unpick.model.history.Run;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.MemoryStore;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Service;
@@ -47,7 +48,8 @@ class EarlierCodeTest {
     new EarlierCode().convert(1, new Catalog().add(shop, 1).withFingerprint(fingerprint), staging);
 
     store.apply(requireNonNull(staging.seal()));
-    return Releases.CODEC.decode(requireNonNull(store.get(Spaces.META, new byte[] {Releases.TAG})));
+    return Releases.CODEC.decode(
+        requireNonNull(store.get(Spaces.META, new byte[] {Tables.Meta.RELEASES})));
   }
 
   private static Batch.Append ran(long clock, int version) {

@@ -13,6 +13,7 @@ import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.Selector;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import dev.unpick.model.view.Amendment;
 import dev.unpick.testkit.Group;
 import dev.unpick.testkit.MemoryCluster;
@@ -58,7 +59,7 @@ record RandomOrders(Dice dice, Set<Feature> features, MemoryCluster cluster) {
     Deployment service = dice.pick(List.copyOf(cluster.catalog().services()));
     var active = new ArrayList<Releases.Activation>();
     for (Group partition : cluster.partitions()) {
-      byte[] releases = partition.store().get(Spaces.META, new byte[] {Releases.TAG});
+      byte[] releases = partition.store().get(Spaces.META, new byte[] {Tables.Meta.RELEASES});
       if (releases != null
           && cluster.catalog().ofPartition(partition.number()).name().equals(service.name())) {
         active.add(Releases.CODEC.decode(releases).active());

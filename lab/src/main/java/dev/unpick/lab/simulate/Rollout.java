@@ -6,6 +6,7 @@ import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Releases;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import dev.unpick.oracle.Oracle.Presence;
 import dev.unpick.testkit.Group;
 import dev.unpick.testkit.MemoryCluster;
@@ -139,7 +140,9 @@ final class Rollout implements Checker {
   @Override
   public void committed(int partition, Batch batch) {
     for (Batch.Put put : batch.puts()) {
-      if (put.space() == Spaces.META && put.key()[0] == Releases.TAG && put.value() != null) {
+      if (put.space() == Spaces.META
+          && put.key()[0] == Tables.Meta.RELEASES
+          && put.value() != null) {
         Releases recorded = Releases.CODEC.decode(put.value());
         long active = recorded.active().fingerprint();
         // An empty partition has nothing else to run.

@@ -16,8 +16,6 @@ import java.util.stream.Stream;
  *     found a field by its place in their own declaration of the table, and not by its name
  */
 public record Releases(List<Activation> activations, long numberedThrough) {
-  /** Its tag among a store's single values. */
-  public static final char TAG = 'D';
 
   public static final Releases NONE = new Releases(List.of(), 0);
 

@@ -17,7 +17,7 @@ public record CommitTime(long origin, long micros) {
   /** Of an empty store, and of what a release before 0.5.0 wrote. */
   public static final CommitTime NONE = new CommitTime(0, 0);
 
-  private static final byte[] KEY = {'t'};
+  private static final byte[] KEY = {Tables.Backup.COMMIT_TIME};
 
   public static CommitTime of(Batch batch) {
     Batch.Put last = batch.puts().isEmpty() ? null : batch.puts().getLast();

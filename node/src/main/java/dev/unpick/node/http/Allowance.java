@@ -1,6 +1,7 @@
 package dev.unpick.node.http;
 
 import dev.unpick.client.wire.Batches;
+import dev.unpick.model.HeapShare;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -37,7 +38,10 @@ final class Allowance {
 
   static Allowance ofHeap() {
     return new Allowance(
-        Math.clamp(Runtime.getRuntime().maxMemory() / 16, 2L * Batches.MAX_BYTES, MOST_BYTES),
+        Math.clamp(
+            HeapShare.REQUESTS.of(Runtime.getRuntime().maxMemory()),
+            2L * Batches.MAX_BYTES,
+            MOST_BYTES),
         System::nanoTime);
   }
 

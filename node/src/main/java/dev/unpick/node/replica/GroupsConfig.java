@@ -3,6 +3,7 @@ package dev.unpick.node.replica;
 import dev.unpick.connectors.ConnectorConfig;
 import dev.unpick.core.Settings;
 import dev.unpick.model.Catalog;
+import dev.unpick.model.HeapShare;
 import dev.unpick.node.config.LayoutRecord;
 import dev.unpick.replication.disk.Mark;
 import dev.unpick.replication.link.Address;
@@ -84,13 +85,15 @@ public record GroupsConfig(
   }
 
   static long storeBytesFor(int replicas, boolean pooled) {
-    long share = Runtime.getRuntime().maxMemory() / (pooled ? 6 : 3) / Math.max(1, replicas);
+    HeapShare stores = pooled ? HeapShare.POOLED_STORES : HeapShare.STORES;
+    long share = stores.of(Runtime.getRuntime().maxMemory()) / Math.max(1, replicas);
     return Math.clamp(share, MIN_STORE_BYTES, MAX_STORE_BYTES);
   }
 
-  /** The logs of all replicas then take a sixteenth of the heap at most. */
   static long snapshotEntriesFor(long heapBytes, int replicas) {
-    return Math.max(MIN_SNAPSHOT_ENTRIES, heapBytes / 16 / replicas / (2 * KEPT_ENTRY_BYTES));
+    return Math.max(
+        MIN_SNAPSHOT_ENTRIES,
+        HeapShare.LOG_INDEX.of(heapBytes) / replicas / (2 * KEPT_ENTRY_BYTES));
   }
 
   /** How crowded this machine is, counting the other nodes that have the same host. */

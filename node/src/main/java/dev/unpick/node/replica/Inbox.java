@@ -1,5 +1,6 @@
 package dev.unpick.node.replica;
 
+import dev.unpick.model.HeapShare;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
@@ -23,8 +24,8 @@ final class Inbox {
   record Rooms(WaitingRoom commands, WaitingRoom messages, FloodControl floods) {
     static Rooms ofHeap(long heapBytes) {
       return new Rooms(
-          new WaitingRoom(heapBytes / 16),
-          new WaitingRoom(heapBytes / 16),
+          new WaitingRoom(HeapShare.WAITING_COMMANDS.of(heapBytes)),
+          new WaitingRoom(HeapShare.WAITING_MESSAGES.of(heapBytes)),
           new FloodControl(System.nanoTime()));
     }
   }

@@ -1,5 +1,6 @@
 package dev.unpick.node.replica;
 
+import dev.unpick.model.HeapShare;
 import dev.unpick.storage.StoreOptions;
 import dev.unpick.storage.values.BlockCache;
 import java.time.Duration;
@@ -29,10 +30,12 @@ record NodeMemory(
         () ->
             Math.min(
                 config.storeMemoryBytes(), GroupsConfig.storeBytesFor(replicas.getAsInt(), pools)),
-        pools ? new BlockCache(heap / 16) : null,
+        pools ? new BlockCache(HeapShare.BLOCK_CACHE.of(heap)) : null,
         new MemoryPool(
-            heap / 6, Math.max(LEAST_LOAN_BYTES, config.storeMemoryBytes()), REMEMBERED_ROUNDS),
-        new MemoryPool(heap / 12, LEAST_LOAN_BYTES, REMEMBERED_ROUNDS));
+            HeapShare.STORE_LOANS.of(heap),
+            Math.max(LEAST_LOAN_BYTES, config.storeMemoryBytes()),
+            REMEMBERED_ROUNDS),
+        new MemoryPool(HeapShare.LEADER_LOANS.of(heap), LEAST_LOAN_BYTES, REMEMBERED_ROUNDS));
   }
 
   long ownBytes() {

@@ -1,6 +1,7 @@
 package dev.unpick.node.replica;
 
 import dev.unpick.core.partition.Workers;
+import dev.unpick.model.HeapShare;
 import dev.unpick.model.Quota;
 import dev.unpick.node.services.Fuel;
 import java.util.ArrayDeque;
@@ -72,8 +73,7 @@ final class RepairWorkers implements AutoCloseable {
   private final RepairBudget budget;
   private final HeapRoom room;
 
-  /** What all leaders together may keep in memory. The stores take another third of the heap. */
-  private final long memory = Runtime.getRuntime().maxMemory() / 8;
+  private final long memory = HeapShare.LEADERS.of(Runtime.getRuntime().maxMemory());
 
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition added = lock.newCondition();

@@ -1,5 +1,6 @@
 package dev.unpick.replication.link;
 
+import dev.unpick.model.HeapShare;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,7 +24,7 @@ final class Outbound {
 
   /** Machines send again what is dropped, and mostly have by the time that this much waits. */
   private static final long MAX_MESSAGES_BYTES =
-      Math.min(MAX_BACKLOG_BYTES, Runtime.getRuntime().maxMemory() / 64);
+      Math.min(MAX_BACKLOG_BYTES, HeapShare.UNSENT_MESSAGES.of(Runtime.getRuntime().maxMemory()));
 
   /** A request is refused while this many await their answers. Each group has only a few open. */
   static final int MAX_PENDING = 1 << 16;

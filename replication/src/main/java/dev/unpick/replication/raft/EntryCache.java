@@ -1,5 +1,6 @@
 package dev.unpick.replication.raft;
 
+import dev.unpick.model.HeapShare;
 import java.util.function.IntSupplier;
 
 /**
@@ -12,7 +13,7 @@ record EntryCache(long bytes, IntSupplier groups) {
   private static final long MAX_SHARE_BYTES = 8 << 20;
 
   static EntryCache ofHeap(IntSupplier groups) {
-    return new EntryCache(Runtime.getRuntime().maxMemory() / 16, groups);
+    return new EntryCache(HeapShare.LOG_CACHE.of(Runtime.getRuntime().maxMemory()), groups);
   }
 
   long share() {
