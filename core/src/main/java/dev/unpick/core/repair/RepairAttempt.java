@@ -18,23 +18,15 @@ import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
-import dev.unpick.model.RowRef;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
-import dev.unpick.model.history.Action;
-import dev.unpick.model.history.Origin;
-import dev.unpick.model.history.Reads;
-import dev.unpick.model.history.Run;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Tables;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
-import java.util.function.Function;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,17 +75,14 @@ public final class RepairAttempt {
   private final Redoing redoing;
   private final Arrivals arrivals;
   private final Scouting scouting;
-  private final Surveys surveys;
-  private final Drafter drafter;
   private final Publisher publisher;
-  private final AwaitedKeys awaitedKeys;
-  private final HandFixes handFixes;
-  private final DraftSpiller draftSpiller;
+  private final JobPicker picker;
+  private final LowMarks marks;
+  private final LiveGuard guard;
 
   /** In the order in which they get their turn. Sweeps are not among them, since jobs do those. */
   private final List<WorkSource> sources;
 
-  private long arrivalsTurnClock;
   private boolean news = true;
 
   RepairAttempt(
@@ -152,12 +141,12 @@ public final class RepairAttempt {
     var guesses = new Guesses(parts, space, queue, drafts, signs);
     amendments = new Amendments(parts, space, signs, guesses);
     stuckCalls = new StuckCalls(parts, amendments);
-    handFixes = new HandFixes(parts, rulings);
+    var handFixes = new HandFixes(parts, rulings);
     publisher =
         new Publisher(
             parts, number, keys, queue, contexts, outbox, tallies, forecasts, fence, handFixes,
             frontier, traces);
-    surveys = new Surveys(parts, keys, queue, drafts, contexts, publisher);
+    var surveys = new Surveys(parts, keys, queue, drafts, contexts, publisher);
     scouting =
         new Scouting(parts, number, guesses, surveys, signs, pace, tallies, this::queuedFrom);
     var findings =
@@ -188,16 +177,35 @@ public final class RepairAttempt {
     arrivals =
         new Arrivals(
             parts, space, number, messenger.links(), amendments, notices, redoing, overtaker);
-    drafter = new Drafter(parts, number, keys, queue, contexts, findings, publisher);
-    awaitedKeys =
+    var drafter = new Drafter(parts, number, keys, queue, contexts, findings, publisher);
+    var awaitedKeys =
         new AwaitedKeys(
             parts.clock(),
             contexts,
             drafter,
             new PartialSwitchJobs(parts.history(), keys, queue, publisher));
-    draftSpiller =
+    var draftSpiller =
         new DraftSpiller(keys, contexts, OpenKeys.pageSteps(parts.settings()), this::review);
     sources = List.of(previews, beforeNewFields, patchScan, redoing);
+    picker =
+        new JobPicker(
+            parts.history(),
+            parts.clock(),
+            queue,
+            scouting,
+            draftSpiller,
+            arrivals,
+            surveys,
+            publisher,
+            awaitedKeys,
+            sweeps,
+            drafter);
+    marks =
+        new LowMarks(
+            parts.clock(), queue, sweeps, sources, scouting, amendments, arrivals, messenger);
+    guard =
+        new LiveGuard(
+            this, number, parts, keys, queue, notices, publisher, handFixes, awaitedKeys, frontier);
     List.copyOf(keys.all()).forEach(queue::review);
   }
 
@@ -261,8 +269,8 @@ public final class RepairAttempt {
     return position.isBefore(frontier.get());
   }
 
-  AwaitedKeys awaitedKeys() {
-    return awaitedKeys;
+  LiveGuard guard() {
+    return guard;
   }
 
   Fence fence() {
@@ -279,11 +287,7 @@ public final class RepairAttempt {
   }
 
   private Position queuedFrom() {
-    Position least = Position.min(queue.lowMark(), sweeps.lowMark());
-    for (WorkSource source : sources) {
-      least = Position.min(least, source.lowMark());
-    }
-    return least;
+    return marks.queuedFrom();
   }
 
   void drive(Directive.Drive drive, Set<Integer> silent, long horizon, long now) {
@@ -399,12 +403,13 @@ public final class RepairAttempt {
       scouting.work(parts.settings().sliceSteps(), now);
       news = true;
     }
-    boolean scanned = sources.stream().anyMatch(source -> source.work(isFull()));
+    boolean scanned = sources.stream().anyMatch(source -> source.work(picker.isFull()));
     long held = parts.staging().heldBytes();
     scanned |= correctsCalls() && stuckCalls.work(frontier.get(), now);
     growth.add(parts.staging().heldBytes() - held);
     news |= scanned;
-    for (Jobs.Job job; jobs.hasRoom() && (job = nextJob(now)) != null; ) {
+    for (Jobs.Job job;
+        jobs.hasRoom() && (job = picker.next(frontier.get(), isAlone(), now)) != null; ) {
       jobs.start(job, job.isUrgent() || overtakes());
     }
     return (scanned || jobs.hasFinished() || scouting.hasWork()) && !growth.isFull();
@@ -436,48 +441,9 @@ public final class RepairAttempt {
     return hasOvertaken() ? null : overtaker.obstacle();
   }
 
-  /** Whether it must not grow. Calls pass while one that it has amended may be behind them. */
-  boolean isSealedAgainst(Action action) {
-    return overtakes() && (action.origin() instanceof Origin.Request || amendments.isEmpty());
-  }
-
-  private boolean isFull() {
-    return queue.isFull(scouting.width() != RunAheadWindow.FREE || scouting.isUnderway());
-  }
-
-  /** Messages go first: drafting without them would only have to be done again. */
-  private Jobs.@Nullable Job nextJob(long now) {
-    long through = parts.history().committedThrough(parts.clock().read());
-    boolean full = isFull();
-    Jobs.Job job = draftSpiller.next(through);
-    // Live traffic alone can keep the queue full, so messages get a turn whenever it has turned
-    // over.
-    if (job == null && !isAlone() && (!full || queue.lowMark().clock() > arrivalsTurnClock)) {
-      arrivalsTurnClock = parts.clock().read();
-      job = arrivals.next(through, now);
-    }
-    job = job != null ? job : surveys.next(through);
-    job = job != null ? job : publisher.next(through);
-    job = job != null || isAlone() ? job : awaitedKeys.next(through, frontier.get());
-    if (job != null) {
-      return job;
-    }
-    Position end = full ? Position.END : scouting.end(queue);
-    int width = full ? RunAheadWindow.FREE : scouting.width();
-    if (!full) {
-      // A sweep can wait unless it may find work before what is drafted next, or little is queued.
-      job =
-          sweeps.next(
-              width == RunAheadWindow.FREE && !queue.isAmple(1) ? Position.END : end,
-              width,
-              through);
-      if (job != null || arrivals.isBehind()) {
-        return job;
-      }
-    }
-    job = drafter.next(end, width, through, frontier.get());
-    // However much is queued, it may all be waiting for a sweep.
-    return job != null ? job : sweeps.next(queue.lowMark(), width, through);
+  /** Whether a partition has yet to be made to take part. */
+  boolean mustJoin(int partition) {
+    return rulings.areLocal() && !messenger.hasWrittenTo(partition);
   }
 
   /** Whether an action's outside effects must wait. */
@@ -488,63 +454,6 @@ public final class RepairAttempt {
   /** Whether drafting has yet to get as far as a position. */
   boolean isBehind(Position position) {
     return !position.isBefore(queuedFrom());
-  }
-
-  /** What a reader elsewhere must be told about some cells at a read point, if anything. */
-  Frame.@Nullable Suspicion suspicion(RowRef row, long cells, Position point) {
-    long wrong;
-    if (row.table() == RowRef.ANSWERS) {
-      wrong = drafts.isUnpublished(Position.parse(row.key())) ? cells : 0;
-    } else {
-      wrong = cells & keys.suspectCells(row, point);
-    }
-    long circulating = fence.circulating(row, cells);
-    return (wrong | circulating) == 0 ? null : new Frame.Suspicion(number, wrong, circulating);
-  }
-
-  /**
-   * Returns whether another partition may be given wrong cells. One that the coordinator does not
-   * wait for has to join first. An idle one refuses what has read them, which in an outage could
-   * take long.
-   */
-  boolean warned(int reader, RowRef row, long wrong) {
-    if (wrong == 0 || !isActive()) {
-      return true;
-    }
-    boolean joins = rulings.areLocal() && !messenger.hasWrittenTo(reader);
-    if (joins && overtakes() && isApplying()) {
-      return false;
-    }
-    Outage outage = publisher.partial().outage();
-    if (joins || (outage != null && outage.clearance() != null)) {
-      notices.wake(reader, row, Cells.first(wrong), frontier.get());
-    }
-    return true;
-  }
-
-  /** Null unless history may be ahead of the row. */
-  @Nullable Unswitched unswitched(RowRef row) {
-    return publisher.unswitched(row);
-  }
-
-  Taint inspect(Run run, Function<Reads.Remote, List<Frame.Suspicion>> told) {
-    return new Taint(keys, fence, notices, number, frontier.get(), run, told);
-  }
-
-  /** Returns whether the wrong rows that a run met have switched, so that it can run again. */
-  boolean switchRows(Taint taint) {
-    return taint.switchRows(publisher);
-  }
-
-  /** A live action has been committed. It has a taint if it has to be drafted. */
-  void ran(Action action, @Nullable Taint taint) {
-    if (taint != null) {
-      taint.join(action, queue);
-    }
-    if (publisher.hasPublished()) {
-      handFixes.ran(action);
-    }
-    keys.ran(action, parts.schema());
   }
 
   /** Returns whether the coordinator should hear of this epoch soon. */
@@ -605,11 +514,7 @@ public final class RepairAttempt {
   }
 
   private Position lowMark(long now) {
-    Position kept =
-        !isAlone()
-            ? amendments.lowMark(Set.of())
-            : arrivals.isBusy() ? Position.START : Position.END;
-    Position lowMark = Position.min(queuedFrom(), Position.min(kept, scouting.lowMark()));
+    Position lowMark = marks.ofWork(isAlone());
     if (overtakes() && isApplying()) {
       return overtakingMark(lowMark.equals(Position.END) && amendments.isEmpty());
     }
@@ -630,15 +535,7 @@ public final class RepairAttempt {
     if (outage == null) {
       return null;
     }
-    Set<Integer> peers = new TreeSet<>(messenger.sent().keySet());
-    peers.removeAll(outage.absent());
-    Position mark =
-        Stream.of(
-                queuedFrom(),
-                scouting.lowMark(),
-                amendments.lowMark(outage.absent()),
-                messenger.leastTo(unconfirmed.apply(peers)))
-            .reduce(Position.before(parts.clock().advance(now) + 1), Position::min);
+    Position mark = marks.inOutage(outage.absent(), unconfirmed, now);
     return new Outage.Survey(outage.round(), mark, parts.flows().since(outage.since()));
   }
 

@@ -20,7 +20,6 @@ import dev.unpick.model.RowRef;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.history.Action;
-import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.Run;
@@ -283,7 +282,7 @@ public final class Repairs {
     return open.isEmpty()
         ? List.of()
         : open.values().stream()
-            .map(each -> each.suspicion(row, cells, point))
+            .map(each -> each.guard().suspicion(row, cells, point))
             .filter(Objects::nonNull)
             .toList();
   }
@@ -294,6 +293,7 @@ public final class Repairs {
     for (Frame.Suspicion suspicion : suspicions) {
       allowed &=
           Objects.requireNonNull(open.get(suspicion.epoch()))
+              .guard()
               .warned(reader, row, suspicion.wrong() & cells);
     }
     return allowed;
@@ -303,7 +303,7 @@ public final class Repairs {
   public PastValues.Basis pastOf(RowRef row) {
     Unswitched first = null;
     for (RepairAttempt each : open.values()) {
-      Unswitched past = each.isApplying() ? each.unswitched(row) : null;
+      Unswitched past = each.isApplying() ? each.guard().unswitched(row) : null;
       if (past != null && first != null) {
         return first.and(past);
       }
@@ -336,39 +336,18 @@ public final class Repairs {
     }
     var taints = new LinkedHashMap<RepairAttempt, @Nullable Taint>(4);
     for (RepairAttempt each : open.values()) {
-      Taint taint = each.inspect(run, told);
-      if (each.switchRows(taint)) {
+      Taint taint = each.guard().inspect(run, told);
+      if (each.guard().switchRows(taint)) {
         return Admission.OVERTAKEN;
       }
       Problem refusal =
-          each.isApplying() ? refusal(each, taint, action, run, again, amended, now) : null;
+          each.isApplying() ? each.guard().refusal(taint, action, run, again, amended, now) : null;
       if (refusal != null) {
         return new Admission(refusal, Map.of());
       }
       taints.put(each, taint.isWrong() ? taint : null);
     }
     return new Admission(null, taints);
-  }
-
-  private @Nullable Problem refusal(
-      RepairAttempt epoch,
-      Taint taint,
-      Action action,
-      Run run,
-      Function<Source, Run> again,
-      boolean amended,
-      long now) {
-    if (taint.isWrong() && (!epoch.isActive() || epoch.isSealedAgainst(action))) {
-      // The frontier may already have passed this partition's clock.
-      return taint.hasStaleReceipt() ? Problem.STALE_RECEIPT : Problem.UNDER_REPAIR;
-    }
-    boolean waits =
-        epoch.fence().stops(action, run, taint, amended, now)
-            || (action.origin() instanceof Origin.Request
-                && !run.isDone()
-                && taint.mayHaveFailed(
-                    key -> Retrial.failsToo(parts, key, run, again), epoch.awaitedKeys()));
-    return waits ? Problem.UNDER_REPAIR : null;
   }
 
   /** The answer of {@link #admit}. */
@@ -392,7 +371,7 @@ public final class Repairs {
 
     /** Queues the action in each epoch in which it met wrong values. */
     public void committed(Action action) {
-      taints.forEach((epoch, taint) -> epoch.ran(action, taint));
+      taints.forEach((epoch, taint) -> epoch.guard().ran(action, taint));
     }
   }
 

@@ -1,0 +1,86 @@
+package dev.unpick.core.repair;
+
+import dev.unpick.core.history.History;
+import dev.unpick.core.state.Clock;
+import dev.unpick.model.Position;
+import org.jspecify.annotations.Nullable;
+
+/** Decides which job an attempt starts next. */
+final class JobPicker {
+  private final History history;
+  private final Clock clock;
+  private final RepairQueue queue;
+  private final Scouting scouting;
+  private final DraftSpiller draftSpiller;
+  private final Arrivals arrivals;
+  private final Surveys surveys;
+  private final Publisher publisher;
+  private final AwaitedKeys awaitedKeys;
+  private final Sweeps sweeps;
+  private final Drafter drafter;
+  private long arrivalsTurnClock;
+
+  JobPicker(
+      History history,
+      Clock clock,
+      RepairQueue queue,
+      Scouting scouting,
+      DraftSpiller draftSpiller,
+      Arrivals arrivals,
+      Surveys surveys,
+      Publisher publisher,
+      AwaitedKeys awaitedKeys,
+      Sweeps sweeps,
+      Drafter drafter) {
+    this.history = history;
+    this.clock = clock;
+    this.queue = queue;
+    this.scouting = scouting;
+    this.draftSpiller = draftSpiller;
+    this.arrivals = arrivals;
+    this.surveys = surveys;
+    this.publisher = publisher;
+    this.awaitedKeys = awaitedKeys;
+    this.sweeps = sweeps;
+    this.drafter = drafter;
+  }
+
+  boolean isFull() {
+    return queue.isFull(scouting.width() != RunAheadWindow.FREE || scouting.isUnderway());
+  }
+
+  /** Messages go first: drafting without them would only have to be done again. */
+  Jobs.@Nullable Job next(Position frontier, boolean alone, long now) {
+    long through = history.committedThrough(clock.read());
+    boolean full = isFull();
+    Jobs.Job job = draftSpiller.next(through);
+    // Live traffic alone can keep the queue full, so messages get a turn whenever it has turned
+    // over.
+    if (job == null && !alone && (!full || queue.lowMark().clock() > arrivalsTurnClock)) {
+      arrivalsTurnClock = clock.read();
+      job = arrivals.next(through, now);
+    }
+    job = job != null ? job : surveys.next(through);
+    job = job != null ? job : publisher.next(through);
+    job = job != null || alone ? job : awaitedKeys.next(through, frontier);
+    if (job != null) {
+      return job;
+    }
+    Position end = full ? Position.END : scouting.end(queue);
+    int width = full ? RunAheadWindow.FREE : scouting.width();
+    if (!full) {
+      // A sweep can wait unless it may find work before what is drafted next, or little is queued.
+      job =
+          sweeps.next(
+              width == RunAheadWindow.FREE && !queue.isAmple(1) ? Position.END : end,
+              width,
+              through);
+      if (job != null || arrivals.isBehind()) {
+        return job;
+      }
+    }
+    job = drafter.next(end, width, through, frontier);
+    // However much is queued, it may all be waiting for a sweep.
+    return job != null ? job : sweeps.next(queue.lowMark(), width, through);
+  }
+}

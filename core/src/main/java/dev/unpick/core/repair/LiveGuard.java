@@ -1,0 +1,135 @@
+package dev.unpick.core.repair;
+
+import dev.unpick.core.control.Outage;
+import dev.unpick.core.exec.Source;
+import dev.unpick.core.link.Frame;
+import dev.unpick.core.partition.Parts;
+import dev.unpick.core.state.Register;
+import dev.unpick.model.Cells;
+import dev.unpick.model.Position;
+import dev.unpick.model.RowRef;
+import dev.unpick.model.api.Problem;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Origin;
+import dev.unpick.model.history.Reads;
+import dev.unpick.model.history.Run;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an attempt does about live actions and reads: it warns them, refuses them or queues them.
+ */
+final class LiveGuard {
+  private final RepairAttempt attempt;
+  private final long number;
+  private final Parts parts;
+  private final OpenKeys keys;
+  private final RepairQueue queue;
+  private final Notices notices;
+  private final Publisher publisher;
+  private final HandFixes handFixes;
+  private final AwaitedKeys awaitedKeys;
+  private final Register<Position> frontier;
+
+  LiveGuard(
+      RepairAttempt attempt,
+      long number,
+      Parts parts,
+      OpenKeys keys,
+      RepairQueue queue,
+      Notices notices,
+      Publisher publisher,
+      HandFixes handFixes,
+      AwaitedKeys awaitedKeys,
+      Register<Position> frontier) {
+    this.attempt = attempt;
+    this.number = number;
+    this.parts = parts;
+    this.keys = keys;
+    this.queue = queue;
+    this.notices = notices;
+    this.publisher = publisher;
+    this.handFixes = handFixes;
+    this.awaitedKeys = awaitedKeys;
+    this.frontier = frontier;
+  }
+
+  /** What a reader elsewhere must be told about some cells at a read point, if anything. */
+  Frame.@Nullable Suspicion suspicion(RowRef row, long cells, Position point) {
+    long wrong;
+    if (row.table() == RowRef.ANSWERS) {
+      wrong = attempt.drafts().isUnpublished(Position.parse(row.key())) ? cells : 0;
+    } else {
+      wrong = cells & keys.suspectCells(row, point);
+    }
+    long circulating = attempt.fence().circulating(row, cells);
+    return (wrong | circulating) == 0 ? null : new Frame.Suspicion(number, wrong, circulating);
+  }
+
+  /**
+   * Returns whether another partition may be given wrong cells. One that the coordinator does not
+   * wait for has to join first. An idle one refuses what has read them, which in an outage could
+   * take long.
+   */
+  boolean warned(int reader, RowRef row, long wrong) {
+    if (wrong == 0 || !attempt.isActive()) {
+      return true;
+    }
+    boolean joins = attempt.mustJoin(reader);
+    if (joins && attempt.overtakes() && attempt.isApplying()) {
+      return false;
+    }
+    Outage outage = publisher.partial().outage();
+    if (joins || (outage != null && outage.clearance() != null)) {
+      notices.wake(reader, row, Cells.first(wrong), frontier.get());
+    }
+    return true;
+  }
+
+  /** Null unless history may be ahead of the row. */
+  @Nullable Unswitched unswitched(RowRef row) {
+    return publisher.unswitched(row);
+  }
+
+  Taint inspect(Run run, Function<Reads.Remote, List<Frame.Suspicion>> told) {
+    return new Taint(keys, attempt.fence(), notices, number, frontier.get(), run, told);
+  }
+
+  /** Returns whether the wrong rows that a run met have switched, so that it can run again. */
+  boolean switchRows(Taint taint) {
+    return taint.switchRows(publisher);
+  }
+
+  @Nullable Problem refusal(
+      Taint taint, Action action, Run run, Function<Source, Run> again, boolean amended, long now) {
+    if (taint.isWrong() && (!attempt.isActive() || isSealedAgainst(action))) {
+      // The frontier may already have passed this partition's clock.
+      return taint.hasStaleReceipt() ? Problem.STALE_RECEIPT : Problem.UNDER_REPAIR;
+    }
+    boolean waits =
+        attempt.fence().stops(action, run, taint, amended, now)
+            || (action.origin() instanceof Origin.Request
+                && !run.isDone()
+                && taint.mayHaveFailed(
+                    key -> Retrial.failsToo(parts, key, run, again), awaitedKeys));
+    return waits ? Problem.UNDER_REPAIR : null;
+  }
+
+  /** Whether it must not grow. Calls pass while one that it has amended may be behind them. */
+  private boolean isSealedAgainst(Action action) {
+    return attempt.overtakes()
+        && (action.origin() instanceof Origin.Request || attempt.amendments().isEmpty());
+  }
+
+  /** A live action has been committed. It has a taint if it has to be drafted. */
+  void ran(Action action, @Nullable Taint taint) {
+    if (taint != null) {
+      taint.join(action, queue);
+    }
+    if (publisher.hasPublished()) {
+      handFixes.ran(action);
+    }
+    keys.ran(action, parts.schema());
+  }
+}

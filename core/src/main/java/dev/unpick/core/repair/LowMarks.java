@@ -1,0 +1,66 @@
+package dev.unpick.core.repair;
+
+import dev.unpick.core.state.Clock;
+import dev.unpick.model.Position;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/** The least positions at which an attempt's unfinished work lies. */
+final class LowMarks {
+  private final Clock clock;
+  private final RepairQueue queue;
+  private final Sweeps sweeps;
+  private final List<WorkSource> sources;
+  private final Scouting scouting;
+  private final Amendments amendments;
+  private final Arrivals arrivals;
+  private final Messenger messenger;
+
+  LowMarks(
+      Clock clock,
+      RepairQueue queue,
+      Sweeps sweeps,
+      List<WorkSource> sources,
+      Scouting scouting,
+      Amendments amendments,
+      Arrivals arrivals,
+      Messenger messenger) {
+    this.clock = clock;
+    this.queue = queue;
+    this.sweeps = sweeps;
+    this.sources = sources;
+    this.scouting = scouting;
+    this.amendments = amendments;
+    this.arrivals = arrivals;
+    this.messenger = messenger;
+  }
+
+  Position queuedFrom() {
+    Position least = Position.min(queue.lowMark(), sweeps.lowMark());
+    for (WorkSource source : sources) {
+      least = Position.min(least, source.lowMark());
+    }
+    return least;
+  }
+
+  Position ofWork(boolean alone) {
+    Position kept =
+        !alone ? amendments.lowMark(Set.of()) : arrivals.isBusy() ? Position.START : Position.END;
+    return Position.min(queuedFrom(), Position.min(kept, scouting.lowMark()));
+  }
+
+  /** Leaves out what waits for the absent partitions. */
+  Position inOutage(Set<Integer> absent, UnaryOperator<Set<Integer>> unconfirmed, long now) {
+    Set<Integer> peers = new TreeSet<>(messenger.sent().keySet());
+    peers.removeAll(absent);
+    return Stream.of(
+            queuedFrom(),
+            scouting.lowMark(),
+            amendments.lowMark(absent),
+            messenger.leastTo(unconfirmed.apply(peers)))
+        .reduce(Position.before(clock.advance(now) + 1), Position::min);
+  }
+}
