@@ -65,6 +65,7 @@ their day. The current ones are in [performance](../docs/reference/performance.m
 | [Catching up](catching-up.md) | Why skipping files by name copied the whole store, the scrub, and refills that outlast their source |
 | [The cost of an entry](cheap-entries.md) | Cold caches, links without Vert.x, the shared log, fixed threads, and what is left |
 | [Many partitions](many-partitions.md) | Sleeping groups, and what a node does once for all its replicas |
+| [Peak season](peak-season.md) | 2,000 partitions on many machines, with a lost zone |
 | [Backup and restore](backup.md) | Commit times on the links, idle groups that vouch by heartbeat, and what restoring under kills found |
 | [The topology](topology.md) | Healing, draining and balancing by a planner that holds only wishes |
 | [Live latency](live-latency.md) | Spending idle cores on it, three collectors, the disk, and a repair's share of a full node. Not applied |

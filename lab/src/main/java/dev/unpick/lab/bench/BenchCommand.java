@@ -11,6 +11,7 @@ import picocli.CommandLine.Command;
       Night.class,
       Old.class,
       Wide.class,
+      PeakSeason.class,
       Heal.class,
       BackupScenario.class,
       Noisy.class,

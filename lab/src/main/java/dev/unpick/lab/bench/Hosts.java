@@ -43,7 +43,8 @@ Then run there: unpick up %s\
     terminal.say(
 """
 Run on each host: unpick down %s
-Then replace the folders in %s with the hosts' own. The check reads only data/*/group-*/store.\
+Then replace the folders in %s with the hosts' own. The check needs one replica of each
+group: its data/*/group-*/store, and the files directly in that data/*.\
 """
             .formatted(cluster.file(), cluster.file().resolveSibling("data")));
     awaitSignal(cluster.file().resolveSibling("returned"), terminal);

@@ -142,9 +142,13 @@ public record Layout(Shape shape, List<Jar> jars, Map<String, Integer> partition
     for (int index = 0; index < site.hosts.size(); index++) {
       String host = site.hosts.get(index);
       int earlier = Collections.frequency(site.hosts.subList(0, index), host);
+      String zone =
+          site.zones.isEmpty()
+              ? ""
+              : "zone: " + Json.write(site.zones.get(index % site.zones.size())) + ", ";
       text.append(
           "  - {name: n%s, host: %s, port: %s, %s"
-              .formatted(index + 1, host, port + earlier * portsPerNode, rest));
+              .formatted(index + 1, host, port + earlier * portsPerNode, zone + rest));
     }
     return text.toString();
   }

@@ -18,6 +18,7 @@ final class Meters implements AutoCloseable {
 
   private final Testbed bed;
   private final RowSample rows;
+  private final boolean withKills;
   private final @Nullable Majorities majorities;
   private @Nullable Costs costs;
   private @Nullable ReadWatch reads;
@@ -38,7 +39,9 @@ final class Meters implements AutoCloseable {
         bed.cluster().groups().stream()
             .map(group -> group.replicas().stream().map(NodeSpec::name).toList())
             .toList();
-    majorities = withKills ? new Majorities(bed.catalog(), replicas) : null;
+    this.withKills = withKills;
+    // Nobody says when exactly a node on another host was killed.
+    majorities = withKills && !bed.isElsewhere() ? new Majorities(bed.catalog(), replicas) : null;
   }
 
   Majorities majorities() {
@@ -47,9 +50,9 @@ final class Meters implements AutoCloseable {
 
   void trafficStarts(LoadGenerator live, int rate) {
     reads = new ReadWatch(bed, rows, rate);
-    if (majorities == null) {
+    if (!withKills) {
       costs = new Costs(bed);
-    } else {
+    } else if (majorities != null) {
       live.listen(majorities);
     }
   }

@@ -23,8 +23,6 @@ import java.util.function.Predicate;
  * the poll that learned of it.
  */
 public final class RepairClock {
-  private static final Duration POLL = Duration.ofMillis(20);
-
   /** A repair that shows no change for this long has hung, unless only providers are left. */
   private static final Duration PATIENCE = Duration.ofMinutes(5);
 
@@ -33,6 +31,7 @@ public final class RepairClock {
   private final long startMicros;
   private volatile RepairView view;
   private Duration limit = Duration.ofHours(1);
+  private Duration poll = Duration.ofMillis(20);
   private long blockedMicros;
   private long doneMicros;
   private long settledMicros;
@@ -57,6 +56,11 @@ public final class RepairClock {
     return this;
   }
 
+  RepairClock pollingEvery(Duration duration) {
+    poll = duration;
+    return this;
+  }
+
   public RepairView view() {
     return view;
   }
@@ -65,7 +69,7 @@ public final class RepairClock {
   public RepairView await(Predicate<RepairView> goal) {
     long lastChange = Span.nowMicros();
     for (note(); !goal.test(view); note()) {
-      LockSupport.parkNanos(POLL.toNanos());
+      LockSupport.parkNanos(poll.toNanos());
       RepairView next = UnpickClient.await(operator.show(view.id()));
       if (!next.equals(view)) {
         lastChange = Span.nowMicros();

@@ -52,6 +52,13 @@ public final class SiteOptions {
   List<String> hosts = List.of();
 
   @Option(
+      names = "--zones",
+      paramLabel = "ZONE",
+      split = ",",
+      description = "The zones of --hosts, which are dealt to them in turn.")
+  List<String> zones = List.of();
+
+  @Option(
       names = "--own-host",
       paramLabel = "HOST",
       description = "With --hosts, the name by which the nodes reach this machine's stand-ins.")

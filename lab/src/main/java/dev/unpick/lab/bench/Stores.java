@@ -7,6 +7,7 @@ import dev.unpick.node.config.EffectiveLayout;
 import dev.unpick.node.config.GroupSpec;
 import dev.unpick.node.config.TopologyCache;
 import dev.unpick.storage.DiskStore;
+import dev.unpick.terminal.CommandFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,12 +32,12 @@ public final class Stores implements AutoCloseable {
   public Stores(Testbed bed, int count) {
     partitions =
         groupsAtRest(bed.cluster()).subList(1, 1 + count).parallelStream()
-            .map(group -> furthest(bed.storeFolders(group)))
+            .map(group -> furthest(bed, group))
             .toList();
   }
 
   static DiskStore openCoordinator(Testbed bed) {
-    return furthest(bed.storeFolders(groupsAtRest(bed.cluster()).getFirst())).store();
+    return furthest(bed, groupsAtRest(bed.cluster()).getFirst()).store();
   }
 
   /** Where a stopped cluster has its groups, by the latest topology that any node saved. */
@@ -92,12 +93,17 @@ public final class Stores implements AutoCloseable {
     partitions.forEach(partition -> partition.store().close());
   }
 
-  private static Opened furthest(List<Path> folders) {
+  /** Other hosts need to return only one replica of each group. */
+  private static Opened furthest(Testbed bed, GroupSpec group) {
     List<Opened> replicas =
-        folders.stream()
+        bed.storeFolders(group).stream()
+            .filter(folder -> !bed.isElsewhere() || Files.exists(folder))
             .map(folder -> new Opened(folder, DiskStore.openReadOnly(folder)))
             .sorted(Comparator.comparingLong(replica -> -replica.store().lastBatch()))
             .toList();
+    if (replicas.isEmpty()) {
+      throw new CommandFailure("No host has returned a store of " + group.name() + ".");
+    }
     replicas.stream().skip(1).forEach(replica -> replica.store().close());
     return replicas.getFirst();
   }

@@ -344,6 +344,15 @@ public final class Testbed implements AutoCloseable {
     node.kill();
   }
 
+  /** Somebody else has killed nodes, or cut them off. */
+  void noteLostLeaders() {
+    lostLeaders = true;
+  }
+
+  boolean isElsewhere() {
+    return elsewhere;
+  }
+
   /** Whether a mail can have been in flight when its sender died. */
   boolean hasLostLeaders() {
     return lostLeaders;

@@ -40,6 +40,7 @@ public final class Trial implements AutoCloseable {
   private @Nullable Meters meters;
   private @Nullable MirrorWatch mirror;
   private long liveSinceMicros;
+  private long trafficEndMicros;
   private boolean right;
 
   public Trial(Layout layout, SiteOptions site, Workload workload, Terminal terminal)
@@ -134,7 +135,15 @@ public final class Trial implements AutoCloseable {
 
   /** Of the live writes that were due in a span, were not aimed at damaged rows, and have ended. */
   double longestWriteMillis(Span span) {
-    return Objects.requireNonNull(live).latencies().percentileMillis(span, 100);
+    return latencies().percentileMillis(span, 100);
+  }
+
+  long trafficEndMicros() {
+    return trafficEndMicros;
+  }
+
+  Latencies latencies() {
+    return Objects.requireNonNull(live).latencies();
   }
 
   /** Waits for the providers, stops the traffic, and notes the repair's figures. */
@@ -146,6 +155,7 @@ public final class Trial implements AutoCloseable {
     withMeters(Meters::awaitRest);
     LoadGenerator.parkUntil(end);
     Span whole = Span.since(liveSinceMicros);
+    trafficEndMicros = whole.toMicros();
     LoadGenerator generator = Objects.requireNonNull(live);
     generator.close();
     RepairView repair = clock.await(RepairView::settled);
