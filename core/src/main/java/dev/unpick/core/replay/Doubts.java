@@ -1,14 +1,10 @@
 package dev.unpick.core.replay;
 
-import dev.unpick.model.Cells;
 import dev.unpick.model.history.Doubt;
 import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Trigger;
-import dev.unpick.model.history.Write;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the revision that puts an action to a person, with the results of its {@link KeptRun}. */
@@ -105,27 +101,13 @@ final class Doubts {
    * settle the doubt: what any run of it saw, and whether the rows that it writes exist.
    */
   private Run results(Run kept, Reads attempted) {
-    var writes = new ArrayList<Write>();
-    var existence = new ArrayList<Reads.Local>();
-    var ranges = new ArrayList<Reads.Guard>();
-    for (Write write : KeptWrites.of(kept, replayContext)) {
-      Cells cells = Cells.EMPTY;
-      if (KeptWrites.dependsOnExistence(write)) {
-        cells = Cells.of(source.cell(write.row(), 0));
-        existence.add(new Reads.Local(write.row(), Cells.EXISTENCE, cells));
-      }
-      Write undecided = KeptWrites.undecided(write, cells.exists());
-      undecided = undecided == null ? null : KeptWrites.withinRange(undecided, source, ranges);
-      if (undecided != null) {
-        writes.add(undecided);
-      }
-    }
+    Run onRows = KeptWrites.onRows(kept, source, replayContext);
     Reads reads =
         source
             .refresh(replayContext.withCitations(replayContext.action.run().reads()))
             .plus(attempted)
-            .plus(new Reads(existence, ranges, List.of(), List.of()))
+            .plus(onRows.reads())
             .plus(keptRun.dependencies());
-    return kept.withWrites(writes).withReads(input, reads);
+    return onRows.withReads(input, reads);
   }
 }

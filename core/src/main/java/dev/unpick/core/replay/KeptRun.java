@@ -196,10 +196,16 @@ final class KeptRun {
       earlier.approach(Objects.requireNonNull(published.offered()));
     }
     return replayContext.stored.revisions().stream().noneMatch(Revision::isExecuted)
-            || Outcomes.results(earlier.run(earlier.best()))
-                .equals(Outcomes.results(published.run()))
+            || earlier.givesResultsOf(published)
         ? earlier
         : null;
+  }
+
+  private boolean givesResultsOf(Revision doubted) {
+    Run run = KeptWrites.onRows(run(best()), present.apply(replayContext.source), replayContext);
+    return Outcomes.results(
+            Objects.requireNonNull(doubted.doubt()).kept() ? KeptWrites.kept(run) : run)
+        .equals(Outcomes.results(doubted.run()));
   }
 
   /** The present values of all that was read in finding it, beyond the record. */

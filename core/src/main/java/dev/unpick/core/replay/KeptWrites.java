@@ -9,6 +9,7 @@ import dev.unpick.model.Value;
 import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Write;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,13 +17,34 @@ import org.jspecify.annotations.Nullable;
 public final class KeptWrites {
   private KeptWrites() {}
 
+  /** A kept run with what it writes to these rows. Its reads are only what that depends on. */
+  static Run onRows(Run kept, Source source, ReplayContext replayContext) {
+    var writes = new ArrayList<Write>();
+    var existence = new ArrayList<Reads.Local>();
+    var ranges = new ArrayList<Reads.Guard>();
+    for (Write write : of(kept, source, replayContext)) {
+      Cells cells = Cells.EMPTY;
+      if (dependsOnExistence(write)) {
+        cells = Cells.of(source.cell(write.row(), 0));
+        existence.add(new Reads.Local(write.row(), Cells.EXISTENCE, cells));
+      }
+      Write undecided = undecided(write, cells.exists());
+      undecided = undecided == null ? null : withinRange(undecided, source, ranges);
+      if (undecided != null) {
+        writes.add(undecided);
+      }
+    }
+    return kept.withWrites(writes)
+        .withReads(kept.input(), new Reads(existence, ranges, List.of(), List.of()));
+  }
+
   /** The writes of a run. An insert that may lack its notes gets them if its row has come back. */
-  static List<Write> of(Run run, ReplayContext replayContext) {
+  private static List<Write> of(Run run, Source source, ReplayContext replayContext) {
     for (Write write : run.writes()) {
       if (write.isWholeRow()
           && write.addMask() == 0
           && dependsOnExistence(write)
-          && replayContext.source.cell(write.row(), 0).equals(Value.Flag.TRUE)) {
+          && source.cell(write.row(), 0).equals(Value.Flag.TRUE)) {
         return Reproduction.annotated(
             replayContext.setting.executor(),
             replayContext.action,
@@ -35,7 +57,7 @@ public final class KeptWrites {
   }
 
   /** An insert that knowingly replaced a row does the same whatever is there, as does a delete. */
-  static boolean dependsOnExistence(Write write) {
+  private static boolean dependsOnExistence(Write write) {
     return !write.isWholeRow() || (write.values().exists() && !write.before().exists());
   }
 
@@ -43,7 +65,7 @@ public final class KeptWrites {
    * While nobody has decided, a write to a missing row waits, and an insert that meets a row sets
    * only the fields that it named, and adds what it added. Null if that leaves nothing to write.
    */
-  static @Nullable Write undecided(Write write, boolean rowExists) {
+  private static @Nullable Write undecided(Write write, boolean rowExists) {
     if (!write.isWholeRow() || !rowExists || !dependsOnExistence(write)) {
       boolean dormant = !write.isWholeRow() && !rowExists;
       return new Write(
@@ -63,7 +85,7 @@ public final class KeptWrites {
    *
    * @param guards gets what that depends on
    */
-  static @Nullable Write withinRange(Write write, Source source, List<Reads.Guard> guards) {
+  private static @Nullable Write withinRange(Write write, Source source, List<Reads.Guard> guards) {
     long adds = write.addMask();
     for (Add add : Add.of(write)) {
       if (Math.abs(add.amount()) > Limits.UNCHECKED_ADD) {

@@ -1,5 +1,6 @@
 package dev.unpick.lab.bench;
 
+import dev.unpick.client.UnpickClient;
 import dev.unpick.examples.tidewell.Billing;
 import dev.unpick.examples.tidewell.Tidewell;
 import dev.unpick.lab.load.Acknowledgements;
@@ -11,12 +12,14 @@ import dev.unpick.lab.standin.StandIns;
 import dev.unpick.model.Position;
 import dev.unpick.model.Value;
 import dev.unpick.model.api.RepairView;
+import dev.unpick.model.api.Tally;
 import dev.unpick.model.store.Archive;
 import dev.unpick.model.store.Store;
 import dev.unpick.model.view.ReleaseOrder;
 import dev.unpick.oracle.Oracle;
 import dev.unpick.oracle.Report;
 import dev.unpick.terminal.CommandFailure;
+import dev.unpick.terminal.RepairText;
 import dev.unpick.terminal.Terminal;
 import dev.unpick.terminal.Words;
 import java.io.IOException;
@@ -189,6 +192,7 @@ public final class Checker {
     while (Span.nowMicros() < deadline) {
       terminal.progress("Waiting for the last mails and bookings");
       List<RepairView> repairs = bed.repairs();
+      approveRelapses(bed, repairs, terminal);
       long now = PathUtils.sizeOfDirectory(bed.receivers());
       if (now == logged
           && repairs.stream().allMatch(Checker::isOver)
@@ -198,7 +202,23 @@ public final class Checker {
       logged = now;
       LoadGenerator.parkUntil(Span.starting(Span.nowMicros(), QUIET).toMicros());
     }
-    throw new CommandFailure("The cluster is still busy, long after its traffic ended.");
+    throw new CommandFailure(
+        "The cluster is still busy, long after its traffic ended. Repairs that have not settled: "
+            + bed.repairs().stream()
+                .filter(repair -> !isOver(repair))
+                .map(repair -> repair.id() + " " + RepairText.progress(repair))
+                .toList());
+  }
+
+  /** The results of the last compensations can cause a relapse, which only an operator lets go. */
+  private static void approveRelapses(Testbed bed, List<RepairView> repairs, Terminal terminal) {
+    for (RepairView repair : repairs) {
+      if (repair.state() == RepairView.State.NEEDS_APPROVAL
+          && RepairText.sum(repair, Tally::relapses) > 0) {
+        terminal.say("Approving the relapses of repair " + repair.id());
+        UnpickClient.await(bed.operator().apply(repair.id(), "The run is over", null));
+      }
+    }
   }
 
   /**

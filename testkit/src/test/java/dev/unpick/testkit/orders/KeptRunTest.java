@@ -10,6 +10,7 @@ import dev.unpick.testkit.Group;
 import dev.unpick.testkit.TestCluster;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -216,6 +217,22 @@ final class KeptRunTest {
     depot.approve(plan);
 
     assertThat(depot.card()).containsExactly(999L, -999L, 300L, -300L, 1000L);
+  }
+
+  @Test
+  void aBetterInputIsNoRelapse_alsoForAWriteThatWaitsForItsRow() {
+    unpick.as("owner").delete(Depot.ACCOUNTS, "ann");
+    unpick.as("opener").insert(Depot.ACCOUNTS, "ann", Map.of("cap", 5000));
+    depot.price("first", 300);
+    depot.price("second", 999);
+    depot.place();
+    revokeInTurn("second opener");
+
+    RepairView repair = depot.approve(depot.revocation("first"));
+
+    assertThat(depot.asked()).containsExactly("now-rejected");
+    assertThat(depot.operator.summary(repair.id()).relapses()).isZero();
+    assertThat(repair.state()).isEqualTo(RepairView.State.DONE);
   }
 
   @Test
