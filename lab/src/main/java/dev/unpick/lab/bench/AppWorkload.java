@@ -52,9 +52,7 @@ final class AppWorkload implements Workload, AppScript {
   Layout layout() {
     ServiceProvider provider = app.services();
     var own = new Layout.Jar(provider, Map.of());
-    var named =
-        new Layout.Jar(
-            new NamedProvider(), Map.of(NamedProvider.SETTING, provider.getClass().getName()));
+    var named = NamedProvider.jarOf(provider);
     Layout tidewell = options.layout();
     for (var service : provider.services(Map.of())) {
       require(

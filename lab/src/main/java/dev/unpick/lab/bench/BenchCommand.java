@@ -15,6 +15,7 @@ import picocli.CommandLine.Command;
       Heal.class,
       BackupScenario.class,
       Noisy.class,
+      DayOfKeys.class,
       Outage.class,
       Together.class,
       FanOut.class,

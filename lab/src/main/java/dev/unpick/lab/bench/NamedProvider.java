@@ -25,4 +25,8 @@ public final class NamedProvider implements ServiceProvider {
           name + " must be a public class with a public constructor that takes nothing", e);
     }
   }
+
+  static Layout.Jar jarOf(ServiceProvider provider) {
+    return new Layout.Jar(new NamedProvider(), Map.of(SETTING, provider.getClass().getName()));
+  }
 }

@@ -53,7 +53,7 @@ final class Noisy extends Scenario {
       var spans = new LinkedHashMap<String, Span>();
       try (live) {
         terminal.progress("Nothing is wrong");
-        spans.put("quiet", pause(Duration.ofSeconds(seconds)));
+        spans.put("quiet", LoadGenerator.pause(Duration.ofSeconds(seconds)));
         terminal.progress("One principal floods the cluster");
         try (var flood = new Flood(trial.bed(), workload.firm(), traffic.acknowledgements())) {
           spans.put("flood", watch(flood, trial));
@@ -69,8 +69,8 @@ final class Noisy extends Scenario {
   }
 
   private Span watch(Flood flood, Trial trial) {
-    var _ = pause(Duration.ofSeconds(seconds));
-    Span measured = pause(Duration.ofSeconds(seconds));
+    var _ = LoadGenerator.pause(Duration.ofSeconds(seconds));
+    Span measured = LoadGenerator.pause(Duration.ofSeconds(seconds));
     long asked = Span.nowMicros();
     List<String> throttled =
         status(trial.bed()).nodes().stream()
@@ -96,9 +96,9 @@ final class Noisy extends Scenario {
     // Longer, so that the last writes that count do not meet a node that is well again.
     while (Span.nowMicros() < Span.starting(measured.toMicros(), STOPPED).toMicros()) {
       node.pause();
-      var _ = pause(STOPPED);
+      var _ = LoadGenerator.pause(STOPPED);
       node.resume();
-      var _ = pause(RUNNING);
+      var _ = LoadGenerator.pause(RUNNING);
     }
     trial
         .figures()
@@ -116,11 +116,5 @@ final class Noisy extends Scenario {
     figures
         .put(name + "_p50_ms", live.latencies().percentileMillis(span, 50))
         .put(name + "_p99_ms", live.latencies().percentileMillis(span, 99));
-  }
-
-  private static Span pause(Duration length) {
-    Span span = Span.starting(Span.nowMicros(), length);
-    LoadGenerator.parkUntil(span.toMicros());
-    return span;
   }
 }

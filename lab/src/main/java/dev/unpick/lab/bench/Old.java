@@ -4,14 +4,10 @@ import dev.unpick.lab.load.Span;
 import dev.unpick.lab.tidewell.BadNight;
 import dev.unpick.lab.tidewell.Firm;
 import dev.unpick.node.config.GroupSpec;
-import dev.unpick.terminal.CommandFailure;
 import dev.unpick.terminal.Terminal;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 
 /** Whether a repair's cost follows the closure, and not the history that has piled up since. */
@@ -48,20 +44,11 @@ final class Old extends Scenario {
     return repair(options.layout(), workload, terminal);
   }
 
-  /** Asks the kernel to forget its copy of each stored file. GNU dd does that for one file. */
   @Override
   void afterLoading(Testbed bed) throws IOException, InterruptedException {
     for (GroupSpec group : bed.cluster().groups()) {
       // The replicas' files are links to the same data.
-      try (Stream<Path> files = Files.walk(bed.storeFolders(group).getFirst())) {
-        for (Path file : files.filter(Files::isRegularFile).toList()) {
-          var forget =
-              new ProcessBuilder("dd", "if=" + file, "iflag=nocache", "count=0", "status=none");
-          if (forget.inheritIO().start().waitFor() != 0) {
-            throw new CommandFailure("This scenario needs GNU dd, to empty the file cache.");
-          }
-        }
-      }
+      FileCache.evict(bed.storeFolders(group).getFirst());
     }
   }
 }

@@ -1,6 +1,7 @@
 package dev.unpick.lab.load;
 
 import dev.unpick.model.api.Problem;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -162,5 +163,12 @@ public final class LoadGenerator implements AutoCloseable {
     long now = Span.nowMicros();
     latencies.record(dueMicros, now, task.nearDamage(), outcome);
     listener.answered(dueMicros, now, task, outcome);
+  }
+
+  /** Returns the span that it waited for. */
+  public static Span pause(Duration length) {
+    Span span = Span.starting(Span.nowMicros(), length);
+    parkUntil(span.toMicros());
+    return span;
   }
 }
