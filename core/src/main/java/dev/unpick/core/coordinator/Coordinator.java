@@ -395,6 +395,7 @@ public final class Coordinator implements Machine {
       outdated.review(repair, course, now);
       second.review(repair, course, now);
     }
+    outdated.discardContradicted(now);
     redos.release();
     settleResumed();
     slots.observe(this::isReadable, now);

@@ -79,7 +79,7 @@ final class Expiry {
         && overdueMicros > graceMicros()
         && due - graceMicros() - state.lapsedBefore > retentionMicros / LAPSE_STEPS) {
       Repair repair = repairStore.create(Repair.Kind.FOLLOW_UP, List.of(), AUTHOR, now);
-      repairStore.addDecisions(repair, List.of(), 0);
+
       repairStore.approve(repair);
       repairStore.amend().lapsedBefore = due - graceMicros();
       repairStore.amend().lapsedBy = repair.id;

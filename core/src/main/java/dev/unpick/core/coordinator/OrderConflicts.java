@@ -30,7 +30,9 @@ record OrderConflicts(Verdicts verdicts) {
 
     // What a recall says depends on earlier verdicts, and on who is revoked.
     return !earlier.rulingsOf(Ruling.Recall.class).isEmpty()
-        || !Collections.disjoint(principalsOf(later), principalsOf(earlier))
+        || !Collections.disjoint(
+            later.principalsOf(Ruling.OnPrincipal.class),
+            earlier.principalsOf(Ruling.OnPrincipal.class))
         || (later.verdicts() > 0 && nameOneAction(later, earlier));
   }
 
@@ -39,12 +41,6 @@ record OrderConflicts(Verdicts verdicts) {
         || ruling instanceof Ruling.Reinstate
         || ruling instanceof Ruling.Amend // A file's first and last pages are empty.
         || ruling.verdicts() > 0;
-  }
-
-  private static Set<String> principalsOf(Repair repair) {
-    return repair.rulingsOf(Ruling.OnPrincipal.class).stream()
-        .map(Ruling.OnPrincipal::principal)
-        .collect(Collectors.toSet());
   }
 
   private boolean nameOneAction(Repair later, Repair earlier) {

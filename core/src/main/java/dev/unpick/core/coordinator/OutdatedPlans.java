@@ -3,7 +3,9 @@ package dev.unpick.core.coordinator;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Ruling;
+import java.util.Collections;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Ends the plans and the approvals that other repairs have made untrue. */
@@ -13,11 +15,52 @@ record OutdatedPlans(RepairStore repairStore) {
     if (repairStore.mayHaveOutgrown(repair) && course != null && course.hasCaughtUp()) {
       compare(repair, course.draft(), now);
     }
-    if (repair.phase() == Phase.PLAN
-        && repair.kind == Repair.Kind.ORDERED
-        && repair.rulings.getFirst() instanceof Ruling.Reinstate) {
-      discardIfRevokedSince(repair, now);
+  }
+
+  /** Call it in each step, after approvals have lapsed and before the next repair starts. */
+  void discardContradicted(long now) {
+    for (Repair repair : repairStore.active(OutdatedPlans::waitsToLetIn)) {
+      if (repair.phase() == Phase.PLAN) {
+        discardIfRevokedSince(repair, now);
+      }
+      for (Repair plan : repairStore.active(it -> it.phase() == Phase.PLAN && it.id < repair.id)) {
+        if (repair.phase().isOpen()) {
+          reconcile(plan, repair, now);
+        }
+      }
     }
+  }
+
+  private static boolean waitsToLetIn(Repair repair) {
+    return repair.kind == Repair.Kind.ORDERED
+        && repair.phase().successors().contains(Phase.DISCARDED)
+        && (repair.rulings.getFirst() instanceof Ruling.Reinstate
+            || repair.rulings.getFirst() instanceof Ruling.Unblock);
+  }
+
+  /**
+   * Nobody is let in whom a plan would revoke. That is refused when it is ordered, so the two meet
+   * only once an approval has lapsed.
+   */
+  private void reconcile(Repair plan, Repair later, long now) {
+    Set<String> revoked = plan.principalsOf(Ruling.Revoke.class);
+    if (Collections.disjoint(revoked, later.principalsOf(Ruling.OnPrincipal.class))) {
+      return;
+    }
+    if (later.phase().isApproved()
+        && plan.verdicts() == 0
+        && later.principalsOf(Ruling.Reinstate.class).containsAll(revoked)) {
+      discard(plan, "Repair %d reinstates all whom it would revoke.".formatted(later.id), now);
+    } else {
+      String why =
+          "The approval of revocation %d has lapsed. Apply or discard that, and order this again.";
+      discard(later, why.formatted(plan.id), now);
+    }
+  }
+
+  private void discard(Repair repair, String why, long now) {
+    repair.record("discard", because(why), now);
+    repairStore.discard(repair);
   }
 
   private void discardIfRevokedSince(Repair repair, long now) {
@@ -28,8 +71,7 @@ record OutdatedPlans(RepairStore repairStore) {
         String why =
             "Repair %d has revoked %s since. Reinstate again if you mean to."
                 .formatted(revokedBy, principal);
-        repair.record("discard", because(why), now);
-        repairStore.discard(repair);
+        discard(repair, why, now);
         return;
       }
     }

@@ -11,8 +11,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The stored record of one repair. Times are microseconds, and 0 until they happen. */
@@ -163,6 +165,10 @@ final class Repair {
     return rulings.stream().filter(kind::isInstance).map(kind::cast).toList();
   }
 
+  Set<String> principalsOf(Class<? extends Ruling.OnPrincipal> kind) {
+    return rulingsOf(kind).stream().map(Ruling.OnPrincipal::principal).collect(Collectors.toSet());
+  }
+
   Phase phase() {
     return phase;
   }
@@ -200,9 +206,12 @@ final class Repair {
     return phase.isOpen() || isWithheld() || hold == Hold.LIFTED;
   }
 
-  /** How many rulings a partition has to be told of. A redo counts as one more. */
+  /**
+   * How many rulings a partition has to be told of. A redo counts as one more, and so does having
+   * none.
+   */
   int briefed() {
-    return rulings.size() + (redo == null ? 0 : redo.rulings() + 1);
+    return redo == null ? Math.max(1, rulings.size()) : rulings.size() + redo.rulings() + 1;
   }
 
   /** Not if the principal has been revoked again since this was ordered. */

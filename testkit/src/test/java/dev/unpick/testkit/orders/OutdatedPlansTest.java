@@ -10,7 +10,6 @@ import dev.unpick.model.history.Ruling;
 import dev.unpick.model.view.Amendment;
 import dev.unpick.testkit.Network;
 import dev.unpick.testkit.TestCluster;
-import dev.unpick.testsupport.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -61,10 +60,24 @@ final class OutdatedPlansTest {
     unpick.finish(reinstatement);
 
     assertThat(unpick.show(shown).orders()).anyMatch(order -> order.command().equals("lapse"));
-    KnownBug.stillBreaks(
-        () ->
-            assertThat(unpick.show(shown).state())
-                .isIn(RepairView.State.DISCARDED, RepairView.State.DONE));
+    assertThat(unpick.show(shown).state()).isEqualTo(RepairView.State.DISCARDED);
+  }
+
+  @Test
+  void itsPrincipalStaysBlockedIfTheLaterOrderLeavesSomeOfItToDo() {
+    RepairView amendment = unpick.amend(Amendment.undo(large));
+    RepairView shown = unpick.plan("bot");
+    Network.Hold silence = unpick.cluster().network().hold((_, _) -> true);
+    unpick.order(new Control.Reopen(unpick.author(), amendment.id()));
+    applyAsShown(shown);
+    RepairView unblocking = unpick.order(new Control.Unblock(unpick.author(), List.of("bot")));
+
+    silence.release();
+    RepairView grown = unpick.await(shown, RepairView.State.PLANNED);
+
+    assertThat(unpick.show(unblocking).state()).isEqualTo(RepairView.State.DISCARDED);
+    unpick.finish(applyAsShown(grown));
+    depot.assertOwed(0);
   }
 
   @ParameterizedTest
