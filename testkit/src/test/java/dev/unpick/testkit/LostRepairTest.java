@@ -250,6 +250,20 @@ final class LostRepairTest {
   }
 
   @Test
+  void alsoIfTheCoordinatorLosesIt() {
+    Group.Point point = shop.ledger.point();
+    unpick.revoke("bot");
+    Group.Point beforeTheRedo = shop.coordinator.point();
+    shop.till.holdRepair(true);
+    resume(shop.ledger, point);
+
+    resume(shop.coordinator, beforeTheRedo);
+    shop.till.holdRepair(false);
+
+    assertBothHold("ab");
+  }
+
+  @Test
   void effectsThatWereWithheldStaySo_untilTheRepairIsApproved() {
     Group.Point point = shop.ledger.point();
     RepairView repair = withhold();

@@ -75,9 +75,15 @@ public final class Lineage {
    * @param digest see {@link RevocationLog#digest}
    * @param lossFoundAt rises whenever it finds that it has lost some of its history
    * @param lost what it has lost then
+   * @param left its standing then. It may lack any part of the epochs that were not done
    */
   public record Footing(
-      Stamp obeyed, Directive.Standing standing, long digest, long lossFoundAt, HistoryLost lost) {
+      Stamp obeyed,
+      Directive.Standing standing,
+      long digest,
+      long lossFoundAt,
+      HistoryLost lost,
+      Directive.Standing left) {
     public static final Codec<Footing> CODEC =
         new Codec<>(
             (out, it) -> {
@@ -86,6 +92,7 @@ public final class Lineage {
               HistoryLost.CODEC
                   .writer()
                   .accept(out.signed(it.digest).number(it.lossFoundAt), it.lost);
+              ControlCodec.STANDING.writer().accept(out, it.left);
             },
             in ->
                 new Footing(
@@ -93,7 +100,8 @@ public final class Lineage {
                     ControlCodec.STANDING.reader().apply(in),
                     in.signed(),
                     in.number(),
-                    HistoryLost.CODEC.reader().apply(in)));
+                    HistoryLost.CODEC.reader().apply(in),
+                    ControlCodec.STANDING.reader().apply(in)));
   }
 
   /**

@@ -134,12 +134,13 @@ final class ReportValidator {
           partition, report.firstFollowUp()); // Later numbers are used again.
       coordinatorState.followUpsUnderWay.remove(partition);
     }
-    if (report.lastDone() < coordinatorState.lastDone || report.unanswered() > 0) {
+    long lastDone = footing.left().lastDone();
+    if (lastDone < coordinatorState.lastDone || report.unanswered() > 0) {
       abandonNetting(partition);
     }
-    Repair redo = redos.partitionWentBack(partition, footing.lost(), report.lastDone(), now);
+    Repair redo = redos.partitionWentBack(partition, footing.lost(), lastDone, now);
     new LossQuestions(repairStore, catalog)
-        .ask(redo, partition, footing.lost(), footing.standing(), now);
+        .ask(redo, partition, footing.lost(), footing.left(), now);
     return redo.id;
   }
 

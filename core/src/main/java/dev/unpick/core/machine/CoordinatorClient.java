@@ -346,7 +346,8 @@ final class CoordinatorClient {
             standing,
             revocations.digest(),
             parts.loss().foundAt(),
-            parts.loss().get());
+            parts.loss().get(),
+            parts.loss().left());
     parts
         .post()
         .send(

@@ -1,5 +1,7 @@
 package dev.unpick.core.partition;
 
+import dev.unpick.core.control.ControlCodec;
+import dev.unpick.core.control.Directive;
 import dev.unpick.core.control.HistoryLost;
 import dev.unpick.core.control.Lineage;
 import dev.unpick.core.state.Register;
@@ -28,6 +30,9 @@ public final class LastLoss {
   /** It covers all the losses since that one. */
   private final Register<HistoryLost> lost;
 
+  /** What was left then. It soon obeys the coordinator again, which may lose the redo in turn. */
+  private final Register<Directive.Standing> left;
+
   /** The clock value of the last action that may have run before, in what is lost. */
   private final Register<Long> lastRerun;
 
@@ -36,10 +41,19 @@ public final class LastLoss {
     closed = staging.register(Spaces.PACKETS, Tables.Packets.LOSS_CLOSED, Codec.NUMBER, 0L);
     lost =
         staging.register(Spaces.PACKETS, Tables.Packets.LOSS, HistoryLost.CODEC, HistoryLost.NONE);
+    left =
+        staging.register(
+            Spaces.PACKETS,
+            Tables.Packets.LOSS_STANDING,
+            ControlCodec.STANDING,
+            Directive.Standing.NONE);
     lastRerun = staging.register(Spaces.PACKETS, Tables.Packets.LAST_RERUN, Codec.NUMBER, 0L);
   }
 
-  public void add(HistoryLost found, long now) {
+  public void add(HistoryLost found, Directive.Standing standing, long now) {
+    if (!isOpen() || standing.lastDone() < left.get().lastDone()) {
+      left.set(standing);
+    }
     lost.set(isOpen() ? found.plus(lost.get()) : found);
     foundAt.set(Math.max(foundAt.get() + 1, now));
   }
@@ -54,6 +68,10 @@ public final class LastLoss {
 
   public HistoryLost get() {
     return lost.get();
+  }
+
+  public Directive.Standing left() {
+    return left.get();
   }
 
   /** Takes the coordinator's word, unless that has yet to hear of this loss. */

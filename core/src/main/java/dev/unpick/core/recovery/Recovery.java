@@ -122,7 +122,7 @@ public final class Recovery implements HistoryCheck.Listener {
   private void raise(HistoryLost found, long now) {
     long until = parts.clock().advance(now);
     parts.clock().advance(until + 1); // So that no later stamp passes for a part of this loss.
-    parts.loss().add(found.until(until), now);
+    parts.loss().add(found.until(until), repairs.standing(), now);
     parts.serials().skipLost(until - found.afterClock());
     // A fetch waits for no commit, and would spread the new clock of a leader that was replaced.
     long batch = parts.staging().openBatch();

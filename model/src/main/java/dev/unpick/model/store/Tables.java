@@ -83,6 +83,7 @@ public final class Tables {
     public static final char LOSS = 'B';
     public static final char LOSS_CLOSED = 'D';
     public static final char LOSS_FOUND_AT = 'S';
+    public static final char LOSS_STANDING = 'd';
     public static final char ORPHANED_ORDERS = 'w';
     public static final char ORPHANED_ORDER_COUNT = 'W';
     public static final char OUTBOX_ALIGNMENT = 'O';
