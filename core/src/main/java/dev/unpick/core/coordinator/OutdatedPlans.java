@@ -52,9 +52,11 @@ record OutdatedPlans(RepairStore repairStore) {
         && later.principalsOf(Ruling.Reinstate.class).containsAll(revoked)) {
       discard(plan, "Repair %d reinstates all whom it would revoke.".formatted(later.id), now);
     } else {
-      String why =
-          "The approval of revocation %d has lapsed. Apply or discard that, and order this again.";
-      discard(later, why.formatted(plan.id), now);
+      discard(
+          later,
+          "Revocation %d is a plan again. Apply or discard it, and repeat this order."
+              .formatted(plan.id),
+          now);
     }
   }
 
