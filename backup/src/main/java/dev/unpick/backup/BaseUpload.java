@@ -1,5 +1,7 @@
 package dev.unpick.backup;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import dev.unpick.backup.objects.BackupException;
 import dev.unpick.storage.Checkpoint;
 import dev.unpick.storage.CheckpointIncrement;
@@ -11,17 +13,22 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Takes a snapshot of one group, and uploads what its last base lacks. */
+/**
+ * Takes a snapshot of one group, and uploads what its last base lacks: everything, if that is damaged.
+ */
 final class BaseUpload implements Runnable {
+  private static final Logger LOG = LoggerFactory.getLogger(BaseUpload.class);
+
   /** Known as soon as the snapshot is taken, so that the log can follow from there meanwhile. */
   final CompletableFuture<LedGroup.Point> taken = new CompletableFuture<>();
 
   /** Cancelling it ends the upload after the file that is under way. */
   final CompletableFuture<Base> done = new CompletableFuture<>();
 
-  private final Incarnation target;
-  private final LedGroup group;
-  private final Progress before;
+  final Progress before;
+
+ private final Incarnation target;
+ private final LedGroup group;
   private final boolean beginsChain;
   private final Path folder;
 
@@ -48,6 +55,9 @@ final class BaseUpload implements Runnable {
   private Base upload() {
     throwIfCancelled();
     Base earlier = fetchEarlier(folder.resolve("earlier"));
+    if (earlier != null && isCurrent(earlier.id())) {
+      return earlier;
+    }
     LedGroup.Snapshot snapshot = group.snapshot(folder.resolve("own"));
     taken.complete(snapshot.last());
     long time = snapshot.last().time().micros();
@@ -72,7 +82,11 @@ final class BaseUpload implements Runnable {
     return base;
   }
 
-  /** One that cannot be read is done without, or it would stand in the way of every later one. */
+  private boolean isCurrent(Base.Id base) {
+    return !beginsChain && base.chain() == before.chain() && base.time() >= before.last().time().micros();
+  }
+
+  /** One that is damaged is done without, or it would spoil every later one. */
   private @Nullable Base fetchEarlier(Path manifestFolder) {
     List<Base.Id> bases = target.bases(group.number());
     if (bases.isEmpty()) {
@@ -84,11 +98,13 @@ final class BaseUpload implements Runnable {
       Cut.download(
           Folders.create(manifestFolder).resolve(manifest.name()),
           out -> target.copyStoreFile(base, manifest, out));
+      new Scrub(target, before.checked(), before.through()).check(base);
       return base;
     } catch (BackupException e) {
       if (e.isPassing()) {
         throw e;
       }
+      LOG.warn("{}. Its group is uploaded anew, but earlier times may be lost", e.getMessage());
       return null;
     }
   }

@@ -80,7 +80,7 @@ final class GroupShipment {
       shipped = Progress.newChain(group, running.taken.join());
     }
     if (state == Future.State.SUCCESS) {
-      shipped = requireNonNull(shipped).withBase(running.done.join());
+      shipped = requireNonNull(shipped).withBase(running.done.join(), running.before.through());
       restorable = shipped;
       problem = null;
       upload = null;

@@ -82,6 +82,13 @@ public final class Incarnation {
         .map(slowest -> new Latest(slowest.through(), slowest.group()));
   }
 
+  /** The coordinator alone, as far as the backup has it. Empty unless that is after a time. */
+  public Optional<Cut> coordinatorAfter(long micros) {
+    return Optional.ofNullable(merge(heads()).get(Catalog.COORDINATOR))
+        .filter(last -> last.through() > micros)
+        .map(last -> new CutPlanner(this, last.through(), CutPlanner.Purpose.COORDINATOR).plan());
+  }
+
   /** Oldest first. */
   public List<Window> windows() {
     return latest().map(this::windowsUpTo).orElse(List.of());
@@ -204,6 +211,10 @@ public final class Incarnation {
     return object;
   }
 
+  List<String> storeFiles(int group) {
+    return store.list(key("stores", group));
+  }
+
   void copyStoreFile(Base base, Checkpoint.File file, OutputStream target) {
     String object = requireNonNull(base.keys().get(file.name()));
     copyChecked(key("stores", base.id().group(), object), file.crc32c(), target);
@@ -214,6 +225,22 @@ public final class Incarnation {
     var files = new TreeMap<String, Long>();
     store.list(key("files")).forEach(file -> files.put(rest(file, 1), number(file, 0)));
     return files;
+  }
+
+  /** Reads a layout or a release back. */
+  boolean hasSoundFile(String fileName) {
+    Long checksum = files().get(fileName);
+    try {
+      if (checksum != null) {
+        copyFile(fileName, checksum, OutputStream.nullOutputStream());
+      }
+      return checksum != null;
+    } catch (BackupException e) {
+      if (e.isPassing()) {
+        throw e;
+      }
+      return false;
+    }
   }
 
   void putFile(String fileName, Path file) {

@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
  * @param chain the time of the base from which its batches follow without a break, or 0 if they do
  *     from the first
  * @param through no batch after the last has a commit time up to this
- * @param baseTime of the latest base, or 0
+ * @param checked when its latest base was made or last found sound, or 0
  * @param bytesUntilBase how much more log makes a new base worth its cost
  */
 record Progress(
@@ -17,7 +17,7 @@ record Progress(
     long chain,
     LedGroup.Point last,
     long through,
-    long baseTime,
+    long checked,
     long bytesUntilBase) {
   private static final long LEAST_LOG_BYTES = 128 << 20;
 
@@ -40,24 +40,23 @@ record Progress(
         lineage,
         chain,
         next,
-        Math.max(through, nextThrough),
-        baseTime,
+        Math.max(through, nextThrough), checked,
         bytesUntilBase - bytes);
   }
 
-  Progress withBase(Base base) {
+  Progress withBase(Base base, long checkedAt) {
     long bytes = Math.max(LEAST_LOG_BYTES, base.checkpoint().valueBytes());
-    return new Progress(group, lineage, chain, last, through, base.id().time(), bytes);
+    return new Progress(group, lineage, chain, last, through, Math.max(base.id().time(), checkedAt), bytes);
   }
 
   Progress inLineage(long other) {
-    return new Progress(group, other, chain, last, through, baseTime, bytesUntilBase);
+    return new Progress(group, other, chain, last, through, checked, bytesUntilBase);
   }
 
+  /** An idle group's is only checked. */
   boolean needsBase() {
-    return last.time().micros() > baseTime
-        && (bytesUntilBase <= 0
-            || through - Math.max(baseTime, last.time().origin()) >= BASE_EVERY_MICROS);
+    return bytesUntilBase <= 0
+        || (last.batch() != 0 && through - Math.max(checked, last.time().origin()) >= BASE_EVERY_MICROS);
   }
 
   static Progress later(Progress one, Progress other) {

@@ -35,7 +35,8 @@ public final class Shipper {
   /** What this node's head says. A group stays until another node's head has overtaken it. */
   private final Map<Integer, Progress> head = new TreeMap<>();
 
-  private final Set<String> uploadedFiles = new HashSet<>();
+  private final Set<String> soundFiles = new HashSet<>();
+ private long filesChecked;
 
   /** Of the latest log file that a next one may follow from, whichever node wrote it. */
   private long lastTime;
@@ -71,7 +72,7 @@ public final class Shipper {
     }
     if (!target.enrol(node)) {
       retain(Set.of());
-      uploadedFiles.clear();
+      soundFiles.clear();
     }
     if (!shipments.keySet().containsAll(led)) {
       takeOver(led, deployed.groups());
@@ -180,14 +181,13 @@ public final class Shipper {
   }
 
   private void uploadFiles(Deployed deployed, Function<String, Path> files) {
-    if (!uploadedFiles.containsAll(deployed.files())) {
-      uploadedFiles.addAll(target.files().keySet());
-      for (String name : deployed.files()) {
-        if (!uploadedFiles.contains(name)) {
-          target.putFile(name, files.apply(name));
-          uploadedFiles.add(name);
-        }
+    soundFiles.removeIf(new Scrub(target, filesChecked, lastTime)::isDue);
+    filesChecked = lastTime;
+    for (String name : deployed.files()) {
+      if (!soundFiles.contains(name) && !target.hasSoundFile(name)) {
+        target.putFile(name, files.apply(name));
       }
+      soundFiles.add(name);
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.unpick.backup;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -179,6 +180,41 @@ class BackupTest {
       Files.write(file, bytes);
     }
     cluster.assertRestores(cutAt(time));
+  }
+
+  @ParameterizedTest
+  @CsvSource({".records,true", ".records,false", "/bases/,false", ".zip,false"})
+  void whatHasRottedIsUploadedAgainWithinADay(String kind, boolean isBusy) throws IOException {
+    cluster.pass(HOURS);
+    writeAndShip(cluster);
+    Files.writeString(anyFile(kind), "rot");
+    assertThatThrownBy(() -> cluster.backup.latestCut().check()).hasMessageContaining("damaged");
+
+    for (int shift = 0; shift < 3; shift++) {
+      cluster.pass(Duration.ofHours(7));
+      cluster.groups.stream().filter(_ -> isBusy).forEach(group -> group.write(10));
+      cluster.shipAll();
+    }
+    cluster.pass(Duration.ofHours(3));
+    cluster.shipAll();
+
+    cluster.assertRestores(cluster.backup.latestCut());
+  }
+
+  @Test
+  void whatIsMissingIsUploadedAgainWithinAnHour() throws IOException {
+    cluster.pass(HOURS);
+    writeAndShip(cluster);
+    Files.delete(anyFile(".records"));
+
+    cluster.pass(Duration.ofHours(1));
+    cluster.shipAll();
+
+    cluster.assertRestores(cluster.backup.latestCut());
+  }
+
+  private Path anyFile(String kind) throws IOException {
+    return store.files().stream().filter(it -> it.toString().contains(kind)).findFirst().orElseThrow();
   }
 
   @Test
