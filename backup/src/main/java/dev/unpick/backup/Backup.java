@@ -97,6 +97,13 @@ public final class Backup implements AutoCloseable {
     return new CutPlanner(incarnation(name), micros, CutPlanner.Purpose.CLUSTER).plan();
   }
 
+  /** Oldest first. */
+  public Stream<Incarnation> incarnations() {
+    return store.list("").stream()
+        .filter(Incarnation.NAME.asMatchPredicate())
+        .map(this::incarnation);
+  }
+
   /**
    * Deletes what no cut needs of the time that is to be kept, which ends at the incarnation's
    * latest. So a backup that has stopped loses nothing.
@@ -128,11 +135,7 @@ public final class Backup implements AutoCloseable {
         .forEach(Incarnation::deleteAll);
   }
 
-  private Stream<Incarnation> incarnations() {
-    return store.list("").stream()
-        .filter(Incarnation.NAME.asMatchPredicate())
-        .map(this::incarnation);
-  }
+  
 
   @Override
   public void close() {

@@ -86,11 +86,7 @@ public final class Cut {
     return deployed;
   }
 
-  /** The coordinator alone, as far as the backup has it. It knows of the orders since this cut. */
-  public Cut lastOfCoordinator() {
-    Progress last = requireNonNull(Incarnation.merge(source.heads()).get(Catalog.COORDINATOR));
-    return new CutPlanner(source, last.through(), CutPlanner.Purpose.COORDINATOR).plan();
-  }
+  
 
   /** Reads every byte that a restore would, and returns how many that is. It writes nothing. */
   public long check() {

@@ -108,7 +108,7 @@ class LaterOrdersTest {
 
     JsonNode offered = exits(0, "restore", at).get("revocations");
 
-    KnownBug.stillBreaks(() -> assertThat(offered.findValuesAsText("principal")).contains("bot"));
+    assertThat(offered.findValuesAsText("principal")).containsExactly("bot");
   }
 
   private void holdUpARepair() throws IOException {

@@ -1,5 +1,7 @@
 package dev.unpick.node;
 
+import dev.unpick.model.api.RestoreCommand;
+import dev.unpick.model.api.Command;
 import dev.unpick.connectors.WebhookConnector;
 import dev.unpick.core.inspect.EventFinder;
 import dev.unpick.core.inspect.Leaders;
@@ -51,13 +53,21 @@ final class WebhookSender implements AutoCloseable {
 
   private void poll() {
     if (self.equals(groups.leader(Catalog.COORDINATOR))
-        && ask(new WebhookCommand.ListWebhooks()) instanceof Reply.Subscriptions webhooks) {
+        && ask(new WebhookCommand.ListWebhooks()) instanceof Reply.Subscriptions webhooks
+        && !webhooks.all().isEmpty()
+        && mayLeave()) {
       for (Subscription webhook : webhooks.all()) {
         if (busy.add(webhook.endpoint().name())) {
           Thread.startVirtualThread(() -> serve(webhook.endpoint()));
         }
       }
     }
+  }
+
+  /** A restore holds events as it does outside effects. The cursors find them afterwards. */
+  private boolean mayLeave() {
+    return ask(new RestoreCommand.ShowRestore(null, 1)) instanceof Reply.Restored restore
+        && !restore.status().held();
   }
 
   private void serve(WebhookEndpoint endpoint) {
@@ -101,7 +111,7 @@ final class WebhookSender implements AutoCloseable {
     return ask(new WebhookCommand.SaveWebhook(next)) instanceof Reply.Subscriptions;
   }
 
-  private Reply ask(WebhookCommand command) {
+  private Reply ask(Command command) {
     return askAll(List.of(new Leaders.Ask(Catalog.COORDINATOR, command))).getFirst();
   }
 

@@ -1,5 +1,6 @@
 package dev.unpick.node;
 
+import dev.unpick.client.wire.Webhooks;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -111,6 +112,8 @@ class RestoreTest {
       Files.createDirectory(folder.resolve("backup"));
       until(() -> wired.size() == 1 && outbox(old, client) == 0);
       bankIsOpen = false;
+      String pager = "http://127.0.0.1:" + bank.getAddress().getPort();
+      operator.addWebhook(new Webhooks.Add("pager", pager, null, "r")).join();
       pay(old, client, 20);
       cut = backedUp(operator);
       lostSerial = pay(old, client, 300);
@@ -139,6 +142,8 @@ class RestoreTest {
           .containsExactly(Json.write(new Sum("ann", 20)));
       Thread.sleep(1000); // A key is dated to the second, and only a later one is surely no repeat.
       assertThat(pay(copy, client, 4000)).isGreaterThan(lostSerial);
+      operator.revoke(new Orders.Revoke(List.of(Orders.Target.of("temp")), "r", true)).join();
+      backedUp(operator);
       backedUp(operator);
       assertThat(wired).isEmpty();
 
@@ -147,7 +152,7 @@ class RestoreTest {
       operator.revoke(new Orders.Revoke(List.of(Orders.Target.of("bot")), "r", true)).join();
       until(() -> operator.lastRestore().join().revocations().isEmpty());
       assertThat(operator.releaseRestore(new Backups.Release("r", null)).join().held()).isFalse();
-      until(() -> wired.toString().contains("4000"));
+      until(() -> wired.toString().contains("4000") && wired.toString().contains("repair.done"));
     }
     try (Backup backup = Backup.open(folder.resolve("backup").toString())) {
       assertThat(backup.latestCut().incarnation()).isEqualTo(Incarnation.restoredAt(began));
@@ -226,7 +231,7 @@ class RestoreTest {
   private List<RestoreStatus.LaterRevocation> restore(
       Cluster cluster, NodeSpec node, Instant time, long began) throws IOException {
     try (Backup backup = Backup.open(cluster.backup().url())) {
-      return new ClusterRestore(cluster, List.of(node), backup.cutAt(time), began)
+      return new ClusterRestore(cluster, List.of(node), backup, backup.cutAt(time), began)
           .run(false, warnings::add);
     }
   }

@@ -63,8 +63,7 @@ public final class LastRestore {
             restored,
             true,
             isCoordinator
-                ? Stream.concat(last.status.get().revocations().stream(), revocations.stream())
-                    .toList()
+                ? Stream.concat(last.status.get().revocations().stream(), revocations.stream()).distinct().toList()
                 : List.of()));
     if (isCoordinator) {
       TopologyStore.forget(staging);
@@ -80,7 +79,10 @@ public final class LastRestore {
     return status.get().restoredMicros() / 1000;
   }
 
-  /** What the coordinator's later log has revoked beyond its log at the cut. */
+  /**
+   * What a later log of the coordinator has revoked beyond its log at the cut. That may be another
+   * incarnation's, whose repairs have numbers of their own.
+   */
   public static List<RestoreStatus.LaterRevocation> revokedSince(
       RevocationLog cut, RevocationLog later) {
     var lost = new ArrayList<RestoreStatus.LaterRevocation>();
@@ -88,9 +90,8 @@ public final class LastRestore {
       PrincipalState before = cut.current().of(principal);
       PrincipalState after = later.current().of(principal);
       long earlier = before.lastRevokedBy();
-      for (PrincipalState.InForce each : after.inForce()) {
-        Ruling.Revoke it = each.revocation();
-        if (each.repair() > earlier) {
+      for (Ruling.Revoke it : after.revocations()) {
+        if (before.revocations().stream().noneMatch(had -> hasBecome(had, it))) {
           lost.add(
               new RestoreStatus.LaterRevocation(
                   principal,
@@ -101,12 +102,17 @@ public final class LastRestore {
                   earlier));
         }
       }
-      if (after.blockedBy() > earlier
+      if (after.isBlocked()
+          && (after.blockedBy() != before.blockedBy() || after.blockedMicros() != before.blockedMicros())
           && after.inForce().stream().noneMatch(it -> it.repair() == after.blockedBy())) {
         lost.add(new RestoreStatus.LaterRevocation(principal, false, null, null, null, earlier));
       }
     }
     return lost;
+  }
+
+  private static boolean hasBecome(Ruling.Revoke earlier, Ruling.Revoke later) {
+    return later.equals(later.lastClock() == null ? earlier : earlier.endedAt(later.lastClock()));
   }
 
   public boolean holdsEffects() {

@@ -42,7 +42,7 @@ public record Disaster(Testbed bed, Backup backup) implements AutoCloseable {
 
   /** Fills every node's folder. The file may have other jars than ran at that time. */
   public void restore(Cluster file, long micros) throws IOException {
-    new ClusterRestore(file, file.nodes(), cutAt(micros), Span.nowMicros() / 1000)
+    new ClusterRestore(file, file.nodes(), backup, cutAt(micros), Span.nowMicros() / 1000)
         .run(
             true,
             damage -> {

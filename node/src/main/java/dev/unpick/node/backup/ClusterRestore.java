@@ -1,5 +1,8 @@
 package dev.unpick.node.backup;
 
+import java.util.Optional;
+import java.util.LinkedHashSet;
+import dev.unpick.backup.Backup;
 import static java.util.Objects.requireNonNull;
 
 import dev.unpick.backup.Cut;
@@ -43,6 +46,7 @@ import java.util.stream.IntStream;
 public final class ClusterRestore {
   private final Cluster cluster;
   private final List<NodeSpec> nodes;
+  private final Backup backup;
   private final Cut cut;
   private final long restoredMillis;
 
@@ -75,10 +79,11 @@ public final class ClusterRestore {
   /** What the backup knows from after the cut. */
   private record Later(int groups, List<RestoreStatus.LaterRevocation> revocations) {}
 
-  public ClusterRestore(Cluster cluster, List<NodeSpec> nodes, Cut cut, long restoredMillis) {
+  public ClusterRestore(Cluster cluster, List<NodeSpec> nodes, Backup backup, Cut cut, long restoredMillis) {
     this.cluster = cluster;
     this.nodes = nodes;
-    this.cut = cut;
+    this.backup = backup;
+ this.cut = cut;
     this.restoredMillis = restoredMillis;
   }
 
@@ -141,21 +146,33 @@ public final class ClusterRestore {
     }
   }
 
-  /** Damage after the cut may be the very reason for an earlier time, so it stops nothing. */
+  /**
+   * Every incarnation that ran after the cut is lost with it. Damage there may be the very reason
+   * for an earlier time, so it stops nothing.
+   */
   private Later later(Path work, Consumer<String> warn) {
     RevocationLog then = revocationsAt(cut, work);
-    try {
-      Cut last = cut.lastOfCoordinator();
-      return new Later(
-          last.deployed().groups(), LastRestore.revokedSince(then, revocationsAt(last, work)));
-    } catch (BackupException e) {
-      if (e.isPassing()) {
-        throw e;
+    int groups = cut.deployed().groups();
+    var revocations = new LinkedHashSet<RestoreStatus.LaterRevocation>();
+    // Other machines may have started this one already, and all must find the same.
+    String own = Incarnation.restoredAt(restoredMillis);
+    for (Incarnation each : backup.incarnations().filter(it -> !it.name().equals(own)).toList()) {
+      try {
+        Optional<Cut> last = each.coordinatorAfter(cut.micros());
+        if (last.isPresent()) {
+          groups = Math.max(groups, last.get().deployed().groups());
+          revocations.addAll(LastRestore.revokedSince(then, revocationsAt(last.get(), work)));
+        }
+      } catch (BackupException e) {
+        if (e.isPassing()) {
+          throw e;
+        }
+        warn.accept(
+            "%s. That is after this time, but no later revocation of %s can be listed"
+                .formatted(e.getMessage(), each.name()));
       }
-      warn.accept(
-          e.getMessage() + ". That is after this time, but no later revocation can be listed");
-      return new Later(cut.deployed().groups(), List.of());
     }
+    return new Later(groups, List.copyOf(revocations));
   }
 
   private void checkSetUp(boolean otherRelease) {
