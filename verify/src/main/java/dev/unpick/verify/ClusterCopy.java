@@ -173,19 +173,14 @@ public final class ClusterCopy {
     return lastLossMicros() > firstClock();
   }
 
-  /** Whether the coordinator has lost orders that may have changed what is retained. */
-  public boolean hasLostOrders() {
-    return losses()
-            .anyMatch(it -> it.askedMicros() > firstClock() && archive.tellsOfLostOrders(it.key()))
-        || repairs.stream()
-            .anyMatch(
-                it -> it.doneMicros() > firstClock() && archive.redoesForCoordinator(it.id()));
+  /** Whether the coordinator may have lost orders that have changed what is retained. */
+  public boolean mayHaveLostOrders() {
+    return archive.wentBackMicros() > firstClock();
   }
 
-  /** Whether repairs that were done are being done again, since a resume has lost parts of them. */
+  /** Whether what a resume has lost is still being made good. */
   boolean isRedoing() {
-    return repairs.stream()
-        .anyMatch(it -> it.doneMicros() != 0 && it.state() == RepairView.State.APPLYING);
+    return publishing().stream().anyMatch(archive::redoes);
   }
 
   /** Actions before this clock value are past repair, and in no listing. */

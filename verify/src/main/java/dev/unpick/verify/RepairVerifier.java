@@ -27,10 +27,7 @@ public final class RepairVerifier {
   public RepairVerifier(ClusterCopy copy, long repair, @Nullable ClusterCopy earlier) {
     this.copy = copy;
     this.repair = copy.doneRepair(repair);
-    if (copy.hasLostOrders()) {
-      throw new VerifyException(
-          "A resume of the coordinator has lost orders, so history cannot be replayed under them");
-    }
+    
     if (copy.isRedoing()) {
       throw new VerifyException(
           "At " + copy.time() + " the cluster was redoing repairs that a resume had lost");
@@ -78,6 +75,10 @@ public final class RepairVerifier {
     if (!isClean && !copy.missingReleases().isEmpty()) {
       throw new VerifyException(
           "The replay differs, but it lacks the code of the releases " + copy.missingReleases());
+    }
+    if (!isClean && copy.mayHaveLostOrders()) {
+      throw new VerifyException(
+          "The replay differs, but a resume of the coordinator may have lost orders that it needs");
     }
     var caveats = new Caveats(copy, repair, own, now);
     List<String> gaps = caveats.gaps(startIsSure, reports.size() > 1);

@@ -1,5 +1,8 @@
 package dev.unpick.verify;
 
+import dev.unpick.testkit.Group;
+import dev.unpick.model.view.Amendment;
+import dev.unpick.model.ActionId;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -26,6 +29,7 @@ import dev.unpick.testkit.TestCluster;
 import dev.unpick.verify.Verification.Result;
 import java.util.ArrayList;
 import java.util.List;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -201,6 +205,44 @@ final class RepairVerifierTest {
     assertThat(found.examples()).isEmpty();
     assertThat(found.actions())
         .isEqualTo(Map.of(Status.UNDONE, 1L, Status.RE_EXECUTED, 3L, Status.AWAITING_DECISION, 1L));
+  }
+
+  @Test
+  void anOrderThatWasLostTogetherWithAPartitionsRepairIsNoError() {
+    shop.damage();
+    ActionId salt = shop.ann.set(shop.price, "salt", 6L).action();
+    Group billing = unpick.cluster().group(Shop.SHOP);
+    Group.Point unrepaired = billing.point();
+    unpick.revoke("bot");
+    Group coordinator = unpick.cluster().coordinator();
+    Group.Point unamended = coordinator.point();
+    unpick.amend(Amendment.undo(salt));
+
+    // The redo takes the lost order's number before its only witness speaks.
+    Group witness = unpick.cluster().group(Shop.LIST);
+    witness.stop(0);
+    billing.resumeFrom(unrepaired);
+    coordinator.resumeFrom(unamended);
+    for (Group group : List.of(coordinator, billing, witness)) {
+      unpick.cluster().timeline().runFor(Duration.ofSeconds(3));
+      group.start();
+    }
+    unpick.cluster().timeline().runFor(Duration.ofSeconds(5));
+
+    assertThatThrownBy(() -> verify(shop.copy(), null)).hasMessageContaining("lost orders");
+  }
+
+  @Test
+  void aResumeOfTheCoordinatorThatLostOnlyAPlanIsNoObstacle() {
+    repair();
+    Group coordinator = unpick.cluster().coordinator();
+    Group.Point unplanned = coordinator.point();
+    unpick.plan("ann");
+    coordinator.resumeFrom(unplanned);
+    coordinator.start();
+    unpick.cluster().timeline().runFor(Duration.ofSeconds(5));
+
+    assertThat(verify(shop.copy(), null).result()).isEqualTo(Result.VERIFIED);
   }
 
   @Test

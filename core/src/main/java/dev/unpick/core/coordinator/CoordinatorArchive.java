@@ -1,5 +1,6 @@
 package dev.unpick.core.coordinator;
 
+import java.util.stream.LongStream;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.api.Query;
 import dev.unpick.model.api.Question;
@@ -48,23 +49,14 @@ public final class CoordinatorArchive {
     return repairs.findOrThrow(repair).redo != null;
   }
 
-  /** Whether it does so for no partition's loss, or for work of which there is no record. */
-  public boolean redoesForCoordinator(long repair) {
-    Redos.Redo redo = repairs.findOrThrow(repair).redo;
-    return redo != null
-        && (redo.losses().isEmpty() || (redo.mayHaveLeft() && redo.repairs().isEmpty()));
-  }
-
-  /** Whether a question about a loss says that orders are among what is lost. */
-  public boolean tellsOfLostOrders(Question.Key question) {
-    return Page.all(
-            paging -> {
-              Query.Items page =
-                  repairs.questions().items(new Query.ListItems(question, false, paging));
-              return new Page<>(page.items(), page.next());
-            })
-        .stream()
-        .anyMatch(item -> String.valueOf(item.note()).startsWith(LostOrders.NOTE));
+  /** When the coordinator was last found to have lost some of its history, or 0. */
+  public long wentBackMicros() {
+    // Release 0.4.0 left only a redo that is for no partition's loss, or for unrecorded work.
+    return LongStream.rangeClosed(1, lastRepair())
+        .mapToObj(repairs::findOrThrow)
+        .filter(it -> it.redo != null && (it.redo.losses().isEmpty() || (it.redo.mayHaveLeft() && it.redo.repairs().isEmpty())))
+        .mapToLong(it -> it.doneMicros)
+        .reduce(repairs.coordinatorState().wentBackMicros, Math::max);
   }
 
   /** Those that a repair's own orders gave, without any that only recall earlier ones. */

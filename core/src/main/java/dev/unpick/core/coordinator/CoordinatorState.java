@@ -32,7 +32,10 @@ final class CoordinatorState {
   long lapsedBy;
   long listsFrom;
 
-  /** An index of the {@linkplain Repair#isActive active} repairs, which a new leader loads. */
+  /** When a partition last showed that the coordinator had lost some of its history, or 0. */
+ long wentBackMicros;
+
+ /** An index of the {@linkplain Repair#isActive active} repairs, which a new leader loads. */
   TreeSet<Long> active = new TreeSet<>();
 
   /** The repairs whose corrections wait for results that are slow to come. */

@@ -16,7 +16,7 @@ import java.util.Objects;
  * lost repair gets a record that says so, which is how an operator learns of it.
  */
 final class LostOrders {
-  static final String NOTE = "The coordinator has lost the orders of repair ";
+  
 
   private static final Control.Author AUTHOR =
       new Control.Author(
@@ -148,7 +148,7 @@ final class LostOrders {
   /** Call it last. */
   void ask() {
     for (long id : noted) {
-      String note = NOTE + id;
+      String note = "The coordinator has lost the orders of repair " + id;
       repairStore.questions().add(LossQuestions.of(noted.getLast()), null, note, now);
     }
   }

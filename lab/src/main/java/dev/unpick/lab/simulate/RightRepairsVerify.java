@@ -1,5 +1,6 @@
 package dev.unpick.lab.simulate;
 
+import dev.unpick.verify.VerifyException;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.store.Batch;
@@ -68,16 +69,16 @@ final class RightRepairsVerify implements Checker {
             IntStream.rangeClosed(0, catalog.partitionCount())
                 .mapToObj(it -> cluster.group(it).store())
                 .toList());
-    if (copy.hasLostOrders()) {
+    
+    var verifier = new RepairVerifier(copy, done.get(dice.between(0, done.size() - 1)).id(), null);
+    var scratch = new Scratch(dice.oneOf(1 << 12, 1 << 18, 1 << 30), 1, _ -> new MemoryStore());
+    Verification found;
+    try {
+      found = verifier.verify(verifier.oracle().within(scratch));
+    } catch (VerifyException e) {
+      require(copy.mayHaveLostOrders(), e::toString);
       return;
     }
-    var verifier = new RepairVerifier(copy, done.get(dice.between(0, done.size() - 1)).id(), null);
-    Verification found =
-        verifier.verify(
-            verifier
-                .oracle()
-                .within(
-                    new Scratch(dice.oneOf(1 << 12, 1 << 18, 1 << 30), 1, _ -> new MemoryStore())));
     require(
         found.result() != Verification.Result.WRONG,
         () ->
