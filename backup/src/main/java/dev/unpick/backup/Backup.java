@@ -135,8 +135,6 @@ public final class Backup implements AutoCloseable {
         .forEach(Incarnation::deleteAll);
   }
 
-  
-
   @Override
   public void close() {
     store.close();

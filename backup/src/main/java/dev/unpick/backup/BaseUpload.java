@@ -1,7 +1,5 @@
 package dev.unpick.backup;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import dev.unpick.backup.objects.BackupException;
 import dev.unpick.storage.Checkpoint;
 import dev.unpick.storage.CheckpointIncrement;
@@ -12,9 +10,12 @@ import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Takes a snapshot of one group, and uploads what its last base lacks: everything, if that is damaged.
+ * Takes a snapshot of one group, and uploads what its last base lacks: everything, if that is
+ * damaged.
  */
 final class BaseUpload implements Runnable {
   private static final Logger LOG = LoggerFactory.getLogger(BaseUpload.class);
@@ -27,8 +28,8 @@ final class BaseUpload implements Runnable {
 
   final Progress before;
 
- private final Incarnation target;
- private final LedGroup group;
+  private final Incarnation target;
+  private final LedGroup group;
   private final boolean beginsChain;
   private final Path folder;
 
@@ -83,7 +84,9 @@ final class BaseUpload implements Runnable {
   }
 
   private boolean isCurrent(Base.Id base) {
-    return !beginsChain && base.chain() == before.chain() && base.time() >= before.last().time().micros();
+    return !beginsChain
+        && base.chain() == before.chain()
+        && base.time() >= before.last().time().micros();
   }
 
   /** One that is damaged is done without, or it would spoil every later one. */

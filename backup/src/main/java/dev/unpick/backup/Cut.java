@@ -1,9 +1,7 @@
 package dev.unpick.backup;
 
-import static java.util.Objects.requireNonNull;
 
 import dev.unpick.backup.objects.BackupException;
-import dev.unpick.model.Catalog;
 import dev.unpick.model.codec.BatchCodec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.store.Batch;
@@ -85,8 +83,6 @@ public final class Cut {
   public Deployed deployed() {
     return deployed;
   }
-
-  
 
   /** Reads every byte that a restore would, and returns how many that is. It writes nothing. */
   public long check() {

@@ -40,13 +40,15 @@ record Progress(
         lineage,
         chain,
         next,
-        Math.max(through, nextThrough), checked,
+        Math.max(through, nextThrough),
+        checked,
         bytesUntilBase - bytes);
   }
 
   Progress withBase(Base base, long checkedAt) {
     long bytes = Math.max(LEAST_LOG_BYTES, base.checkpoint().valueBytes());
-    return new Progress(group, lineage, chain, last, through, Math.max(base.id().time(), checkedAt), bytes);
+    return new Progress(
+        group, lineage, chain, last, through, Math.max(base.id().time(), checkedAt), bytes);
   }
 
   Progress inLineage(long other) {
@@ -56,7 +58,8 @@ record Progress(
   /** An idle group's is only checked. */
   boolean needsBase() {
     return bytesUntilBase <= 0
-        || (last.batch() != 0 && through - Math.max(checked, last.time().origin()) >= BASE_EVERY_MICROS);
+        || (last.batch() != 0
+            && through - Math.max(checked, last.time().origin()) >= BASE_EVERY_MICROS);
   }
 
   static Progress later(Progress one, Progress other) {

@@ -36,7 +36,7 @@ public final class Shipper {
   private final Map<Integer, Progress> head = new TreeMap<>();
 
   private final Set<String> soundFiles = new HashSet<>();
- private long filesChecked;
+  private long filesChecked;
 
   /** Of the latest log file that a next one may follow from, whichever node wrote it. */
   private long lastTime;

@@ -1,6 +1,5 @@
 package dev.unpick.backup;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Shippers and restores, on real stores. */
@@ -214,7 +214,10 @@ class BackupTest {
   }
 
   private Path anyFile(String kind) throws IOException {
-    return store.files().stream().filter(it -> it.toString().contains(kind)).findFirst().orElseThrow();
+    return store.files().stream()
+        .filter(it -> it.toString().contains(kind))
+        .findFirst()
+        .orElseThrow();
   }
 
   @Test

@@ -9,7 +9,6 @@ import dev.unpick.node.Node;
 import dev.unpick.node.auth.KeyRing;
 import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.ClusterFile;
-import dev.unpick.testsupport.KnownBug;
 import dev.unpick.testsupport.Ports;
 import java.io.IOException;
 import java.nio.file.Files;

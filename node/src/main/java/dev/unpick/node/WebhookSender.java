@@ -1,14 +1,14 @@
 package dev.unpick.node;
 
-import dev.unpick.model.api.RestoreCommand;
-import dev.unpick.model.api.Command;
 import dev.unpick.connectors.WebhookConnector;
 import dev.unpick.core.inspect.EventFinder;
 import dev.unpick.core.inspect.Leaders;
 import dev.unpick.model.Catalog;
+import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Outcome;
 import dev.unpick.model.api.Refusal;
 import dev.unpick.model.api.Reply;
+import dev.unpick.model.api.RestoreCommand;
 import dev.unpick.model.api.WebhookCommand;
 import dev.unpick.model.webhook.DeliveryQueue;
 import dev.unpick.model.webhook.Subscription;

@@ -27,7 +27,11 @@ class ConsoleRestoreTest {
       shop.stop("n1");
       Folders.delete(folder.resolve("data"));
       new ClusterRestore(
-              shop.cluster, shop.cluster.nodes(), backup, backup.latestCut(), System.currentTimeMillis())
+              shop.cluster,
+              shop.cluster.nodes(),
+              backup,
+              backup.latestCut(),
+              System.currentTimeMillis())
           .run(false, _ -> {});
       shop.start();
       browser.reload();

@@ -1,6 +1,5 @@
 package dev.unpick.node;
 
-import dev.unpick.client.wire.Webhooks;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,6 +13,7 @@ import dev.unpick.client.Saved;
 import dev.unpick.client.UnpickClient;
 import dev.unpick.client.wire.Backups;
 import dev.unpick.client.wire.Orders;
+import dev.unpick.client.wire.Webhooks;
 import dev.unpick.model.Json;
 import dev.unpick.model.view.Page;
 import dev.unpick.model.view.RestoreStatus;

@@ -27,7 +27,7 @@ public final class RepairVerifier {
   public RepairVerifier(ClusterCopy copy, long repair, @Nullable ClusterCopy earlier) {
     this.copy = copy;
     this.repair = copy.doneRepair(repair);
-    
+
     if (copy.isRedoing()) {
       throw new VerifyException(
           "At " + copy.time() + " the cluster was redoing repairs that a resume had lost");

@@ -1,11 +1,9 @@
 package dev.unpick.verify;
 
-import dev.unpick.testkit.Group;
-import dev.unpick.model.view.Amendment;
-import dev.unpick.model.ActionId;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.unpick.model.ActionId;
 import dev.unpick.model.Json;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.Caller;
@@ -23,13 +21,15 @@ import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.MemoryStore;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
+import dev.unpick.model.view.Amendment;
 import dev.unpick.oracle.Forgery;
 import dev.unpick.oracle.Scratch;
+import dev.unpick.testkit.Group;
 import dev.unpick.testkit.TestCluster;
 import dev.unpick.verify.Verification.Result;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

@@ -82,7 +82,10 @@ public final class RestoreCommand extends TerminalCommand {
       var restore =
           new ClusterRestore(
               cluster,
-              nodes, backup, cut, given == null ? Instant.now().toEpochMilli() : given.restoredMillis());
+              nodes,
+              backup,
+              cut,
+              given == null ? Instant.now().toEpochMilli() : given.restoredMillis());
       terminal.progress("Restoring " + cut.time());
       var restored =
           new Restored(

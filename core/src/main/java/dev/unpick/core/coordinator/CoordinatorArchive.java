@@ -1,16 +1,13 @@
 package dev.unpick.core.coordinator;
 
-import java.util.stream.LongStream;
 import dev.unpick.core.state.Staging;
-import dev.unpick.model.api.Query;
-import dev.unpick.model.api.Question;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.VerdictLog;
 import dev.unpick.model.store.Store;
-import dev.unpick.model.view.Page;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.LongStream;
 
 /** What no query shows of a coordinator's store, for tools that read a copy of it. */
 public final class CoordinatorArchive {
@@ -54,7 +51,11 @@ public final class CoordinatorArchive {
     // Release 0.4.0 left only a redo that is for no partition's loss, or for unrecorded work.
     return LongStream.rangeClosed(1, lastRepair())
         .mapToObj(repairs::findOrThrow)
-        .filter(it -> it.redo != null && (it.redo.losses().isEmpty() || (it.redo.mayHaveLeft() && it.redo.repairs().isEmpty())))
+        .filter(
+            it ->
+                it.redo != null
+                    && (it.redo.losses().isEmpty()
+                        || (it.redo.mayHaveLeft() && it.redo.repairs().isEmpty())))
         .mapToLong(it -> it.doneMicros)
         .reduce(repairs.coordinatorState().wentBackMicros, Math::max);
   }

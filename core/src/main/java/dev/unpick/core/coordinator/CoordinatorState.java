@@ -33,9 +33,9 @@ final class CoordinatorState {
   long listsFrom;
 
   /** When a partition last showed that the coordinator had lost some of its history, or 0. */
- long wentBackMicros;
+  long wentBackMicros;
 
- /** An index of the {@linkplain Repair#isActive active} repairs, which a new leader loads. */
+  /** An index of the {@linkplain Repair#isActive active} repairs, which a new leader loads. */
   TreeSet<Long> active = new TreeSet<>();
 
   /** The repairs whose corrections wait for results that are slow to come. */

@@ -16,7 +16,6 @@ import java.util.Objects;
  * lost repair gets a record that says so, which is how an operator learns of it.
  */
 final class LostOrders {
-  
 
   private static final Control.Author AUTHOR =
       new Control.Author(

@@ -183,8 +183,8 @@ final class ReportValidator {
     var lost = new LostOrders(repairStore, survey.report, survey.footing, now);
     long lastDone = repairStore.coordinatorState().lastDone;
     boolean published = false;
- boolean wasAhead = isAhead(survey.footing);
- if (wasAhead) {
+    boolean wasAhead = isAhead(survey.footing);
+    if (wasAhead) {
       published = lost.takeOverNumbers(partition, tenures.shared(survey.footing.obeyed()));
       tenures.adopt(survey.footing.obeyed());
       catalog.services().forEach(service -> abandonNetting(service.firstPartition()));
@@ -193,9 +193,9 @@ final class ReportValidator {
     List<PrincipalState> changed = survey.log.merge(survey.footing.digest());
     lost.takeOverRevocations(changed);
     lost.ask();
- if (wasAhead || !changed.isEmpty()) {
- repairStore.amend().wentBackMicros = now;
-}
+    if (wasAhead || !changed.isEmpty()) {
+      repairStore.amend().wentBackMicros = now;
+    }
     // Gossip may have brought this partition the revocations of repairs that it has not seen.
     boolean revoked =
         changed.stream()

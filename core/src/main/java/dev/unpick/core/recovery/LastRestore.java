@@ -63,7 +63,9 @@ public final class LastRestore {
             restored,
             true,
             isCoordinator
-                ? Stream.concat(last.status.get().revocations().stream(), revocations.stream()).distinct().toList()
+                ? Stream.concat(last.status.get().revocations().stream(), revocations.stream())
+                    .distinct()
+                    .toList()
                 : List.of()));
     if (isCoordinator) {
       TopologyStore.forget(staging);
@@ -103,7 +105,8 @@ public final class LastRestore {
         }
       }
       if (after.isBlocked()
-          && (after.blockedBy() != before.blockedBy() || after.blockedMicros() != before.blockedMicros())
+          && (after.blockedBy() != before.blockedBy()
+              || after.blockedMicros() != before.blockedMicros())
           && after.inForce().stream().noneMatch(it -> it.repair() == after.blockedBy())) {
         lost.add(new RestoreStatus.LaterRevocation(principal, false, null, null, null, earlier));
       }

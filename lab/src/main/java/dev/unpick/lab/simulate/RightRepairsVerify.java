@@ -1,6 +1,5 @@
 package dev.unpick.lab.simulate;
 
-import dev.unpick.verify.VerifyException;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.store.Batch;
@@ -11,6 +10,7 @@ import dev.unpick.testkit.MemoryCluster;
 import dev.unpick.verify.ClusterCopy;
 import dev.unpick.verify.RepairVerifier;
 import dev.unpick.verify.Verification;
+import dev.unpick.verify.VerifyException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -69,7 +69,7 @@ final class RightRepairsVerify implements Checker {
             IntStream.rangeClosed(0, catalog.partitionCount())
                 .mapToObj(it -> cluster.group(it).store())
                 .toList());
-    
+
     var verifier = new RepairVerifier(copy, done.get(dice.between(0, done.size() - 1)).id(), null);
     var scratch = new Scratch(dice.oneOf(1 << 12, 1 << 18, 1 << 30), 1, _ -> new MemoryStore());
     Verification found;

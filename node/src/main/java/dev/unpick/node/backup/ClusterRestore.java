@@ -1,10 +1,8 @@
 package dev.unpick.node.backup;
 
-import java.util.Optional;
-import java.util.LinkedHashSet;
-import dev.unpick.backup.Backup;
 import static java.util.Objects.requireNonNull;
 
+import dev.unpick.backup.Backup;
 import dev.unpick.backup.Cut;
 import dev.unpick.backup.Incarnation;
 import dev.unpick.backup.objects.BackupException;
@@ -30,8 +28,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -79,11 +79,12 @@ public final class ClusterRestore {
   /** What the backup knows from after the cut. */
   private record Later(int groups, List<RestoreStatus.LaterRevocation> revocations) {}
 
-  public ClusterRestore(Cluster cluster, List<NodeSpec> nodes, Backup backup, Cut cut, long restoredMillis) {
+  public ClusterRestore(
+      Cluster cluster, List<NodeSpec> nodes, Backup backup, Cut cut, long restoredMillis) {
     this.cluster = cluster;
     this.nodes = nodes;
     this.backup = backup;
- this.cut = cut;
+    this.cut = cut;
     this.restoredMillis = restoredMillis;
   }
 
