@@ -95,7 +95,9 @@ public final class NodeCommandLine {
    * profiling, for as long as that compiler has a queue. With less inlining, it needs under half
    * the CPU, makes code that is as quick, and loses less when one of its guesses turns out wrong.
    * It may not guess that a branch is never taken: a repair takes hundreds of such branches at
-   * once, and each would discard compiled code. See journal/repair-budget.md.
+   * once, and each would discard compiled code. So it gets no counts of branches. A trap limit of 0
+   * would do that too, but also turns off many intrinsics, such as a lambda's allocation. See
+   * journal/repair-budget.md.
    */
   private static List<String> compilerFlags(Cluster cluster, NodeSpec node) {
     int cores = Runtime.getRuntime().availableProcessors();
@@ -107,7 +109,9 @@ public final class NodeCommandLine {
             "-XX:MaxInlineLevel=6",
             "-XX:FreqInlineSize=100",
             "-XX:InlineSmallCode=800",
-            "-XX:PerMethodTrapLimit=0",
+            "-XX:+UnlockDiagnosticVMOptions",
+            "-XX:-C1ProfileBranches",
+            "-XX:PerMethodTrapLimit=1",
             "-XX:PerBytecodeTrapLimit=0",
             "-XX:-UseTypeSpeculation");
   }
