@@ -48,3 +48,19 @@ A profile of one repair gave 211 CPU s to the nodes. Of those, 0.4 logged change
 answers. Storing and replicating the log cannot be told apart there. Yet on a full machine the repair takes far longer with a mirror, since it gets only the CPU that is left.
 With the nodes on six cores at 10,000 writes a second, and the mirror and PostgreSQL on the other two, it took 49, 51 and 56 s against 39, 41 and 45. The profile
 does not explain all of that. The disk was shared. A machine with cores to spare has not been measured.
+
+## The mirror beside a repair
+
+`./unpick lab bench night --history 0 --shape compact --node-memory 4g --warm-up 20 --no-references --mirror URL`, on 8-core AMD EPYC virtual machines. Each held the nodes, the
+load, the mirror and PostgreSQL 15, and had no CPU to spare. Every mirrored row was compared afterwards.
+
+| | 354,000 actions, 25,000 writes a second: six runs | `--scale 0.02 --rate 1000`: one run |
+|---|---|---|
+| First copy | 10 to 15 s | 2.6 s |
+| Rows at the end | 1.05 million | 34,000 |
+| Furthest behind, before the repair | 0.4 to 0.6 s | 0.2 s |
+| Furthest behind, during it | 0.9 to 4.2 s | 0.2 s |
+| Right after the repair | 0.3 to 0.6 s | 0.2 s |
+
+Give the mirror and PostgreSQL a machine of their own. Sharing one, the repair took 31 to 59 s, against 27 to 41 in four runs without them, and live p99 meanwhile was 0.3 to 2.3 s against
+0.2 to 0.5. A follower adds about 5% to the log bytes of a repair, and [some CPU on the nodes](#the-mirror).

@@ -53,4 +53,4 @@ is only known to be below that noise. The simulator's deployments now change the
 On three real nodes, the café's jar was edited and rolled out. The plan asked about the order. With the old jar back and the plan discarded, the repair re-executed it.
 A plan that is not discarded keeps its question. A leader of 0.2.0 was tested only as a leader that leaves no mark, in `LoadedCodeTest`.
 
-What the check misses is in [the manual](../docs/build/writing-a-service.md#changing-a-service).
+What the check misses is in [the manual](../docs/build/handlers.md#changing-a-service).

@@ -7,7 +7,7 @@ In the other sequence it kept 999. A take-back then had to guess at runs that ne
 `EarlierWorld` did that guessing, with four lists of repairs in each brief. Some twenty bugs were fixed in them one by one, and five were still open.
 
 "A doubt changes nothing" and "state depends only on the orders in force" cannot both hold. We gave up the first.
-[The manual](../docs/reference/repair.md#what-an-action-in-doubt-keeps) has the rule.
+[The manual](../docs/internals/replay.md#what-an-action-in-doubt-keeps) has the rule.
 
 ## Options
 

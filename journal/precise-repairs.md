@@ -49,3 +49,20 @@ whether an earlier action had been drafted yet, and the new run's draft did not 
 
 There is no index by handler, since every live write would pay for it and old history would lack it. Reading the headers of a million records and running each
 handler again takes under 4 s. The headers are read on the partition's thread, in slices, because workers have no ordered read of the log.
+
+## How long they take
+
+Seconds for the whole command, of which about 0.8 is starting it. One run, on a virtual machine of 8 AMD EPYC cores with three nodes of the
+default 512 MB and no live traffic. One handler in three partitions had inserted a million rows under 50,021 keys. The rows were then checked against the file.
+
+| | Size | s |
+|---|---|---|
+| `amend`, to a plan | 100 lines | 1.5 |
+| | a million lines, a tenth of them undone | 34, and 8.5 to apply |
+| `patch`, to a plan | a million actions, of which 10,000 differ | 4.5, and 1.2 to apply |
+| `revoke --key-prefix`, to a plan | 1 in 450 of the agent's million requests | 3.2 |
+| `unblock` | | 1.7 |
+| `why` | to one of a million amendments; with `--sources` | 1.1; 0.8 |
+| `export audit` | of those amendments: two million lines | 76 |
+
+A filter does not shorten the search: a revocation still reads all the agent's requests from `--since` on.

@@ -30,7 +30,7 @@ The last column names edits to a right record. All 21 were caught.
 | What an absent service cannot change is published without it | [Outages](../docs/operate/outages.md) | Seven tables against the model, while billing is down | Judging by the rulings before |
 | A listing names what is down | API | One in each outage | Calling it whole |
 | A large repair shows nothing until two have applied it | [Security](../docs/reference/security.md) | Its orders, and all reads before the second | Dropping or delaying the second |
-| Each end is told, signed, under one id | [Webhooks](../docs/operate/webhooks.md) | A receiver that fails one request in ten | Dropping or redating events |
+| Each end is told, signed, under one id | [Webhooks](../docs/operate/monitoring.md#webhooks) | A receiver that fails one request in ten | Dropping or redating events |
 | A dead or drained node's replicas move, and a deployment ends, while the cluster serves | [Nodes](../docs/operate/nodes.md) | Waiting for each | The first run's deployment failed |
 
 **Not judged:** the brief's sizes (25,000 writes a second, 200,000 readers, 50 services, 30 days), mail, money, patches, labels, MCP, sign-on, attached databases, resumes, restores, power cuts and wrong clocks.
