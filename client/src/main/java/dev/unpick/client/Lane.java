@@ -41,6 +41,11 @@ final class Lane {
   /** One as large as this would gain nothing by more company. */
   private static final int LARGE_BATCH = 48;
 
+  /** A node that answers this quickly has cores to spare, so company is worth little. */
+  private static final long QUICK_ROUND_TRIP = TimeUnit.MILLISECONDS.toNanos(4);
+
+  private static final long QUICK_GAP = TimeUnit.MICROSECONDS.toNanos(400);
+  private static final int SMOOTHING = 16;
   private static final long WATCH_MILLIS = 10;
 
   /** After this long without an answer, the replicas are asked whether the leader has changed. */
@@ -73,6 +78,7 @@ final class Lane {
 
   private int batchesAlone;
   private long lastSent;
+  private long roundTrip = QUICK_ROUND_TRIP;
   private int lastSize;
   private boolean pacing;
   private boolean watching;
@@ -119,6 +125,9 @@ final class Lane {
   }
 
   private long gap() {
+    if (roundTrip < QUICK_ROUND_TRIP && window.size() * QUICK_GAP < QUICK_ROUND_TRIP) {
+      return QUICK_GAP;
+    }
     if (lastSize >= LARGE_BATCH) {
       return GAP_PER_FLIGHT;
     }
@@ -138,8 +147,8 @@ final class Lane {
   private void pace(long nanos) {
     if (!pacing) {
       pacing = true;
-      link.later(
-          Math.ceilDiv(nanos, 1_000_000),
+      link.afterNanos(
+          nanos,
           () -> {
             pacing = false;
             flush();
@@ -268,6 +277,8 @@ final class Lane {
   /** The first of a flight's requests has succeeded. */
   void served(Flight flight) {
     servedAt = System.nanoTime();
+    // One pause must not count for much.
+    roundTrip += (Math.min(servedAt - flight.sentAt, 4 * roundTrip) - roundTrip) / SMOOTHING;
     if (window.removeIf(other -> other.isStreamed() && other.sentAt - flight.sentAt <= 0)) {
       flushSoon();
     }

@@ -53,11 +53,15 @@ final class Link {
 
   /** Call it on this link's thread, where the task then runs too. */
   void later(long millis, Runnable task) {
+    afterNanos(TimeUnit.MILLISECONDS.toNanos(Math.max(1, millis)), task);
+  }
+
+  void afterNanos(long nanos, Runnable task) {
     // Not one of Vert.x's timers, which cost several times as much for being cancellable.
     var _ =
         context
             .nettyEventLoop()
-            .schedule(() -> context.dispatch(task), Math.max(1, millis), TimeUnit.MILLISECONDS);
+            .schedule(() -> context.dispatch(task), nanos, TimeUnit.NANOSECONDS);
   }
 
   /** Vert.x's own limit on silence ends with an answer's headers, so the whole is timed here. */

@@ -208,7 +208,8 @@ public final class Node implements AutoCloseable {
             () ->
                 groups.localStatus().stream()
                     .anyMatch(replica -> replica.state() == ReplicaStatus.State.LEADER),
-            groups::isRepairing);
+            groups.shares()::isRepairing,
+            groups.shares()::commandCores);
     api.watchDrill(drill::isRunning);
   }
 
@@ -263,6 +264,7 @@ public final class Node implements AutoCloseable {
       if (!modified.equals(fileSeen)) {
         fileSeen = modified;
         rollout.takeUp(ClusterFile.read(cluster.file()));
+        groups.shares().setRepairPercent(rollout.file().repairPercent());
         takeUp(rollout.file());
       }
     } catch (IOException _) {

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param groups by number: the coordinator, then each service's partitions
  * @param secrets the folder of keys and certificates
  * @param requestsPerSecond the most that one principal may send to one node; 0 for no limit
+ * @param repairPercent what repairs get of a node that has nothing to spare
  * @param source what the file says, as YAML without its comments
  * @param replaceAfter how long a node is silent before its replicas are replaced
  */
@@ -40,7 +41,9 @@ public record Cluster(
     ApprovalPolicy approvals,
     Duration retention,
     int requestsPerSecond,
+    int repairPercent,
     Duration replaceAfter) {
+  public static final int DEFAULT_REPAIR_PERCENT = 25;
 
   /** Every jar of a file has all its declarations, since only loading tells whose they are. */
   public record Jar(Path path, Map<String, String> settings, Declarations declarations) {
@@ -76,6 +79,7 @@ public record Cluster(
         approvals,
         retention,
         requestsPerSecond,
+        repairPercent,
         replaceAfter);
   }
 

@@ -72,9 +72,11 @@ public final class ClusterFile {
         retentionDays >= 1 && retentionDays <= MAX_RETENTION_DAYS,
         "retentionDays must be from 1 to %d",
         MAX_RETENTION_DAYS);
-    Document.Limits limits = requireNonNullElse(document.limits(), new Document.Limits(null));
+    Document.Limits limits = requireNonNullElse(document.limits(), new Document.Limits(null, null));
     int rate = requireNonNullElse(limits.requestsPerSecond(), DEFAULT_REQUESTS_PER_SECOND);
     check(rate >= 0, "limits.requestsPerSecond must be 0, for no limit, or more");
+    int repairPercent = requireNonNullElse(limits.repairPercent(), Cluster.DEFAULT_REPAIR_PERCENT);
+    check(repairPercent >= 5 && repairPercent <= 90, "limits.repairPercent must be from 5 to 90");
     var declarations = Declarations.of(document.services());
     int replaceAfter =
         requireNonNullElse(document.replaceAfterSeconds(), DEFAULT_REPLACE_AFTER_SECONDS);
@@ -113,6 +115,7 @@ public final class ClusterFile {
             requireNonNullElse(document.secondApproval(), ApprovalPolicy.NONE),
             Duration.ofDays(retentionDays),
             rate,
+            repairPercent,
             Duration.ofSeconds(replaceAfter));
     nodes.forEach(cluster::url);
     return cluster;

@@ -61,5 +61,5 @@ record Document(
 
   record Backup(String url, @Nullable Integer keepDays) {}
 
-  record Limits(@Nullable Integer requestsPerSecond) {}
+  record Limits(@Nullable Integer requestsPerSecond, @Nullable Integer repairPercent) {}
 }

@@ -11,6 +11,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.DoubleSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,6 +39,9 @@ public final class DrillThread implements AutoCloseable {
 
   private static final double ROOMY_LOAD = 0.6;
 
+  /** A leader's one thread is full long before the machine is. */
+  private static final double ROOMY_COMMAND_CORES = 0.75;
+
   /** The optimising compiler takes a method only after it has run many thousand times. */
   private static final int OPTIMISING_ROUNDS = 40;
 
@@ -49,10 +53,11 @@ public final class DrillThread implements AutoCloseable {
   private final Runnable warmUp;
   private final BooleanSupplier leads;
   private final BooleanSupplier repairs;
+  private final DoubleSupplier commandCores;
   private final CountDownLatch closing = new CountDownLatch(1);
   private final Thread thread;
   private volatile boolean running;
-  private double mostLoad = BUSY_LOAD;
+  private boolean needsRoom;
   private long loadSeenNanos = System.nanoTime();
 
   /** The folder is the drill's alone, and is deleted. The warm-up comes before the first round. */
@@ -61,7 +66,9 @@ public final class DrillThread implements AutoCloseable {
       Path folder,
       Runnable warmUp,
       BooleanSupplier leads,
-      BooleanSupplier repairs) {
+      BooleanSupplier repairs,
+      DoubleSupplier commandCores) {
+    this.commandCores = commandCores;
     this.settings = settings;
     this.folder = folder;
     this.warmUp = warmUp;
@@ -121,7 +128,7 @@ public final class DrillThread implements AutoCloseable {
   private void practise(int firstRound, int endRound) {
     try (var drill = new Drill(settings, folder, this::giveWay)) {
       for (int round = firstRound; round < endRound; round++) {
-        mostLoad = round < FIRST_ROUNDS ? BUSY_LOAD : ROOMY_LOAD;
+        needsRoom = round >= FIRST_ROUNDS;
         drill.round();
       }
     } finally {
@@ -138,13 +145,18 @@ public final class DrillThread implements AutoCloseable {
   private void giveWay() {
     pause(Duration.ZERO);
     if (System.nanoTime() - loadSeenNanos > LOAD_POLL.toNanos()) {
-      while (repairs.getAsBoolean()
-          || loadSinceLastAsked()
-              > Math.min(mostLoad, leads.getAsBoolean() ? BUSY_LOAD : FOLLOWER_LOAD)) {
+      while (repairs.getAsBoolean() || isBusy()) {
         pause(repairs.getAsBoolean() ? AFTER_REPAIR : LOAD_POLL);
       }
       loadSeenNanos = System.nanoTime();
     }
+  }
+
+  private boolean isBusy() {
+    double load = loadSinceLastAsked();
+    return needsRoom
+        ? load > ROOMY_LOAD || commandCores.getAsDouble() > ROOMY_COMMAND_CORES
+        : load > (leads.getAsBoolean() ? BUSY_LOAD : FOLLOWER_LOAD);
   }
 
   private static double loadSinceLastAsked() {

@@ -109,7 +109,7 @@ public final class HttpApi implements AutoCloseable {
         1000,
         _ -> {
           rates.nextSecond();
-          metrics.nextSecond(groups.throttled());
+          metrics.nextSecond(groups.shares().throttled());
         });
   }
 

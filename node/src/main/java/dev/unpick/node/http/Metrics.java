@@ -77,7 +77,7 @@ final class Metrics {
   }
 
   void watch(Groups groups) {
-    Gauge.builder("unpick.throttled.principals", () -> groups.throttled().size())
+    Gauge.builder("unpick.throttled.principals", () -> groups.shares().throttled().size())
         .description("Principals that it holds back, since they delay the others")
         .register(registry);
     FunctionCounter.builder("unpick.proposed", groups, Groups::proposedBytes)

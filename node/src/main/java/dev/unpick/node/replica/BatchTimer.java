@@ -12,17 +12,13 @@ package dev.unpick.node.replica;
  * </ul>
  */
 final class BatchTimer {
-  static final long LEAST_GAP_NANOS = 1_000_000;
+  static final long LEAST_GAP_NANOS = 500_000;
   static final long CROWDED_GAP_NANOS = 10_000_000;
   static final long BUSY_GAP_NANOS = 4_000_000;
   static final long MAX_YIELD_NANOS = 40_000_000;
   static final long REPAIR_GAP_NANOS = 4_000_000;
   static final long LEAST_TICK_NANOS = 10_000_000;
   static final int SAVED_ENTRIES = 8;
-
-  private static final long MOST_TICK_NANOS = 50_000_000;
-  private static final long CORE_TICK_NANOS = 500_000;
-  private static final long CORE_GAP_NANOS = 2_500_000;
 
   /**
    * Commits that are slower than the quickest by this much are the disk's or the network's doing.
@@ -43,8 +39,7 @@ final class BatchTimer {
   /** Only commits measure the delay, so a group that just answers reads would keep it for ever. */
   private static final long DELAY_LIFETIME_NANOS = 1_000_000_000;
 
-  private final long usualGapNanos;
-  private long tickNanos = LEAST_TICK_NANOS;
+  private final NodeLoad load;
 
   /** When the entries so far would have ended, had each waited for its gap. */
   private long paidUntilNanos;
@@ -56,31 +51,16 @@ final class BatchTimer {
   private double meanDelayNanos;
   private long measuredNanos;
 
-  BatchTimer(long nowNanos, long usualGapNanos) {
-    this.usualGapNanos = usualGapNanos;
+  BatchTimer(long nowNanos, NodeLoad load) {
+    this.load = load;
+    long usualGapNanos = load.gapNanos();
     meanGapNanos = (double) usualGapNanos;
     lastNanos = nowNanos - usualGapNanos;
     paidUntilNanos = nowNanos - SAVED_ENTRIES * usualGapNanos;
   }
 
-  static BatchTimer forMachine(long nowNanos, double replicasPerCore) {
-    var batchTimer = new BatchTimer(nowNanos, usualGapNanos(replicasPerCore));
-    batchTimer.tickNanos =
-        Math.clamp((long) (replicasPerCore * CORE_TICK_NANOS), LEAST_TICK_NANOS, MOST_TICK_NANOS);
-    return batchTimer;
-  }
-
-  /**
-   * Between the ticks of a leader with live traffic. Hundreds would spend more on those than on it.
-   */
   long tickNanos() {
-    return tickNanos;
-  }
-
-  /** Shares out a machine's cores: about 400 entries a second to each, on any one replica. */
-  static long usualGapNanos(double replicasPerCore) {
-    return Math.clamp(
-        (long) (replicasPerCore * CORE_GAP_NANOS), LEAST_GAP_NANOS, CROWDED_GAP_NANOS);
+    return load.tickNanos();
   }
 
   /** Zero or less if an entry may go out now. One with repair in it yields less. */
@@ -100,7 +80,7 @@ final class BatchTimer {
 
   /** Whether the machine's cores are worth more than a few milliseconds of latency. */
   boolean isCrowded() {
-    return usualGapNanos > CROWDED_GAP_NANOS / 2;
+    return load.gapNanos() > CROWDED_GAP_NANOS / 2;
   }
 
   /** Notes an entry, with the commands and messages in it. */
@@ -127,6 +107,10 @@ final class BatchTimer {
   }
 
   private long gapNanos(boolean repairing) {
+    double gathering = WORTHWHILE_INPUTS * meanGapNanos / meanInputs;
+    // A busy leader's one thread is full long before its node is.
+    long usualGapNanos =
+        gathering < (double) load.longestGapNanos() ? load.longestGapNanos() : load.gapNanos();
     if (repairing && usualGapNanos < CROWDED_GAP_NANOS) {
       // A repair makes commits slower, and yielding to that would only pass it on to live writes.
       return Math.max(usualGapNanos, REPAIR_GAP_NANOS);
@@ -138,7 +122,6 @@ final class BatchTimer {
     double commit = Math.min((double) quickestCommitNanos, usual) + meanDelayNanos;
     double shortest = Math.max(commit, Math.min((double) BUSY_GAP_NANOS, usual));
     double yielded = Math.min((repairing ? 1 : 3) * meanDelayNanos, (double) MAX_YIELD_NANOS);
-    double gathering = WORTHWHILE_INPUTS * meanGapNanos / meanInputs;
     return (long) Math.min(Math.max(gathering, shortest), usual + crowding * yielded);
   }
 }

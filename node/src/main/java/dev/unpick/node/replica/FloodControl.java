@@ -68,6 +68,7 @@ final class FloodControl {
   private final Map<String, Account> accounts = new HashMap<>();
   private volatile Set<String> throttled = Set.of();
   private volatile long periodStart;
+  private volatile double totalCores;
   private long periods;
   private long totalNanos;
   private int answers;
@@ -88,6 +89,11 @@ final class FloodControl {
   /** In order. Periods end only while there is work, and with none, nobody is held back. */
   List<String> throttled(long now) {
     return now - periodStart > FORGET_NANOS ? List.of() : List.copyOf(throttled);
+  }
+
+  /** How many of the leaders' threads all principals together have just kept busy. */
+  double totalCores(long now) {
+    return now - periodStart > FORGET_NANOS ? 0 : totalCores;
   }
 
   /** Leaders have spent about this long on a principal's commands. */
@@ -134,6 +140,7 @@ final class FloodControl {
       return;
     }
     periods++;
+    totalCores = (double) totalNanos / length;
     var names = new TreeSet<String>();
     accounts.forEach(
         (principal, account) -> {

@@ -65,11 +65,7 @@ public interface Groups extends AutoCloseable {
   /** The size of all the log entries that leaders on this node have proposed since it started. */
   long proposedBytes();
 
-  /** Whether a leader on this node has just been working on a repair or a plan. */
-  boolean isRepairing();
-
-  /** The principals that this node's leaders hold back, since they delay the others. */
-  List<String> throttled();
+  CoreShares shares();
 
   /** The nodes that this one has just heard from, and that therefore run. */
   List<String> heardLately();

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,16 +97,15 @@ public record GroupsConfig(
         HeapShare.LOG_INDEX.of(heapBytes) / replicas / (2 * KEPT_ENTRY_BYTES));
   }
 
-  /** How crowded this machine is, counting the other nodes that have the same host. */
-  double replicasPerCore() {
+  /** It counts the other nodes that have the same host. */
+  NodeLoad newLoad() {
     Address own = links.peers().getOrDefault(links.self(), links.listen());
-    long replicas =
-        placement.replicas().stream()
-            .flatMap(List::stream)
-            .filter(node -> links.peers().getOrDefault(node, own).host().equals(own.host()))
-            .count();
-    return (double) replicas
-        / Integer.getInteger(CORES_PROPERTY, Runtime.getRuntime().availableProcessors());
+    Predicate<String> isHere =
+        node -> links.peers().getOrDefault(node, own).host().equals(own.host());
+    long replicas = placement.replicas().stream().flatMap(List::stream).filter(isHere).count();
+    long nodes = Math.max(1, links.peers().keySet().stream().filter(isHere).count());
+    double cores = Integer.getInteger(CORES_PROPERTY, Runtime.getRuntime().availableProcessors());
+    return new NodeLoad(cores / nodes, replicas / cores, System.nanoTime());
   }
 
   /** Everything that a node keeps of one group. */

@@ -2,15 +2,12 @@ package dev.unpick.node.replica;
 
 import dev.unpick.backup.LedGroup;
 import dev.unpick.connectors.Connectors;
-import dev.unpick.core.Machine;
-import dev.unpick.core.partition.Workers;
 import dev.unpick.core.topology.MemberChange;
 import dev.unpick.core.topology.NodeReport;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Reply;
-import dev.unpick.model.store.MemoryStore;
 import dev.unpick.node.services.KeptCode;
 import dev.unpick.node.transport.Courier;
 import dev.unpick.node.transport.Leaders;
@@ -135,7 +132,7 @@ final class HostedGroups implements Groups {
             Inbox.Rooms.ofHeap(Runtime.getRuntime().maxMemory()),
             FileThreads.pool(),
             NodeMemory.of(config, replicas::size),
-            config.replicasPerCore(),
+            config.newLoad(),
             admin::survey);
     links.serve(Lane.COMMANDS, router);
     links.serve(Lane.MESSAGES, courier);
@@ -151,7 +148,10 @@ final class HostedGroups implements Groups {
     startReplicas();
     started = true;
     pauses.watchUntil(closed::get);
-    Thread.ofPlatform().daemon().name("warm-up").start(this::warmUp);
+    Thread.ofPlatform()
+        .daemon()
+        .name("warm-up")
+        .start(() -> LeaderWarmUp.loadClasses(services, replicas.keySet()));
     PeriodicTasks.repeat(upkeep, Duration.ZERO, Duration.ofSeconds(1), this::keepUp);
     PeriodicTasks.repeat(upkeep, NodeMemory.ROUND, NodeMemory.ROUND, services.memory()::rebalance);
     scheduleScrub(config.scrubPeriod());
@@ -185,13 +185,8 @@ final class HostedGroups implements Groups {
   }
 
   @Override
-  public boolean isRepairing() {
-    return services.workers().budget().isInUse(System.nanoTime());
-  }
-
-  @Override
-  public List<String> throttled() {
-    return services.inboxRooms().floods().throttled(System.nanoTime());
+  public CoreShares shares() {
+    return new CoreShares(services.workers().budget(), services.inboxRooms().floods());
   }
 
   @Override
@@ -405,22 +400,6 @@ final class HostedGroups implements Groups {
     }
   }
 
-  /** A follower runs no machine, so without this it would load those classes during a failover. */
-  private void warmUp() {
-    long now = services.clock().micros();
-    try {
-      Router.warmUp();
-      for (int group : replicas.keySet().stream().limit(2).toList()) {
-        Machine machine = services.openMachine(group, new MemoryStore(), 1, now, Workers.INLINE);
-        machine.tick(now);
-        machine.work(now);
-        machine.drain(now);
-      }
-    } catch (RuntimeException e) {
-      LOG.warn("The machines could not be warmed up", e);
-    }
-  }
-
   private void scheduleScrub(Duration period) {
     long step = Math.min(SCRUB_STEP.toMillis(), period.toMillis());
     double share = (double) step / period.toMillis();
@@ -446,6 +425,7 @@ final class HostedGroups implements Groups {
     services.diskSpace().measure();
     movedFolders.keepUp(disk());
     pauses.endRound();
+    services.load().measure();
     noteFoundings();
     if (foundings.isAdrift()) {
       var _ = admin.survey(Catalog.COORDINATOR);

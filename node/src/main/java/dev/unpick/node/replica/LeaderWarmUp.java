@@ -2,6 +2,7 @@ package dev.unpick.node.replica;
 
 import dev.unpick.core.Machine;
 import dev.unpick.core.link.Gossip;
+import dev.unpick.core.partition.Workers;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Command;
@@ -11,8 +12,11 @@ import dev.unpick.model.history.EditInput;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.store.Batch;
+import dev.unpick.model.store.MemoryStore;
+import dev.unpick.node.transport.Router;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,6 +43,22 @@ final class LeaderWarmUp {
   LeaderWarmUp(String replica, LongFunction<Machine> throwaway) {
     this.replica = replica;
     this.throwaway = throwaway;
+  }
+
+  /** A follower runs no machine, so without this it would load those classes during a failover. */
+  static void loadClasses(Services services, Set<Integer> groups) {
+    long now = services.clock().micros();
+    try {
+      Router.warmUp();
+      for (int group : groups.stream().limit(2).toList()) {
+        Machine machine = services.openMachine(group, new MemoryStore(), 1, now, Workers.INLINE);
+        machine.tick(now);
+        machine.work(now);
+        machine.drain(now);
+      }
+    } catch (RuntimeException e) {
+      LOG.warn("The machines could not be warmed up", e);
+    }
   }
 
   /** It works at most half of the time, so that the replica keeps up with its log. */

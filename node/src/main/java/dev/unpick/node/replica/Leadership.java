@@ -153,7 +153,7 @@ final class Leadership {
               () -> driver != null && driver.isOvertime());
       machine.resumed(resumedAtMillis(), services.clock().micros());
       machine.gossipWith(services.courier().roster().join(replica.group()));
-      var batchTimer = BatchTimer.forMachine(System.nanoTime(), services.replicasPerCore());
+      var batchTimer = new BatchTimer(System.nanoTime(), services.load());
       driver =
           new MachineDriver(
               machine, this, inbox, services.clock(), services.workers().budget(), batchTimer);

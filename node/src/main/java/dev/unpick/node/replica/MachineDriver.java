@@ -32,12 +32,6 @@ final class MachineDriver {
   /** On cold code a full drain takes a third of a second, in which nobody would be answered. */
   private static final long FEED_NANOS = 10_000_000;
 
-  /**
-   * A repair's slices and drains are slow on cold code too. Feeding may take this many times as
-   * long as they just did, so that a backlog of requests shrinks.
-   */
-  private static final int FEED_SHARE = 3;
-
   private static final long MAX_FEED_NANOS = 100_000_000;
 
   /**
@@ -94,6 +88,7 @@ final class MachineDriver {
   private final Inbox inbox;
   private final SteadyClock clock;
   private final PendingRequests tickets;
+  private final RepairBudget budget;
   private final BatchTimer batchTimer;
   private final Deque<Drain> unsettled = new ArrayDeque<>();
   private long unsettledBytes;
@@ -118,6 +113,7 @@ final class MachineDriver {
       SteadyClock clock,
       RepairBudget budget,
       BatchTimer batchTimer) {
+    this.budget = budget;
     this.batchTimer = batchTimer;
     tickets = new PendingRequests(budget, inbox.floods());
     this.machine = machine;
@@ -157,19 +153,15 @@ final class MachineDriver {
       }
     }
     if (mayHaveWork && !retiring && (!workedSinceDrain || inbox.isEmpty())) {
-      busySinceNanos = System.nanoTime();
-      mayHaveWork = machine.work(now);
-      if (mayHaveWork) {
-        noteSlice();
-      }
-      machine.hints().forEach(host::send);
-      workedSinceDrain = true;
-      undrained = true;
+      work(now, (long) ((fedNanos - nowNanos) / feedingPerWork()));
     }
     if (undrained && (isFull() || nanosUntilDrain(System.nanoTime()) <= 0)) {
       drain();
     }
-    feedNanos = Math.clamp(FEED_SHARE * (System.nanoTime() - fedNanos), FEED_NANOS, MAX_FEED_NANOS);
+    // Slices and drains are slow on cold code too, and a backlog of requests must still shrink.
+    feedNanos =
+        Math.clamp(
+            (long) (feedingPerWork() * (System.nanoTime() - fedNanos)), FEED_NANOS, MAX_FEED_NANOS);
     long due = inbox.nanosUntilDue();
     return due > 0 ? Math.min(due, sleepNanos()) : sleepNanos();
   }
@@ -213,6 +205,25 @@ final class MachineDriver {
 
   void abandon(String reason) {
     tickets.giveUpAll(reason);
+  }
+
+  /** How the thread's time is divided while requests and a repair both want all of it. */
+  private double feedingPerWork() {
+    return (1 - budget.share()) / budget.share();
+  }
+
+  /** One slice, and more for as long as they are owed. */
+  private void work(long now, long owedNanos) {
+    busySinceNanos = System.nanoTime();
+    do {
+      mayHaveWork = machine.work(now);
+      if (mayHaveWork) {
+        noteSlice();
+      }
+      machine.hints().forEach(host::send);
+    } while (mayHaveWork && System.nanoTime() - busySinceNanos < owedNanos);
+    workedSinceDrain = true;
+    undrained = true;
   }
 
   private boolean isRepairing(long nowNanos) {

@@ -1,5 +1,7 @@
 package dev.unpick.node.replica;
 
+import dev.unpick.node.config.Cluster;
+
 /**
  * How many cores a node's repairs may use. It follows the mean time that live requests take in the
  * node's leaders: while that is much longer than it was with no repair, the budget shrinks, and
@@ -16,7 +18,7 @@ final class RepairBudget {
   /**
    * Larger entries take this much longer on an idle machine too, and fewer cores would not help.
    */
-  private static final long TOLERATED_NANOS = 6_000_000;
+  private static final long TOLERATED_NANOS = 10_000_000;
 
   /** A node that starts amid a repair is slow anyway, with its cold code and its backlog. */
   static final long STARTING_NANOS = 30_000_000_000L;
@@ -31,7 +33,8 @@ final class RepairBudget {
   private static final long BURST_NANOS = 10_000_000;
 
   private final int mostCores;
-  private final double floorCores;
+  private final int nodeCores;
+  private volatile double share;
   private final long startedAt;
   private volatile double cores;
   private long periodEnd;
@@ -44,9 +47,10 @@ final class RepairBudget {
   /** When the jobs so far would have been done, on as many cores as were allowed. */
   private long paidUntil;
 
-  RepairBudget(int mostCores, double floorCores, long now) {
+  RepairBudget(int mostCores, int nodeCores, long now) {
     this.mostCores = mostCores;
-    this.floorCores = floorCores;
+    this.nodeCores = nodeCores;
+    share = Cluster.DEFAULT_REPAIR_PERCENT / 100.0;
     startedAt = now;
     cores = mostCores;
     periodEnd = now + PERIOD_NANOS;
@@ -56,6 +60,15 @@ final class RepairBudget {
 
   double cores() {
     return cores;
+  }
+
+  /** What repairs get of a node, and of a leader's thread, however slow live requests are. */
+  double share() {
+    return share;
+  }
+
+  void setPercent(int percent) {
+    share = percent / 100.0;
   }
 
   /** A live request has been answered after this long in the leader. */
@@ -77,10 +90,11 @@ final class RepairBudget {
     return cores >= mostCores || paidUntil - now < 0 ? now : paidUntil;
   }
 
+  /** In CPU time, since a job on a full machine mostly waits for a core. */
   synchronized void spent(long nanos, long now) {
     lastJobAt = now;
-    // A job that the machine has held up for long must not silence the next for longer.
-    paidUntil += cores >= mostCores ? 0 : (long) (Math.min(nanos, PERIOD_NANOS) / cores);
+    // One very long job must not silence the next for longer.
+    paidUntil += cores >= mostCores ? 0 : (long) (Math.min(nanos, 4 * PERIOD_NANOS) / cores);
   }
 
   private void adapt(long now) {
@@ -92,6 +106,8 @@ final class RepairBudget {
       cores = mostCores;
     } else if (isInUse(now)) {
       boolean delayed = mean > TOLERATED_RATIO * usualNanos + TOLERATED_NANOS;
+      // The other half goes on what the jobs cause.
+      double floorCores = Math.min(mostCores, share * nodeCores / 2);
       cores = Math.clamp(cores * (delayed ? SHRINK : GROW), floorCores, mostCores);
     } else {
       usualPeriods += served == 0 ? 0 : 1;

@@ -4,6 +4,8 @@ import dev.unpick.core.partition.Workers;
 import dev.unpick.model.HeapShare;
 import dev.unpick.model.Quota;
 import dev.unpick.node.services.Fuel;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,11 +30,7 @@ final class RepairWorkers implements AutoCloseable {
   /** What a job that needs no room of its own may hold, with what it was given. */
   private static final long BYTES_PER_JOB = 2 * Quota.PAGE_BYTES;
 
-  /** Of the node's cores, what a repair gets however slow live requests are. */
-  private static final double FLOOR_SHARE = 0.125;
-
-  /** For how long this thread's job has waited for room, which is not charged to the budget. */
-  private static final ThreadLocal<Long> WAITED_NANOS = ThreadLocal.withInitial(() -> 0L);
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   /** Nobody waits for a job as for a replica's thread, so a slow one is given longer. */
   private static final int PATIENCE_LOOKS = 10;
@@ -55,11 +53,10 @@ final class RepairWorkers implements AutoCloseable {
         for (Job job; !replaced && (job = take()) != null; ) {
           group = job.group;
           owner = job.owner;
-          long start = System.nanoTime();
-          WAITED_NANOS.set(0L);
+          long before = THREADS.getCurrentThreadCpuTime();
           job.work.run();
-          long now = System.nanoTime();
-          budget.spent(replaced ? 0 : now - start - WAITED_NANOS.get(), now);
+          budget.spent(
+              replaced ? 0 : THREADS.getCurrentThreadCpuTime() - before, System.nanoTime());
         }
       } catch (InterruptedException _) {
         // Nothing interrupts it but the end of the process.
@@ -87,7 +84,7 @@ final class RepairWorkers implements AutoCloseable {
   RepairWorkers(int cores, HeapRoom room) {
     this.room = room;
     size = Math.max(LEAST_THREADS, cores / 2);
-    budget = new RepairBudget(size, FLOOR_SHARE * cores, System.nanoTime());
+    budget = new RepairBudget(size, cores, System.nanoTime());
   }
 
   RepairBudget budget() {
@@ -130,10 +127,7 @@ final class RepairWorkers implements AutoCloseable {
 
       @Override
       public Room awaitRoom() {
-        long start = System.nanoTime();
-        Room claim = share.await();
-        WAITED_NANOS.set(System.nanoTime() - start);
-        return claim;
+        return share.await();
       }
     };
   }

@@ -39,7 +39,7 @@ record Services(
     Inbox.Rooms inboxRooms,
     Executor fileThreads,
     NodeMemory memory,
-    double replicasPerCore,
+    NodeLoad load,
     IntFunction<CompletableFuture<Survey>> survey) {
 
   /** {@link Machines#open}, or a test's stand-in. */

@@ -166,7 +166,7 @@ public final class TopologyAgent implements AutoCloseable {
         filling,
         groups.leads(),
         groups.disk(),
-        groups.isRepairing(),
+        groups.shares().isRepairing(),
         rollout.code(),
         Safeguards.of(state.file().approvals(), state.file().retention()));
   }

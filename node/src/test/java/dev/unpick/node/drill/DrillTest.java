@@ -44,7 +44,8 @@ class DrillTest {
             folder.resolve("drill"),
             () -> {},
             () -> false,
-            () -> stuck.complete(true) && freed.join());
+            () -> stuck.complete(true) && freed.join(),
+            () -> 0);
     stuck.join();
 
     try {
@@ -68,7 +69,8 @@ class DrillTest {
             () -> {
               asked.countDown();
               return true;
-            })) {
+            },
+            () -> 0)) {
       asked.await();
     }
 

@@ -26,7 +26,12 @@ final class DrillThreadTest {
 
     try (var _ =
         new DrillThread(
-            Settings.defaults("test"), folder.resolve("drill"), () -> {}, () -> false, unlucky)) {
+            Settings.defaults("test"),
+            folder.resolve("drill"),
+            () -> {},
+            () -> false,
+            unlucky,
+            () -> 0)) {
       thread.join().join();
     }
 

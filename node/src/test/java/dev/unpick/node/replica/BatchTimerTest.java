@@ -3,12 +3,13 @@ package dev.unpick.node.replica;
 import static dev.unpick.node.replica.BatchTimer.CROWDED_GAP_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
 
 class BatchTimerTest {
   private static final long MILLISECOND = 1_000_000;
 
-  private BatchTimer batchTimer = new BatchTimer(0, CROWDED_GAP_NANOS);
+  private BatchTimer batchTimer = new BatchTimer(0, new NodeLoad(1, 4, 0));
   private long now;
 
   @Test
@@ -24,14 +25,34 @@ class BatchTimerTest {
 
   @Test
   void theGapFollowsHowCrowdedTheMachineIs() {
-    assertThat(BatchTimer.usualGapNanos(1 / 8.0)).isEqualTo(BatchTimer.LEAST_GAP_NANOS);
-    assertThat(BatchTimer.usualGapNanos(2)).isEqualTo(5 * MILLISECOND);
-    assertThat(BatchTimer.usualGapNanos(153 / 32.0)).isEqualTo(CROWDED_GAP_NANOS);
+    assertThat(new NodeLoad(1, 1 / 8.0, 0).gapNanos()).isEqualTo(MILLISECOND);
+    assertThat(new NodeLoad(1, 2, 0).gapNanos()).isEqualTo(5 * MILLISECOND);
+    assertThat(new NodeLoad(1, 153 / 32.0, 0).gapNanos()).isEqualTo(CROWDED_GAP_NANOS);
+  }
+
+  @Test
+  void aNodeSpendsIdleCoresOnShorterGaps_andOnlyThose() {
+    var load = new NodeLoad(10, 2, 0);
+    batchTimer = new BatchTimer(0, load);
+    var gaps = new ArrayList<Long>();
+    long cpu = 0;
+    long time = 0;
+    for (int cores : new int[] {4, 2, 4, 6}) {
+      for (int second = 0; second < 8; second++) {
+        cpu += cores * 1000L * MILLISECOND;
+        time += 1000 * MILLISECOND;
+        load.measure(cpu, time);
+      }
+      assertThat(gapAfter(200, 3)).as("a busy group").isGreaterThan(2 * MILLISECOND);
+      gapAfter(2, 1); // The busy group's slower commits are forgotten.
+      gaps.add(gapAfter(2, 1) / 1000);
+    }
+    assertThat(gaps).containsExactly(5000L, 500L, 500L, 5000L);
   }
 
   @Test
   void aRoomyMachineCountsAsCrowdedWhileCommitsAreSlowUnlessARepairMakesThemSo() {
-    batchTimer = new BatchTimer(0, 2 * MILLISECOND);
+    batchTimer = new BatchTimer(0, new NodeLoad(1, 0.8, 0));
     assertThat(gapAfter(2, 1)).isEqualTo(2 * MILLISECOND);
 
     assertThat(gapAfter(2, 2)).as("jitter").isLessThan(3 * MILLISECOND);
@@ -59,7 +80,7 @@ class BatchTimerTest {
 
   @Test
   void aGroupThatOnlyAnswersReadsForgetsThatItsCommitsWereSlow() {
-    batchTimer = new BatchTimer(0, 2 * MILLISECOND);
+    batchTimer = new BatchTimer(0, new NodeLoad(1, 0.8, 0));
     gapAfter(2, 1);
     assertThat(gapAfter(2, 30)).isGreaterThan(CROWDED_GAP_NANOS);
 

@@ -35,7 +35,7 @@ final class MachineDriverTest {
   void aGroupThatHasUsedUpItsEntriesRunsNothingUntilTheNextIsDue() {
     inbox.open();
     long later = System.nanoTime() + TimeUnit.HOURS.toNanos(1);
-    var batchTimer = new BatchTimer(later, BatchTimer.CROWDED_GAP_NANOS);
+    var batchTimer = new BatchTimer(later, new NodeLoad(1, 4, later));
     var clock = new SteadyClock(InstantSource.system(), System::nanoTime);
     var driver =
         new MachineDriver(
@@ -69,7 +69,7 @@ final class MachineDriverTest {
             inbox,
             clock,
             new RepairBudget(1, 1, now),
-            new BatchTimer(now, 1));
+            new BatchTimer(now, new NodeLoad(1, 0, now)));
     while (!inbox.isEmpty()) {
       driver.step();
     }

@@ -13,7 +13,7 @@ class RepairBudgetTest {
   /** The system's nanoseconds may start anywhere, and wrap. */
   private long now = Long.MAX_VALUE - 3000 * MILLISECOND;
 
-  private final RepairBudget budget = new RepairBudget(CORES, FLOOR_CORES, now);
+  private final RepairBudget budget = new RepairBudget(CORES, 2 * CORES, now);
 
   @Test
   void withNoLiveTrafficARepairHasEveryCoreAndNeverWaits() {
@@ -34,6 +34,15 @@ class RepairBudgetTest {
 
     serve(2, true);
     assertThat(budget.cores()).isEqualTo(CORES);
+  }
+
+  @Test
+  void anOperatorCanRaiseTheFloorInMidRepair() {
+    serve(2, false);
+    serve(50, true);
+    budget.setPercent(75);
+    serve(50, true);
+    assertThat(budget.cores()).isEqualTo(3 * FLOOR_CORES);
   }
 
   @Test
@@ -84,7 +93,7 @@ class RepairBudgetTest {
   }
 
   @Test
-  void aJobThatWasHeldUpDoesNotSilenceTheNext() {
+  void aVeryLongJobDoesNotSilenceTheNext() {
     serve(2, false);
     serve(50, true);
     budget.spent(60_000 * MILLISECOND, now);

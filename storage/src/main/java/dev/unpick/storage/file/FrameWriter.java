@@ -11,8 +11,11 @@ import java.nio.file.StandardOpenOption;
 public final class FrameWriter implements AutoCloseable {
   private static final int BUFFER_BYTES = 128 << 10;
 
-  /** A backlog of dirty pages would make the next fsync of the Raft log wait for all of them. */
-  private static final long MAX_UNSYNCED_BYTES = 32 << 20;
+  /**
+   * A sync of the Raft log waits behind all that is being written out, which takes about a
+   * millisecond for each MiB. So no file leaves much to a checkpoint, or to the system.
+   */
+  private static final long MAX_UNSYNCED_BYTES = 2 << 20;
 
   private final Path path;
   private final FileChannel channel;
@@ -41,6 +44,7 @@ public final class FrameWriter implements AutoCloseable {
     trailer.fixed(Frames.FORMAT_VERSION, Integer.BYTES);
     last.append(trailer);
     last.flush();
+    syncPast(MAX_UNSYNCED_BYTES / 2);
     finished = true;
     return last.offset;
   }
@@ -50,6 +54,13 @@ public final class FrameWriter implements AutoCloseable {
     Folders.run(path, channel::close);
     if (!finished) {
       Folders.delete(path);
+    }
+  }
+
+  private void syncPast(long bytes) {
+    if (unsyncedBytes >= bytes) {
+      Folders.run(path, () -> channel.force(false));
+      unsyncedBytes = 0;
     }
   }
 
@@ -85,10 +96,7 @@ public final class FrameWriter implements AutoCloseable {
         }
         unsyncedBytes += pending.size();
         pending.clear();
-        if (unsyncedBytes >= MAX_UNSYNCED_BYTES) {
-          channel.force(false);
-          unsyncedBytes = 0;
-        }
+        syncPast(MAX_UNSYNCED_BYTES);
       } catch (IOException e) {
         throw StoreException.of(path, e);
       }
