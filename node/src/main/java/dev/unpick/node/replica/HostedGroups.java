@@ -25,9 +25,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -37,7 +35,6 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
@@ -49,7 +46,6 @@ import org.slf4j.LoggerFactory;
 final class HostedGroups implements Groups {
   private static final Logger LOG = LoggerFactory.getLogger(HostedGroups.class);
 
-  private static final Duration HANDOVER_LIMIT = Duration.ofSeconds(2);
   private static final Duration SCRUB_STEP = Duration.ofSeconds(5);
 
   /** For encoding and decoding, which must stay off the replicas' threads and the event loop. */
@@ -299,24 +295,9 @@ final class HostedGroups implements Groups {
     if (closed.compareAndSet(false, true)) {
       upkeep.shutdown();
       WORKERS.execute(this::noteFoundings);
-      awaitAll(
-          replicas.entrySet().stream().map(it -> retire(it.getKey(), it.getValue())).toList(),
-          StopLimits.HANDOVERS);
-      dispatcher.close(StopLimits.ATTEMPTS);
-      awaitAll(snapshotAll(), StopLimits.SNAPSHOTS);
+      new PlannedStop(replicas, admin, dispatcher, WORKERS).prepare();
       halt();
     }
-  }
-
-  /** Only so many at a time, since each takes several threads. */
-  private List<CompletableFuture<Boolean>> snapshotAll() {
-    var lanes =
-        new ArrayDeque<>(
-            Collections.nCopies(FileThreads.COUNT, CompletableFuture.completedFuture(true)));
-    for (Replica replica : replicas.values()) {
-      lanes.add(lanes.remove().thenComposeAsync(_ -> replica.snapshot(), WORKERS));
-    }
-    return List.copyOf(lanes);
   }
 
   /** Stops with no handover and no snapshot. */
@@ -454,31 +435,5 @@ final class HostedGroups implements Groups {
             replica.status().members().stream(),
             Stream.ofNullable(replica.leader()))
         .flatMap(nodes -> nodes);
-  }
-
-  private CompletableFuture<?> retire(int group, Replica replica) {
-    ReplicaStatus own = replica.status();
-    replica.announceStop();
-    if (!own.node().equals(own.leader())) {
-      return CompletableFuture.completedFuture(own);
-    }
-    return admin
-        .survey(group)
-        .thenAcceptAsync(
-            survey ->
-                Balancer.bestSuccessor(own, survey.replicas())
-                    .ifPresent(
-                        successor -> {
-                          replica.handOver(successor);
-                          Waiting.until(() -> successor.equals(replica.leader()), HANDOVER_LIMIT);
-                        }),
-            WORKERS);
-  }
-
-  private static void awaitAll(List<? extends CompletableFuture<?>> steps, Duration limit) {
-    CompletableFuture.allOf(steps.toArray(CompletableFuture<?>[]::new))
-        .orTimeout(limit.toSeconds(), TimeUnit.SECONDS)
-        .handle((_, error) -> error == null)
-        .join();
   }
 }

@@ -2,7 +2,6 @@ package dev.unpick.replication.raft;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.unpick.replication.LogRecord;
 import dev.unpick.replication.Position;
 import dev.unpick.replication.disk.ReplicaDisk;
 import io.microraft.RaftEndpoint;
@@ -12,16 +11,12 @@ import io.microraft.model.log.LogEntry;
 import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.InstallSnapshotRequest;
 import io.microraft.model.message.RaftMessage;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -36,8 +31,6 @@ final class Followers {
 
   /** How long a leader stays one without hearing from a majority. */
   private static final int LONELY_TICKS = 30;
-
-  private static final int MAX_APPEND_BYTES = 1 << 20;
 
   /** Full batches of small actions stay below it. */
   private static final int LARGE_BYTES = 6 << 20;
@@ -269,18 +262,18 @@ final class Followers {
 
   private void sendEntries(Follower follower, AppendEntriesRequest request) {
     List<LogEntry> entries = request.getLogEntries();
-    if (!entries.isEmpty() && !mayCarry(follower, knownBytes(entries.getFirst()))) {
+    if (!entries.isEmpty() && !mayCarry(follower, AppendRecords.knownBytes(entries.getFirst()))) {
       follower.stalled = true;
       return;
     }
-    List<byte[]> cached = gather(entries, Model::record);
+    List<byte[]> cached = AppendRecords.cached(entries);
     if (!cached.isEmpty() || entries.isEmpty()) {
       send(follower, request, cached);
       return;
     }
     lock.inBackground(
         () -> {
-          List<byte[]> read = gather(entries, this::read);
+          List<byte[]> read = AppendRecords.read(entries, disk);
           lock.step(
               () -> {
                 if (isCurrent() && !read.isEmpty() && mayCarry(follower, read.getFirst().length)) {
@@ -291,10 +284,6 @@ final class Followers {
                 }
               });
         });
-  }
-
-  private static int knownBytes(LogEntry entry) {
-    return entry.getOperation() instanceof Payload payload ? payload.bytes : 0;
   }
 
   /** A large entry travels alone, and only with the turn. */
@@ -314,37 +303,6 @@ final class Followers {
     if (follower.turn != null) {
       follower.turn.end();
       follower.turn = null;
-    }
-  }
-
-  /** As many records from the start as can be had, and as fit into one request. */
-  private static List<byte[]> gather(
-      List<LogEntry> entries, Function<LogEntry, byte @Nullable []> source) {
-    List<byte[]> records = new ArrayList<>(entries.size());
-    long bytes = 0;
-    for (LogEntry entry : entries) {
-      byte[] record = source.apply(entry);
-      if (record == null || (bytes > 0 && bytes + record.length > MAX_APPEND_BYTES)) {
-        break;
-      }
-      records.add(record);
-      bytes += record.length;
-    }
-    return records;
-  }
-
-  /** Null if the log has been cut or replaced meanwhile. */
-  private byte @Nullable [] read(LogEntry entry) {
-    byte[] cached = Model.record(entry);
-    try {
-      return cached != null
-          ? cached
-          : disk.read(entry.getIndex()) instanceof LogRecord.Data data
-                  && data.term() == entry.getTerm()
-              ? data.encode()
-              : null;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
     }
   }
 

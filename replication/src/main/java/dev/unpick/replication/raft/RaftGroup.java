@@ -1,6 +1,5 @@
 package dev.unpick.replication.raft;
 
-import dev.unpick.replication.CommittedTerm;
 import dev.unpick.replication.LogHistory;
 import dev.unpick.replication.LogListener;
 import dev.unpick.replication.LogRecord;
@@ -19,7 +18,6 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -60,11 +58,11 @@ final class RaftGroup implements ReplicatedLog {
   private final Handover handover;
   private final Membership membership;
   private final Snapshotter snapshotter;
-  private final MarkSerials serials;
   private final GroupIdentity pedigree;
   private final DiskProver prover;
   private final Leading leading;
   private final Sleep sleep;
+  private final PeerRequests requests;
   private boolean mayBlock;
   private volatile LogStatus status;
   private volatile boolean disputed;
@@ -81,7 +79,9 @@ final class RaftGroup implements ReplicatedLog {
     Seal seal = found.seal();
     disk = found.disk();
     gate = new DiskGate(where, disk.lineage());
-    lock = new GroupLock(name, host, new Lineages(), this::settle, this::fail);
+    lock =
+        new GroupLock(
+            name, host, new LineageEnvelope(gate, this::prover), this::settle, this::fail);
     writes = new WriteQueue(disk, lock, host, found.last());
     applier =
         new Applier(
@@ -91,7 +91,7 @@ final class RaftGroup implements ReplicatedLog {
             found.snapshots().covered(),
             seal == null ? first : seal.members());
     consensus = new Consensus(name, host.self(), first, host.logWindow(), writes, this::committed);
-    serials = new MarkSerials(host, disk, writes);
+    var serials = new MarkSerials(host, disk, writes);
     pedigree = new GroupIdentity(host, disk, writes, found.last());
     elections = new Elections(host, lock, consensus, writes, gate, serials, applier);
     handover = new Handover(host.self(), lock, consensus, elections);
@@ -126,6 +126,23 @@ final class RaftGroup implements ReplicatedLog {
             pedigree,
             applier,
             this::describe);
+    requests =
+        new PeerRequests(
+            lock,
+            gate,
+            prover,
+            consensus,
+            writes,
+            applier,
+            elections,
+            snapshotter,
+            leading,
+            sleep,
+            serials,
+            pedigree,
+            this::describe,
+            this::changeMembers,
+            () -> mayBlock = host.maySyncInline());
     try {
       consensus.start(
           found.vote(host.self()),
@@ -179,45 +196,8 @@ final class RaftGroup implements ReplicatedLog {
 
   /** Responds once, on any thread. */
   void handle(String peer, Message message, Consumer<Message> respond) {
-    long lineage = message instanceof Message.InLineage sealed ? sealed.lineage() : 0;
-    Message request = message.unsealed();
     Promises.Owed<Message> response = promises.owe(respond, GONE);
-    lock.step(
-        () -> {
-          if (!admits(peer, lineage, request, response)) {
-            return;
-          }
-          switch (request) {
-            case Message.Append append -> whenDurable(response, append(peer, append));
-            case Message.Heartbeat beat -> answerHeartbeat(peer, beat, response);
-            case Message.AskVote ask -> whenDurable(response, elections.vote(peer, ask));
-            case Message.AskStatus ask -> answerStatus(peer, ask, response);
-            case Message.AskSnapshot ask -> whenDurable(response, snapshotter.lend(ask));
-            case Message.ReadFile read -> snapshotter.serve(read, response::complete);
-            case Message.ChangeMembers(List<String> wanted) ->
-                lock.then(
-                    () -> {
-                      var _ =
-                          changeMembers(wanted)
-                              .whenComplete(
-                                  (_, error) ->
-                                      response.complete(
-                                          error == null
-                                              ? new Message.Done()
-                                              : new Message.Refusal(
-                                                  String.valueOf(error.getMessage()))));
-                    });
-            case Message.TakeOver order -> {
-              elections.takeOver(order);
-              whenDurable(response, new Message.Done());
-            }
-            case Message.CheckSnapshot() -> {
-              snapshotter.verify();
-              whenDurable(response, new Message.Done());
-            }
-            default -> whenDurable(response, new Message.Refusal("That is not a request"));
-          }
-        });
+    lock.step(() -> requests.handle(peer, message, response));
   }
 
   @Override
@@ -395,72 +375,12 @@ final class RaftGroup implements ReplicatedLog {
     }
   }
 
+  private DiskProver prover() {
+    return prover;
+  }
+
   private @Nullable String leader(LogStatus seen) {
     return lock.isStopped() ? null : seen.leader();
-  }
-
-  /** Replicas of different lineages only ask each other how they stand. */
-  private boolean admits(
-      String peer, long lineage, Message request, Promises.Owed<Message> response)
-      throws IOException {
-    if (request instanceof Message.AskStatus
-        || request instanceof Message.ReadFile
-        || request instanceof Message.CheckSnapshot) {
-      return true;
-    }
-    if (lineage == gate.lineage() && prover.isStranger(peer)) {
-      whenDurable(response, new Message.Refusal("That replica has another history"));
-      return false;
-    }
-    gate.calledBy(peer);
-    prover.noteLineage(lineage);
-    if (lineage != gate.lineage()) {
-      whenDurable(
-          response,
-          lineage < gate.lineage() ? new Message.Superseded(gate.lineage()) : DiskGate.UNPROVEN);
-    }
-    return lineage == gate.lineage();
-  }
-
-  private Message append(String peer, Message.Append append) {
-    if (!gate.mayFollow()) {
-      return DiskGate.UNPROVEN;
-    }
-    Message.Appended answer = consensus.append(peer, append);
-    if (answer.term() == append.term()) {
-      elections.reassure();
-      snapshotter.hear(peer, append, answer);
-    }
-    if (append.records().isEmpty()) {
-      applier.start(true);
-    }
-    mayBlock = host.maySyncInline();
-    return answer;
-  }
-
-  private void answerHeartbeat(
-      String peer, Message.Heartbeat beat, Promises.Owed<Message> response) {
-    Message answer = sleep.hear(peer, beat);
-    lock.then(() -> response.complete(answer));
-  }
-
-  private void whenDurable(Promises.Owed<Message> response, Message answer) {
-    writes.whenDurable(() -> lock.then(() -> response.complete(answer)));
-  }
-
-  private void answerStatus(String peer, Message.AskStatus ask, Promises.Owed<Message> response) {
-    prover.askedBy(peer, ask.serial());
-    Map<String, Long> known = serials.all();
-    List<CommittedTerm> reigns = pedigree.all();
-    LogStatus now = describe();
-    var confirmed = new CompletableFuture<Boolean>();
-    var _ =
-        confirmed.thenAccept(yes -> response.complete(new Message.Status(now, yes, known, reigns)));
-    if (ask.confirm()) {
-      leading.confirm(now.term(), true, confirmed);
-    } else {
-      lock.then(() -> confirmed.complete(false));
-    }
   }
 
   private void replicate(long term, Payload payload, Proposals.Slot slot, int bytes) {
@@ -549,22 +469,5 @@ final class RaftGroup implements ReplicatedLog {
     snapshotter.cancelFetch();
     proposals.failAll(STOPPED);
     promises.breakAll();
-  }
-
-  private final class Lineages implements GroupLock.Envelope {
-    @Override
-    public Message seal(String peer, Message request) {
-      if (request instanceof Message.Append && !prover.mayAppendTo(peer)) {
-        return new Message.Refusal("That replica may have another history");
-      }
-      return gate.lineage() == 0 ? request : new Message.InLineage(gate.lineage(), request);
-    }
-
-    @Override
-    public void open(Message answer) throws IOException {
-      if (answer instanceof Message.Superseded(long lineage)) {
-        prover.noteLineage(lineage);
-      }
-    }
   }
 }
