@@ -1,7 +1,7 @@
 package dev.unpick.replication.raft;
 
-import java.util.function.Supplier;
 import java.io.IOException;
+import java.util.function.Supplier;
 
 /** Marks a replica's requests with its lineage, and notes a later one in their answers. */
 record LineageEnvelope(DiskGate gate, Supplier<DiskProver> prover) implements GroupLock.Envelope {

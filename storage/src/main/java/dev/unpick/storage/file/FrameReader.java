@@ -3,6 +3,8 @@ package dev.unpick.storage.file;
 import dev.unpick.storage.error.CorruptStoreException;
 import dev.unpick.storage.error.StoreException;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
@@ -17,8 +19,13 @@ public final class FrameReader implements AutoCloseable {
   private static final int SCATTERED_WINDOW_BYTES = 4096;
   private static final int SEQUENTIAL_WINDOW_BYTES = 128 << 10;
 
-  /** A read that takes longer has gone to the disk. */
+  /** A read that takes longer may have gone to the disk. */
   private static final long COLD_READ_NANOS = 40_000;
+
+  /** On a crowded machine a cached read takes as long, but its thread does not sleep. */
+  private static final long SLEEP_NANOS = 10_000;
+
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   /** A disk streams about a byte a nanosecond, so this is 3% of the time to read a whole file. */
   private static final int BYTES_PER_NANO_WAITED = 32;
@@ -109,6 +116,9 @@ public final class FrameReader implements AutoCloseable {
 
   /** Reads several frames at once. The caller must {@link #check} each one that it uses. */
   public void readUnchecked(long offset, byte[] target, int length) {
+    // Asking for CPU time is a system call, so it is done only after slow reads.
+    boolean suspect = coldStreak > 2;
+    long cpuBefore = suspect ? THREADS.getCurrentThreadCpuTime() : 0;
     long start = System.nanoTime();
     var buffer = ByteBuffer.wrap(target, 0, length);
     try {
@@ -120,7 +130,8 @@ public final class FrameReader implements AutoCloseable {
     } catch (IOException e) {
       throw StoreException.of(path, e);
     }
-    noteWait(System.nanoTime() - start);
+    long nanos = System.nanoTime() - start;
+    noteRead(nanos, suspect ? THREADS.getCurrentThreadCpuTime() - cpuBefore : 0);
   }
 
   /** Whether the last few reads have mostly waited for the disk. */
@@ -154,8 +165,8 @@ public final class FrameReader implements AutoCloseable {
   }
 
   /** A warm read can be slow too, if its thread is preempted, so slow ones must be the rule. */
-  private void noteWait(long nanos) {
-    if (nanos < COLD_READ_NANOS) {
+  void noteRead(long nanos, long cpuNanos) {
+    if (nanos < COLD_READ_NANOS || nanos - cpuNanos < SLEEP_NANOS) {
       coldStreak = Math.max(0, coldStreak - 1);
     } else {
       coldStreak = Math.min(coldStreak + 2, 2 * MIN_COLD_READS);
