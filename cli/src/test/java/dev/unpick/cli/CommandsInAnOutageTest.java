@@ -3,7 +3,7 @@ package dev.unpick.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.unpick.cli.CommandsTest.Ran;
+import dev.unpick.cli.CafeCluster.Ran;
 import dev.unpick.model.Catalog;
 import dev.unpick.node.Node;
 import dev.unpick.node.auth.KeyRing;
@@ -186,7 +186,7 @@ class CommandsInAnOutageTest {
   static JsonNode exits(Cluster cluster, int code, String... arguments) {
     var all =
         Stream.concat(Stream.of(arguments), Stream.of("--json", "--cluster=" + cluster.file()));
-    Ran ran = CommandsTest.run(cluster.file(), all.toArray(String[]::new));
+    Ran ran = CafeCluster.run(cluster.file(), all.toArray(String[]::new));
     assertThat(ran.exitCode()).as("%s: %s", List.of(arguments), ran).isEqualTo(code);
     return ran.json();
   }

@@ -3,86 +3,22 @@ package dev.unpick.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.unpick.model.Json;
 import dev.unpick.node.config.ClusterFile;
 import dev.unpick.node.config.Declarations;
-import dev.unpick.node.config.Fingerprint;
 import dev.unpick.node.local.LocalCluster;
-import dev.unpick.node.local.LocalNode;
 import dev.unpick.sdk.Declaration;
 import dev.unpick.terminal.TerminalCommand;
-import dev.unpick.testsupport.Ports;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
-import java.net.BindException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
-import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
-/** The commands as an operator types them, against four node processes that talk TLS. */
-@SuppressWarnings("NullAway.Init") // JUnit sets the folder.
-class CommandsTest {
-  @TempDir static Path folder;
-  private static Path clusterFile;
-  private static String home;
-
-  record Ran(int exitCode, String out, String err) {
-    JsonNode json() {
-      return Json.read(out.lines().toList().getLast(), JsonNode.class);
-    }
-  }
-
-  @BeforeAll
-  static void up() throws IOException, URISyntaxException {
-    home = System.setProperty("user.home", folder.toString());
-    Path classes = Path.of(Cafe.class.getProtectionDomain().getCodeSource().getLocation().toURI());
-    var file =
-        new StringBuilder(
-            "name: cafe\n"
-                + "tls: true\n"
-                + "services: [{name: cafe, partitions: 2, placement: [[n1, n2, n3], [n2, n3,"
-                + " n1]]}]\n");
-    file.append("coordinator: {placement: [n3, n1, n2]}\n");
-    file.append("jars: [{path: '").append(classes).append("'}]\nnodes:\n");
-    for (int node = 1; node <= 4; node++) {
-      file.append(
-          "  - {name: n%d, port: %d, peerPort: %d, memory: 256m}\n"
-              .formatted(node, Ports.reserve(), Ports.reserve()));
-    }
-    clusterFile = Files.writeString(folder.resolve("cluster.yaml"), file);
-    LocalCluster.of(clusterFile).up(_ -> {});
-  }
-
-  /** Tests share a user, and one's repair would make stale what another then cites. */
-  @BeforeEach
-  void beginUnrelatedWork() {
-    ok("get", "cafe.menu", "nothing", "--forget-reads");
-  }
-
-  @AfterAll
-  static void down() {
-    try {
-      assertThat(ok("down", "--json").json().get("stopped")).hasSize(4);
-      assertThat(run("status").err()).contains("No node answers");
-    } finally {
-      System.setProperty("user.home", home);
-      LocalCluster.of(clusterFile).kill();
-    }
-  }
-
+/** The commands on data and repairs. */
+class CommandsTest extends CafeCluster {
   @Test
   void historySuggestsDeclarationsThatTheClusterFileTakes() throws IOException {
     ok("edit", "cafe.menu", "pikelet", "price=30", "--insert");
@@ -305,20 +241,6 @@ class CommandsTest {
   }
 
   @Test
-  void downFailsWhileANodeRunsThatUpDidNotStart() throws IOException {
-    Path pid = folder.resolve("run/n4.pid");
-    Path aside = Files.move(pid, folder.resolve("n4.aside"));
-    try {
-      Ran down = run("down");
-
-      assertThat(down.exitCode()).isNotZero();
-      assertThat(down.err()).contains("Nothing was stopped", "n4");
-    } finally {
-      Files.move(aside, pid);
-    }
-  }
-
-  @Test
   void aWriteCitesWhatItsUserHasRead() {
     ok("edit", "cafe.menu", "bun", "price=100", "--insert", "--as=baker");
     ok("edit", "cafe.menu", "bun", "price=70", "--as=cutter");
@@ -409,59 +331,6 @@ class CommandsTest {
   }
 
   @Test
-  void upLeavesTheOthersRunningWhenANodeThatHasRunBeforeCannotStart() throws IOException {
-    var local = LocalCluster.of(clusterFile);
-    LocalNode blocked = local.node("n1");
-    blocked.kill();
-    local.node("n4").kill();
-    try (var _ = occupy(blocked.spec().port())) {
-      assertThat(run("up").err()).contains("Another program");
-      assertThat(local.node("n4").isRunning()).isTrue();
-    } finally {
-      local.up(_ -> {});
-    }
-  }
-
-  /** A killed process lets go of its port a moment after it is gone. */
-  private static ServerSocket occupy(int port) throws IOException {
-    while (true) {
-      try {
-        return new ServerSocket(port, 1, InetAddress.getLoopbackAddress());
-      } catch (BindException _) {
-        Thread.onSpinWait();
-      }
-    }
-  }
-
-  @Test
-  void aRollingRestartBringsBackADeadNodeFirstAndKeepsTheData() {
-    ok("edit", "cafe.menu", "scone", "price=30", "--insert");
-    LocalNode dead = LocalCluster.of(clusterFile).node("n3");
-    dead.kill();
-    assertThat(run("status").exitCode()).isEqualTo(TerminalCommand.NEEDS_ATTENTION);
-
-    JsonNode restarted = ok("restart", "n1", "n3", "--json").json().get("restarted");
-    assertThat(restarted.findValuesAsText("node")).containsExactly("n3", "n1");
-    assertThat(ok("get", "cafe.menu", "scone").out()).contains("price: 30");
-    assertThat(ok("replica", "list", "cafe/0").out()).contains("n1", "n2", "n3");
-  }
-
-  @Test
-  void aReplicaMovesToWhereTheFileNowPlacesIt() throws IOException {
-    Files.writeString(
-        clusterFile, Files.readString(clusterFile).replace("[n2, n3, n1]", "[n2, n3, n4]"));
-    Ran unmoved = statusOnceItSays("unpick replica move");
-    assertThat(unmoved.out()).contains("cafe/1: its replicas are on n1, n2, n3, but");
-    assertThat(unmoved.exitCode()).isEqualTo(TerminalCommand.NEEDS_ATTENTION);
-    assertThat(ok("replica", "move", "--reason=Test", "--json").json().get("groups").fieldNames())
-        .toIterable()
-        .containsExactly("cafe/1");
-    assertThat(ok("replica", "list", "cafe/1").out()).contains("n4").doesNotContain("n1");
-    assertThat(ok("replica", "move", "--reason=Again").out()).contains("No group needs that");
-    assertThat(run("status").out()).doesNotContain("unpick replica move");
-  }
-
-  @Test
   void aFleetGetsItsTokensAtOnce_andIsFoundRevokedAndLetBackInByItsLabel() throws IOException {
     Stream<String> agents = IntStream.range(0, 500).mapToObj(number -> "fleet-" + number);
     List<String> lines =
@@ -495,37 +364,6 @@ class CommandsTest {
   }
 
   @Test
-  void aNodeJoinsWithASeed_andIsRemovedAgain(@TempDir Path machine) throws IOException {
-    String[] join = {
-      "node",
-      "join",
-      "n5",
-      "--seed=" + LocalCluster.of(clusterFile).cluster().urls().getFirst(),
-      "--port=" + Ports.reserve(),
-      "--peer-port=" + Ports.reserve(),
-      "--folder=" + machine
-    };
-    Files.createSymbolicLink(machine.resolve("secrets"), folder.resolve("secrets"));
-    assertThat(runAsTyped(join).err()).contains("secrets create --for n5=127.0.0.1");
-    ok("secrets", "create", "--for=n5=127.0.0.1");
-    assertThat(runAsTyped(join).err()).contains("Run this through the unpick script");
-
-    var joined = LocalCluster.of(machine.resolve("cluster.yaml"));
-    try {
-      joined.up(_ -> {});
-      assertThat(joined.nodes()).hasSize(1);
-      assertThat(Fingerprint.of(joined.cluster().jars()))
-          .isEqualTo(Fingerprint.of(LocalCluster.of(clusterFile).cluster().jars()));
-      assertThat(statusOnceItSays("5 of 5 nodes up").out()).contains("n5");
-      assertThat(ok("node", "list").out()).containsPattern("n5 .* active");
-      assertThat(ok("node", "remove", "n5", "--reason=Not needed").out()).doesNotContain("n5");
-    } finally {
-      joined.kill();
-    }
-    statusOnceItSays("4 of 4 nodes up");
-  }
-
-  @Test
   void mistakesNameTheirCause() throws IOException {
     assertThat(run("node").exitCode()).isEqualTo(2);
     assertThat(run("node", "drain", "n9", "--reason=x").err()).contains("no node of that name");
@@ -547,42 +385,5 @@ class CommandsTest {
     String url = LocalCluster.of(clusterFile).cluster().urls().getFirst().toString();
     assertThat(run("status", "--url=" + url, "--token-file=" + token).err())
         .contains("--authority");
-  }
-
-  /** Nodes take a moment to read a changed file. */
-  private static Ran statusOnceItSays(String text) {
-    long deadline = System.nanoTime() + Duration.ofMinutes(1).toNanos();
-    Ran status;
-    do {
-      status = run("status");
-    } while (!status.out().contains(text) && System.nanoTime() - deadline < 0);
-    return status;
-  }
-
-  private static Ran ok(String... arguments) {
-    Ran ran = run(arguments);
-    assertThat(ran.exitCode()).as("%s: %s", List.of(arguments), ran).isZero();
-    return ran;
-  }
-
-  private static Ran run(String... arguments) {
-    return runAsTyped(
-        Stream.concat(Stream.of(arguments), Stream.of("--cluster=" + clusterFile))
-            .toArray(String[]::new));
-  }
-
-  private static Ran runAsTyped(String... arguments) {
-    return run(clusterFile, arguments);
-  }
-
-  static Ran run(Path clusterFile, String... arguments) {
-    var out = new StringWriter();
-    var err = new StringWriter();
-    int exitCode =
-        Unpick.commandLine()
-            .setOut(new PrintWriter(out))
-            .setErr(new PrintWriter(err, true))
-            .execute(arguments);
-    return new Ran(exitCode, out.toString(), err.toString());
   }
 }

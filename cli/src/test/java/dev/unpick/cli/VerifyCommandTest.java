@@ -138,8 +138,8 @@ class VerifyCommandTest {
     assertThat(folder.resolve("none.json")).doesNotExist();
   }
 
-  private CommandsTest.Ran check(Path report, Path key) {
-    return CommandsTest.run(
+  private CafeCluster.Ran check(Path report, Path key) {
+    return CafeCluster.run(
         cluster.file(), "verify", "check", report.toString(), "--public-key=" + key);
   }
 

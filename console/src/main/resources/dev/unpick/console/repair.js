@@ -1,18 +1,16 @@
 // One repair: its plan, its progress and its result.
 
-import { get, post, session } from "./api.js";
+import { get } from "./api.js";
 import { reversalBanner } from "./audit.js";
 import { compensations } from "./compensations.js";
 import { decisionsTab, followDecisions } from "./decisions.js";
-import { card, confirmWithReason, empty, field, followListings, h, put, region, table } from "./dom.js";
+import { card, empty, followListings, h, put, region, table } from "./dom.js";
 import { actionsTab, examplesTab, outsideTab, recordTab, WOULD_SUCCEED } from "./effects.js";
 import {
   badge,
   count,
   duration,
-  isAutomatic,
   isStopped,
-  isTakeBack,
   link,
   moment,
   plural,
@@ -20,11 +18,11 @@ import {
   repairTitle,
   some,
   sum,
-  words,
 } from "./format.js";
 import { damageGraph, statusBar, total } from "./graph.js";
 import { liveTraffic } from "./live.js";
-import { moneyLimit, moneyTab } from "./money.js";
+import { moneyTab } from "./money.js";
+import { commands, revocations } from "./orders.js";
 import { holdScroll, recall, remember } from "./place.js";
 import { questionBanners } from "./questions.js";
 
@@ -37,147 +35,6 @@ const isApproved = ({ orders }) =>
   orders.findLastIndex(({ command }) => command === "apply" || command === "take-back") >
   orders.findLastIndex(({ command }) => command === "lapse");
 const isHeld = (repair) => repair.questions.some((question) => question.holdsEffects);
-const revocations = (repair) => repair.rulings.filter((ruling) => ruling["@type"] === "Revoke");
-
-function apply({ repair, actions, outsideCount }) {
-  // A plan follows live traffic, so the limit leaves room for a little growth.
-  const limit = h("input", {
-    name: "limit",
-    type: "number",
-    min: 0,
-    required: true,
-    value: outsideCount + Math.floor(outsideCount / 10) + 20,
-  });
-  const money = moneyLimit(repair);
-  const raises = repair.state === "needs-approval";
-  const body = [
-    h(
-      "p",
-      {},
-      raises
-        ? `This lets ${plural(outsideCount, "outside effect")} go out, which cannot be called back.`
-        : `This undoes ${plural(actions.undone, "action")} and re-executes ${count(actions.reExecuted)}. It sends or compensates ${plural(outsideCount, "outside effect")}, which cannot be called back. Live traffic goes on.`,
-    ),
-    field("Most outside effects", limit, "If the repair outgrows this, its effects wait and it asks again."),
-    money.elements,
-  ];
-  confirmWithReason(
-    {
-      title: `${raises ? "Approve the outside effects of repair" : "Apply plan"} ${repair.id}`,
-      body,
-      verb: raises ? "Approve" : "Apply",
-      reason: repair.orders[0].reason,
-    },
-    (reason, key) =>
-      post(
-        `repairs/${repair.id}/apply`,
-        {
-          reason,
-          outsideLimit: limit.valueAsNumber,
-          moneyLimit: money.value(),
-          ordersSeen: repair.orders.length,
-          draftSeen: repair.draft,
-        },
-        key,
-      ),
-  );
-}
-
-const staysBlocked = (repair) =>
-  revocations(repair).length > 0 && " The agent stays blocked until you unblock it.";
-
-function discard(repair) {
-  const body = h(
-    "p",
-    {},
-    "No data changes, and outside effects that the plan held back are sent.",
-    staysBlocked(repair),
-  );
-  confirmWithReason({ title: `Discard plan ${repair.id}`, body, verb: "Discard" }, (reason, key) =>
-    post(`repairs/${repair.id}/discard`, { reason, ordersSeen: repair.orders.length }, key),
-  );
-}
-
-function stop(repair) {
-  const body = h(
-    "p",
-    {},
-    "No more of its outside effects go out. If it has begun to publish, it finishes that, and a new repair then takes its changes back. Decisions to replace stand.",
-    staysBlocked(repair),
-  );
-  confirmWithReason({ title: `Stop repair ${repair.id}`, body, verb: "Stop" }, (reason, key) =>
-    post(`repairs/${repair.id}/stop`, { reason }, key),
-  );
-}
-
-function reinstate(principals) {
-  const body = h(
-    "p",
-    {},
-    "This drafts a plan that ends all of its revocations, not only this repair's, and brings all that work back. It is unblocked once you have applied that plan.",
-  );
-  confirmWithReason(
-    { title: `Reinstate ${some(principals)}`, body, verb: "Draft the plan" },
-    async (reason, key) => {
-      location.hash = link("repair", {
-        id: (await post("reinstatements", { principals, reason, apply: false }, key)).id,
-      });
-    },
-  );
-}
-
-function unblock(principals) {
-  const body = h("p", {}, "It can work again. What was undone stays undone.");
-  confirmWithReason({ title: `Unblock ${some(principals)}`, body, verb: "Unblock" }, async (reason, key) => {
-    location.hash = link("repair", { id: (await post("unblocks", { principals, reason }, key)).id });
-  });
-}
-
-function reopen({ repair }) {
-  const body = h(
-    "p",
-    {},
-    "What this repair decided awaits a decision again, and amended actions get their own input back. Outside effects follow, which may mean sending them again.",
-  );
-  confirmWithReason(
-    { title: "Take the decisions back", body, verb: "Take back" },
-    async (reason, key) => {
-      location.hash = link("repair", {
-        id: (await post(`repairs/${repair.id}/reopen`, { reason }, key)).repair,
-      });
-    },
-  );
-}
-
-function commands(state, approved, principals, verdicts, held, latest) {
-  const button = (tag, label, onclick, disabled) => h(tag, { onclick, disabled }, label);
-  if (!session.mayOperate || state === "stopping") return null;
-  const { repair } = latest();
-  if (state === "applying" || state === "needs-approval" || (state === "waiting" && approved))
-    return [
-      !isAutomatic(repair) && !isTakeBack(repair) && button("button", "Stop…", () => stop(repair)),
-      state === "needs-approval" &&
-        !held &&
-        button("button.primary", "Approve the effects…", () => apply(latest())),
-    ];
-  const choices = principals.length > 4 ? [] : principals.map((name) => [name]);
-  if (principals.length > 1) choices.push(principals);
-  if (state === "done" || state === "discarded" || state === "stopped")
-    return [
-      state === "done" &&
-        verdicts > 0 &&
-        !isAutomatic(repair) &&
-        !isTakeBack(repair) &&
-        !reopening(repair) &&
-        button("button", "Take the decisions back…", () => reopen(latest())),
-      choices.map((names) => button("button", `Unblock ${some(names)}…`, () => unblock(names))),
-      choices.map((names) => button("button", `Reinstate ${some(names)}…`, () => reinstate(names))),
-    ];
-  return [
-    button("button", "Discard…", () => discard(latest().repair)),
-    button("button.primary", "Apply plan…", () => apply(latest()), state !== "planned"),
-  ];
-}
 
 const lacksOnlyTheAbsent = ({ state, outage }) => state === "drafting" && outage?.restDrafted;
 

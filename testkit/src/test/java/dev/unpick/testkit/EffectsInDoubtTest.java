@@ -46,6 +46,6 @@ final class EffectsInDoubtTest {
       unpick.cluster().timeline().runFor(Duration.ofSeconds(3));
     }
     assertThat(outbox().onTheirWay()).isEmpty();
-    assertThat(outbox().awaitingDecisionCount()).isEqualTo(100);
+    assertThat(outbox().views().awaitingDecisionCount()).isEqualTo(100);
   }
 }

@@ -4,21 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import dev.unpick.core.Settings;
 import dev.unpick.core.inspect.Viewer;
 import dev.unpick.model.Catalog;
-import dev.unpick.model.Json;
-import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Outcome;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.history.Ruling;
-import dev.unpick.model.view.DecisionFilter;
-import dev.unpick.model.view.DecisionGroup;
 import dev.unpick.model.view.EffectFilter;
 import dev.unpick.model.view.Paging;
-import dev.unpick.sdk.Context;
 import dev.unpick.sdk.EffectKind;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Field;
@@ -33,119 +26,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Releases change kinds, payloads, connectors and result handlers. The receivers are the judge. */
-final class EffectsThroughDeploymentsTest {
-  record Sale(String key) {}
-
-  record Pay(String key, long amount) {}
-
-  record PayIn(String key, long amount, String currency) {}
-
-  record Paid(String key, String receipt) {}
-
-  record PaidAt(String key, String receipt, String desk) {}
-
-  private final Table menu = Table.of("shop", "menu");
-  private final Field<Long> price = menu.integer("price");
-  private final Field<String> receipt = menu.text("receipt");
-  private final Table account = Table.of("ledger", "account");
-  private final Field<Long> owed = account.counter("owed");
-  private final Endpoint<Sale> sell = new Endpoint<>("shop", "sell", Sale.class, "key");
-  private final Endpoint<Paid> paid = new Endpoint<>("shop", "paid", Paid.class, "key");
-  private final Endpoint<Pay> post = new Endpoint<>("ledger", "post", Pay.class, "key");
-  private final Handler<Pay> posting =
-      Handler.of(post, 1, (on, in) -> on.row(account, in.key).upsert().add(owed, in.amount));
-  private final Service ledger = Service.named("ledger").tables(account).handler(posting).build();
-
-  private static EffectKind<Pay> pay(String connector, String name) {
-    return reversed(EffectKind.through(connector, name, Pay.class));
-  }
-
-  private static EffectKind<Pay> reversed(EffectKind<Pay> kind) {
-    return kind.deduplicatedFor(Duration.ofDays(1)).reversedBy(it -> new Pay(it.key, -it.amount));
-  }
-
-  private Service shop(EffectKind<Pay> kind) {
-    return shop(kind, (on, amount) -> on.effect("it", kind, on.key(), new Pay(on.key(), amount)));
-  }
-
-  private Service shopInCurrencies(String connector) {
-    var kind =
-        EffectKind.through(connector, "pay", PayIn.class)
-            .deduplicatedFor(Duration.ofDays(1))
-            .reversedBy(it -> new PayIn(it.key, -it.amount, it.currency.strip()));
-    return shop(
-        kind, (on, amount) -> on.effect("it", kind, on.key(), new PayIn(on.key(), amount, "EUR")));
-  }
-
-  private Service shop(EffectKind<?> kind, BiConsumer<Context, Long> charge) {
-    return Service.named("shop")
-        .tables(menu)
-        .effect(kind)
-        .handler(
-            Handler.of(sell, 1, (on, _) -> charge.accept(on, on.lookUp(menu, "tea").get(price))))
-        .handler(
-            Handler.of(paid, 1, (on, in) -> on.row(menu, in.key).upsert().set(receipt, in.receipt)))
-        .build();
-  }
-
-  /** The right price is 10, and a bot has made it 100. */
-  private TestCluster start(Service shop) {
-    var unpick =
-        TestCluster.of(new Catalog().add(shop, 1).add(ledger, 1), Settings.defaults("test"));
-    unpick.as("ann").insert(menu, "tea", Map.of("price", 10));
-    unpick.as("bot").set(price, "tea", 100L);
-    return unpick;
-  }
-
-  private void sell(TestCluster unpick, String key) {
-    unpick.as("till").call(sell, new Sale(key));
-  }
-
-  /** The shop's leader has the new jar, and one of its followers has not. */
-  private Group beginDeploying(TestCluster unpick, Service shop) {
-    Group group = unpick.cluster().group(1);
-    group.lagBehind(unpick.cluster().catalog());
-    unpick.deploy(shop, ledger);
-    group.lagBehind(unpick.cluster().catalog());
-    group.restart();
-    unpick.settle();
-    return group;
-  }
-
-  private static void finishDeploying(TestCluster unpick, Group group) {
-    group.lagBehind(null);
-    group.restart();
-    unpick.settle();
-  }
-
-  private static List<String> heard(TestCluster unpick) {
-    return unpick.receivers().log().stream().map(it -> provider(it) + " " + amount(it)).toList();
-  }
-
-  private static String provider(Attempt attempt) {
-    return ((Attempt.Outside) attempt.target()).connector();
-  }
-
-  private static long amount(Attempt attempt) {
-    return Json.read(attempt.payload(), JsonNode.class).path("amount").asLong();
-  }
-
-  private static List<String> questions(TestCluster unpick) {
-    return unpick
-        .cluster()
-        .inspector(Viewer.operator("olga"))
-        .decisionGroups(new DecisionFilter(null, null, null))
-        .stream()
-        .map(DecisionGroup::id)
-        .toList();
-  }
-
+final class EffectsThroughDeploymentsTest extends DeployedShop {
   @Test
   void theActiveReleasesEffectsAndResultsGoOnUnderALeaderWhoseJarLacksThem() {
     var kind = pay("bank", "pay").onResult(paid);
@@ -242,7 +128,7 @@ final class EffectsThroughDeploymentsTest {
             .effect(pay("bank", "pay").onResult(paidAt))
             .handler(
                 Handler.of(
-                    paidAt, 2, (on, in) -> on.row(menu, in.key).upsert().set(receipt, in.desk)))
+                    paidAt, 2, (on, in) -> on.row(menu, in.key()).upsert().set(receipt, in.desk())))
             .build(),
         ledger);
 
@@ -282,7 +168,7 @@ final class EffectsThroughDeploymentsTest {
             .effect(pay("bank", "pay").onResult(paidAt))
             .handler(
                 Handler.of(
-                    paidAt, 2, (on, in) -> on.row(menu, in.key).upsert().set(receipt, in.desk)))
+                    paidAt, 2, (on, in) -> on.row(menu, in.key()).upsert().set(receipt, in.desk())))
             .build();
 
     unpick.cluster().deploy(new Catalog().withFingerprint(9).add(next, 1).add(ledger, 1));
@@ -335,7 +221,7 @@ final class EffectsThroughDeploymentsTest {
                 Handler.of(
                     sell,
                     2,
-                    (on, in) -> on.effect("it", note, in.key, new PayIn(in.key, 7, "EUR"))))
+                    (on, in) -> on.effect("it", note, in.key(), new PayIn(in.key(), 7, "EUR"))))
             .build(),
         ledger);
 
@@ -392,9 +278,9 @@ final class EffectsThroughDeploymentsTest {
                     post,
                     1,
                     (on, in) -> {
-                      Row row = on.row(account, in.key).upsert();
-                      row.set(last, row.get(owed) + in.amount);
-                      row.add(owed, in.amount);
+                      Row row = on.row(account, in.key()).upsert();
+                      row.set(last, row.get(owed) + in.amount());
+                      row.add(owed, in.amount());
                     }))
             .build();
     Service shop = shop(reversed(EffectKind.into(post, "posting")));

@@ -143,7 +143,7 @@ final class MovedEffectsTest {
   private long questions() {
     return unpick.cluster().partitions().stream()
         .map(group -> Outbox.reading(group.store(), unpick.cluster().catalog(), group.number()))
-        .mapToLong(Outbox::awaitingDecisionCount)
+        .mapToLong(outbox -> outbox.views().awaitingDecisionCount())
         .sum();
   }
 

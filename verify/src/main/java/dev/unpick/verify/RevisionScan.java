@@ -61,7 +61,7 @@ final class RevisionScan {
                   countAction(entry, revision);
                   for (String name : changedEffects(before, revision.run())) {
                     var effect = new EffectId(id, name);
-                    countEffect(effect, outbox.find(repair, effect));
+                    countEffect(effect, outbox.views().find(repair, effect));
                   }
                 }
                 before = revision.run();

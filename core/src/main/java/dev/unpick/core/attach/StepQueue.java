@@ -49,7 +49,7 @@ public final class StepQueue {
           new Synced.Step(
               attempt.effect().toString(),
               attempt.number(),
-              outbox.repairOf(attempt.effect()),
+              outbox.views().repairOf(attempt.effect()),
               attempt.key() + "@" + lossFoundAt,
               attempt.verb() == Attempt.Verb.VOID,
               Json.read(attempt.payload(), Attached.Stands.class)));

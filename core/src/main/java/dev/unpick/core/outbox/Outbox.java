@@ -3,7 +3,6 @@ package dev.unpick.core.outbox;
 import dev.unpick.core.Settings;
 import dev.unpick.core.link.Links;
 import dev.unpick.core.link.Outputs;
-import dev.unpick.core.state.QueueSample;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.ActionId;
@@ -24,17 +23,14 @@ import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Releases;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.Run;
-import dev.unpick.model.history.Status;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
 import dev.unpick.model.store.Tables;
 import dev.unpick.model.view.Page;
 import dev.unpick.model.view.RestoreStatus;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -86,7 +82,6 @@ public final class Outbox {
   private final int partition;
   private final Kinds kinds;
   private final OutboxStore book;
-  private final Listings listings;
   private final Lanes lanes;
   private final UnsureEffects unsure;
   private final Register<Long> releasedEpoch;
@@ -95,7 +90,7 @@ public final class Outbox {
   private final Reconciler reconciler;
   private final Dispatcher dispatcher;
   private final LostSteps lostSteps;
-  private final Questions questions;
+  private final EffectViews views;
   private final Resolver resolver;
   private final Changes changes;
   private final EarlierCorrections earlierCorrections;
@@ -109,7 +104,7 @@ public final class Outbox {
     this.service = catalog.ofPartition(partition);
     this.partition = partition;
     book = new OutboxStore(staging, partition);
-    listings = new Listings(staging, partition);
+    var listings = new Listings(staging, partition);
     int unrecorded = Math.toIntExact(unrecordedReleases(staging).get());
     kinds = new Kinds(catalog, partition, settings, host::releases, unrecorded);
     lanes = new Lanes(staging, catalog, service, kinds);
@@ -174,7 +169,8 @@ public final class Outbox {
             lostSteps,
             clock,
             host);
-    questions = new Questions(reconciler, kinds);
+    var questions = new Questions(reconciler, kinds);
+    views = new EffectViews(book, listings, questions, new Sampler(book, lanes, clock));
     earlierCorrections = new EarlierCorrections(staging, book, kinds);
     resolver =
         new Resolver(
@@ -371,6 +367,10 @@ public final class Outbox {
             .anyMatch(it -> (it.left || it.question == Cause.LEFT_BEFORE) && !it.isRight());
   }
 
+  public EffectViews views() {
+    return views;
+  }
+
   public Holds holds() {
     return reconciler.holds;
   }
@@ -478,71 +478,6 @@ public final class Outbox {
   /** No repair will touch actions before this clock value again. */
   public void expire(long clock) {
     book.expire(Math.min(clock, pin().clock()));
-  }
-
-  /**
-   * A page of the effects that a repair has published, in the order of their actions.
-   *
-   * @param after the last effect of the page before; null to start. A short page is the last
-   */
-  public List<EffectView> listed(long repair, @Nullable EffectId after, int limit) {
-    var views = new ArrayList<EffectView>();
-    for (Entry entry : book.answeredAndExpired(repair, after, limit)) {
-      views.add(questions.view(entry, Objects.requireNonNull(entry.listing(repair))));
-    }
-    // Entries expire oldest first, so those that are gone are skipped in one step.
-    EffectId start = book.firstRetained();
-    boolean resumes =
-        after != null && start.action().position().isBefore(after.action().position());
-    for (EffectId id : listings.page(repair, resumes ? after : start, limit - views.size())) {
-      Entry entry = book.get(id);
-      views.add(questions.view(entry, Objects.requireNonNull(entry.listing(repair))));
-    }
-    return views;
-  }
-
-  /** How many of a repair's published effects have each status, by kind. */
-  public Map<String, Map<Status, Long>> counts(long repair) {
-    return listings.counts(repair);
-  }
-
-  /** A page of the effects that wait for a person, live ones too, oldest first. */
-  public List<EffectView> awaitingDecision(@Nullable EffectId after, int limit) {
-    return book.page(Stage.PARKED, 0, after, limit).stream()
-        .map(book::get)
-        .map(questions::view)
-        .toList();
-  }
-
-  /** One effect, or null unless it waits for a person. */
-  public @Nullable EffectView awaiting(EffectId id) {
-    Entry entry = book.find(id);
-    return entry == null || entry.stage != Stage.PARKED ? null : questions.view(entry);
-  }
-
-  /** Adds those that are on their way, and returns the error of the one that has failed longest. */
-  public String sample(QueueSample waiting, QueueSample failing, long now) {
-    return new Sampler(book, lanes, clock).sample(waiting, failing, now);
-  }
-
-  public void sampleAwaitingDecision(QueueSample decisions) {
-    new Sampler(book, lanes, clock).sampleParked(decisions);
-  }
-
-  public long awaitingDecisionCount() {
-    return book.parked();
-  }
-
-  /** The last repair that has changed an effect. */
-  public long repairOf(EffectId id) {
-    return book.get(id).listings.getLast().repair();
-  }
-
-  /** One effect as a repair lists it, or null if that repair has not published it. */
-  public @Nullable EffectView find(long repair, EffectId id) {
-    Entry entry = book.find(id);
-    Entry.Listing listing = entry == null ? null : entry.listing(repair);
-    return entry == null || listing == null ? null : questions.view(entry, listing);
   }
 
   private EffectId id(Position action, String name) {

@@ -107,8 +107,13 @@ final class Affected {
       return drafted(query, Budget.position(cursor.substring(DRAFTS.length()), Position.START));
     }
     List<EffectView> page =
-        evidence.outbox.listed(
-            query.repair().id(), cursor == null ? null : EffectId.parse(cursor), OUTSIDE_AT_ONCE);
+        evidence
+            .outbox
+            .views()
+            .listed(
+                query.repair().id(),
+                cursor == null ? null : EffectId.parse(cursor),
+                OUTSIDE_AT_ONCE);
     var items = new ArrayList<OutsideEffect>();
     for (EffectView view : page) {
       if (matches(query.filter(), view.kind(), view.status())) {
@@ -201,6 +206,7 @@ final class Affected {
     var counts = new ArrayList<OutsideCount>();
     evidence
         .outbox
+        .views()
         .counts(repair)
         .forEach(
             (kind, statuses) ->

@@ -59,7 +59,8 @@ final class ChangedMoney {
     Amount.change(before, after)
         .forEach(
             (currency, change) -> {
-              EffectView view = touch.isDraft() ? null : outbox.find(touch.revision().repair(), id);
+              EffectView view =
+                  touch.isDraft() ? null : outbox.views().find(touch.revision().repair(), id);
               boolean isOpen =
                   view == null
                       || view.status() == Status.PENDING

@@ -89,7 +89,7 @@ final class OpenDecisions {
         return next;
       }
     }
-    if (!coversOutside() || evidence.outbox.awaitingDecisionCount() == 0) {
+    if (!coversOutside() || evidence.outbox.views().awaitingDecisionCount() == 0) {
       return null;
     }
     return members.isEmpty() ? walkOutside(null, limit, members) : OUTSIDE;
@@ -105,7 +105,7 @@ final class OpenDecisions {
   private @Nullable String walkOutside(@Nullable EffectId after, int limit, List<Member> members) {
     int size = Math.min(limit, OUTSIDE_AT_ONCE);
     List<EffectView> page =
-        coversOutside() ? evidence.outbox.awaitingDecision(after, size) : List.of();
+        coversOutside() ? evidence.outbox.views().awaitingDecision(after, size) : List.of();
     for (EffectView view : page) {
       if (group == null || group.equals(groupOf(view))) {
         members.add(new Member(groupOf(view), brief(view)));
@@ -175,7 +175,8 @@ final class OpenDecisions {
     var found = new ArrayList<T>();
     for (String id : ids) {
       if (id.contains(":")) {
-        EffectView view = coversOutside() ? evidence.outbox.awaiting(EffectId.parse(id)) : null;
+        EffectView view =
+            coversOutside() ? evidence.outbox.views().awaiting(EffectId.parse(id)) : null;
         if (view != null) {
           found.add(ofEffect.apply(view));
         }

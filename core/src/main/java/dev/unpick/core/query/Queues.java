@@ -22,9 +22,9 @@ final class Queues {
   static Query.Queues measure(Evidence evidence) {
     var outbox = new QueueSample(evidence.now);
     var failing = new QueueSample(evidence.now);
-    String failure = evidence.outbox.sample(outbox, failing, evidence.now);
+    String failure = evidence.outbox.views().sample(outbox, failing, evidence.now);
     var decisions = new QueueSample(evidence.now);
-    evidence.outbox.sampleAwaitingDecision(decisions);
+    evidence.outbox.views().sampleAwaitingDecision(decisions);
     sampleDecisions(evidence, decisions);
     return new Query.Queues(
         outbox.result(),

@@ -352,7 +352,7 @@ class BouncedCorrectionsTest {
 
     private void noteBounce(Attempt attempt) {
       for (long repair = rig.repair; repair > 0; repair--) {
-        EffectView listed = rig.outbox.find(repair, attempt.effect());
+        EffectView listed = rig.outbox.views().find(repair, attempt.effect());
         if (listed != null && listed.status() == Status.COMPENSATED) {
           bounced.add(listed);
           return;
@@ -372,7 +372,7 @@ class BouncedCorrectionsTest {
 
     private void answerQuestions(boolean mayLeave) {
       for (EffectView shown : rig.parked()) {
-        EffectView asked = rig.outbox.awaiting(shown.id());
+        EffectView asked = rig.outbox.views().awaiting(shown.id());
         if (asked != null) {
           boolean isFirst = asked.note().startsWith("Delivery unknown");
           boolean hasArrived =

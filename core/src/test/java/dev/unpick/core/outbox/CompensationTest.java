@@ -159,7 +159,8 @@ class CompensationTest {
     assertThat(corrections)
         .map(attempt -> text(attempt.payload()))
         .containsExactly("a>A,b>null", "c>C");
-    assertThat(rig.outbox.counts(1)).isEqualTo(Map.of("mail", Map.of(Status.COMPENSATED, 2L)));
+    assertThat(rig.outbox.views().counts(1))
+        .isEqualTo(Map.of("mail", Map.of(Status.COMPENSATED, 2L)));
     assertThat(rig.outbox.unanswered()).isZero();
   }
 
@@ -241,7 +242,8 @@ class CompensationTest {
     assertThat(again.key()).isNotEqualTo(refund.key());
     assertThat(again.amends()).isEqualTo(refund.amends());
     assertThat(again.payload()).isEqualTo(refund.payload());
-    assertThat(rig.outbox.counts(1)).isEqualTo(Map.of("charge", Map.of(Status.COMPENSATED, 2L)));
+    assertThat(rig.outbox.views().counts(1))
+        .isEqualTo(Map.of("charge", Map.of(Status.COMPENSATED, 2L)));
   }
 
   @Test
@@ -256,7 +258,8 @@ class CompensationTest {
     rig.finish();
 
     assertThat(rig.soon()).isEmpty();
-    assertThat(rig.outbox.counts(1)).isEqualTo(Map.of("charge", Map.of(Status.RE_EXECUTED, 2L)));
+    assertThat(rig.outbox.views().counts(1))
+        .isEqualTo(Map.of("charge", Map.of(Status.RE_EXECUTED, 2L)));
   }
 
   @Test
@@ -271,7 +274,7 @@ class CompensationTest {
     assertThat(text(reversal.payload())).isEqualTo("-10");
     assertThat(reversal.amends()).containsExactly(changed.key("rig", 0));
     assertThat(rig.soon()).isEmpty();
-    assertThat(rig.outbox.listed(1, null, 9))
+    assertThat(rig.outbox.views().listed(1, null, 9))
         .extracting(EffectView::status)
         .containsExactly(Status.RE_EXECUTED, Status.COMPENSATED, Status.UNDONE);
   }
@@ -326,8 +329,8 @@ class CompensationTest {
     rig.repair(id, null);
     assertThat(rig.soon()).isEmpty();
 
-    assertThat(rig.outbox.counts(1).get("label")).isEqualTo(Map.of(Status.COMPENSATED, 1L));
-    assertThat(rig.outbox.counts(2).get("label")).isEqualTo(Map.of(Status.UNDONE, 1L));
+    assertThat(rig.outbox.views().counts(1).get("label")).isEqualTo(Map.of(Status.COMPENSATED, 1L));
+    assertThat(rig.outbox.views().counts(2).get("label")).isEqualTo(Map.of(Status.UNDONE, 1L));
   }
 
   @Test

@@ -363,7 +363,7 @@ class DeliveryTest {
       }
     }
 
-    assertThat(rig.outbox.awaitingDecisionCount()).isEqualTo(32);
+    assertThat(rig.outbox.views().awaitingDecisionCount()).isEqualTo(32);
     assertThat(keys).hasSize(168);
   }
 

@@ -148,7 +148,7 @@ class EarlierEffectsTest {
     }
     rig.restart();
 
-    assertThat(rig.outbox.listed(1, null, 9))
+    assertThat(rig.outbox.views().listed(1, null, 9))
         .flatMap(EffectView::decisions)
         .map(EffectView.Decision::principal)
         .containsExactly("olga");

@@ -54,7 +54,7 @@ class LateNewsTest {
     arrives(correction);
 
     assertThat(rig.view(id).status()).isEqualTo(Status.COMPENSATED);
-    assertThat(rig.outbox.counts(1).get("mail")).containsOnlyKeys(Status.COMPENSATED);
+    assertThat(rig.outbox.views().counts(1).get("mail")).containsOnlyKeys(Status.COMPENSATED);
   }
 
   @Test

@@ -109,7 +109,8 @@ final class OutboxBenchmark implements Outbox.Host {
   private void drain() {
     for (int batch = 0; !outbox.pin().equals(Position.END); batch++) {
       if (batch > EFFECTS) {
-        throw new AssertionError("The outbox is stuck: " + outbox.awaitingDecision(null, 1));
+        throw new AssertionError(
+            "The outbox is stuck: " + outbox.views().awaitingDecision(null, 1));
       }
       exchange();
     }

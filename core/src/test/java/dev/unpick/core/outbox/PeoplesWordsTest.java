@@ -113,7 +113,7 @@ class PeoplesWordsTest {
     rig.answer(right, DONE);
 
     assertThat(text(right.payload())).isEqualTo("10");
-    assertThat(rig.outbox.listed(1, null, 9))
+    assertThat(rig.outbox.views().listed(1, null, 9))
         .filteredOn(view -> view.sent() != null)
         .singleElement()
         .satisfies(
@@ -151,7 +151,7 @@ class PeoplesWordsTest {
     rig.commit();
     rig.restart();
 
-    assertThat(rig.outbox.listed(1, null, 9)).extracting(EffectView::id).endsWith(newer);
+    assertThat(rig.outbox.views().listed(1, null, 9)).extracting(EffectView::id).endsWith(newer);
     rig.repair(newer, null);
     assertThat(rig.soon()).isEmpty();
     say("SEND");
@@ -185,11 +185,11 @@ class PeoplesWordsTest {
     rig.commit();
     rig.restart();
 
-    assertThat(rig.outbox.listed(1, null, 1))
+    assertThat(rig.outbox.views().listed(1, null, 1))
         .flatMap(EffectView::decisions)
         .map(EffectView.Decision::principal)
         .containsExactly("olga");
-    assertThat(rig.outbox.listed(1, left, 9)).map(EffectView::id).containsExactly(recent);
+    assertThat(rig.outbox.views().listed(1, left, 9)).map(EffectView::id).containsExactly(recent);
   }
 
   @Test

@@ -90,7 +90,7 @@ final class RandomAdjustmentsTest {
       books += arrives ? amount : 0;
       lastArrived = isOwn ? arrives : lastArrived;
       if (isOwn && luck > 2 && !attempt.amends().isEmpty()) {
-        compensations.put(rig.outbox.repairOf(charge), amount);
+        compensations.put(rig.outbox.views().repairOf(charge), amount);
       }
       rig.answer(
           attempt,
@@ -112,7 +112,7 @@ final class RandomAdjustmentsTest {
 
     private void failOne() {
       var failed = compensations.pollFirstEntry();
-      EffectView shown = failed == null ? null : rig.outbox.find(failed.getKey(), charge);
+      EffectView shown = failed == null ? null : rig.outbox.views().find(failed.getKey(), charge);
       if (failed != null
           && shown != null
           && rig.resolve(

@@ -199,7 +199,8 @@ class RandomBouncesTest {
 
     /** Only what a repair lists can be called failed. */
     private boolean isListed(EffectId id) {
-      return LongStream.rangeClosed(1, rig.repair).anyMatch(it -> rig.outbox.find(it, id) != null);
+      return LongStream.rangeClosed(1, rig.repair)
+          .anyMatch(it -> rig.outbox.views().find(it, id) != null);
     }
 
     private void wakeSender() {
@@ -228,7 +229,7 @@ class RandomBouncesTest {
     private void reportBounces() {
       var book = new OutboxStore(new Staging(rig.store, 0, 4), 1);
       for (long repair = 1; repair <= rig.repair; repair++) {
-        for (EffectView view : rig.outbox.listed(repair, null, 99)) {
+        for (EffectView view : rig.outbox.views().listed(repair, null, 99)) {
           String key = Objects.requireNonNull(book.get(view.id()).listing(repair)).compensation();
           if (view.status() == Status.COMPENSATED && bounced.remove(key)) {
             trail.add("failed " + name(view.id()) + " in " + repair + " " + name(key));
@@ -241,7 +242,7 @@ class RandomBouncesTest {
 
     private void answerQuestions() {
       for (EffectView shown : rig.parked()) {
-        EffectView asked = rig.outbox.awaiting(shown.id());
+        EffectView asked = rig.outbox.views().awaiting(shown.id());
         if (asked != null) {
           Resolution word = Resolution.SEND;
           if (trouble == Trouble.LEAVING && !isCalm && random.nextInt(4) == 0) {

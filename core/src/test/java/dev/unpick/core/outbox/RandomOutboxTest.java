@@ -220,14 +220,14 @@ class RandomOutboxTest {
     private void checkStatuses() {
       if (calm || random.nextInt(10) == 0) {
         for (long repair = 1; repair <= rig.repair; repair++) {
-          List<EffectView> views = rig.outbox.listed(repair, null, 99);
+          List<EffectView> views = rig.outbox.views().listed(repair, null, 99);
           for (EffectView view : views) {
             Status old = statuses.put(repair + " " + view.id(), view.status());
             assertThat(old == null || old == view.status() || old.rank() < view.status().rank())
                 .isTrue();
           }
           long counted =
-              rig.outbox.counts(repair).values().stream()
+              rig.outbox.views().counts(repair).values().stream()
                   .flatMap(byStatus -> byStatus.values().stream())
                   .reduce(0L, Long::sum);
           assertThat(counted).isEqualTo(views.size());

@@ -263,7 +263,7 @@ final class Rig implements Outbox.Host {
   }
 
   EffectView view(EffectId id) {
-    return Objects.requireNonNull(outbox.find(repair, id));
+    return Objects.requireNonNull(outbox.views().find(repair, id));
   }
 
   /** The key of the request that an effect is asked about. */
@@ -274,7 +274,7 @@ final class Rig implements Outbox.Host {
   }
 
   List<EffectView> parked() {
-    return outbox.awaitingDecision(null, Integer.MAX_VALUE);
+    return outbox.views().awaitingDecision(null, Integer.MAX_VALUE);
   }
 
   @Override

@@ -121,8 +121,8 @@ final class CompensationsWait implements Checker {
     Outbox outbox =
         Outbox.reading(
             cluster.group(action.partition()).store(), cluster.catalog(), action.partition());
-    long repair = outbox.repairOf(attempt.effect());
-    EffectView listed = outbox.find(repair, attempt.effect());
+    long repair = outbox.views().repairOf(attempt.effect());
+    EffectView listed = outbox.views().find(repair, attempt.effect());
     if (listed != null && listed.status() == Status.AWAITING_DECISION) {
       return; // What a person has been asked about follows without waiting.
     }

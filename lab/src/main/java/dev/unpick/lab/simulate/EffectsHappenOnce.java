@@ -129,6 +129,7 @@ final class EffectsHappenOnce implements Checker, Consumer<Oracle.Effect> {
     int partition = effect.action().partition();
     require(
         Outbox.reading(cluster.group(partition).store(), cluster.catalog(), partition)
+            .views()
             .listed(repair, null, Integer.MAX_VALUE)
             .stream()
             .anyMatch(view -> view.id().equals(effect) && !view.decisions().isEmpty()),

@@ -69,6 +69,7 @@ record EffectsOutliveDeployments(
     for (Group group : cluster.partitions()) {
       List<EffectView> all =
           Outbox.reading(group.store(), application.catalog(), group.number())
+              .views()
               .awaitingDecision(null, Integer.MAX_VALUE);
       for (EffectView asked : all) {
         require(

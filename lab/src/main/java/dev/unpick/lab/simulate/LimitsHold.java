@@ -35,6 +35,7 @@ final class LimitsHold implements Checker {
 
   private long compensated(Group partition, RepairView repair) {
     return Outbox.reading(partition.store(), cluster.catalog(), partition.number())
+        .views()
         .counts(repair.id())
         .values()
         .stream()

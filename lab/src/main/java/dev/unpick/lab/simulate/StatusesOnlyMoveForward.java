@@ -37,6 +37,7 @@ final class StatusesOnlyMoveForward implements Checker {
     var now = new HashMap<List<Object>, EffectView>();
     for (RepairView repair : repairs.views()) {
       outbox
+          .views()
           .listed(repair.id(), null, Integer.MAX_VALUE)
           .forEach(view -> now.put(List.of(repair.id(), view.id()), view));
     }

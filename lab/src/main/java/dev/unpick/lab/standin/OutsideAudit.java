@@ -119,14 +119,14 @@ public final class OutsideAudit implements Consumer<Oracle.Effect> {
       Store store = stores.get(partition - 1);
       Outbox outbox = Outbox.reading(store, catalog, partition);
       forEach(
-          after -> outbox.awaitingDecision(after, PAGE),
+          after -> outbox.views().awaitingDecision(after, PAGE),
           view -> {
             asked.add(view);
             decisions.merge(Objects.requireNonNull(view.cause()), 1L, Long::sum);
           });
       for (RepairView repair : repairs) {
         forEach(
-            after -> outbox.listed(repair.id(), after, PAGE),
+            after -> outbox.views().listed(repair.id(), after, PAGE),
             view -> {
               changed.remove(view.id());
               if (view.status() == Status.PENDING) {

@@ -78,11 +78,15 @@ abstract class Scenario {
   }
 
   final List<EffectView> effectsOf(RepairView repair) {
-    return outboxes().flatMap(outbox -> outbox.listed(repair.id(), null, 999).stream()).toList();
+    return outboxes()
+        .flatMap(outbox -> outbox.views().listed(repair.id(), null, 999).stream())
+        .toList();
   }
 
   final List<EffectView> effectsAwaitingDecision() {
-    return outboxes().flatMap(outbox -> outbox.awaitingDecision(null, 999).stream()).toList();
+    return outboxes()
+        .flatMap(outbox -> outbox.views().awaitingDecision(null, 999).stream())
+        .toList();
   }
 
   private Stream<Outbox> outboxes() {

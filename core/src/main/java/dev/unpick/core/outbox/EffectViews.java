@@ -1,0 +1,90 @@
+package dev.unpick.core.outbox;
+
+import dev.unpick.core.state.QueueSample;
+import dev.unpick.model.api.EffectId;
+import dev.unpick.model.history.Status;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** What operators and monitoring read of an outbox. */
+public final class EffectViews {
+  private final OutboxStore book;
+  private final Listings listings;
+  private final Questions questions;
+  private final Sampler sampler;
+
+  EffectViews(OutboxStore book, Listings listings, Questions questions, Sampler sampler) {
+    this.book = book;
+    this.listings = listings;
+    this.questions = questions;
+    this.sampler = sampler;
+  }
+
+  /**
+   * A page of the effects that a repair has published, in the order of their actions.
+   *
+   * @param after the last effect of the page before; null to start. A short page is the last
+   */
+  public List<EffectView> listed(long repair, @Nullable EffectId after, int limit) {
+    var views = new ArrayList<EffectView>();
+    for (Entry entry : book.answeredAndExpired(repair, after, limit)) {
+      views.add(questions.view(entry, Objects.requireNonNull(entry.listing(repair))));
+    }
+    // Entries expire oldest first, so those that are gone are skipped in one step.
+    EffectId start = book.firstRetained();
+    boolean resumes =
+        after != null && start.action().position().isBefore(after.action().position());
+    for (EffectId id : listings.page(repair, resumes ? after : start, limit - views.size())) {
+      Entry entry = book.get(id);
+      views.add(questions.view(entry, Objects.requireNonNull(entry.listing(repair))));
+    }
+    return views;
+  }
+
+  /** How many of a repair's published effects have each status, by kind. */
+  public Map<String, Map<Status, Long>> counts(long repair) {
+    return listings.counts(repair);
+  }
+
+  /** A page of the effects that wait for a person, live ones too, oldest first. */
+  public List<EffectView> awaitingDecision(@Nullable EffectId after, int limit) {
+    return book.page(Stage.PARKED, 0, after, limit).stream()
+        .map(book::get)
+        .map(questions::view)
+        .toList();
+  }
+
+  /** One effect, or null unless it waits for a person. */
+  public @Nullable EffectView awaiting(EffectId id) {
+    Entry entry = book.find(id);
+    return entry == null || entry.stage != Stage.PARKED ? null : questions.view(entry);
+  }
+
+  /** Adds those that are on their way, and returns the error of the one that has failed longest. */
+  public String sample(QueueSample waiting, QueueSample failing, long now) {
+    return sampler.sample(waiting, failing, now);
+  }
+
+  public void sampleAwaitingDecision(QueueSample decisions) {
+    sampler.sampleParked(decisions);
+  }
+
+  public long awaitingDecisionCount() {
+    return book.parked();
+  }
+
+  /** The last repair that has changed an effect. */
+  public long repairOf(EffectId id) {
+    return book.get(id).listings.getLast().repair();
+  }
+
+  /** One effect as a repair lists it, or null if that repair has not published it. */
+  public @Nullable EffectView find(long repair, EffectId id) {
+    Entry entry = book.find(id);
+    Entry.Listing listing = entry == null ? null : entry.listing(repair);
+    return entry == null || listing == null ? null : questions.view(entry, listing);
+  }
+}
