@@ -33,26 +33,30 @@ final class DayOfKeys extends Scenario {
   private int seconds = 20;
 
   @Override
-  boolean takesSavedHistory() {
-    return false;
-  }
-
-  @Override
   Figures measure(Terminal terminal) throws IOException, InterruptedException {
     BenchOptions.require(!options.site.isElsewhere(), "keys runs on this machine");
     BenchOptions.require(seconds >= 1, "--for must be 1 or more");
-    Figures empty = writeAfter(0, terminal);
-    Figures full = writeAfter(options.scaled(WRITES_PER_SECOND * DAY.toSeconds()), terminal);
-    return full.withErrorsOf(empty).put("empty_p99_ms", empty.number("cached_p99_ms"));
+    Figures figures = writeAfter(options.scaled(WRITES_PER_SECOND * DAY.toSeconds()), terminal);
+    if (wantsReferences()) {
+      terminal.say("The same again, without the keys");
+      saved = null;
+      Figures empty = writeAfter(0, terminal);
+      figures.withErrorsOf(empty).put("empty_p99_ms", empty.number("cached_p99_ms"));
+    }
+    return figures;
   }
 
   private Figures writeAfter(long keys, Terminal terminal)
       throws IOException, InterruptedException {
     var workload =
-        new Edits(options.firm(), keys, Span.ending(Span.nowMicros(), DAY), options.seed);
+        new Edits(options.firm(), keys, Span.ending(options.endMicros, DAY), options.seed);
     Layout layout = options.layout().with(NamedProvider.jarOf(new Tills()), 1);
+    Figures loadedOnly = saveHistory(layout, workload, terminal);
+    if (loadedOnly != null) {
+      return loadedOnly;
+    }
     try (var trial = new Trial(layout, options.site, workload, terminal)) {
-      trial.loadHistory(false);
+      giveHistory(trial);
       Traffic traffic = trial.startCluster(options.rate);
       traffic.warmUp(options.rate, Duration.ofSeconds(options.warmUpSeconds), terminal::progress);
       LoadGenerator live = traffic.start(workload, options.rate);

@@ -89,19 +89,13 @@ abstract class Scenario extends TerminalCommand {
   /** The usual course: one revocation, applied at once, under live traffic. */
   final Figures repair(Layout layout, Workload workload, Terminal terminal)
       throws IOException, InterruptedException {
-    if (saved != null) {
-      saved.loadIfMissing(layout, workload, terminal::progress);
-      if (options.loadOnly) {
-        return new Figures().put("load_s", saved.label().loadSeconds());
-      }
+    Figures loadedOnly = saveHistory(layout, workload, terminal);
+    if (loadedOnly != null) {
+      return loadedOnly;
     }
     try (var trial = new Trial(layout, options.site, workload, terminal)) {
       Figures figures = trial.figures();
-      if (saved == null) {
-        trial.loadHistory(false);
-      } else {
-        trial.restore(saved);
-      }
+      giveHistory(trial);
       Meters meters = trial.meter(kills());
       afterLoading(trial.bed());
       Traffic traffic =
@@ -133,6 +127,26 @@ abstract class Scenario extends TerminalCommand {
       afterTraffic(trial, terminal);
       terminal.say("Not yet checked: " + figures.timings());
       return trial.check(options.plant);
+    }
+  }
+
+  /** Fills the saved history, if there is one. Returns null unless that is all the run is to do. */
+  final @Nullable Figures saveHistory(Layout layout, Workload workload, Terminal terminal)
+      throws IOException {
+    if (saved != null) {
+      saved.loadIfMissing(layout, workload, terminal::progress);
+      if (options.loadOnly) {
+        return new Figures().put("load_s", saved.label().loadSeconds());
+      }
+    }
+    return null;
+  }
+
+  final void giveHistory(Trial trial) throws IOException {
+    if (saved == null) {
+      trial.loadHistory(false);
+    } else {
+      trial.restore(saved);
     }
   }
 
