@@ -106,6 +106,8 @@ class CommandsTest extends CafeCluster {
     assertThat(ok("history", "cafe.menu", "tea").out()).contains("by bot", "undone");
 
     JsonNode group = ok("decision", "list", "--principal=waiter", "--json").json().at("/groups/0");
+    assertThat(ok("decision", "list", "--principal=waiter").out())
+        .contains("Choose from: keep, undo, replace, with --seen '" + group.get("seen").asText());
     String undoing =
         ok(
                 "decision",

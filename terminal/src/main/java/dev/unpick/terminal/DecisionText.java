@@ -39,7 +39,9 @@ public final class DecisionText {
     }
     lines.add(
         "Choose from: "
-            + Words.some(group.options().stream().map(DecisionGroup.Option::choice).toList()));
+            + Words.some(group.options().stream().map(DecisionGroup.Option::choice).toList())
+            + ", with --seen "
+            + Words.quoted(group.seen()));
     return ChangeText.block(group.id() + " (" + Words.number(group.count()) + ")", lines);
   }
 
