@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the run whose results an action keeps while it is in doubt. That depends only on its
  * record, its orders in force and the present values. "What an action in doubt keeps" in
- * docs/reference/repair.md has the rule.
+ * docs/internals/replay.md has the rule.
  */
 final class KeptRun {
   /**

@@ -32,7 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ChangeFeedTest {
   private final TestCluster test = Teashop.open();
 
-  /** Does as docs/build/mirror.md says. */
+  /** Does as docs/reference/api.md says. */
   private final class Follower {
     final String service;
     final Map<String, String> rows = new TreeMap<>();
