@@ -1,7 +1,7 @@
 # Live latency
 
 Under the night's 25,000 writes a second, a write took 7 ms at the median, most of it waiting for company in the client's lane and then in `BatchTimer`. During a repair p99 was 55 ms.
-The targets are 3 and 35 ms. **Both are missed. The changes below are [a patch that is not applied](patches/live-latency.patch).**
+The targets are 3 and 35 ms. **Both are missed. The changes below are applied.**
 With it the median is within a tenth of its target. But its last tuning is untimed, it seemed to cost the peak rate, and the node's tests have not been run on it.
 
 ## The runs
