@@ -11,11 +11,13 @@ import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Archive;
+import dev.unpick.model.store.Spaces;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -117,6 +119,41 @@ final class CoordinatorGoesBackTest {
     shop.ledger.holdRepair(false);
 
     assertBothHold("a12b");
+  }
+
+  @Test
+  void aPartitionThatIsStillEndingALostRepairDoesNotPassItOffAsItsNamesake() {
+    unpick.settleAfterEachWrite(false);
+    for (int customer = 0; customer < 2000; customer++) {
+      shop.sell("first", "c" + customer, "1");
+    }
+    unpick.settle();
+    var timeline = unpick.cluster().timeline();
+    var halfPublished = new HashSet<Integer>();
+    unpick
+        .cluster()
+        .onCommit(
+            (group, batch) -> {
+              if (batch.puts().stream().anyMatch(put -> put.space() == Spaces.ROWS)
+                  && halfPublished.add(group)) {
+                unpick.cluster().group(group).holdRepair(true);
+              }
+            });
+    unpick.startRevoking("first");
+    timeline.runUntil(() -> halfPublished.size() == 2, Duration.ofSeconds(9));
+    unpick.cluster().partitions().forEach(partition -> partition.stop(0));
+    resume();
+    RepairView namesake = unpick.startRevoking("second");
+    point = shop.coordinator.point();
+    unpick.cluster().partitions().forEach(Group::start);
+    timeline.runFor(Duration.ofSeconds(2));
+
+    resume();
+    timeline.runFor(Duration.ofSeconds(2));
+    unpick.cluster().partitions().forEach(partition -> partition.holdRepair(false));
+    unpick.finish(namesake);
+
+    assertThat(shop.sold()).doesNotContain("2").isEqualTo(shop.posted());
   }
 
   @Test

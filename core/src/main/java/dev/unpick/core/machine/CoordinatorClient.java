@@ -215,7 +215,7 @@ final class CoordinatorClient {
     if (!directive.version().replaces(obeyed.get()) || directive.leader() != recovery.tenure()) {
       return;
     }
-    stamp.setLazily(mandate.stamp());
+
     gossip.directed(now);
     storedCallees = directive.callees();
     furthestClock = directive.furthestClock();
@@ -236,6 +236,8 @@ final class CoordinatorClient {
     if (repairs.holdsUp(directive)) {
       return;
     }
+    // Only now, since the coordinator takes the standing and the epochs to be of this history.
+    stamp.setLazily(mandate.stamp());
     List<Integer> receivers =
         directive.drafts().stream().flatMap(drive -> drive.reported().keySet().stream()).toList();
     boolean mayBegin = reported == null || !reported.isBehind(standing.blockVersion());
