@@ -181,7 +181,7 @@ final class Entry {
   /** By key, what its whole {@link Family} has handed over, if it is the origin. */
   Map<String, Move> moves = Map.of();
 
-  /** The {@link ReplacedEffects} that await its word. */
+  /** The {@link ReplacedEffects} that await its word, and those that withheld what it holds. */
   List<Move> givers = List.of();
 
   /** Whose word it awaits, if it is one of those. */

@@ -137,6 +137,9 @@ final class Handovers {
     boolean withResult = taker != null && Results.servesBoth(giver, taker);
     List<ConfirmedCorrection> told =
         EarlierCorrections.told(reconciler.family.originOf(giver), reconciler);
+    if (!round.byPayload) {
+      noteWithheld(giver, round);
+    }
     Entry holding = strip(giver);
     holding.told =
         ConfirmedCorrection.about(told, holding.held == null ? "" : reconciler.heldKey(holding));
@@ -159,8 +162,7 @@ final class Handovers {
     boolean mayTake = giver.listingsFrom(round.repair).stream().anyMatch(it -> it.right() != null);
     if (!round.byPayload && !isOnlyAWord && giver.isRight() && !mayTake) {
       giver.taker = match.taker();
-      holding.givers =
-          Entry.plus(holding.givers, new Entry.Move(giver.id, round.pass(), round.repair));
+      addGiver(holding, round, round.repair);
     }
     reconciler.reconcile(giver, now);
     return holding;
@@ -194,6 +196,7 @@ final class Handovers {
       return;
     }
     if (taker.held != null || taker.operation != null) {
+      noteWithheld(taker, round);
       setAside(strip(taker), taker, round, now);
     }
     install(holding, taker);
@@ -205,6 +208,22 @@ final class Handovers {
     taker.moved = "It has taken over what was sent for " + holding.id;
     taker.movedBy = round.repair;
     reconciler.reconcile(taker, now);
+  }
+
+  /** Whoever takes back what an entry holds has to wait for the same repairs. */
+  private void noteWithheld(Entry entry, Round round) {
+    for (Entry.Listing listing : entry.listings) {
+      if (listing.isOpen() && reconciler.withheld.contains(listing.repair())) {
+        addGiver(entry, round, listing.repair());
+      }
+    }
+  }
+
+  private static void addGiver(Entry holding, Round round, long repair) {
+    var giver = new Entry.Move(holding.id, round.pass(), repair);
+    if (!holding.givers.contains(giver)) {
+      holding.givers = Entry.plus(holding.givers, giver);
+    }
   }
 
   /** What is heard of a holding's keys from now on follows them. */

@@ -370,7 +370,8 @@ final class Reconciler {
 
   boolean isWithheld(Entry entry) {
     return !withheld.isEmpty()
-        && entry.listings.stream().anyMatch(one -> one.isOpen() && withheld.contains(one.repair()));
+        && (entry.listings.stream().anyMatch(one -> one.isOpen() && withheld.contains(one.repair()))
+            || entry.givers.stream().anyMatch(giver -> withheld.contains(giver.repair())));
   }
 
   /** Whether an effect that needs a correction may be part of one now. */

@@ -95,6 +95,30 @@ final class LateRoundsTest {
     assertThat(rig.parked()).map(EffectView::id).containsExactly(late);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noLaterRoundReversesWhatAWithheldRepairHasHandedOver(boolean handedOn) {
+    var rig = new Rig();
+    Run.Effect bobs = effect(CHARGE, "bob", "1");
+    EffectId giver = rig.delivered(effect(CHARGE, "ann", "1"));
+    EffectId taker = rig.delivered(bobs);
+    EffectId third = rig.request(null);
+    rig.outbox.withhold(List.of(++rig.repair));
+    rig.revise(giver, null);
+    rig.revise(taker, effect(CHARGE, "ann", "2"));
+    rig.finish();
+    assertThat(rig.soon()).isEmpty();
+
+    rig.repair++;
+    rig.revise(taker, handedOn ? null : bobs);
+    rig.revise(third, handedOn ? effect(CHARGE, "ann", "2") : null);
+    rig.finish();
+
+    assertThat(rig.soon()).isEmpty();
+    rig.outbox.withhold(List.of());
+    assertThat(rig.soon()).hasSize(handedOn ? 2 : 1);
+  }
+
   private static final class Story {
     private final Rig rig = new Rig();
     private final int seed;
