@@ -61,7 +61,7 @@ final class LiveGuard {
     if (row.table() == RowRef.ANSWERS) {
       wrong = attempt.drafts().isUnpublished(Position.parse(row.key())) ? cells : 0;
     } else {
-      wrong = cells & keys.suspectCells(row, point);
+      wrong = cells & keys.suspectCells(row, point, parts.history());
     }
     long circulating = attempt.fence().circulating(row, cells);
     return (wrong | circulating) == 0 ? null : new Frame.Suspicion(number, wrong, circulating);

@@ -82,6 +82,26 @@ final class ReceiptTest extends ThreeDepots {
   }
 
   @Test
+  void aCellThatHasBeenSetAgainIsSuspectOnlyUntilThen() {
+    bot.set(north.value, "a", 9L);
+    Receipt wrong = unpick.as("reader").readRow(north.bin, "a", "value").receipt();
+    ann.set(north.value, "a", 3L);
+    Receipt right = unpick.as("reader").readRow(north.bin, "a", "value").receipt();
+    RepairView plan = unpick.plan("bot");
+    unpick.settleAfterEachWrite(false);
+    Network.Hold approval = cut(cluster.coordinator(), group(east));
+    unpick.order(new Control.Apply(unpick.author(), plan.id(), null));
+    pass(500);
+
+    assertRefused(Problem.UNDER_REPAIR, () -> ann.cite(wrong).set(south.value, "b", 9L));
+    ann.cite(right).set(south.value, "b", 3L);
+
+    approval.release();
+    unpick.finish(plan);
+    assertThat(unpick.get(south.value, "b")).isEqualTo(3);
+  }
+
+  @Test
   void aPartitionThatWaitsForAnAnswerTakesASuspectReceipt_andAsksAboutItsAction() {
     bot.set(north.value, "a", 9L);
     RepairView plan = unpick.plan("bot");
