@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +34,9 @@ final class KeptRun {
   private Function<String, Code> code;
   private String offered;
   private int inputs;
-  private Reads reads;
+
+  /** What was seen, with the latest in front. */
+  private List<Reads> reads;
 
   /**
    * Step 1: the first run that succeeds on what was recorded.
@@ -54,7 +57,7 @@ final class KeptRun {
     this.seen = seen;
     run = subject.action().run();
     offered = run.input();
-    reads = run.reads().uncited();
+    reads = List.of(run.reads().uncited());
     code = own;
     if (ordered == null || !succeedsWith(ordered, orders, 0)) {
       succeedsWith(own, orders.withoutRuns(), 1);
@@ -69,8 +72,13 @@ final class KeptRun {
   private boolean succeedsWith(Function<String, Code> candidate, Orders.Standing all, int fewest) {
     for (int count = all.inputs(); count >= fewest; count--) {
       Orders.Standing some = all.withInputs(count);
-      Run tried = onWhatWasSeen(subject, some, candidate, seen.apply(some));
+      Snapshot saw = seen.apply(some);
+      Run tried = onWhatWasSeen(subject, some, candidate, saw);
       if (tried.isDone()) {
+        if (saw != null) {
+          offered = saw.offered();
+          reads = List.of(saw.reads(), reads.getFirst());
+        }
         run = tried;
         code = candidate;
         inputs = count;
@@ -110,19 +118,23 @@ final class KeptRun {
       changedFields()
           .forEach(
               (table, fields) -> {
-                if (!take(offered, inputs, without(table))) {
-                  fields.values().forEach(cell -> take(offered, inputs, without(table, cell)));
+                if (!take(each -> without(each, table))) {
+                  fields.values().forEach(cell -> take(each -> without(each, table, cell)));
                 }
               });
     }
   }
 
-  private boolean take(String otherOffer, int otherInputs, Reads otherReads) {
+  private boolean take(UnaryOperator<Reads> change) {
+    return take(offered, inputs, reads.stream().map(change).toList());
+  }
+
+  private boolean take(String otherOffer, int otherInputs, List<Reads> otherReads) {
     String input = orders.withInputs(otherInputs).input(otherOffer);
     Run tried =
         input.equals(run.input()) && otherReads.equals(reads)
             ? run
-            : attempt(code, input, List.of(otherReads));
+            : attempt(code, input, otherReads);
     if (tried.isDone()) {
       run = tried;
       offered = otherOffer;
@@ -135,6 +147,11 @@ final class KeptRun {
   /** By name, the tables in which anything that was read has changed, with their changed fields. */
   private SortedMap<String, SortedMap<String, Integer>> changedFields() {
     var changed = new TreeMap<String, SortedMap<String, Integer>>();
+    reads.forEach(each -> note(changed, each));
+    return changed;
+  }
+
+  private void note(Map<String, SortedMap<String, Integer>> changed, Reads reads) {
     int own = subject.partition();
     Rows rows = world.rows(own);
     for (Reads.Local read : reads.rows()) {
@@ -159,7 +176,6 @@ final class KeptRun {
           read.row().table(),
           now(read).differences(read.values()) & read.mask());
     }
-    return changed;
   }
 
   private void note(
@@ -185,7 +201,7 @@ final class KeptRun {
   }
 
   /** What the reads no longer tell is found as it is today. */
-  private Reads without(String table) {
+  private Reads without(Reads reads, String table) {
     IntPredicate stays = number -> !name(subject.partition(), number).equals(table);
     return new Reads(
         reads.rows().stream().filter(it -> stays.test(it.row().table())).toList(),
@@ -197,9 +213,9 @@ final class KeptRun {
   }
 
   /** It passes over the rows that have come or gone. */
-  private Reads without(String table, int cell) {
+  private Reads without(Reads reads, String table, int cell) {
     int own = subject.partition();
-    var then = new View(world, own, List.of(reads));
+    var then = new View(world, own, this.reads);
     Predicate<RowRef> isTaken =
         row ->
             name(own, row.table()).equals(table)

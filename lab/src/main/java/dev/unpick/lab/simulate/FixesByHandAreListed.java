@@ -125,7 +125,9 @@ final class FixesByHandAreListed implements Checker {
     } else if (first != null
         && before != null
         && after != null
-        && (first.isWholeRow() || !first.sets(cell))) {
+        && (first.isWholeRow() || !first.sets(cell))
+        // One that had wiped a count, and no longer does, has been mended itself.
+        && !(joins && counter.before != 0)) {
       long added = after.values().get(cell).count();
       Doubt doubt = action.standing().doubt();
       long found = first.before().get(cell).count();
