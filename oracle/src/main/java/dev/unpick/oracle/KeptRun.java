@@ -19,7 +19,7 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The run that an action keeps while it is in doubt, as docs/reference/repair.md defines it. It
+ * The run that an action keeps while it is in doubt, as docs/internals/replay.md defines it. It
  * follows from the action's record, the orders in force and the world as it is, and from no
  * revision.
  */

@@ -148,12 +148,7 @@ final class Trial {
         && needsLeave(called.depth())) {
       return Cause.TOO_DEEP;
     }
-    if (!citationsHold()) {
-      return Cause.CITED_READ_CHANGED;
-    }
-    if (unordered && deployed.wasGivenUp(subject) && !deployed.wasRevisedBeforeUpgrade(subject)) {
-      return Cause.CALL_FAILED;
-    }
+
     Doubt claimed = subject.recorded().standing().doubt();
     if (claimed != null
         && claimed.cause() == Cause.READ_LOST
@@ -162,6 +157,12 @@ final class Trial {
             .flatMap(each -> each.run().reads().remotes().stream())
             .anyMatch(rulings.lost::mayHaveShown)) {
       return Cause.READ_LOST;
+    }
+    if (!citationsHold()) {
+      return Cause.CITED_READ_CHANGED;
+    }
+    if (unordered && deployed.wasGivenUp(subject) && !deployed.wasRevisedBeforeUpgrade(subject)) {
+      return Cause.CALL_FAILED;
     }
     boolean missing =
         switch (code(input).presence()) {

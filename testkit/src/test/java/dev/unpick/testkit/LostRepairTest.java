@@ -29,7 +29,6 @@ import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
-import dev.unpick.testsupport.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -231,7 +230,8 @@ final class LostRepairTest {
     shop.ledger.start();
     unpick.advance(Duration.ofSeconds(2));
 
-    KnownBug.stillBreaks(() -> assertThat(causes()).noneMatch(it -> it.startsWith("read-lost")));
+    assertThat(causes()).noneMatch(it -> it.startsWith("read-lost"));
+    assertThat(shop.posted()).isEqualTo("abs");
   }
 
   @Test

@@ -288,6 +288,23 @@ final class LostWorkTest {
   }
 
   @Test
+  void anotherQuestionDoesNotHideThatOne() {
+    unpick.as("bot").upsert(PRICES, "jam", Map.of("price", 1));
+    Group.Point point = shop.point();
+    setPrice("clerk", 7);
+    unpick.as("clerk").delete(PRICES, "jam");
+    Actor till = unpick.as("till");
+    assertThat(till.read(PRICE, "jam")).isNull();
+    till.call(BILL, new Sum("ann", 1));
+    resume(shop, point);
+
+    unpick.revoke("bot");
+
+    assertThat(balance()).isEqualTo(107);
+    assertThat(causes()).singleElement().asString().startsWith("read-lost");
+  }
+
+  @Test
   void aLaterRepairAsksAgain_andDoesNotReplayIt() {
     setPrice("bot", 6);
     Group.Point point = shop.point();

@@ -35,12 +35,14 @@ public record Envelope(int from, @Nullable Stamps stamps, List<Frame> frames) {
    * The two histories that a message rests on.
    *
    * @param own how far the sender's has got
+   * @param lastActions the last of that leader's batches with any action in it, or 0
    * @param earlier some of its earlier leaders, with batches of theirs that it has
    * @param disowned what the receiver had heard from a lost history, once the sender allows for
    *     that
    * @param heard the last that the sender has taken from the receiver
    */
-  public record Stamps(Stamp own, List<Stamp> earlier, Stamp disowned, Stamp heard) {
+  public record Stamps(
+      Stamp own, long lastActions, List<Stamp> earlier, Stamp disowned, Stamp heard) {
     /** Whether the sender's history has all that a stamp of an earlier leader covers. */
     public boolean follow(Stamp stamp) {
       return stamp.equals(Stamp.NONE) || earlier.stream().anyMatch(end -> end.covers(stamp));
@@ -49,13 +51,14 @@ public record Envelope(int from, @Nullable Stamps stamps, List<Frame> frames) {
     private static void write(Encoder out, Stamps stamps) {
       BiConsumer<Encoder, Stamp> stamp = Stamp.CODEC.writer();
       stamp.accept(out, stamps.own);
-      stamp.accept(out.list(stamps.earlier, stamp), stamps.disowned);
+      stamp.accept(out.number(stamps.lastActions).list(stamps.earlier, stamp), stamps.disowned);
       stamp.accept(out, stamps.heard);
     }
 
     private static Stamps read(Decoder in) {
       Function<Decoder, Stamp> stamp = Stamp.CODEC.reader();
-      return new Stamps(stamp.apply(in), in.list(stamp), stamp.apply(in), stamp.apply(in));
+      return new Stamps(
+          stamp.apply(in), in.number(), in.list(stamp), stamp.apply(in), stamp.apply(in));
     }
   }
 

@@ -9,8 +9,12 @@ import dev.unpick.core.state.Staging;
 import dev.unpick.model.Limits;
 import dev.unpick.model.api.DatedKeys;
 import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Decoder;
+import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Tables;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 
 /** What a partition has last lost of its history, and whether a person has dealt with that. */
@@ -36,7 +40,33 @@ public final class LastLoss {
   /** The clock value of the last action that may have run before, in what is lost. */
   private final Register<Long> lastRerun;
 
-  public LastLoss(Staging staging) {
+  /**
+   * By peer, the last clock value at which it may have shown this partition a write that it lost.
+   */
+  private final Register<Map<Integer, Long>> ofPeers;
+
+  /** Up to this clock value an earlier release ran, which noted none of those. */
+  private final long unnotedThrough;
+
+  /** The same, for jobs. */
+  private final Map<Integer, Long> sharedOfPeers;
+
+  public LastLoss(Staging staging, long clock) {
+    ofPeers =
+        staging.register(
+            Spaces.PACKETS,
+            Tables.Packets.PEER_LOSSES,
+            new Codec<>(
+                (out, all) -> out.map(all, Encoder::count, Encoder::number),
+                in -> in.map(Decoder::count, Decoder::number)),
+            Map.of());
+    sharedOfPeers = new ConcurrentSkipListMap<>(ofPeers.get());
+    var unnoted =
+        staging.register(Spaces.PACKETS, Tables.Packets.PEER_LOSSES_SINCE, Codec.NUMBER, 0L);
+    if (unnoted.get() == 0) {
+      unnoted.setLazily(Math.max(1, clock));
+    }
+    unnotedThrough = unnoted.get();
     foundAt = staging.register(Spaces.PACKETS, Tables.Packets.LOSS_FOUND_AT, Codec.NUMBER, 0L);
     closed = staging.register(Spaces.PACKETS, Tables.Packets.LOSS_CLOSED, Codec.NUMBER, 0L);
     lost =
@@ -56,6 +86,16 @@ public final class LastLoss {
     }
     lost.set(isOpen() ? found.plus(lost.get()) : found);
     foundAt.set(Math.max(foundAt.get() + 1, now));
+  }
+
+  public void peerLostActions(int peer, long throughClock) {
+    sharedOfPeers.merge(peer, throughClock, Math::max);
+    ofPeers.set(sharedOfPeers);
+  }
+
+  /** Whether this partition may have seen a write that is in a peer's loss. Any thread may ask. */
+  public boolean mayHaveSeen(int peer, HistoryLost loss) {
+    return Math.max(unnotedThrough, sharedOfPeers.getOrDefault(peer, 0L)) > loss.afterClock();
   }
 
   void ranAgain(long clock) {

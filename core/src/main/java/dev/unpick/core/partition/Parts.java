@@ -84,7 +84,7 @@ public record Parts(
         new Readers(staging, clock),
         new RevocationLog(staging),
         new Coverage(staging, clock),
-        new LastLoss(staging),
+        new LastLoss(staging, clock.read()),
         new QuestionLists(staging, clock::read),
         workers);
   }

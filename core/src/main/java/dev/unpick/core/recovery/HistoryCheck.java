@@ -8,6 +8,9 @@ import dev.unpick.core.link.Outputs;
 import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.StateTable;
 import dev.unpick.model.Hashes;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Decoder;
+import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Tables;
@@ -39,10 +42,33 @@ public final class HistoryCheck {
     /** A peer has heard something from this group that is not in its history. */
     default void lost(int witness, Stamp heard, long now) {}
 
+    /**
+     * A peer may have lost actions up to a clock value, and had told this group of their results.
+     */
+    default void peerLostActions(int peer, long throughClock) {}
+
     /** The first message of a peer's new leader is about to be taken. */
     default void leaderChanged(int peer) {}
   }
 
+  /** See {@link Envelope.Stamps}. */
+  private record Heard(Stamp stamp, long lastActions) {
+    static final Heard NONE = new Heard(Stamp.NONE, 0);
+    static final Codec<Heard> CODEC = new Codec<>(Heard::write, Heard::read);
+
+    private static void write(Encoder out, Heard heard) {
+      Stamp.CODEC.writer().accept(out, heard.stamp);
+      out.number(heard.lastActions);
+    }
+
+    /** Format 3 has only the stamp. */
+    private static Heard read(Decoder in) {
+      Stamp stamp = Stamp.CODEC.reader().apply(in);
+      return new Heard(stamp, in.hasMore() ? in.number() : stamp.batch());
+    }
+  }
+
+  private final Staging staging;
   private final Outputs post;
   private final LeaderTerms tenures;
   private final LongSupplier mark;
@@ -50,7 +76,7 @@ public final class HistoryCheck {
   private final List<Stamp> latestLeaders;
 
   /** By peer, the latest stamp that was taken. Each includes those before, or disowns them. */
-  private final StateTable<Integer, Stamp> heard;
+  private final StateTable<Integer, Heard> heard;
 
   /** By peer, the lost stamp of this group that the listener was last told of. */
   private final StateTable<Integer, Stamp> disowned;
@@ -66,6 +92,7 @@ public final class HistoryCheck {
    */
   public HistoryCheck(
       Staging staging, Outputs post, LeaderTerms tenures, LongSupplier mark, Listener listener) {
+    this.staging = staging;
     this.post = post;
     this.tenures = tenures;
     this.mark = mark;
@@ -73,7 +100,7 @@ public final class HistoryCheck {
     latestLeaders = tenures.earlier(LEADERS_PER_MESSAGE);
     heard =
         staging.table(
-            Spaces.PACKETS, Tables.Packets.HEARD, peer -> Keys.of(peer.longValue()), Stamp.CODEC);
+            Spaces.PACKETS, Tables.Packets.HEARD, peer -> Keys.of(peer.longValue()), Heard.CODEC);
     disowned =
         staging.table(
             Spaces.PACKETS,
@@ -99,18 +126,22 @@ public final class HistoryCheck {
   }
 
   private boolean hear(int peer, Envelope.Stamps stamps) {
-    Stamp last = heardOf(peer);
+    Heard before = Objects.requireNonNullElse(heard.get(peer), Heard.NONE);
+    Stamp last = before.stamp;
     Stamp next = stamps.own();
     if (last.tenure() != next.tenure()) {
       if (stamps.disowned().covers(last) && !last.equals(Stamp.NONE)) {
         disownedIn.put(peer, next);
+        if (!stamps.follow(new Stamp(last.tenure(), before.lastActions, 0))) {
+          listener.peerLostActions(peer, last.mark());
+        }
       } else if (!stamps.follow(last)) {
         return false;
       }
       listener.leaderChanged(peer);
     }
     if (!last.covers(next)) {
-      heard.putLazily(peer, next);
+      heard.putLazily(peer, new Heard(next, stamps.lastActions()));
     }
     Stamp first = disownedIn.getOrDefault(peer, Stamp.NONE);
     return first.tenure() != next.tenure() || next.covers(first);
@@ -170,18 +201,20 @@ public final class HistoryCheck {
   private Envelope.Stamps stampsFor(int peer, List<Stamp> leaders) {
     Stamp own = tenures.stamp(mark.getAsLong());
     if (isConfirmedBy(peer)) {
-      return new Envelope.Stamps(own, List.of(), Stamp.NONE, heardOf(peer));
+      return new Envelope.Stamps(
+          own, staging.lastRecordBatch(), List.of(), Stamp.NONE, heardOf(peer));
     }
     var earlier = new ArrayList<>(leaders);
     Stamp echo = echoes.get(peer);
     if (echo != null && tenures.includes(echo)) {
       earlier.add(echo);
     }
-    return new Envelope.Stamps(own, earlier, disownedTo(peer), heardOf(peer));
+    return new Envelope.Stamps(
+        own, staging.lastRecordBatch(), earlier, disownedTo(peer), heardOf(peer));
   }
 
   private Stamp heardOf(int peer) {
-    return Objects.requireNonNullElse(heard.get(peer), Stamp.NONE);
+    return Objects.requireNonNullElse(heard.get(peer), Heard.NONE).stamp;
   }
 
   private Stamp disownedTo(int peer) {

@@ -141,6 +141,11 @@ public final class Recovery implements HistoryCheck.Listener {
   }
 
   @Override
+  public void peerLostActions(int peer, long throughClock) {
+    parts.loss().peerLostActions(peer, throughClock);
+  }
+
+  @Override
   public void leaderChanged(int peer) {
     parts.coverage().forget(peer);
   }

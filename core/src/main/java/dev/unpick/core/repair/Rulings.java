@@ -6,6 +6,7 @@ import dev.unpick.core.exec.Patches;
 import dev.unpick.core.history.History;
 import dev.unpick.core.history.Terms;
 import dev.unpick.core.partition.Deployments;
+import dev.unpick.core.partition.LastLoss;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.replay.RulingSet;
 import dev.unpick.core.revocation.PrincipalState;
@@ -41,6 +42,7 @@ final class Rulings {
   private final Register<Long> verdictCount;
   private final RevocationLog log;
   private final History history;
+  private final LastLoss lastLoss;
   private final String service;
   private final int partition;
   private final Deployments deployments;
@@ -54,6 +56,7 @@ final class Rulings {
     partition = parts.id();
     log = parts.revocations();
     history = parts.history();
+    lastLoss = parts.loss();
     deployments = parts.deployments();
     brief =
         staging.register(
@@ -232,7 +235,14 @@ final class Rulings {
       }
     }
     snapshot =
-        new RulingSet(repair(), service, revocations, verdictCount.get() > 0, recoders, losses());
+        new RulingSet(
+            repair(),
+            service,
+            revocations,
+            verdictCount.get() > 0,
+            recoders,
+            losses(),
+            lastLoss::mayHaveSeen);
   }
 
   /** The patches of this service that the repair makes or ends. */

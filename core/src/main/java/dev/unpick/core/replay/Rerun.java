@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Works out what an action that is not cancelled becomes. The cases are those of "What becomes of
- * each action" in docs/reference/repair.md, in that order.
+ * each action" in docs/internals/replay.md, in that order.
  */
 final class Rerun {
   private final ReplayContext replayContext;
@@ -70,6 +70,10 @@ final class Rerun {
       int above = ((Origin.Called) action.origin()).depth() - 1;
       return doubts.ask(TOO_DEEP, "Over " + above + " calls in a row exist only in the replay");
     }
+    // Only a redo can find this, so no question that a later repair may end goes before it.
+    if (restsOnALostWrite() && !replayContext.load(input).isReadOnly()) {
+      return doubts.askAboutLostWrite(lostRead());
+    }
     Trigger.Read cited = source.firstChange(replayContext.citations());
     if (cited != null) {
       // After an earlier repair, the citation may have been wrong long before this one.
@@ -87,9 +91,7 @@ final class Rerun {
           ? doubts.ask(CALL_FAILED, recorded.answer())
           : doubts.ask(HANDLER_MISSING, reason);
     }
-    if (restsOnALostWrite() && !program.isReadOnly()) {
-      return doubts.askAboutLostWrite(lostRead());
-    }
+
     Revision question = program.isFact() ? askAboutFact(program) : null;
     if (question != null) {
       return question;

@@ -16,6 +16,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 
 /**
@@ -23,6 +24,7 @@ import java.util.stream.Stream;
  *
  * @param recoders the repairs whose patches it makes or ends. It is only asked, and has no order
  * @param losses by partition, what a resume or a restore may have lost, if it is a redo
+ * @param mayHaveSeen whether this partition may have been shown a write that one of those has lost
  */
 public record RulingSet(
     long repair,
@@ -30,7 +32,8 @@ public record RulingSet(
     Revocations revocations,
     boolean hasVerdicts,
     Set<Long> recoders,
-    Map<Integer, HistoryLost> losses) {
+    Map<Integer, HistoryLost> losses,
+    BiPredicate<Integer, HistoryLost> mayHaveSeen) {
 
   boolean revokes(Action action) {
     return revocations.revokes(service, action);
@@ -72,9 +75,11 @@ public record RulingSet(
         .toList();
   }
 
-  /** Whether a look-up was made at a time of which its source may have lost the record. */
+  /** Whether a look-up may have seen a write that its source has lost. */
   boolean isLost(Reads.Remote read) {
     HistoryLost lost = losses.get(read.partition());
-    return lost != null && lost.spans(read.point().clock());
+    return lost != null
+        && lost.spans(read.point().clock())
+        && mayHaveSeen.test(read.partition(), lost);
   }
 }

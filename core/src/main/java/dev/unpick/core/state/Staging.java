@@ -43,6 +43,7 @@ public final class Staging {
   private int sealsSinceTrim;
   private boolean mayBeFull;
   private long recordedBytes;
+  private long lastRecordBatch;
   private long rewrittenBytes;
   private long expireBefore;
   private long sealed;
@@ -164,9 +165,15 @@ public final class Staging {
 
   public void append(Batch.Append record) {
     records.add(record);
+    lastRecordBatch = openBatch();
     hold(record.bytes().length);
     recordedBytes += record.bytes().length;
     changed = true;
+  }
+
+  /** The last batch in which this leader has recorded an action, or 0. */
+  public long lastRecordBatch() {
+    return lastRecordBatch;
   }
 
   public void expireRecordsBefore(long clock) {

@@ -53,7 +53,7 @@ final class StateFollowsOrders {
   private final Set<Feature> features;
   private final MemoryCluster cluster;
   private final Repairs repairs;
-  private Pasts pasts;
+  private final Pasts pasts;
   private long revisionBatches;
   private int commands;
 
@@ -101,28 +101,7 @@ final class StateFollowsOrders {
         };
     law.accept("In another sequence", other -> other.giveShuffled(orders));
     law.accept("With an order taken back", other -> other.giveAndTakeBack(orders, all.getFirst()));
-    var redone = new StateFollowsOrders(seed, features, "Lost and redone");
-    redone.giveAndLose(orders);
-    if (redone.asksAboutALostRead()) {
-      law.accept("Lost later, and redone", other -> other.commitLater().giveAndLose(orders));
-    } else {
-      redone.compare("Lost and redone", right, plain);
-    }
-  }
-
-  /** A known issue: only a later commit shows that no write was lost which had been looked up. */
-  private boolean asksAboutALostRead() {
-    return state().values().stream()
-        .anyMatch(it -> it instanceof List<?> question && question.contains(Doubt.Cause.READ_LOST));
-  }
-
-  /** No partition goes back further than this. */
-  private StateFollowsOrders commitLater() {
-    cluster.timeline().runFor(Setbacks.HALT);
-    var nobody = new Ruling.Revoke("nobody", 0, Long.MAX_VALUE);
-    apply(send(new Control.Revoke(author(), List.of(nobody), false)));
-    pasts = new Pasts(cluster);
-    return this;
+    law.accept("Lost and redone", other -> other.giveAndLose(orders));
   }
 
   /** At least two. No two name the same principal, action or handler, so they commute. */

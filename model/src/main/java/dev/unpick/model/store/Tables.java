@@ -87,6 +87,8 @@ public final class Tables {
     public static final char ORPHANED_ORDERS = 'w';
     public static final char ORPHANED_ORDER_COUNT = 'W';
     public static final char OUTBOX_ALIGNMENT = 'O';
+    public static final char PEER_LOSSES = 'e';
+    public static final char PEER_LOSSES_SINCE = 'f';
 
     private Packets() {}
   }

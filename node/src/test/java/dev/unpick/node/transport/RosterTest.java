@@ -106,7 +106,7 @@ class RosterTest {
     micros += 10_000;
     for (Leader leader : leaders.values()) {
       leader.gossip.tick(micros);
-      leader.post.stamp(_ -> new Envelope.Stamps(Stamp.NONE, List.of(), Stamp.NONE, Stamp.NONE));
+      leader.post.stamp(_ -> new Envelope.Stamps(Stamp.NONE, 0, List.of(), Stamp.NONE, Stamp.NONE));
       for (Output output : leader.post.drain(null).outputs()) {
         var send = (Output.Send) output;
         messages++;
