@@ -1,5 +1,7 @@
 package dev.unpick.testkit;
 
+import dev.unpick.core.link.Frame;
+import dev.unpick.core.link.Envelope;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -242,9 +244,13 @@ final class RestoreTest {
     var cluster = MemoryCluster.start(catalog, Settings.defaults("test"));
     cluster.timeline().runFor(Duration.ofMillis(500));
     var bytes = new LongAdder();
-    cluster
-        .network()
-        .setTap((from, _, message) -> bytes.add(from == Catalog.COORDINATOR ? message.length : 0));
+    var pings = new LongAdder();
+    cluster.network().setTap((from, to, message) -> {
+      bytes.add(from == Catalog.COORDINATOR ? message.length : 0);
+      if (to != Catalog.COORDINATOR && Envelope.CODEC.decode(message).frames().contains(new Frame.Ping())) {
+        pings.increment();
+      }
+    });
     markRestored(cluster, cluster.timeline().now());
     for (Group group : cluster.groups()) {
       group.start();
@@ -256,7 +262,8 @@ final class RestoreTest {
         (Reply.Repairs)
             cluster.call(cluster.coordinator(), new Control.ListRepairs(Long.MAX_VALUE, 1));
     assertThat(redo.repairs().getFirst().doneMicros()).isPositive();
-    assertThat(bytes.sum()).isLessThan(15_000_000);
+    assertThat(bytes.sum()).isLessThan(4_000_000);
+ assertThat(pings.sum()).isLessThan(100);
   }
 
   @Test

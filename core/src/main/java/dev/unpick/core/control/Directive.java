@@ -143,7 +143,7 @@ public record Directive(
       List<Redone> repairs,
       long givenBy,
       boolean mayHaveLeft,
-      @Nullable Map<Integer, HistoryLost> lostAfter) {}
+      @Nullable Losses lostAfter) {}
 
   /** A repair, and the patches that it makes or ends. */
   @JsonIgnoreProperties("asked")

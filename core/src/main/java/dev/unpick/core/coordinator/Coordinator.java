@@ -56,13 +56,7 @@ public final class Coordinator implements Machine {
   private static final long QUIET_MICROS_PER_PARTITION = 100;
   private static final long QUIET_STEP_MICROS = 50_000;
 
-  /**
-   * Each partition that reports a loss begins the redo anew, and every brief lists all the losses.
-   * After a restore that would send the cube of their number, so a step waits for the last one's.
-   */
-  private static final long REDO_BYTES_PER_MICRO = 10;
-
-  private static final long LONGEST_REDO_PAUSE_MICROS = 2_000_000;
+  
   private static final int MAX_LISTED = 1000;
 
   private final Catalog catalog;
@@ -103,7 +97,7 @@ public final class Coordinator implements Machine {
   private final Map<Long, Cascade> cascades = new TreeMap<>();
 
   private long steppedAt;
-  private long redoBytes;
+  
   private boolean news;
 
   public Coordinator(Catalog catalog, Settings settings, Store store, long term, long now) {
@@ -355,18 +349,11 @@ public final class Coordinator implements Machine {
 
   @Override
   public Ready drain(long now) {
-    long sending = Math.min(redoBytes / REDO_BYTES_PER_MICRO, LONGEST_REDO_PAUSE_MICROS);
-    if (Math.abs(now - steppedAt) >= Math.max(pauseMicros(), sending)) {
+    if (Math.abs(now - steppedAt) >= pauseMicros()) {
       step(now);
     }
     reportValidator.check().stampMessages();
-    Ready ready = post.drain(staging.seal());
-    if (courses.values().stream().anyMatch(RepairProgress::redoes)) {
-      for (Output output : ready.outputs()) {
-        redoBytes += output instanceof Output.Send send ? send.message().length : 0;
-      }
-    }
-    return ready;
+    return post.drain(staging.seal());
   }
 
   private long pauseMicros() {
@@ -379,10 +366,9 @@ public final class Coordinator implements Machine {
 
   private void step(long now) {
     steppedAt = now;
-    redoBytes = 0;
     news = false;
-
-    schedule();
+ reportValidator.heedLosses(now);
+ schedule();
     for (Repair repair : repairStore.open()) {
       if (repair.blockedMicros == 0 && notBlocked(repair).isEmpty()) {
         repair.blockedMicros = now;

@@ -21,11 +21,20 @@ final class DirectiveSender {
   private static final long BUSY_MICROS = 100_000;
   private static final long QUIET_MICROS = 1_000_000;
 
+  /**
+   * After a restore each brief lists every partition. Links would drop most of a whole round, and
+   * the rest would be repeated before their answers came. So the partitions take turns.
+   */
+  private static final long REDO_BYTES_PER_MICRO = 10;
+
+
   private final Outputs post;
   private final Reports reports;
   private final ReportValidator reportValidator;
   private final Map<Integer, Last> sent = new HashMap<>();
   private long count;
+ private int turn;
+ private long directedAt;
 
   private record Last(Directive directive, Lineage.Mandate mandate, long at) {}
 
@@ -42,7 +51,13 @@ final class DirectiveSender {
     Directive.Standing standing = repairStore.summary();
     boolean redoing = courses.values().stream().anyMatch(RepairProgress::redoes);
     long furthestClock = reports.furthestClock();
-    for (int partition : reports.partitions()) {
+    List<Integer> partitions = reports.partitions();
+    long elapsed = Math.clamp(Math.abs(now - directedAt), 1, BUSY_MICROS);
+ directedAt = now;
+ long room = redoing ? elapsed * REDO_BYTES_PER_MICRO : Long.MAX_VALUE;
+    for (int left = partitions.size(); left > 0 && room > 0; left--) {
+      int partition = partitions.get(turn);
+      turn = (turn + 1) % partitions.size();
       Report report = reports.of(partition);
       boolean blocks = report != null && report.blockVersion() == revocations.version();
       List<Directive.Drive> drives =
@@ -79,10 +94,9 @@ final class DirectiveSender {
           || isNews(directive, last.directive, report)) {
         count++;
         sent.put(partition, new Last(directive, mandate, now));
-        post.send(
-            partition,
-            new Frame.Control(
-                ControlCodec.DIRECTIVE.encode(directive), Lineage.Mandate.CODEC.encode(mandate)));
+        byte[] bytes = ControlCodec.DIRECTIVE.encode(directive);
+ room -= bytes.length;
+ post.send(partition, new Frame.Control(bytes, Lineage.Mandate.CODEC.encode(mandate)));
       }
     }
   }

@@ -79,10 +79,10 @@ final class Redos {
     }
   }
 
-  /** A partition has lost some of its history, and knows the epochs up to one to be done. */
-  Repair partitionWentBack(int partition, HistoryLost lost, long lastDone, long now) {
+  /** Partitions have lost some of their history, and all know the epochs up to one to be done. */
+ Repair partitionsWentBack(Map<Integer, HistoryLost> losses, long lastDone, long now) {
     repairStore.keepDrafts(repair -> repair.phase().mayHavePublished());
-    return begin(lastDone + 1, List.of(), false, Map.of(partition, lost), now);
+    return begin(lastDone + 1, List.of(), false, losses, now);
   }
 
   /**

@@ -1,5 +1,7 @@
 package dev.unpick.core.coordinator;
 
+import dev.unpick.core.control.HistoryLost;
+import java.util.TreeMap;
 import dev.unpick.core.control.Lineage;
 import dev.unpick.core.control.Report;
 import dev.unpick.core.link.Frame;
@@ -40,6 +42,7 @@ final class ReportValidator {
   private final StateTable<Integer, Heeded> heeded;
   private final Map<Integer, Lineage.Stamp> vetted = new HashMap<>();
   private final Map<Integer, Survey> surveys = new HashMap<>();
+ private final LossReports lossReports = new LossReports();
 
   /** A partition's last loss, and the repair that asks about it. Format 3 has none. */
   private record Heeded(long foundAt, long redo) {
@@ -110,10 +113,10 @@ final class ReportValidator {
     if (!isAhead(footing) && lostRevocations.knows(footing.digest())) {
       vetted.put(partition, footing.obeyed());
       if (footing.lossFoundAt() > heededOf(partition).foundAt) {
-        long redo = heedLoss(partition, report, footing, now);
-        heeded.put(partition, new Heeded(footing.lossFoundAt(), redo));
+        lossReports.add(new LossReports.Loss(partition, report, footing), now);
+        heedLosses(now);
       }
-      return true;
+      return footing.lossFoundAt() <= heededOf(partition).foundAt;
     }
     Survey last = surveys.get(partition);
     LostRevocations.Reading log =
@@ -125,8 +128,30 @@ final class ReportValidator {
     return false;
   }
 
-  /** No leader of the partition has obeyed a directive since it went back. Returns the redo. */
-  private long heedLoss(int partition, Report report, Lineage.Footing footing, long now) {
+  /** Call it in each step. No leader of those partitions has obeyed a directive since its loss. */
+  void heedLosses(long now) {
+    Repair open = repairStore.applying();
+ List<LossReports.Loss> due = lossReports.takeDue(open != null && open.redo != null, now);
+    if (due.isEmpty()) {
+      return;
+    }
+    var losses = new TreeMap<Integer, HistoryLost>();
+    long lastDone = Long.MAX_VALUE;
+    for (LossReports.Loss loss : due) {
+      forgetLost(loss.partition(), loss.report(), loss.footing());
+      losses.put(loss.partition(), loss.footing().lost());
+      lastDone = Math.min(lastDone, loss.footing().left().lastDone());
+    }
+    Repair redo = redos.partitionsWentBack(losses, lastDone, now);
+    var questions = new LossQuestions(repairStore, catalog);
+    for (LossReports.Loss loss : due) {
+      Lineage.Footing footing = loss.footing();
+      questions.ask(redo, loss.partition(), footing.lost(), footing.left(), now);
+      heeded.put(loss.partition(), new Heeded(footing.lossFoundAt(), redo.id));
+    }
+  }
+
+  private void forgetLost(int partition, Report report, Lineage.Footing footing) {
     CoordinatorState coordinatorState = repairStore.amend();
     Report last = reports.of(partition);
     if (last == null || last.version().tenure() != report.version().tenure()) {
@@ -134,14 +159,10 @@ final class ReportValidator {
           partition, report.firstFollowUp()); // Later numbers are used again.
       coordinatorState.followUpsUnderWay.remove(partition);
     }
-    long lastDone = footing.left().lastDone();
-    if (lastDone < coordinatorState.lastDone || report.unanswered() > 0) {
+    if (footing.left().lastDone() < coordinatorState.lastDone || report.unanswered() > 0) {
       abandonNetting(partition);
     }
-    Repair redo = redos.partitionWentBack(partition, footing.lost(), lastDone, now);
-    new LossQuestions(repairStore, catalog)
-        .ask(redo, partition, footing.lost(), footing.left(), now);
-    return redo.id;
+    
   }
 
   /** Its service's partitions may no longer agree on the rounds of the epochs that are done. */

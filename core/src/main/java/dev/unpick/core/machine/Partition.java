@@ -133,7 +133,7 @@ final class Partition implements Machine, Outbox.Host, Repairs.Host {
 
   @Override
   public void resumed(long lineage, long now) {
-    if (recovery.resumed(Math.max(lineage, lastRestore.lineage()), now)) {
+    if (recovery.resumed(lineage, lastRestore.lineage(), now)) {
       outbox.resumed();
       inbox.resumed(now);
     }

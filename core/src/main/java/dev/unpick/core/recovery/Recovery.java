@@ -86,12 +86,16 @@ public final class Recovery implements HistoryCheck.Listener {
     }
   }
 
-  /** Returns whether no earlier leader knew of a resume, and there was anything to lose. */
-  public boolean resumed(long resume, long now) {
-    if (resume <= lineage.get()) {
+  /**
+   * Takes when the last resume and the last restore were. Returns whether no earlier leader knew of
+   * one, and there was anything to lose.
+   */
+  public boolean resumed(long resume, long restore, long now) {
+    boolean isResumed = resume > lineage.get();
+    if (!isResumed && restore <= lineage.get()) {
       return false;
     }
-    lineage.set(resume);
+    lineage.set(Math.max(resume, restore));
     // A resume also founds groups. If one that is empty has lost anything, a peer says so.
     if (tenures.lostBefore(now).startedEmpty()) {
       return false;
@@ -99,6 +103,10 @@ public final class Recovery implements HistoryCheck.Listener {
     // A clock that was a little ahead has only counted, from where this one would go on.
     parts.clock().skipPast(now + UNSTAMPED_MICROS);
     raise(tenures.lostBefore(now), now);
+    // A restore's cut is consistent, so no peer has heard more.
+    if (isResumed) {
+      idleLinkProbe.pingEverybody();
+    }
     return true;
   }
 
@@ -109,7 +117,8 @@ public final class Recovery implements HistoryCheck.Listener {
       // The wall clock may have yet to reach the lost positions, which must not be used again.
       parts.clock().advance(heard.mark() + UNSTAMPED_MICROS);
       raise(found, now);
-    }
+ idleLinkProbe.pingEverybody();
+}
     if (witness != Catalog.COORDINATOR) {
       // Its look-ups may have registered it as a reader in what is lost.
       parts.readers().addToTable(RowRef.ANSWERS, witness);
@@ -128,7 +137,6 @@ public final class Recovery implements HistoryCheck.Listener {
     long batch = parts.staging().openBatch();
     parts.post().dropHintsWhile(() -> parts.staging().committedBatch() < batch);
     repairs.wentBack();
-    idleLinkProbe.pingEverybody();
   }
 
   private void realign(int peer, HistoryLost loss) {

@@ -80,7 +80,7 @@ final class Rulings {
   /** See {@link Directive.Redo}. */
   Map<Integer, HistoryLost> losses() {
     Directive.Redo redo = brief.get().redo();
-    return redo == null || redo.lostAfter() == null ? Map.of() : redo.lostAfter();
+    return redo == null || redo.lostAfter() == null ? Map.of() : redo.lostAfter().byPartition();
   }
 
   /** 0 until the coordinator's brief arrives. */
