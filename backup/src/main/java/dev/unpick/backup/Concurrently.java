@@ -10,11 +10,11 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Runs blocking work side by side. */
-final class Concurrently {
+public final class Concurrently {
   private Concurrently() {}
 
   /** After a failure it starts nothing more, and throws that once the rest have ended. */
-  static <T> void forEach(Collection<T> items, int width, Consumer<T> action) {
+  public static <T> void forEach(Collection<T> items, int width, Consumer<T> action) {
     var failure = new AtomicReference<@Nullable RuntimeException>();
     var tasks = new ArrayList<CompletableFuture<?>>();
     try (ExecutorService threads = Executors.newFixedThreadPool(width)) {

@@ -1,5 +1,7 @@
 package dev.unpick.backup;
 
+import java.util.ArrayList;
+import java.util.function.Function;
 
 import dev.unpick.backup.objects.BackupException;
 import dev.unpick.model.codec.BatchCodec;
@@ -99,7 +101,7 @@ public final class Cut {
                 source.copyStoreFile(base, file, OutputStream.nullOutputStream());
                 bytes.add(file.bytes());
               });
-          chunksOf(group).forEachOrdered(chunk -> bytes.add(chunk.length));
+          chunksOf(group, chunk -> chunk.length).forEachOrdered(bytes::add);
         });
     return bytes.sum();
   }
@@ -141,7 +143,7 @@ public final class Cut {
               number < groups.size() ? groups.get(number) : new Group(number, null, List.of());
           install(group, each.getValue());
           try (DiskStore store = DiskStore.open(each.getValue(), StoreOptions.DEFAULT)) {
-            chunksOf(group).forEachOrdered(chunk -> replay(number, chunk, store));
+            chunksOf(group, Cut::decode).forEachOrdered(chunk -> replay(number, chunk, store));
             finish.accept(number, store);
             built.put(number, store.checkpoint(0).join());
           }
@@ -180,16 +182,23 @@ public final class Cut {
     }
   }
 
-  private Stream<byte[]> chunksOf(Group group) {
+  private <T> Stream<T> chunksOf(Group group, Function<byte[], T> read) {
     int largest = group.chunks().stream().mapToInt(it -> it.chunk().bytes()).max().orElse(1);
     int ahead = Math.clamp(READ_AHEAD_BYTES / largest, 2, Incarnation.REQUESTS);
-    return group.chunks().stream().gather(Gatherers.mapConcurrent(ahead, source::batchesOf));
+    return group.chunks().stream().gather(Gatherers.mapConcurrent(ahead, it -> read.apply(source.batchesOf(it))));
   }
 
-  private void replay(int group, byte[] chunk, Store store) {
-    long applied = CommitTime.of(store).micros();
+  private static List<Batch> decode(byte[] chunk) {
+    var batches = new ArrayList<Batch>();
     for (var in = new Decoder(chunk); in.hasMore(); ) {
-      Batch batch = BatchCodec.BATCH.reader().apply(in);
+      batches.add(BatchCodec.BATCH.reader().apply(in));
+    }
+    return batches;
+  }
+
+  private void replay(int group, List<Batch> chunk, Store store) {
+ long applied = CommitTime.of(store).micros();
+ for (Batch batch : chunk) {
       long time = CommitTime.of(batch).micros();
       if (applied < time && time <= micros && !store.apply(batch)) {
         throw new BackupException(

@@ -1,5 +1,6 @@
 package dev.unpick.node.backup;
 
+import dev.unpick.backup.Concurrently;
 import static java.util.Objects.requireNonNull;
 
 import dev.unpick.backup.Backup;
@@ -44,7 +45,10 @@ import java.util.stream.IntStream;
  * and replayed beside them first, and then linked into place.
  */
 public final class ClusterRestore {
-  private final Cluster cluster;
+  /** They mostly wait for syncs, which the disk can share. */
+ private static final int INSTALLS_AT_ONCE = 16;
+
+ private final Cluster cluster;
   private final List<NodeSpec> nodes;
   private final Backup backup;
   private final Cut cut;
@@ -107,34 +111,32 @@ public final class ClusterRestore {
     try {
       cut.restoreFiles(work);
       checkLayout(LayoutRecord.readFrom(work));
-      Later later = later(work, warn);
-      List<RestoreStatus.LaterRevocation> revocations = later.revocations;
-      int groups = later.groups;
-      check(
-          groups <= cluster.groups().size(),
-          "Services were added after that time, and must learn that their work is lost. Use the"
-              + " file that lists them, with --other-release");
       var stores = new TreeMap<Integer, Path>();
-      nodes.forEach(
-          node ->
-              groupsOn(node, groups)
-                  .forEach(group -> stores.put(group, GroupsConfig.storeFolder(work, group))));
+      IntStream.concat(
+              IntStream.of(Catalog.COORDINATOR),
+              nodes.stream().flatMapToInt(node -> groupsOn(node, Integer.MAX_VALUE)))
+          .forEach(group -> stores.put(group, GroupsConfig.storeFolder(work, group)));
+      var later = new CompletableFuture<Later>();
       Map<Integer, Checkpoint> built =
           cut.restoreStores(
               stores,
-              (group, store) ->
-                  store.apply(
-                      LastRestore.mark(
-                          group, store, cut.micros(), restoredMillis * 1000, revocations)));
+              (group, store) -> {
+                List<RestoreStatus.LaterRevocation> lost = List.of();
+                if (group == Catalog.COORDINATOR) {
+                  later.complete(later(new RevocationCopy(store).open(), work, warn));
+                  lost = later.join().revocations;
+                }
+                store.apply(LastRestore.mark(group, store, cut.micros(), restoredMillis * 1000, lost));
+              });
       for (NodeSpec node : nodes) {
-        install(work, built, node, groups);
+        install(work, built, node, later.join().groups);
       }
       IncarnationFile.write(cluster.secrets(), Incarnation.restoredAt(restoredMillis));
       for (NodeSpec node : nodes) {
         Folders.delete(node.data().resolve(IncarnationFile.RESTORING));
         Folders.sync(node.data());
       }
-      return revocations;
+      return later.join().revocations;
     } catch (IOException | RuntimeException e) {
       nodes.forEach(node -> clearUnfinished(node.data()));
       if (!existed) {
@@ -151,8 +153,7 @@ public final class ClusterRestore {
    * Every incarnation that ran after the cut is lost with it. Damage there may be the very reason
    * for an earlier time, so it stops nothing.
    */
-  private Later later(Path work, Consumer<String> warn) {
-    RevocationLog then = revocationsAt(cut, work);
+  private Later later(RevocationLog then, Path work, Consumer<String> warn) {
     int groups = cut.deployed().groups();
     var revocations = new LinkedHashSet<RestoreStatus.LaterRevocation>();
     // Other machines may have started this one already, and all must find the same.
@@ -173,6 +174,10 @@ public final class ClusterRestore {
                 .formatted(e.getMessage(), each.name()));
       }
     }
+    check(
+        groups <= cluster.groups().size(),
+        "Services were added after that time, and must learn that their work is lost. Use the"
+            + " file that lists them, with --other-release");
     return new Later(groups, List.copyOf(revocations));
   }
 
@@ -255,10 +260,7 @@ public final class ClusterRestore {
       throws IOException {
     Folders.create(node.data().resolve(IncarnationFile.RESTORING));
     Folders.sync(node.data());
-    groupsOn(node, groups)
-        .forEach(
-            group ->
-                DiskStore.install(
+    Concurrently.forEach(groupsOn(node, groups).boxed().toList(), INSTALLS_AT_ONCE, group -> DiskStore.install(
                     requireNonNull(built.get(group)),
                     GroupsConfig.storeFolder(node.data(), group)));
     var restored = new KeptCode(work);
