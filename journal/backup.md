@@ -32,12 +32,26 @@ A partition without a leader stops the cut for all. Restoring the others to a la
 | Where a restore's name is kept | In the data folder, and in the secrets for empty folders | In the secrets alone, by which a drill on the same machine would stop the real nodes |
 
 The backup's history is never merged, so a restored store begins with several files for each hour, and merges its runs as it goes. That was not tried at thirty days.
-One rotten history file spoils every later base, and nothing mends that but an empty place.
+
+### Rot
+
+Bases share history files, so one that had rotted spoiled every later time, and nothing noticed.
+
+| Option | |
+|---|---|
+| Upload that file again | Replicas have merged it into others by then |
+| `backup check` leaves a mark for the leader | Somebody has to run it, with the right to write |
+| A full upload every week | It writes what a scrub only reads, and doubles the room |
+| **Each hourly base first lists the last one's files, and reads a twenty-fourth of them** | Chosen. On damage the group goes up whole. Idle groups and jars are checked too |
+
+The price is one reading of the backup a day. The times between the damaged file's base and the new one stay listed, and are refused. A gap would say so sooner, but would outlive a file that is put back.
 
 ## The restore
 
 Each store gets one more batch, which the first leader takes for a [resume](a-loss-is-a-question.md). Serial numbers, repeated requests and open effects then follow the rules that were there.
 The hold is new, and is a flag of its own: the question about the loss may stay open for a day, and mail cannot. Raft's first snapshot now has the term of the store's last batch, or batch ids would recur.
+
+Webhooks wait for the same release. Later revocations are taken from every incarnation that ran after the cut. They are compared by what they revoke, since each incarnation numbers its own repairs.
 
 ## What the checks found
 
@@ -46,6 +60,9 @@ The hold is new, and is a flag of its own: the question about the loss may stay 
 | `lab faults --restores`, second run | Listing an effect that two repairs had withdrawn threw, and spoiled its partition's machine. 300 simulated restores had not met one |
 | Its third run, against SeaweedFS | 88 bookings were sent again, and their twins voided 0.1 s later. The cut fell into a round of netting. Its effects could no longer be twins, and the round ended before the coordinator had given it up. Resumes had that bug too. Such effects now go to a person |
 | Reading the code | Damage after the cut, or to one head, refused every earlier time too |
+
+A three-minute `lab faults --backup` once met its time limit, and its logs were not kept. The same command on four busy cores was right, and took six minutes with its checks, so the limit is the likely cause.
+Three minutes of `--restores` were right too: two restores, one amid a repair, with 892 effects held.
 
 300 seeds with a restore at a random commit time passed. With `commit-clock-hears-nothing` planted, 2 of 30 failed.
 
@@ -61,7 +78,24 @@ Each partition that reported its loss began the redo anew, and each brief lists 
 | 100 | 62 MB | 6.4 MB |
 | 300 | stopped after a minute | 27 MB |
 
-One round of briefs is still the square: about 400 MB at 2,000, by extrapolation. That size was not run again. All of a restore's losses have one cut, so a brief could give them as one.
+That was not enough. Four things still grew with the square:
+
+| Cause | Now |
+|---|---|
+| Each report began a new epoch in every partition | A round waits for as many reports as all before it had, or until they stop coming (`LossReports`) |
+| A loss took about 100 bytes of each brief, and each leader had its own map | Differences, and one copy for a node (`Losses`) |
+| Each partition pinged every other: five minutes, at their pace | Not after a restore, whose cut is consistent |
+| A round of briefs went out at once, and again before its answers came | Partitions take turns, at 10 MB a second |
+
+| 2,000 partitions on four cores, where the idle cluster takes 3.5 | The redo |
+|---|---|
+| With the first three | Open after 300 s. With the backup switched off, 70 s |
+| With all four | 60 s, which ended 35 s after the nodes were ready. The 2,001 first bases went up meanwhile |
+
+These are single runs on a busy machine. A revocation that changes nothing took 8 s there.
+
+Briefs still total the square, as a revocation's clock values do. One loss for all would be linear, but must begin at the last commit of the idlest partition, and every read since would be checked.
+Sending each only its peers' losses gains nothing where keys are hashed.
 
 ## Figures
 

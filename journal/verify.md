@@ -42,8 +42,9 @@ A signed report that blames a right repair is a wrong answer. The simulator now 
 
 - A call that was withdrawn while it waited can run before its parent has switched.
 - While repairs are redone after a resume, the stores really are wrong. It refuses.
-- A resumed coordinator can lack a stop or an unblock without lacking a whole repair (4 of 1,400 runs with losses and stops). It can also lose a decision and note nothing. So verify refuses if the coordinator went back, and takes any redo for a loss.
-  Such a decision would still be reported as an error if a partition went back at the same time, and lost a repair that is on record.
+- A resumed coordinator can lack a stop or an unblock without lacking a whole repair (4 of 1,400 runs with losses and stops). It can also lose a decision and note nothing.
+  At first verify inferred such a loss from the shape of the redo, and refused. A partition's loss at the same time hid that shape, and the decision was reported as an error.
+  The coordinator now stores when it was found to have gone back. After that a replay that agrees is reported, and one that differs is refused.
 
 But its services use only what the oracle already knew. So for one run, each repair that the test kit's own tests finish was verified too. Of 1,814, 12 were called wrong and 19 were refused or threw.
 Most of the 19 were right refusals. The rest, and a reading of the code, showed five rules that the oracle had never needed:

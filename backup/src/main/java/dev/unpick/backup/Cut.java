@@ -1,8 +1,5 @@
 package dev.unpick.backup;
 
-import java.util.ArrayList;
-import java.util.function.Function;
-
 import dev.unpick.backup.objects.BackupException;
 import dev.unpick.model.codec.BatchCodec;
 import dev.unpick.model.codec.Decoder;
@@ -18,6 +15,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +25,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -185,7 +184,8 @@ public final class Cut {
   private <T> Stream<T> chunksOf(Group group, Function<byte[], T> read) {
     int largest = group.chunks().stream().mapToInt(it -> it.chunk().bytes()).max().orElse(1);
     int ahead = Math.clamp(READ_AHEAD_BYTES / largest, 2, Incarnation.REQUESTS);
-    return group.chunks().stream().gather(Gatherers.mapConcurrent(ahead, it -> read.apply(source.batchesOf(it))));
+    return group.chunks().stream()
+        .gather(Gatherers.mapConcurrent(ahead, it -> read.apply(source.batchesOf(it))));
   }
 
   private static List<Batch> decode(byte[] chunk) {
@@ -197,8 +197,8 @@ public final class Cut {
   }
 
   private void replay(int group, List<Batch> chunk, Store store) {
- long applied = CommitTime.of(store).micros();
- for (Batch batch : chunk) {
+    long applied = CommitTime.of(store).micros();
+    for (Batch batch : chunk) {
       long time = CommitTime.of(batch).micros();
       if (applied < time && time <= micros && !store.apply(batch)) {
         throw new BackupException(

@@ -1,13 +1,13 @@
 package dev.unpick.testkit;
 
-import dev.unpick.core.link.Frame;
-import dev.unpick.core.link.Envelope;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.core.Settings;
 import dev.unpick.core.inspect.Inspection;
 import dev.unpick.core.inspect.Viewer;
+import dev.unpick.core.link.Envelope;
+import dev.unpick.core.link.Frame;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Caller;
@@ -245,12 +245,16 @@ final class RestoreTest {
     cluster.timeline().runFor(Duration.ofMillis(500));
     var bytes = new LongAdder();
     var pings = new LongAdder();
-    cluster.network().setTap((from, to, message) -> {
-      bytes.add(from == Catalog.COORDINATOR ? message.length : 0);
-      if (to != Catalog.COORDINATOR && Envelope.CODEC.decode(message).frames().contains(new Frame.Ping())) {
-        pings.increment();
-      }
-    });
+    cluster
+        .network()
+        .setTap(
+            (from, to, message) -> {
+              bytes.add(from == Catalog.COORDINATOR ? message.length : 0);
+              if (to != Catalog.COORDINATOR
+                  && Envelope.CODEC.decode(message).frames().contains(new Frame.Ping())) {
+                pings.increment();
+              }
+            });
     markRestored(cluster, cluster.timeline().now());
     for (Group group : cluster.groups()) {
       group.start();
@@ -263,7 +267,7 @@ final class RestoreTest {
             cluster.call(cluster.coordinator(), new Control.ListRepairs(Long.MAX_VALUE, 1));
     assertThat(redo.repairs().getFirst().doneMicros()).isPositive();
     assertThat(bytes.sum()).isLessThan(4_000_000);
- assertThat(pings.sum()).isLessThan(100);
+    assertThat(pings.sum()).isLessThan(100);
   }
 
   @Test

@@ -48,12 +48,13 @@ public final class Losses {
     if (stored.isObject()) {
       stored.forEachEntry(
           (partition, lost) ->
-              losses.put(Integer.valueOf(partition), Json.MAPPER.convertValue(lost, HistoryLost.class)));
+              losses.put(
+                  Integer.valueOf(partition), Json.MAPPER.convertValue(lost, HistoryLost.class)));
       return new Losses(losses);
     }
     WeakReference<Losses> shared = SHARED.get(stored.asText());
- Losses known = shared == null ? null : shared.get();
- if (known != null) {
+    Losses known = shared == null ? null : shared.get();
+    if (known != null) {
       return known;
     }
 
@@ -63,7 +64,10 @@ public final class Losses {
       partition += in.count();
       last =
           new HistoryLost(
-              last.afterClock() + in.signed(), last.untilClock() + in.signed(), in.flag(), in.flag());
+              last.afterClock() + in.signed(),
+              last.untilClock() + in.signed(),
+              in.flag(),
+              in.flag());
       losses.put(partition, last);
     }
     var read = new Losses(losses);

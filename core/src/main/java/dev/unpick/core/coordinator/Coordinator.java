@@ -1,7 +1,6 @@
 package dev.unpick.core.coordinator;
 
 import dev.unpick.core.Machine;
-import dev.unpick.core.Output;
 import dev.unpick.core.Ready;
 import dev.unpick.core.Settings;
 import dev.unpick.core.control.ControlCodec;
@@ -56,7 +55,6 @@ public final class Coordinator implements Machine {
   private static final long QUIET_MICROS_PER_PARTITION = 100;
   private static final long QUIET_STEP_MICROS = 50_000;
 
-  
   private static final int MAX_LISTED = 1000;
 
   private final Catalog catalog;
@@ -97,7 +95,7 @@ public final class Coordinator implements Machine {
   private final Map<Long, Cascade> cascades = new TreeMap<>();
 
   private long steppedAt;
-  
+
   private boolean news;
 
   public Coordinator(Catalog catalog, Settings settings, Store store, long term, long now) {
@@ -367,8 +365,8 @@ public final class Coordinator implements Machine {
   private void step(long now) {
     steppedAt = now;
     news = false;
- reportValidator.heedLosses(now);
- schedule();
+    reportValidator.heedLosses(now);
+    schedule();
     for (Repair repair : repairStore.open()) {
       if (repair.blockedMicros == 0 && notBlocked(repair).isEmpty()) {
         repair.blockedMicros = now;

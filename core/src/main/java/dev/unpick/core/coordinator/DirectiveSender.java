@@ -27,14 +27,13 @@ final class DirectiveSender {
    */
   private static final long REDO_BYTES_PER_MICRO = 10;
 
-
   private final Outputs post;
   private final Reports reports;
   private final ReportValidator reportValidator;
   private final Map<Integer, Last> sent = new HashMap<>();
   private long count;
- private int turn;
- private long directedAt;
+  private int turn;
+  private long directedAt;
 
   private record Last(Directive directive, Lineage.Mandate mandate, long at) {}
 
@@ -53,8 +52,8 @@ final class DirectiveSender {
     long furthestClock = reports.furthestClock();
     List<Integer> partitions = reports.partitions();
     long elapsed = Math.clamp(Math.abs(now - directedAt), 1, BUSY_MICROS);
- directedAt = now;
- long room = redoing ? elapsed * REDO_BYTES_PER_MICRO : Long.MAX_VALUE;
+    directedAt = now;
+    long room = redoing ? elapsed * REDO_BYTES_PER_MICRO : Long.MAX_VALUE;
     for (int left = partitions.size(); left > 0 && room > 0; left--) {
       int partition = partitions.get(turn);
       turn = (turn + 1) % partitions.size();
@@ -95,8 +94,8 @@ final class DirectiveSender {
         count++;
         sent.put(partition, new Last(directive, mandate, now));
         byte[] bytes = ControlCodec.DIRECTIVE.encode(directive);
- room -= bytes.length;
- post.send(partition, new Frame.Control(bytes, Lineage.Mandate.CODEC.encode(mandate)));
+        room -= bytes.length;
+        post.send(partition, new Frame.Control(bytes, Lineage.Mandate.CODEC.encode(mandate)));
       }
     }
   }

@@ -80,7 +80,7 @@ final class Redos {
   }
 
   /** Partitions have lost some of their history, and all know the epochs up to one to be done. */
- Repair partitionsWentBack(Map<Integer, HistoryLost> losses, long lastDone, long now) {
+  Repair partitionsWentBack(Map<Integer, HistoryLost> losses, long lastDone, long now) {
     repairStore.keepDrafts(repair -> repair.phase().mayHavePublished());
     return begin(lastDone + 1, List.of(), false, losses, now);
   }

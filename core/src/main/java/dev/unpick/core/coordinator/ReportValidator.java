@@ -1,7 +1,6 @@
 package dev.unpick.core.coordinator;
 
 import dev.unpick.core.control.HistoryLost;
-import java.util.TreeMap;
 import dev.unpick.core.control.Lineage;
 import dev.unpick.core.control.Report;
 import dev.unpick.core.link.Frame;
@@ -22,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 
 /**
  * Lets a partition's reports in, and lets it obey this leader, only if all that it has from the
@@ -42,7 +42,7 @@ final class ReportValidator {
   private final StateTable<Integer, Heeded> heeded;
   private final Map<Integer, Lineage.Stamp> vetted = new HashMap<>();
   private final Map<Integer, Survey> surveys = new HashMap<>();
- private final LossReports lossReports = new LossReports();
+  private final LossReports lossReports = new LossReports();
 
   /** A partition's last loss, and the repair that asks about it. Format 3 has none. */
   private record Heeded(long foundAt, long redo) {
@@ -131,7 +131,7 @@ final class ReportValidator {
   /** Call it in each step. No leader of those partitions has obeyed a directive since its loss. */
   void heedLosses(long now) {
     Repair open = repairStore.applying();
- List<LossReports.Loss> due = lossReports.takeDue(open != null && open.redo != null, now);
+    List<LossReports.Loss> due = lossReports.takeDue(open != null && open.redo != null, now);
     if (due.isEmpty()) {
       return;
     }
@@ -162,7 +162,6 @@ final class ReportValidator {
     if (footing.left().lastDone() < coordinatorState.lastDone || report.unanswered() > 0) {
       abandonNetting(partition);
     }
-    
   }
 
   /** Its service's partitions may no longer agree on the rounds of the epochs that are done. */

@@ -1,7 +1,7 @@
 package dev.unpick.core.coordinator;
 
-import dev.unpick.core.control.Losses;
 import dev.unpick.core.control.Directive;
+import dev.unpick.core.control.Losses;
 import dev.unpick.core.revocation.PrincipalState;
 import dev.unpick.core.revocation.Revocations;
 import dev.unpick.model.Json;
@@ -28,13 +28,13 @@ final class RulingSender {
   private final Repair repair;
   private final List<Repair> redone;
   private final RepairStore repairStore;
- private final Losses losses;
+  private final Losses losses;
   private final Map<Integer, Directive.Brief> latest = new HashMap<>();
 
   RulingSender(Repair repair, RepairStore repairStore) {
     this.repair = repair;
     this.repairStore = repairStore;
- losses = new Losses(repair.redo == null ? Map.of() : repair.redo.losses());
+    losses = new Losses(repair.redo == null ? Map.of() : repair.redo.losses());
     redone =
         repair.redo == null
             ? List.of()

@@ -53,7 +53,7 @@ public final class LastRestore {
       long now,
       List<RestoreStatus.LaterRevocation> revocations) {
     var staging = new Staging(store, 0, 1);
-    
+
     var last = new LastRestore(staging);
     // Whatever the clock says, it comes after every resume and restore that the store has had.
     long restored = Math.max(now, Math.max(cutMicros, last.status.get().restoredMicros()) + 1000);
@@ -62,7 +62,9 @@ public final class LastRestore {
             cutMicros,
             restored,
             true,
-            Stream.concat(last.status.get().revocations().stream(), revocations.stream()).distinct().toList()));
+            Stream.concat(last.status.get().revocations().stream(), revocations.stream())
+                .distinct()
+                .toList()));
     if (group == Catalog.COORDINATOR) {
       TopologyStore.forget(staging);
     } else if (store.lastBatch() == 0) {

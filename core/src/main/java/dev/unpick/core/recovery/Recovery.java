@@ -117,8 +117,8 @@ public final class Recovery implements HistoryCheck.Listener {
       // The wall clock may have yet to reach the lost positions, which must not be used again.
       parts.clock().advance(heard.mark() + UNSTAMPED_MICROS);
       raise(found, now);
- idleLinkProbe.pingEverybody();
-}
+      idleLinkProbe.pingEverybody();
+    }
     if (witness != Catalog.COORDINATOR) {
       // Its look-ups may have registered it as a reader in what is lost.
       parts.readers().addToTable(RowRef.ANSWERS, witness);

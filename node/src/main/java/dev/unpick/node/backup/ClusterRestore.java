@@ -1,9 +1,9 @@
 package dev.unpick.node.backup;
 
-import dev.unpick.backup.Concurrently;
 import static java.util.Objects.requireNonNull;
 
 import dev.unpick.backup.Backup;
+import dev.unpick.backup.Concurrently;
 import dev.unpick.backup.Cut;
 import dev.unpick.backup.Incarnation;
 import dev.unpick.backup.objects.BackupException;
@@ -46,9 +46,9 @@ import java.util.stream.IntStream;
  */
 public final class ClusterRestore {
   /** They mostly wait for syncs, which the disk can share. */
- private static final int INSTALLS_AT_ONCE = 16;
+  private static final int INSTALLS_AT_ONCE = 16;
 
- private final Cluster cluster;
+  private final Cluster cluster;
   private final List<NodeSpec> nodes;
   private final Backup backup;
   private final Cut cut;
@@ -126,7 +126,8 @@ public final class ClusterRestore {
                   later.complete(later(new RevocationCopy(store).open(), work, warn));
                   lost = later.join().revocations;
                 }
-                store.apply(LastRestore.mark(group, store, cut.micros(), restoredMillis * 1000, lost));
+                store.apply(
+                    LastRestore.mark(group, store, cut.micros(), restoredMillis * 1000, lost));
               });
       for (NodeSpec node : nodes) {
         install(work, built, node, later.join().groups);
@@ -260,9 +261,12 @@ public final class ClusterRestore {
       throws IOException {
     Folders.create(node.data().resolve(IncarnationFile.RESTORING));
     Folders.sync(node.data());
-    Concurrently.forEach(groupsOn(node, groups).boxed().toList(), INSTALLS_AT_ONCE, group -> DiskStore.install(
-                    requireNonNull(built.get(group)),
-                    GroupsConfig.storeFolder(node.data(), group)));
+    Concurrently.forEach(
+        groupsOn(node, groups).boxed().toList(),
+        INSTALLS_AT_ONCE,
+        group ->
+            DiskStore.install(
+                requireNonNull(built.get(group)), GroupsConfig.storeFolder(node.data(), group)));
     var restored = new KeptCode(work);
     for (long release : restored.list()) {
       new KeptCode(node.data()).store(release, Files.readAllBytes(restored.fileOf(release)));
