@@ -10,21 +10,18 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * The threads that read history files besides the store's owner, each with files and caches of its
+ * The threads that read history files besides the store's owner, each with open files of its
  * own. A file that has left its shelf is deleted only when none of them can still come to it.
  */
 final class FileReaders {
-  /** A job reads near where it last did, so small caches serve. */
-  private static final long CACHE_BYTES = 1 << 20;
-
-  private final Supplier<Lookups> factory;
+  private final ColdReads coldReads;
   private final Consumer<HistoryFile> delete;
   private final ArrayDeque<Lookups> idle = new ArrayDeque<>();
 
   /** For each one in use, the files that have been retired since it was lent. */
   private final Map<Lookups, List<Retired>> lent = new HashMap<>();
 
-  private long ownersCacheBytes;
+  private ReadCaches caches;
   private boolean closed;
 
   private static final class Retired {
@@ -37,19 +34,19 @@ final class FileReaders {
     }
   }
 
-  FileReaders(long ownersCacheBytes, ColdReads coldReads, Consumer<HistoryFile> delete) {
-    this.ownersCacheBytes = ownersCacheBytes;
-    factory = () -> new Lookups(Math.min(CACHE_BYTES, this.ownersCacheBytes), coldReads);
+  FileReaders(ReadCaches caches, ColdReads coldReads, Consumer<HistoryFile> delete) {
+    this.caches = caches;
+this.coldReads = coldReads;
     this.delete = delete;
   }
 
-  synchronized void resize(long bytes) {
-    ownersCacheBytes = bytes;
+  synchronized void resize(ReadCaches resized) {
+caches = resized;
     closeIdle();
   }
 
   synchronized Lookups lend() {
-    Lookups lookups = idle.isEmpty() ? factory.get() : idle.removeLast();
+    Lookups lookups = idle.isEmpty() ? new Lookups(caches, coldReads) : idle.removeLast();
     lent.put(lookups, new ArrayList<>(0));
     return lookups;
   }
@@ -61,8 +58,8 @@ final class FileReaders {
         delete.accept(retired.file);
       }
     }
-    if (closed) {
-      lookups.close();
+    if (closed || !lookups.caches.equals(caches)) {
+lookups.close();
     } else {
       idle.add(lookups);
     }

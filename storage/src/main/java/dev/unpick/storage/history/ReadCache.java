@@ -3,30 +3,31 @@ package dev.unpick.storage.history;
 import dev.unpick.storage.file.Hashing;
 import org.jspecify.annotations.Nullable;
 
-/** Recently decoded pieces of files, for one thread. Each key has one slot, which others share. */
+/**
+ * Recently decoded pieces of files. Each key has one slot, which others share. Any thread may use
+ * it without a lock: an entry is immutable, so a race costs only a miss.
+ */
 final class ReadCache<T> {
-  private final long[] keys;
-  private final @Nullable Object[] values;
+  private final @Nullable Entry<T>[] slots;
 
-  ReadCache(int slots) {
-    keys = new long[2 * slots];
-    values = new Object[slots];
-  }
+  private record Entry<T>(long owner, long key, T value) {}
 
   @SuppressWarnings("unchecked")
-  @Nullable T get(long owner, long key) {
-    int slot = slot(owner, key);
-    return keys[2 * slot] == owner && keys[2 * slot + 1] == key ? (T) values[slot] : null;
+  ReadCache(int slots) {
+    this.slots = (Entry<T>[]) new Entry<?>[slots];
   }
 
+  @Nullable T get(long owner, long key) {
+    Entry<T> entry = slots[slot(owner, key)];
+    return entry != null && entry.owner == owner && entry.key == key ? entry.value : null;
+  }
+
+  /** The value must never change. */
   void put(long owner, long key, T value) {
-    int slot = slot(owner, key);
-    keys[2 * slot] = owner;
-    keys[2 * slot + 1] = key;
-    values[slot] = value;
+    slots[slot(owner, key)] = new Entry<>(owner, key, value);
   }
 
   private int slot(long owner, long key) {
-    return Hashing.place(Hashing.mix(key + owner), values.length);
+    return Hashing.place(Hashing.mix(key + owner), slots.length);
   }
 }

@@ -13,20 +13,19 @@ final class RecordFinder {
   /** Mostly its dictionary. */
   private static final int OPEN_SEGMENT_BYTES = 16 << 10;
 
-  private static final int CACHED_BLOCKS = 512;
+  
   private static final int MAX_CACHED_BLOCK_BYTES = 4 * HistoryBuffer.BLOCK_BYTES;
 
   private final Lookups lookups;
   private final int mostOpen;
-  private final ReadCache<RecordBlock> blocks;
+  
   private final LinkedHashMap<Segment, SegmentReader> open = new LinkedHashMap<>();
 
-  /** Its open segments may take as much as the other caches, and its blocks half that. */
+  /** Its open segments may take as much as the caches. */
   RecordFinder(Lookups lookups, long cacheBytes) {
     this.lookups = lookups;
     mostOpen = Math.clamp(cacheBytes / OPEN_SEGMENT_BYTES, MIN_OPEN_SEGMENTS, MAX_OPEN_SEGMENTS);
-    blocks =
-        new ReadCache<>(Math.clamp(cacheBytes / 2 / HistoryBuffer.BLOCK_BYTES, 1, CACHED_BLOCKS));
+    
   }
 
   /** The clock value must be within the segment's. */
@@ -39,10 +38,10 @@ final class RecordFinder {
       if (node.level() == 1) {
         return block(segment, reader, node.clocks()[index], pointer).record(clock);
       }
-      Node child = lookups.nodes.get(segment.id, pointer);
+      Node child = lookups.caches.nodes.get(segment.id, pointer);
       if (child == null) {
         child = reader.node(pointer);
-        lookups.nodes.put(segment.id, pointer, child);
+        lookups.caches.nodes.put(segment.id, pointer, child);
       }
       node = child;
     }
@@ -72,11 +71,11 @@ final class RecordFinder {
   }
 
   private RecordBlock block(Segment segment, SegmentReader reader, long firstClock, long pointer) {
-    RecordBlock block = blocks.get(segment.id, pointer);
+    RecordBlock block = lookups.caches.blocks.get(segment.id, pointer);
     if (block == null) {
       block = reader.block(firstClock, pointer);
       if (block.length() <= MAX_CACHED_BLOCK_BYTES) {
-        blocks.put(segment.id, pointer, block);
+        lookups.caches.blocks.put(segment.id, pointer, block);
       }
     }
     return block;

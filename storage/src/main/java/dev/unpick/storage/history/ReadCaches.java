@@ -1,0 +1,29 @@
+package dev.unpick.storage.history;
+
+/**
+ * What has been decoded of one store's history files. All threads share it, since a repair's jobs
+ * read the same stretch of history at about the same time, whichever worker each one gets.
+ */
+final class ReadCaches {
+  private static final int BYTES_PER_ROOT = 192;
+  private static final int BYTES_PER_NODE = 1200;
+  private static final int MOST_BLOCKS = 4096;
+
+  /** Of the roots and nodes. The blocks may take half as much again. */
+  final long bytes;
+
+  /** By run and key. Most have an entry or two. */
+  final ReadCache<Node> roots;
+
+  /** By file and pointer. Most are full. */
+  final ReadCache<Node> nodes;
+
+  final ReadCache<RecordBlock> blocks;
+
+  ReadCaches(long bytes) {
+    this.bytes = bytes;
+    roots = new ReadCache<>((int) (bytes / 4 * 3 / BYTES_PER_ROOT) + 1);
+    nodes = new ReadCache<>((int) (bytes / 4 / BYTES_PER_NODE) + 1);
+    blocks = new ReadCache<>(Math.clamp(bytes / 2 / HistoryBuffer.BLOCK_BYTES, 1, MOST_BLOCKS));
+  }
+}
