@@ -5,14 +5,13 @@ import dev.unpick.core.history.Terms;
 import dev.unpick.core.question.FixSearch;
 import dev.unpick.core.question.MovedCounter;
 import dev.unpick.model.Position;
+import dev.unpick.model.RowRef;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.store.StoreReader;
-import java.util.Map;
-import java.util.NavigableMap;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -24,37 +23,47 @@ final class Chain {
   private static final int PAGE_CHARS = 32 << 10;
 
   private final KeyDraft draft;
+  private final RowRef row;
 
   // Most cells have one step, so the pages come with a second.
   private Position onlyAt = Position.END;
   private @Nullable Step only;
 
-  /** By their first steps. None is empty. */
-  private @Nullable NavigableMap<Position, Page> pages;
+  /** In position order. None is empty. */
+  private List<Page> pages = List.of();
 
-  /** The pages up to here know the shift before them. That is worked out when somebody asks. */
-  private Position summedThrough = Position.START;
+  /** So many of the first pages know the shift before them. That is worked out when somebody asks. */
+  private int summed;
 
   private long swing;
 
   /** What some steps make of a counter's shift: they add to it, or replace it. */
   private record Sum(long number, boolean resets) {
-    static final Sum NONE = new Sum(0, false);
-
-    Sum then(Step step) {
-      return step.kind() == Step.Kind.ADD
-          ? new Sum(number + step.number(), resets)
-          : new Sum(step.number(), true);
+    static Sum of(StepList steps, int count) {
+      long number = 0;
+      for (int index = count - 1; index >= 0; index--) {
+        number += steps.step(index).number();
+        if (steps.step(index).kind() != Step.Kind.ADD) {
+          return new Sum(number, true);
+        }
+      }
+      return new Sum(number, false);
     }
 
-    long after(long shift) {
+    Sum then(Step step) {
+return step.kind() == Step.Kind.ADD ? new Sum(number + step.number(), resets) : new Sum(step.number(), true);
+}
+
+long after(long shift) {
       return resets ? number : shift + number;
     }
   }
 
   private static final class Page {
+    Position first;
+
     /** Null while it is only in the store. */
-    @Nullable NavigableMap<Position, Step> steps;
+    @Nullable StepList steps;
 
     /** Its number in the store, or 0 if it has changed since it was there. */
     long number;
@@ -65,23 +74,45 @@ final class Chain {
     /** At least those of its values. */
     long chars;
 
-    Page(@Nullable NavigableMap<Position, Step> steps) {
+    Page(Position first) {
+      this.first = first;
+    }
+
+    Page(StepList steps) {
+      this(steps.position(0));
       this.steps = steps;
-      chars = steps == null ? 0 : charsOf(steps);
+      chars = steps.chars();
     }
   }
 
-  Chain(KeyDraft draft) {
+  Chain(KeyDraft draft, RowRef row) {
     this.draft = draft;
+    this.row = row;
   }
 
   /** The step that is in force just before a position. */
   @Nullable Step before(Position position) {
-    if (pages == null) {
+    int index = pagesBefore(position) - 1;
+    if (index < 0) {
       return onlyAt.isBefore(position) ? only : null;
     }
-    var page = pages.lowerEntry(position);
-    return page == null ? null : stepsOf(page.getValue()).lowerEntry(position).getValue();
+    StepList steps = stepsOf(pages.get(index));
+    return steps.step(steps.countBefore(position) - 1);
+  }
+
+  /** How many pages begin before a position. */
+  private int pagesBefore(Position position) {
+    int low = 0;
+    int high = pages.size() - 1;
+    // A replay mostly asks about the end, so the last is tried first.
+    for (int middle = high; low <= high; middle = (low + high) >>> 1) {
+      if (pages.get(middle).first.isBefore(position)) {
+        low = middle + 1;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return low;
   }
 
   /** There must be one. */
@@ -90,12 +121,18 @@ final class Chain {
   }
 
   @Nullable Position stepFrom(Position position) {
-    if (pages == null) {
-      return only == null || onlyAt.isBefore(position) ? null : onlyAt;
+    if (only != null) {
+      return onlyAt.isBefore(position) ? null : onlyAt;
     }
-    var page = pages.floorEntry(position);
-    Position found = page == null ? null : stepsOf(page.getValue()).ceilingKey(position);
-    return found != null ? found : pages.higherKey(position);
+    int next = pagesBefore(position);
+    if (next > 0) {
+      StepList steps = stepsOf(pages.get(next - 1));
+      int index = steps.countBefore(position);
+      if (index < steps.size()) {
+        return steps.position(index);
+      }
+    }
+    return next < pages.size() ? pages.get(next).first : null;
   }
 
   @Nullable Position stepAfter(Position position) {
@@ -104,45 +141,25 @@ final class Chain {
 
   /** By how much a counter differs from history just before a position. */
   long shiftBefore(Position position) {
-    if (pages == null) {
+    int index = pagesBefore(position) - 1;
+    if (index < 0) {
       return only != null && onlyAt.isBefore(position) ? only.number() : 0;
     }
-    var last = pages.lowerEntry(position);
-    if (last == null) {
-      return 0;
+    for (; summed <= index; summed++) {
+      Page previous = summed == 0 ? null : pages.get(summed - 1);
+      pages.get(summed).shiftBefore = previous == null ? 0 : sumOf(previous).after(previous.shiftBefore);
     }
-    if (summedThrough.isBefore(last.getKey())) {
-      var from = pages.floorEntry(summedThrough);
-      Page previous = from == null ? null : from.getValue();
-      for (Page page : pages.subMap(summedThrough, false, last.getKey(), true).values()) {
-        page.shiftBefore = previous == null ? 0 : sumOf(previous).after(previous.shiftBefore);
-        previous = page;
-      }
-      summedThrough = last.getKey();
-    }
-    Page page = last.getValue();
-    NavigableMap<Position, Step> steps = stepsOf(page);
-    Sum sum = steps.lastKey().isBefore(position) ? sumOf(page) : sumOf(steps.headMap(position));
-    return sum.after(page.shiftBefore);
+    Page page = pages.get(index);
+    StepList steps = stepsOf(page);
+    int count = steps.countBefore(position);
+    return (count == steps.size() ? sumOf(page) : Sum.of(steps, count)).after(page.shiftBefore);
   }
 
   private Sum sumOf(Page page) {
     if (page.sum == null) {
-      page.sum = sumOf(stepsOf(page));
+      page.sum = Sum.of(stepsOf(page), stepsOf(page).size());
     }
     return page.sum;
-  }
-
-  private static Sum sumOf(Map<Position, Step> steps) {
-    Sum sum = Sum.NONE;
-    for (Step step : steps.values()) {
-      sum = sum.then(step);
-    }
-    return sum;
-  }
-
-  private static long charsOf(Map<Position, Step> steps) {
-    return steps.values().stream().mapToLong(step -> step.value().chars()).sum();
   }
 
   /**
@@ -150,32 +167,45 @@ final class Chain {
    * reads.
    */
   MovedCounter tell(FixSearch search, StoreReader store, long clock) {
-    var steps = new TreeMap<Position, Step>(only == null ? Map.of() : Map.of(onlyAt, only));
     long total = shiftBefore(Position.END);
-    for (var page : pages == null ? Set.<Map.Entry<Position, Page>>of() : pages.entrySet()) {
-      if (steps.size() >= FixSearch.MOST_CHANGES) {
+    int told = tell(search, unpaged());
+    for (Page page : pages) {
+      if (told >= FixSearch.MOST_CHANGES) {
         boolean oneWay = swing == Terms.gap(total, 0);
-        search.wrong(page.getKey(), oneWay ? total : 1);
-        search.wrong(page.getKey(), oneWay ? total : -1);
+        search.wrong(page.first, oneWay ? total : 1);
+        search.wrong(page.first, oneWay ? total : -1);
         break;
       }
-      var loaded = page.getValue().steps;
-      steps.putAll(
-          loaded != null
-              ? loaded
-              : readSteps(new Decoder(draft.readPage(page.getValue().number, store))));
+      told += tell(search, page.steps != null ? page.steps : decode(draft.readPage(page.number, store)));
     }
-    steps.forEach(
-        (position, step) -> {
-          if (step.kind() == Step.Kind.ADD) {
-            search.added(position, step.number());
-          } else {
-            search.set(position, step.number());
-          }
-        });
-    Position last =
-        pages == null || pages.isEmpty() ? onlyAt : stepsOf(pages.lastEntry().getValue()).lastKey();
+    StepList steps = lastSteps();
+    Position last = steps.size() == 0 ? onlyAt : steps.position(steps.size() - 1);
     return search.result(total, Step.differs(before(Position.END)) ? Position.END : last, clock);
+  }
+
+  /** Returns how many they are. */
+  private static int tell(FixSearch search, StepList steps) {
+    for (int index = 0; index < steps.size(); index++) {
+      Step step = steps.step(index);
+      if (step.kind() == Step.Kind.ADD) {
+        search.added(steps.position(index), step.number());
+      } else {
+        search.set(steps.position(index), step.number());
+      }
+    }
+    return steps.size();
+  }
+
+  private StepList unpaged() {
+    var steps = new StepList(2);
+    if (only != null) {
+      steps.insert(0, onlyAt, only);
+    }
+    return steps;
+  }
+
+  private StepList lastSteps() {
+    return pages.isEmpty() ? unpaged() : stepsOf(pages.getLast());
   }
 
   /** A bound on how far any draft so far has moved a counter, anywhere. */
@@ -185,115 +215,101 @@ final class Chain {
 
   /** Sets or removes the step at a position. */
   void put(Position position, @Nullable Step step) {
-    if (pages == null) {
+    if (pages.isEmpty()) {
       if (only == null || onlyAt.equals(position)) {
         swing = CounterMarks.widen(swing, distance(only, step));
         only = step;
         onlyAt = position;
         return;
       }
-      pages = new TreeMap<>(Map.of(onlyAt, new Page(new TreeMap<>(Map.of(onlyAt, only)))));
+      pages = new ArrayList<>(1);
+      pages.add(new Page(unpaged()));
       only = null;
     }
-    if (!summedThrough.isBefore(position)) {
-      summedThrough = Objects.requireNonNullElse(pages.lowerKey(position), Position.START);
-    }
-    swing = CounterMarks.widen(swing, distance(put(pages, position, step), step));
+    int next = pagesBefore(position);
+    boolean begins = next < pages.size() && pages.get(next).first.equals(position);
+    int index = begins ? next : Math.max(0, next - 1);
+    summed = Math.min(summed, next);
+    swing = CounterMarks.widen(swing, distance(put(index, position, step), step));
   }
 
-  /** Returns the step that was there. */
-  private @Nullable Step put(
-      NavigableMap<Position, Page> all, Position position, @Nullable Step step) {
-    var found = all.floorEntry(position);
-    found = found != null ? found : all.firstEntry();
-    Page page =
-        found == null
-            ? new Page(new TreeMap<>())
-            : Objects.requireNonNull(all.remove(found.getKey()));
-    NavigableMap<Position, Step> steps = stepsOf(page);
-    Step old = step == null ? steps.remove(position) : steps.put(position, step);
-    boolean appended = step != null && old == null && steps.lastKey().equals(position);
+  /** Changes the page with an index, and returns the step that was there. */
+  private @Nullable Step put(int pageIndex, Position position, @Nullable Step step) {
+    Page page = pages.get(pageIndex);
+    StepList steps = stepsOf(page);
+    int index = steps.countBefore(position);
+    boolean appended = index == steps.size();
+    Step old = steps.isAt(index, position) ? steps.step(index) : null;
+    if (old != null) {
+      steps.remove(index);
+    }
+    if (step != null) {
+      steps.insert(index, position, step);
+      page.chars += step.value().chars();
+    }
     page.number = 0;
     page.sum = step != null && appended && page.sum != null ? page.sum.then(step) : null;
-    page.chars += step == null ? 0 : step.value().chars();
     if (steps.size() > draft.pageSteps || (steps.size() > 1 && page.chars > PAGE_CHARS)) {
-      var upper = new TreeMap<Position, Step>();
-      for (int moved = appended ? 1 : steps.size() / 2; moved > 0; moved--) {
-        var last = steps.pollLastEntry();
-        upper.put(last.getKey(), last.getValue());
-      }
-      all.put(upper.firstKey(), new Page(upper));
+      int moved = appended ? 1 : steps.size() / 2;
+      pages.add(pageIndex + 1, new Page(steps.cut(steps.size() - moved)));
       page.sum = null;
-      page.chars = charsOf(steps);
+      page.chars = steps.chars();
     }
-    if (!steps.isEmpty()) {
-      all.put(steps.firstKey(), page);
-    } else if (!all.isEmpty()) {
-      var _ = stepsOf(all.lastEntry().getValue());
+    if (steps.size() > 0) {
+      page.first = steps.position(0);
+    } else {
+      pages.remove(pageIndex);
+      var _ = lastSteps();
     }
     return old;
   }
 
-  private NavigableMap<Position, Step> stepsOf(Page page) {
+  private StepList stepsOf(Page page) {
     if (page.steps == null) {
-      page.steps = readSteps(new Decoder(draft.loadPage(page.number)));
-      page.chars = charsOf(page.steps);
+      page.steps = decode(draft.loadPage(page.number));
+      page.chars = page.steps.chars();
     }
     return page.steps;
   }
 
-  /** The function stores a page that has changed, and returns its number. */
-  void write(Encoder out, ToLongFunction<byte[]> store) {
-    out.number(swing);
-    if (pages == null || pages.isEmpty()) {
-      writeSteps(out.number(0), only == null ? Map.of() : Map.of(onlyAt, only));
-      return;
-    }
-    out.number(pages.size() - 1);
-    for (var earlier : pages.headMap(pages.lastKey()).entrySet()) {
-      Page page = earlier.getValue();
-      if (page.number == 0) {
-        page.number = store.applyAsLong(writeSteps(new Encoder(), stepsOf(page)).toBytes());
-      }
-      Sum sum = sumOf(page);
-      out.position(earlier.getKey()).number(page.number).signed(sum.number).flag(sum.resets);
-    }
-    writeSteps(out, stepsOf(pages.lastEntry().getValue()));
+  private StepList decode(byte[] page) {
+    return StepList.read(new Decoder(page), row);
   }
 
-  static Chain read(Decoder in, KeyDraft draft) {
-    var chain = new Chain(draft);
+  /** The function stores a page that has changed, and returns its number. */
+  void write(Encoder out, ToLongFunction<byte[]> store) {
+    int earlier = Math.max(0, pages.size() - 1);
+    out.number(swing).number(earlier);
+    for (int index = 0; index < earlier; index++) {
+      Page page = pages.get(index);
+      if (page.number == 0) {
+        page.number = store.applyAsLong(stepsOf(page).write(new Encoder()).toBytes());
+      }
+      Sum sum = sumOf(page);
+      out.position(page.first).number(page.number).signed(sum.number).flag(sum.resets);
+    }
+    lastSteps().write(out);
+  }
+
+  static Chain read(Decoder in, KeyDraft draft, RowRef row) {
+    var chain = new Chain(draft, row);
     chain.swing = in.number();
-    var pages = new TreeMap<Position, Page>();
+    var pages = new ArrayList<Page>(0);
     for (int left = in.count(); left > 0; left--) {
-      var page = new Page(null);
-      pages.put(in.position(), page);
+      var page = new Page(in.position());
+      pages.add(page);
       page.number = in.number();
       page.sum = new Sum(in.signed(), in.flag());
     }
-    NavigableMap<Position, Step> last = readSteps(in);
+    StepList last = StepList.read(in, row);
     if (!pages.isEmpty() || last.size() > 1) {
-      pages.put(last.firstKey(), new Page(last));
+      pages.add(new Page(last));
       chain.pages = pages;
-    } else if (!last.isEmpty()) {
-      chain.onlyAt = last.firstKey();
-      chain.only = last.firstEntry().getValue();
+    } else if (last.size() == 1) {
+      chain.onlyAt = last.position(0);
+      chain.only = last.step(0);
     }
     return chain;
-  }
-
-  private static Encoder writeSteps(Encoder out, Map<Position, Step> steps) {
-    out.number(steps.size());
-    steps.forEach((position, step) -> Step.CODEC.writer().accept(out.position(position), step));
-    return out;
-  }
-
-  private static NavigableMap<Position, Step> readSteps(Decoder in) {
-    var steps = new TreeMap<Position, Step>();
-    for (int left = in.count(); left > 0; left--) {
-      steps.put(in.position(), Step.CODEC.reader().apply(in));
-    }
-    return steps;
   }
 
   private static long distance(@Nullable Step one, @Nullable Step other) {

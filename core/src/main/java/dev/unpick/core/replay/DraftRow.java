@@ -39,7 +39,7 @@ final class DraftRow {
 
   Chain chain(int cell) {
     Chain chain = find(cell);
-    return chain != null ? chain : keep(cell, new Chain(draft));
+    return chain != null ? chain : keep(cell, new Chain(draft, ref));
   }
 
   private Chain keep(int cell, Chain chain) {
@@ -81,7 +81,7 @@ final class DraftRow {
     var row = new DraftRow(ref, draft);
     row.changed = readMark(ref, in).changed();
     for (long rest = row.changed; rest != 0; rest &= rest - 1) {
-      row.keep(Cells.first(rest), Chain.read(in, draft));
+      row.keep(Cells.first(rest), Chain.read(in, draft, ref));
     }
     return row;
   }
