@@ -36,14 +36,14 @@ final class Archive {
     this.folder = folder;
     filterBytes = budget.filterBytes();
     coldReads = new ColdReads(background);
-    lookups = new Lookups(budget.cacheBytes(), coldReads);
+    lookups = new Lookups(new ReadCaches(budget.cacheBytes()), coldReads);
     sealer = new SegmentSealer(folder, background.lane("train", 1));
     sealing = background.lane("seal", 1);
     upkeep = background.lane("upkeep", 1);
     // Closing is quick while the file has a name. Freeing its blocks is what takes long.
     others =
         new FileReaders(
-            budget.cacheBytes(), coldReads, file -> upkeep.run(() -> Folders.delete(file.path)));
+            lookups.caches, coldReads, file -> upkeep.run(() -> Folders.delete(file.path)));
     expireBefore = state.expireBefore();
     segments =
         new FileSet<>(
@@ -69,8 +69,8 @@ final class Archive {
   void resize(History.Budget budget) {
     filterBytes = budget.filterBytes();
     lookups.close();
-    lookups = new Lookups(budget.cacheBytes(), coldReads);
-    others.resize(budget.cacheBytes());
+lookups = new Lookups(new ReadCaches(budget.cacheBytes()), coldReads);
+others.resize(lookups.caches);
     loadFilters();
   }
 
