@@ -19,7 +19,7 @@ public final class PastValues {
   private static final int SHORT_WALK = 4;
 
   /** A key's draft has one of these for each cell that it has seen, so long values are let go. */
-  private static final int KEPT_CHARS = 4096;
+  static final int KEPT_CHARS = 4096;
 
   private final RowRef row;
   private final int cell;

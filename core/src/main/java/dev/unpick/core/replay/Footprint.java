@@ -28,7 +28,7 @@ final class Footprint {
   final List<Cells> images = new ArrayList<>(2);
   final List<RevisionEntry.FarImage> far = new ArrayList<>(0);
 
-  /** Whether a before-image is not what history has, if history has the same writes. */
+  /** Whether a before-image is not what history has, among the cells that history sets too. */
   boolean imagesDiffer;
 
   private final KeyView view;
@@ -133,12 +133,12 @@ final class Footprint {
 
   private Cells image(Write write) {
     RowRef row = write.row();
-    return Cells.gather(
+Write published = source.publishedWrite(row);
+return Cells.gather(
         write.setMask() & schema.cells(row.table()),
         cell -> {
           Value value = source.cell(row, cell);
-          imagesDiffer |=
-              !view.isUnchanged(row, cell, position)
+          imagesDiffer |= published != null && published.sets(cell) && !view.isUnchanged(row, cell, position)
                   && !value.equals(source.publishedCell(row, cell));
           if (!isLarge(value)) {
             return value;

@@ -132,7 +132,7 @@ public final class KeyView implements PastValues.Basis {
   }
 
   Value publishedValue(RowRef row, int cell, Position position) {
-    return draft.past.of(row, cell).before(position, this);
+    return draft.past.before(row, cell, position, this);
   }
 
   /** Whether the draft leaves a cell as history has it, just before a position. */
