@@ -38,7 +38,10 @@ public interface Workers {
     start(job);
   }
 
-  /** Says, on the machine's thread, how many actions a job has visited. */
+  /** The same, for a key that its partition waits for. That key's jobs run one after another. */
+default void startFirst(Runnable job) { start(job); }
+
+/** Says, on the machine's thread, how many actions a job has visited. */
   default void visited(int visits) {}
 
   /**

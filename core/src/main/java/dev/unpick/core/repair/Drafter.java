@@ -26,6 +26,9 @@ final class Drafter {
 
   private static final int VISITS_PER_STEP = 16;
 
+/** A key that has had so many in one job is hot. */
+private static final int HOT_PER_STEP = 2;
+
   private final Parts parts;
   private final long epoch;
   private final OpenKeys keys;
@@ -56,7 +59,8 @@ final class Drafter {
     Position bound = Position.min(end, Position.after(through));
     int steps = parts.settings().sliceSteps();
     var quota = Quota.page(Math.min(TAKEN_PER_STEP * steps, most));
-    var taken = new ArrayList<RepairQueue.Taken>();
+    int visits = Math.min(VISITS_PER_STEP * steps, most);
+var taken = new ArrayList<RepairQueue.Taken>();
     for (OpenKey key; !quota.isSpent() && (key = queue.first(through)) != null; ) {
       Position first = Objects.requireNonNull(key.readyAt);
       if (first.isBefore(frontier)) {
@@ -65,10 +69,15 @@ final class Drafter {
       if (!first.isBefore(bound)) {
         break;
       }
-      taken.add(queue.take(key, bound, quota, through));
+      if (key.hot && taken.isEmpty() && first.equals(queue.lowMark())) {
+// It bounds the repair, so it shares its job with no other key.
+var alone = List.of(queue.take(key, bound, Quota.page(visits), through));
+return new DraftJob(contexts.forJob(through), alone, visits, true);
+}
+taken.add(queue.take(key, bound, quota, through));
     }
-    int visits = Math.min(VISITS_PER_STEP * steps, most);
-    return taken.isEmpty() ? null : new DraftJob(contexts.forJob(through), taken, visits);
+    
+    return taken.isEmpty() ? null : new DraftJob(contexts.forJob(through), taken, visits, false);
   }
 
   /** A job for one key's visits, however far ahead of the others they are. */
@@ -79,13 +88,14 @@ final class Drafter {
     int steps = parts.settings().sliceSteps();
     var taken =
         queue.take(key, Position.after(through), Quota.page(TAKEN_PER_STEP * steps), through);
-    return new DraftJob(contexts.forJob(through), List.of(taken), VISITS_PER_STEP * steps);
+    return new DraftJob(contexts.forJob(through), List.of(taken), VISITS_PER_STEP * steps, false);
   }
 
   private final class DraftJob implements Jobs.Job {
     private final Setting setting;
     private final List<RepairQueue.Taken> taken;
     private final int visits;
+private final boolean first;
     private final List<Outcome> outcomes = new ArrayList<>();
     private @Nullable JobResources bench;
     private int visited;
@@ -95,16 +105,19 @@ final class Drafter {
         @Nullable Segment segment,
         Spill.@Nullable Written spill,
         int findingsEnd,
-        Map<Position, Visit> visits) {}
+        int made, Map<Position, Visit> visits) {}
 
-    DraftJob(Setting setting, List<RepairQueue.Taken> taken, int visits) {
+    DraftJob(Setting setting, List<RepairQueue.Taken> taken, int visits, boolean first) {
+this.first = first;
       this.setting = setting;
       this.taken = taken;
       this.visits = visits;
     }
 
     @Override
-    public void run(JobStore store) {
+public boolean isFirst() { return first; }
+
+@Override public void run(JobStore store) {
       bench = new JobResources(setting, store);
       int spare = visits - taken.stream().mapToInt(each -> each.entries().size()).sum();
       for (RepairQueue.Taken each : taken) {
@@ -124,7 +137,7 @@ final class Drafter {
                 ? draft.spill(bench, lease.progress.stagedThrough())
                 : null;
         outcomes.add(
-            new Outcome(segment, spill, bench.findings().size(), left.isEmpty() ? Map.of() : left));
+            new Outcome(segment, spill, bench.findings().size(), made, left.isEmpty() ? Map.of() : left));
       }
     }
 
@@ -163,7 +176,8 @@ final class Drafter {
       for (int index = 0; index < work.entries().size(); index++) {
         queue.release(work.entries().get(index));
       }
-      keys.takeBack(work.lease());
+      key.hot = outcome.made >= HOT_PER_STEP * setting.sliceSteps();
+keys.takeBack(work.lease());
       queue.review(key);
       publisher.review(key);
     }

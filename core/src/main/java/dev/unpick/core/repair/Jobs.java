@@ -33,9 +33,10 @@ final class Jobs {
      * Whether other work waits for it: live writes, or the next job of its kind. It then goes
      * first.
      */
-    default boolean isUrgent() {
-      return false;
-    }
+    default boolean isUrgent() { return false; }
+
+/** See {@link Workers#startFirst}. */
+default boolean isFirst() { return false; }
   }
 
   private static final class Attempt {
@@ -77,11 +78,8 @@ final class Jobs {
   void start(Job job, boolean urgent) {
     var attempt = new Attempt(job, staging.committedBatch());
     underway.add(attempt);
-    if (urgent) {
-      workers.startUrgent(() -> finished.add(make(attempt)));
-    } else {
-      workers.start(() -> finished.add(make(attempt)));
-    }
+    Runnable run = () -> finished.add(make(attempt));
+if (urgent) { workers.startUrgent(run); } else if (job.isFirst()) { workers.startFirst(run); } else { workers.start(run); }
   }
 
   private Attempt make(Attempt attempt) {

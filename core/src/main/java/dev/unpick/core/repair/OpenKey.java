@@ -34,7 +34,10 @@ final class OpenKey {
   /** A job has it. */
   boolean busy;
 
-  /** Its turn to switch has come and gone, because its draft had grown again. */
+  /** Its last job made many visits. */
+boolean hot;
+
+/** Its turn to switch has come and gone, because its draft had grown again. */
   boolean overdue;
 
   /** Until this clock value, no request has it settled ahead of its turn again. */

@@ -1,5 +1,7 @@
 package dev.unpick.node.replica;
 
+import java.util.concurrent.atomic.AtomicInteger;
+
 import dev.unpick.core.partition.Workers;
 import dev.unpick.model.HeapShare;
 import dev.unpick.model.Quota;
@@ -76,7 +78,11 @@ final class RepairWorkers implements AutoCloseable {
   private final Condition added = lock.newCondition();
   private final Queue<Job> urgent = new ArrayDeque<>();
   private final Queue<Job> ordinary = new ArrayDeque<>();
-  private final int size;
+  
+/** The jobs of hot keys that have been let past the queue, and have not ended. */
+private final AtomicInteger favoured = new AtomicInteger();
+
+private final int size;
   private boolean started;
   private boolean closed;
 
@@ -126,7 +132,17 @@ final class RepairWorkers implements AutoCloseable {
       }
 
       @Override
-      public Room awaitRoom() {
+public void startFirst(Runnable job) {
+  // Such jobs may never run out, so they leave half the budget to the others.
+  if (2 * favoured.incrementAndGet() <= budget.cores()) {
+    startUrgent(() -> { job.run(); favoured.decrementAndGet(); });
+  } else {
+    favoured.decrementAndGet();
+    start(job);
+  }
+}
+
+@Override public Room awaitRoom() {
         return share.await();
       }
     };
