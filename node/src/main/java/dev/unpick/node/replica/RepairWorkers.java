@@ -1,5 +1,7 @@
 package dev.unpick.node.replica;
 
+import java.util.Deque;
+
 import java.util.concurrent.atomic.AtomicInteger;
 
 import dev.unpick.core.partition.Workers;
@@ -45,14 +47,15 @@ final class RepairWorkers implements AutoCloseable {
   private final class Worker {
     final Thread thread = Fuel.thread("repair-" + workers.size(), this::run);
     final StallDetector stall = new StallDetector(thread, PATIENCE_LOOKS);
-    volatile int group;
+    final Condition added = lock.newCondition();
+volatile int group;
     volatile HeapRoom.@Nullable Share owner;
     volatile boolean replaced;
 
     private void run() {
       IS_WORKER.set(true);
       try {
-        for (Job job; !replaced && (job = take()) != null; ) {
+        for (Job job; !replaced && (job = take(added)) != null; ) {
           group = job.group;
           owner = job.owner;
           long before = THREADS.getCurrentThreadCpuTime();
@@ -75,7 +78,11 @@ final class RepairWorkers implements AutoCloseable {
   private final long memory = HeapShare.LEADERS.of(Runtime.getRuntime().maxMemory());
 
   private final ReentrantLock lock = new ReentrantLock();
-  private final Condition added = lock.newCondition();
+  
+/** Of the waiting threads, the latest first, since its core is the likeliest to be warm. */
+private final Deque<Condition> idle = new ArrayDeque<>();
+
+
   private final Queue<Job> urgent = new ArrayDeque<>();
   private final Queue<Job> ordinary = new ArrayDeque<>();
   
@@ -207,14 +214,14 @@ public void startFirst(Runnable job) {
                 job.run();
                 finished.run();
               }));
-      added.signal();
+      if (!idle.isEmpty()) { idle.pop().signal(); }
     } finally {
       lock.unlock();
     }
   }
 
   /** Null once it is closed. */
-  private @Nullable Job take() throws InterruptedException {
+  private @Nullable Job take(Condition added) throws InterruptedException {
     lock.lock();
     try {
       while (!closed) {
@@ -222,7 +229,9 @@ public void startFirst(Runnable job) {
           return urgent.remove();
         }
         if (ordinary.isEmpty()) {
-          added.await();
+          idle.push(added);
+added.await();
+idle.remove(added);
           continue;
         }
         long now = System.nanoTime();
@@ -230,7 +239,9 @@ public void startFirst(Runnable job) {
         if (wait <= 0) {
           return ordinary.remove();
         }
-        var _ = added.awaitNanos(Math.min(wait, RepairBudget.PERIOD_NANOS));
+        idle.push(added);
+var _ = added.awaitNanos(Math.min(wait, RepairBudget.PERIOD_NANOS));
+idle.remove(added);
       }
       return null;
     } finally {
@@ -244,7 +255,7 @@ public void startFirst(Runnable job) {
     lock.lock();
     try {
       closed = true;
-      added.signalAll();
+      idle.forEach(Condition::signal);
     } finally {
       lock.unlock();
     }
