@@ -1,5 +1,7 @@
 package dev.unpick.core.exec;
 
+import java.util.Arrays;
+
 import dev.unpick.core.state.QuotaMeter;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Deployment;
@@ -230,11 +232,10 @@ final class Execution implements Context {
     if (from.compareTo(to) >= 0) {
       return List.of();
     }
-    List<OwnRow> replaced =
-        rows.values().stream()
-            .filter(row -> row.isReplaced() && row.row.table() == number)
-            .filter(row -> row.key().compareTo(from) >= 0 && row.key().compareTo(to) < 0)
-            .toList();
+    var replaced = new ArrayList<OwnRow>(0);
+for (OwnRow row : rows.values()) {
+  if (row.isReplaced() && row.row.table() == number && row.key().compareTo(from) >= 0 && row.key().compareTo(to) < 0) { replaced.add(row); }
+}
     Function<List<String>, String> end = keys -> keys.size() == limit ? keys.getLast() + "\0" : to;
     Function<List<String>, List<String>> find = keys -> visible(keys, replaced, limit);
     List<String> stored =
@@ -246,12 +247,15 @@ final class Execution implements Context {
             number,
             from,
             covered,
-            stored.stream().filter(key -> key.compareTo(covered) < 0).toList()));
-    return found.stream().<Row>map(key -> row(table, key)).toList();
+            Reads.Scan.firstBelow(stored, covered, stored.size())));
+    var handles = new Row[found.size()];
+Arrays.setAll(handles, index -> row(table, found.get(index)));
+return List.of(handles);
   }
 
   private static List<String> visible(List<String> stored, List<OwnRow> replaced, int limit) {
-    var visible = new TreeSet<>(stored);
+    if (replaced.isEmpty() && stored.size() <= limit) { return stored; }
+var visible = new TreeSet<>(stored);
     for (OwnRow row : replaced) {
       if (row.exists()) {
         visible.add(row.key());

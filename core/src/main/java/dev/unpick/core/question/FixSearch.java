@@ -1,5 +1,7 @@
 package dev.unpick.core.question;
 
+import dev.unpick.core.history.CounterMarks;
+
 import dev.unpick.core.history.Add;
 import dev.unpick.core.history.Fix;
 import dev.unpick.core.history.HistoryView;
@@ -58,22 +60,22 @@ public final class FixSearch {
 
   /**
    * @param repaired an action with what this repair makes of it
-   * @param earlierMoves by repair
+   * @param mark the row's, before this repair
+* @param earlierMoves by repair
    */
   public FixSearch(
       HistoryView history,
       Function<Position, @Nullable Revised> repaired,
       long repair,
       RowRef row,
-      int cell,
-      Supplier<Map<Long, MovedCounter>> earlierMoves) {
+      int cell, CounterMarks.Mark mark, Supplier<Map<Long, MovedCounter>> earlierMoves) {
     this.history = history;
     this.repaired = repaired;
     this.repair = repair;
     this.row = row;
     this.cell = cell;
     this.earlierMoves = earlierMoves;
-    movedBefore = history.counterMark(row).clock() != 0;
+    movedBefore = mark.clock() != 0;
   }
 
   /**

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** The chains of a row that a draft changes, or that it has looked into. */
 final class DraftRow {
   static final Comparator<DraftRow> ORDER =
-      Comparator.comparing(row -> row.ref, Publication.ROW_ORDER);
+      (one, other) -> Publication.ROW_ORDER.compare(one.ref, other.ref);
 
   final RowRef ref;
   private final KeyDraft draft;

@@ -101,7 +101,8 @@ public final class FinalRows {
       Function<Position, @Nullable Revised> repaired) {
     long counters = row.changed & setting.schema().counters(row.ref.table());
     long wrong = row.mark().wrong();
-    Cells values;
+    CounterMarks.Mark mark = counters == 0 ? null : row.counterMark != null ? row.counterMark : history.counterMark(row.ref);
+Cells values;
     var moved = new ArrayList<MovedCounter>(0);
     // A chain works out its sums when it is asked.
     synchronized (row) {
@@ -120,9 +121,7 @@ public final class FinalRows {
                 history,
                 repaired,
                 setting.rulings().repair(),
-                row.ref,
-                cell,
-                () ->
+                row.ref, cell, Objects.requireNonNull(mark), () ->
                     setting
                         .questions()
                         .moves(
@@ -132,10 +131,7 @@ public final class FinalRows {
         moved.add(row.chain(cell).tell(search, store, setting.through()));
       }
     }
-    CounterMarks.Mark mark =
-        counters == 0
-            ? null
-            : row.counterMark != null ? row.counterMark : history.counterMark(row.ref);
+    
     long swing = 0;
     for (long rest = counters; rest != 0; rest &= rest - 1) {
       swing = Math.max(swing, row.chain(Cells.first(rest)).swing());

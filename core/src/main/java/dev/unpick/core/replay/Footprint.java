@@ -113,7 +113,8 @@ final class Footprint {
 
   /** Scans read a pretend row, which differs from the first changed insert or delete on. */
   private void addRanges() {
-    for (int index = steps.size() - 1, table = -1; index >= 0; index--) {
+    int real = steps.size();
+for (int index = real - 1, table = -1; index >= 0; index--) {
       Step step = steps.get(index);
       if (step.cell() == 0
           && Step.differs(step)
@@ -122,9 +123,7 @@ final class Footprint {
         table = step.row().table();
         RowRef range = Terms.range(table, step.row().key());
         var changed = new Step(range, 0, Step.Kind.VALUE, Value.Flag.TRUE, 0);
-        if (steps.reversed().stream()
-            .takeWhile(s -> Terms.isRange(s.row()))
-            .noneMatch(changed::equals)) {
+        if (!steps.subList(real, steps.size()).contains(changed)) {
           steps.add(changed);
         }
       }

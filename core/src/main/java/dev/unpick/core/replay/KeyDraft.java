@@ -1,5 +1,7 @@
 package dev.unpick.core.replay;
 
+import java.util.LinkedHashMap;
+
 import dev.unpick.core.history.CommittedHistory;
 import dev.unpick.core.history.Rows;
 import dev.unpick.core.history.Terms;
@@ -52,7 +54,7 @@ public final class KeyDraft {
   /** Those that have changed since the last spill. */
   private final TreeMap<Position, Entry> entries = new TreeMap<>();
 
-  private Map<RowRef, DraftRow> rows = new HashMap<>(4);
+  private Map<RowRef, DraftRow> rows = new LinkedHashMap<>(4);
 
   /** By table. */
   private final Map<Integer, ScanIndex> scans = new HashMap<>(0);
@@ -450,21 +452,18 @@ public final class KeyDraft {
           put.accept(old.pageKey(++lastPage[0]), page);
           return lastPage[0];
         };
-    rows.values().stream()
-        .filter(row -> row.dirty)
-        .sorted(DraftRow.ORDER)
-        .forEach(row -> put.accept(old.rowKey(row.ref), row.encode(pages)));
-    if (spill == null) {
-      spilledRows = new KeyFilter(() -> Quota.PAGE_BYTES);
-    }
-    if (spilledRows != null) {
-      rows.values().stream().filter(row -> row.dirty).map(row -> row.ref).forEach(spilledRows::add);
-    }
+    if (spill == null) { spilledRows = new KeyFilter(() -> Quota.PAGE_BYTES); }
+for (DraftRow row : rows.values()) {
+  if (row.dirty) {
+    put.accept(old.rowKey(row.ref), row.encode(pages));
+    if (spilledRows != null) { var _ = spilledRows.add(row.ref); }
+  }
+}
     Position lastEntry =
         entries.isEmpty() ? old.lastEntry() : Position.max(old.lastEntry(), entries.lastKey());
     spill = new Spill(old.space(), old.number(), lastEntry, lastPage[0]);
     entries.clear();
-    rows = new HashMap<>(4);
+    rows = new LinkedHashMap<>(4);
     largeValues.clear();
     scans.values().forEach(ScanIndex::spilled);
     past.trim();

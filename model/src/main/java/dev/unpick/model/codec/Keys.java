@@ -31,16 +31,20 @@ public final class Keys {
   /** The table, then each UTF-16 unit in one byte or three, so keys sort as Java's strings do. */
   public static byte[] of(RowRef row) {
     String text = row.key();
-    var key = ByteBuffer.allocate(2 + 3 * text.length()).putChar((char) row.table());
-    for (int i = 0; i < text.length(); i++) {
-      char unit = text.charAt(i);
-      if (unit < 0x80) {
-        key.put((byte) unit);
-      } else {
-        key.put((byte) 0x80).putChar(unit);
-      }
-    }
-    return Arrays.copyOf(key.array(), key.position());
+    var key = new byte[2 + text.length()];
+key[0] = (byte) (row.table() >>> Byte.SIZE);
+key[1] = (byte) row.table();
+int size = 2;
+for (int i = 0; i < text.length(); i++) {
+  char unit = text.charAt(i);
+  if (unit >= 0x80) {
+    key = size == 2 + i ? Arrays.copyOf(key, 2 + 3 * text.length()) : key;
+    key[size++] = (byte) 0x80;
+    key[size++] = (byte) (unit >>> Byte.SIZE);
+  }
+  key[size++] = (byte) unit;
+}
+return size == key.length ? key : Arrays.copyOf(key, size);
   }
 
   public static RowRef row(byte[] key) {
