@@ -99,7 +99,9 @@ public final class ActionSize {
     }
     for (Reads.Scan scan : run.reads().scans()) {
       bytes += bytesOf(scan.from()) + bytesOf(scan.to());
-      for (String key : scan.keys()) { bytes += bytesOf(key); }
+      for (String key : scan.keys()) {
+        bytes += bytesOf(key);
+      }
     }
     // Each is in the record, and again in the queue from which it is sent.
     for (Call call : run.calls()) {

@@ -1,7 +1,5 @@
 package dev.unpick.core.exec;
 
-import java.util.Arrays;
-
 import dev.unpick.core.state.QuotaMeter;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Deployment;
@@ -22,6 +20,7 @@ import dev.unpick.sdk.RowView;
 import dev.unpick.sdk.Table;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -233,9 +232,14 @@ final class Execution implements Context {
       return List.of();
     }
     var replaced = new ArrayList<OwnRow>(0);
-for (OwnRow row : rows.values()) {
-  if (row.isReplaced() && row.row.table() == number && row.key().compareTo(from) >= 0 && row.key().compareTo(to) < 0) { replaced.add(row); }
-}
+    for (OwnRow row : rows.values()) {
+      if (row.isReplaced()
+          && row.row.table() == number
+          && row.key().compareTo(from) >= 0
+          && row.key().compareTo(to) < 0) {
+        replaced.add(row);
+      }
+    }
     Function<List<String>, String> end = keys -> keys.size() == limit ? keys.getLast() + "\0" : to;
     Function<List<String>, List<String>> find = keys -> visible(keys, replaced, limit);
     List<String> stored =
@@ -244,18 +248,17 @@ for (OwnRow row : rows.values()) {
     String covered = end.apply(found);
     scans.add(
         new Reads.Scan(
-            number,
-            from,
-            covered,
-            Reads.Scan.firstBelow(stored, covered, stored.size())));
+            number, from, covered, Reads.Scan.firstBelow(stored, covered, stored.size())));
     var handles = new Row[found.size()];
-Arrays.setAll(handles, index -> row(table, found.get(index)));
-return List.of(handles);
+    Arrays.setAll(handles, index -> row(table, found.get(index)));
+    return List.of(handles);
   }
 
   private static List<String> visible(List<String> stored, List<OwnRow> replaced, int limit) {
-    if (replaced.isEmpty() && stored.size() <= limit) { return stored; }
-var visible = new TreeSet<>(stored);
+    if (replaced.isEmpty() && stored.size() <= limit) {
+      return stored;
+    }
+    var visible = new TreeSet<>(stored);
     for (OwnRow row : replaced) {
       if (row.exists()) {
         visible.add(row.key());

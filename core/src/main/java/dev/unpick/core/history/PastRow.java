@@ -8,9 +8,9 @@ import dev.unpick.model.history.Write;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A row's published cells just before each position from one to another, both included. Where a
- * row is next replaced whole, or never written again, one search finds what {@link PastValues}
- * would find cell by cell.
+ * A row's published cells just before each position from one to another, both included. Where a row
+ * is next replaced whole, or never written again, one search finds what {@link PastValues} would
+ * find cell by cell.
  */
 public record PastRow(Position from, Position to, Cells cells) {
   private static final int MOST_STRAY_POSTINGS = 4;

@@ -39,9 +39,11 @@ public interface Workers {
   }
 
   /** The same, for a key that its partition waits for. That key's jobs run one after another. */
-default void startFirst(Runnable job) { start(job); }
+  default void startFirst(Runnable job) {
+    start(job);
+  }
 
-/** Says, on the machine's thread, how many actions a job has visited. */
+  /** Says, on the machine's thread, how many actions a job has visited. */
   default void visited(int visits) {}
 
   /**

@@ -1,8 +1,7 @@
 package dev.unpick.core.question;
 
-import dev.unpick.core.history.CounterMarks;
-
 import dev.unpick.core.history.Add;
+import dev.unpick.core.history.CounterMarks;
 import dev.unpick.core.history.Fix;
 import dev.unpick.core.history.HistoryView;
 import dev.unpick.core.history.Terms;
@@ -61,14 +60,16 @@ public final class FixSearch {
   /**
    * @param repaired an action with what this repair makes of it
    * @param mark the row's, before this repair
-* @param earlierMoves by repair
+   * @param earlierMoves by repair
    */
   public FixSearch(
       HistoryView history,
       Function<Position, @Nullable Revised> repaired,
       long repair,
       RowRef row,
-      int cell, CounterMarks.Mark mark, Supplier<Map<Long, MovedCounter>> earlierMoves) {
+      int cell,
+      CounterMarks.Mark mark,
+      Supplier<Map<Long, MovedCounter>> earlierMoves) {
     this.history = history;
     this.repaired = repaired;
     this.repair = repair;

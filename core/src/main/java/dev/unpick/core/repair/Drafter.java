@@ -26,8 +26,8 @@ final class Drafter {
 
   private static final int VISITS_PER_STEP = 16;
 
-/** A key that has had so many in one job is hot. */
-private static final int HOT_PER_STEP = 2;
+  /** A key that has had so many in one job is hot. */
+  private static final int HOT_PER_STEP = 2;
 
   private final Parts parts;
   private final long epoch;
@@ -60,7 +60,7 @@ private static final int HOT_PER_STEP = 2;
     int steps = parts.settings().sliceSteps();
     var quota = Quota.page(Math.min(TAKEN_PER_STEP * steps, most));
     int visits = Math.min(VISITS_PER_STEP * steps, most);
-var taken = new ArrayList<RepairQueue.Taken>();
+    var taken = new ArrayList<RepairQueue.Taken>();
     for (OpenKey key; !quota.isSpent() && (key = queue.first(through)) != null; ) {
       Position first = Objects.requireNonNull(key.readyAt);
       if (first.isBefore(frontier)) {
@@ -70,13 +70,13 @@ var taken = new ArrayList<RepairQueue.Taken>();
         break;
       }
       if (key.hot && taken.isEmpty() && first.equals(queue.lowMark())) {
-// It bounds the repair, so it shares its job with no other key.
-var alone = List.of(queue.take(key, bound, Quota.page(visits), through));
-return new DraftJob(contexts.forJob(through), alone, visits, true);
-}
-taken.add(queue.take(key, bound, quota, through));
+        // It bounds the repair, so it shares its job with no other key.
+        var alone = List.of(queue.take(key, bound, Quota.page(visits), through));
+        return new DraftJob(contexts.forJob(through), alone, visits, true);
+      }
+      taken.add(queue.take(key, bound, quota, through));
     }
-    
+
     return taken.isEmpty() ? null : new DraftJob(contexts.forJob(through), taken, visits, false);
   }
 
@@ -95,7 +95,7 @@ taken.add(queue.take(key, bound, quota, through));
     private final Setting setting;
     private final List<RepairQueue.Taken> taken;
     private final int visits;
-private final boolean first;
+    private final boolean first;
     private final List<Outcome> outcomes = new ArrayList<>();
     private @Nullable JobResources bench;
     private int visited;
@@ -105,19 +105,23 @@ private final boolean first;
         @Nullable Segment segment,
         Spill.@Nullable Written spill,
         int findingsEnd,
-        int made, Map<Position, Visit> visits) {}
+        int made,
+        Map<Position, Visit> visits) {}
 
     DraftJob(Setting setting, List<RepairQueue.Taken> taken, int visits, boolean first) {
-this.first = first;
+      this.first = first;
       this.setting = setting;
       this.taken = taken;
       this.visits = visits;
     }
 
     @Override
-public boolean isFirst() { return first; }
+    public boolean isFirst() {
+      return first;
+    }
 
-@Override public void run(JobStore store) {
+    @Override
+    public void run(JobStore store) {
       bench = new JobResources(setting, store);
       int spare = visits - taken.stream().mapToInt(each -> each.entries().size()).sum();
       for (RepairQueue.Taken each : taken) {
@@ -137,7 +141,8 @@ public boolean isFirst() { return first; }
                 ? draft.spill(bench, lease.progress.stagedThrough())
                 : null;
         outcomes.add(
-            new Outcome(segment, spill, bench.findings().size(), made, left.isEmpty() ? Map.of() : left));
+            new Outcome(
+                segment, spill, bench.findings().size(), made, left.isEmpty() ? Map.of() : left));
       }
     }
 
@@ -177,7 +182,7 @@ public boolean isFirst() { return first; }
         queue.release(work.entries().get(index));
       }
       key.hot = outcome.made >= HOT_PER_STEP * setting.sliceSteps();
-keys.takeBack(work.lease());
+      keys.takeBack(work.lease());
       queue.review(key);
       publisher.review(key);
     }

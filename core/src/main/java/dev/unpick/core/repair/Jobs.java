@@ -33,10 +33,14 @@ final class Jobs {
      * Whether other work waits for it: live writes, or the next job of its kind. It then goes
      * first.
      */
-    default boolean isUrgent() { return false; }
+    default boolean isUrgent() {
+      return false;
+    }
 
-/** See {@link Workers#startFirst}. */
-default boolean isFirst() { return false; }
+    /** See {@link Workers#startFirst}. */
+    default boolean isFirst() {
+      return false;
+    }
   }
 
   private static final class Attempt {
@@ -79,7 +83,13 @@ default boolean isFirst() { return false; }
     var attempt = new Attempt(job, staging.committedBatch());
     underway.add(attempt);
     Runnable run = () -> finished.add(make(attempt));
-if (urgent) { workers.startUrgent(run); } else if (job.isFirst()) { workers.startFirst(run); } else { workers.start(run); }
+    if (urgent) {
+      workers.startUrgent(run);
+    } else if (job.isFirst()) {
+      workers.startFirst(run);
+    } else {
+      workers.start(run);
+    }
   }
 
   private Attempt make(Attempt attempt) {

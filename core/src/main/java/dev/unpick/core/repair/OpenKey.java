@@ -35,9 +35,9 @@ final class OpenKey {
   boolean busy;
 
   /** Its last job made many visits. */
-boolean hot;
+  boolean hot;
 
-/** Its turn to switch has come and gone, because its draft had grown again. */
+  /** Its turn to switch has come and gone, because its draft had grown again. */
   boolean overdue;
 
   /** Until this clock value, no request has it settled ahead of its turn again. */

@@ -32,7 +32,9 @@ final class Chain {
   /** In position order. None is empty. */
   private List<Page> pages = List.of();
 
-  /** So many of the first pages know the shift before them. That is worked out when somebody asks. */
+  /**
+   * So many of the first pages know the shift before them. That is worked out when somebody asks.
+   */
   private int summed;
 
   private long swing;
@@ -51,10 +53,12 @@ final class Chain {
     }
 
     Sum then(Step step) {
-return step.kind() == Step.Kind.ADD ? new Sum(number + step.number(), resets) : new Sum(step.number(), true);
-}
+      return step.kind() == Step.Kind.ADD
+          ? new Sum(number + step.number(), resets)
+          : new Sum(step.number(), true);
+    }
 
-long after(long shift) {
+    long after(long shift) {
       return resets ? number : shift + number;
     }
   }
@@ -147,7 +151,8 @@ long after(long shift) {
     }
     for (; summed <= index; summed++) {
       Page previous = summed == 0 ? null : pages.get(summed - 1);
-      pages.get(summed).shiftBefore = previous == null ? 0 : sumOf(previous).after(previous.shiftBefore);
+      pages.get(summed).shiftBefore =
+          previous == null ? 0 : sumOf(previous).after(previous.shiftBefore);
     }
     Page page = pages.get(index);
     StepList steps = stepsOf(page);
@@ -176,7 +181,9 @@ long after(long shift) {
         search.wrong(page.first, oneWay ? total : -1);
         break;
       }
-      told += tell(search, page.steps != null ? page.steps : decode(draft.readPage(page.number, store)));
+      told +=
+          tell(
+              search, page.steps != null ? page.steps : decode(draft.readPage(page.number, store)));
     }
     StepList steps = lastSteps();
     Position last = steps.size() == 0 ? onlyAt : steps.position(steps.size() - 1);

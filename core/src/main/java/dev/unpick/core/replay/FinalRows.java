@@ -101,8 +101,11 @@ public final class FinalRows {
       Function<Position, @Nullable Revised> repaired) {
     long counters = row.changed & setting.schema().counters(row.ref.table());
     long wrong = row.mark().wrong();
-    CounterMarks.Mark mark = counters == 0 ? null : row.counterMark != null ? row.counterMark : history.counterMark(row.ref);
-Cells values;
+    CounterMarks.Mark mark =
+        counters == 0
+            ? null
+            : row.counterMark != null ? row.counterMark : history.counterMark(row.ref);
+    Cells values;
     var moved = new ArrayList<MovedCounter>(0);
     // A chain works out its sums when it is asked.
     synchronized (row) {
@@ -121,7 +124,10 @@ Cells values;
                 history,
                 repaired,
                 setting.rulings().repair(),
-                row.ref, cell, Objects.requireNonNull(mark), () ->
+                row.ref,
+                cell,
+                Objects.requireNonNull(mark),
+                () ->
                     setting
                         .questions()
                         .moves(
@@ -131,7 +137,7 @@ Cells values;
         moved.add(row.chain(cell).tell(search, store, setting.through()));
       }
     }
-    
+
     long swing = 0;
     for (long rest = counters; rest != 0; rest &= rest - 1) {
       swing = Math.max(swing, row.chain(Cells.first(rest)).swing());

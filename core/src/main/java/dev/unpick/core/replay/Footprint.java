@@ -114,7 +114,7 @@ final class Footprint {
   /** Scans read a pretend row, which differs from the first changed insert or delete on. */
   private void addRanges() {
     int real = steps.size();
-for (int index = real - 1, table = -1; index >= 0; index--) {
+    for (int index = real - 1, table = -1; index >= 0; index--) {
       Step step = steps.get(index);
       if (step.cell() == 0
           && Step.differs(step)
@@ -132,12 +132,15 @@ for (int index = real - 1, table = -1; index >= 0; index--) {
 
   private Cells image(Write write) {
     RowRef row = write.row();
-Write published = source.publishedWrite(row);
-return Cells.gather(
+    Write published = source.publishedWrite(row);
+    return Cells.gather(
         write.setMask() & schema.cells(row.table()),
         cell -> {
           Value value = source.cell(row, cell);
-          imagesDiffer |= published != null && published.sets(cell) && !view.isUnchanged(row, cell, position)
+          imagesDiffer |=
+              published != null
+                  && published.sets(cell)
+                  && !view.isUnchanged(row, cell, position)
                   && !value.equals(source.publishedCell(row, cell));
           if (!isLarge(value)) {
             return value;

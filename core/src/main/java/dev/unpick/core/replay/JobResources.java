@@ -15,7 +15,7 @@ import java.util.List;
 
 /** What the keys of one job share: its view of history, its blocks, and its limits. */
 public final class JobResources {
-  private static final int WALK_STEPS_PER_SLICE_STEP = 128;
+  private static final int WALK_STEPS_PER_SLICE_STEP = 64;
 
   /** Enough to number the keys of one job. */
   private static final int SPILL_BITS = 20;

@@ -1,7 +1,5 @@
 package dev.unpick.core.replay;
 
-import java.util.LinkedHashMap;
-
 import dev.unpick.core.history.CommittedHistory;
 import dev.unpick.core.history.Rows;
 import dev.unpick.core.history.Terms;
@@ -23,6 +21,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -452,13 +451,17 @@ public final class KeyDraft {
           put.accept(old.pageKey(++lastPage[0]), page);
           return lastPage[0];
         };
-    if (spill == null) { spilledRows = new KeyFilter(() -> Quota.PAGE_BYTES); }
-for (DraftRow row : rows.values()) {
-  if (row.dirty) {
-    put.accept(old.rowKey(row.ref), row.encode(pages));
-    if (spilledRows != null) { var _ = spilledRows.add(row.ref); }
-  }
-}
+    if (spill == null) {
+      spilledRows = new KeyFilter(() -> Quota.PAGE_BYTES);
+    }
+    for (DraftRow row : rows.values()) {
+      if (row.dirty) {
+        put.accept(old.rowKey(row.ref), row.encode(pages));
+        if (spilledRows != null) {
+          var _ = spilledRows.add(row.ref);
+        }
+      }
+    }
     Position lastEntry =
         entries.isEmpty() ? old.lastEntry() : Position.max(old.lastEntry(), entries.lastKey());
     spill = new Spill(old.space(), old.number(), lastEntry, lastPage[0]);

@@ -39,7 +39,10 @@ public record Publication(
     boolean switched,
     @Nullable FinalRows rest) {
   static final Comparator<RowRef> ROW_ORDER =
-      (one, other) -> one.table() != other.table() ? one.table() - other.table() : one.key().compareTo(other.key());
+      (one, other) ->
+          one.table() != other.table()
+              ? one.table() - other.table()
+              : one.key().compareTo(other.key());
 
   /**
    * How much of a key's draft is history.

@@ -1,12 +1,11 @@
 package dev.unpick.core.replay;
 
-import dev.unpick.model.codec.Decoder;
-import dev.unpick.model.codec.Encoder;
-
 import dev.unpick.core.history.HistoryView;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.Value;
 import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Decoder;
+import dev.unpick.model.codec.Encoder;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +19,9 @@ record Step(RowRef row, int cell, Kind kind, Value value, long number) {
 
   private static final RowRef NO_ROW = new RowRef(0, "");
 
-static final Codec<Step> CODEC = new Codec<>((out, step) -> step.writeChange(out.row(step.row)), in -> readChange(in.row(), in));
+  static final Codec<Step> CODEC =
+      new Codec<>(
+          (out, step) -> step.writeChange(out.row(step.row)), in -> readChange(in.row(), in));
 
   enum Kind {
     /** History and the draft set it alike, so it does not differ. */
@@ -40,16 +41,25 @@ static final Codec<Step> CODEC = new Codec<>((out, step) -> step.writeChange(out
   }
 
   /** It has the form of {@link #CODEC}, with a blank for the row. */
-void writeWithoutRow(Encoder out) { writeChange(out.row(NO_ROW)); }
+  void writeWithoutRow(Encoder out) {
+    writeChange(out.row(NO_ROW));
+  }
 
-/** Reads a step of a known row, whether or not that was written. */
-static Step readOf(RowRef row, Decoder in) { var _ = in.row(); return readChange(row, in); }
+  /** Reads a step of a known row, whether or not that was written. */
+  static Step readOf(RowRef row, Decoder in) {
+    var _ = in.row();
+    return readChange(row, in);
+  }
 
-private void writeChange(Encoder out) { out.number(cell).constant(kind).value(value).signed(number); }
+  private void writeChange(Encoder out) {
+    out.number(cell).constant(kind).value(value).signed(number);
+  }
 
-private static Step readChange(RowRef row, Decoder in) { return new Step(row, in.count(), in.constant(KINDS), in.value(), in.signed()); }
+  private static Step readChange(RowRef row, Decoder in) {
+    return new Step(row, in.count(), in.constant(KINDS), in.value(), in.signed());
+  }
 
-/** The value of a step that has one, in an epoch's draft. */
+  /** The value of a step that has one, in an epoch's draft. */
   Value valueIn(HistoryView history, long epoch) {
     return kind == Kind.LARGE ? history.blocks().value(epoch, number) : value;
   }

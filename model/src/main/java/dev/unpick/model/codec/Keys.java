@@ -32,19 +32,19 @@ public final class Keys {
   public static byte[] of(RowRef row) {
     String text = row.key();
     var key = new byte[2 + text.length()];
-key[0] = (byte) (row.table() >>> Byte.SIZE);
-key[1] = (byte) row.table();
-int size = 2;
-for (int i = 0; i < text.length(); i++) {
-  char unit = text.charAt(i);
-  if (unit >= 0x80) {
-    key = size == 2 + i ? Arrays.copyOf(key, 2 + 3 * text.length()) : key;
-    key[size++] = (byte) 0x80;
-    key[size++] = (byte) (unit >>> Byte.SIZE);
-  }
-  key[size++] = (byte) unit;
-}
-return size == key.length ? key : Arrays.copyOf(key, size);
+    key[0] = (byte) (row.table() >>> Byte.SIZE);
+    key[1] = (byte) row.table();
+    int size = 2;
+    for (int i = 0; i < text.length(); i++) {
+      char unit = text.charAt(i);
+      if (unit >= 0x80) {
+        key = size == 2 + i ? Arrays.copyOf(key, 2 + 3 * text.length()) : key;
+        key[size++] = (byte) 0x80;
+        key[size++] = (byte) (unit >>> Byte.SIZE);
+      }
+      key[size++] = (byte) unit;
+    }
+    return size == key.length ? key : Arrays.copyOf(key, size);
   }
 
   public static RowRef row(byte[] key) {

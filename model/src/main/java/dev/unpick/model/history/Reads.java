@@ -30,15 +30,17 @@ public record Reads(List<Local> rows, List<Guard> guards, List<Scan> scans, List
           table == otherTable
               && from.equals(otherFrom)
               && (to.compareTo(otherTo) >= 0 || keys.size() >= limit);
-      return covers
-          ? firstBelow(keys, otherTo, limit) : null; }
+      return covers ? firstBelow(keys, otherTo, limit) : null;
+    }
 
-/** Up to a number of some sorted keys that are before an end. */
-public static List<String> firstBelow(List<String> keys, String end, int limit) {
-int count = Math.min(limit, keys.size());
-while (count > 0 && keys.get(count - 1).compareTo(end) >= 0) { count--; }
-return List.copyOf(count == keys.size() ? keys : keys.subList(0, count));
-}
+    /** Up to a number of some sorted keys that are before an end. */
+    public static List<String> firstBelow(List<String> keys, String end, int limit) {
+      int count = Math.min(limit, keys.size());
+      while (count > 0 && keys.get(count - 1).compareTo(end) >= 0) {
+        count--;
+      }
+      return List.copyOf(count == keys.size() ? keys : keys.subList(0, count));
+    }
   }
 
   /**

@@ -1,9 +1,5 @@
 package dev.unpick.node.replica;
 
-import java.util.Deque;
-
-import java.util.concurrent.atomic.AtomicInteger;
-
 import dev.unpick.core.partition.Workers;
 import dev.unpick.model.HeapShare;
 import dev.unpick.model.Quota;
@@ -12,9 +8,11 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +46,7 @@ final class RepairWorkers implements AutoCloseable {
     final Thread thread = Fuel.thread("repair-" + workers.size(), this::run);
     final StallDetector stall = new StallDetector(thread, PATIENCE_LOOKS);
     final Condition added = lock.newCondition();
-volatile int group;
+    volatile int group;
     volatile HeapRoom.@Nullable Share owner;
     volatile boolean replaced;
 
@@ -78,18 +76,17 @@ volatile int group;
   private final long memory = HeapShare.LEADERS.of(Runtime.getRuntime().maxMemory());
 
   private final ReentrantLock lock = new ReentrantLock();
-  
-/** Of the waiting threads, the latest first, since its core is the likeliest to be warm. */
-private final Deque<Condition> idle = new ArrayDeque<>();
 
+  /** Of the waiting threads, the latest first, since its core is the likeliest to be warm. */
+  private final Deque<Condition> idle = new ArrayDeque<>();
 
   private final Queue<Job> urgent = new ArrayDeque<>();
   private final Queue<Job> ordinary = new ArrayDeque<>();
-  
-/** The jobs of hot keys that have been let past the queue, and have not ended. */
-private final AtomicInteger favoured = new AtomicInteger();
 
-private final int size;
+  /** The jobs of hot keys that have been let past the queue, and have not ended. */
+  private final AtomicInteger favoured = new AtomicInteger();
+
+  private final int size;
   private boolean started;
   private boolean closed;
 
@@ -139,17 +136,22 @@ private final int size;
       }
 
       @Override
-public void startFirst(Runnable job) {
-  // Such jobs may never run out, so they leave half the budget to the others.
-  if (2 * favoured.incrementAndGet() <= budget.cores()) {
-    startUrgent(() -> { job.run(); favoured.decrementAndGet(); });
-  } else {
-    favoured.decrementAndGet();
-    start(job);
-  }
-}
+      public void startFirst(Runnable job) {
+        // Such jobs may never run out, so they leave half the budget to the others.
+        if (2 * favoured.incrementAndGet() <= budget.cores()) {
+          startUrgent(
+              () -> {
+                job.run();
+                favoured.decrementAndGet();
+              });
+        } else {
+          favoured.decrementAndGet();
+          start(job);
+        }
+      }
 
-@Override public Room awaitRoom() {
+      @Override
+      public Room awaitRoom() {
         return share.await();
       }
     };
@@ -214,7 +216,9 @@ public void startFirst(Runnable job) {
                 job.run();
                 finished.run();
               }));
-      if (!idle.isEmpty()) { idle.pop().signal(); }
+      if (!idle.isEmpty()) {
+        idle.pop().signal();
+      }
     } finally {
       lock.unlock();
     }
@@ -230,8 +234,8 @@ public void startFirst(Runnable job) {
         }
         if (ordinary.isEmpty()) {
           idle.push(added);
-added.await();
-idle.remove(added);
+          added.await();
+          idle.remove(added);
           continue;
         }
         long now = System.nanoTime();
@@ -240,8 +244,8 @@ idle.remove(added);
           return ordinary.remove();
         }
         idle.push(added);
-var _ = added.awaitNanos(Math.min(wait, RepairBudget.PERIOD_NANOS));
-idle.remove(added);
+        var _ = added.awaitNanos(Math.min(wait, RepairBudget.PERIOD_NANOS));
+        idle.remove(added);
       }
       return null;
     } finally {

@@ -69,8 +69,8 @@ final class Archive {
   void resize(History.Budget budget) {
     filterBytes = budget.filterBytes();
     lookups.close();
-lookups = new Lookups(new ReadCaches(budget.cacheBytes()), coldReads);
-others.resize(lookups.caches);
+    lookups = new Lookups(new ReadCaches(budget.cacheBytes()), coldReads);
+    others.resize(lookups.caches);
     loadFilters();
   }
 

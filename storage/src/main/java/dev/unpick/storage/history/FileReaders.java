@@ -7,11 +7,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /**
- * The threads that read history files besides the store's owner, each with open files of its
- * own. A file that has left its shelf is deleted only when none of them can still come to it.
+ * The threads that read history files besides the store's owner, each with open files of its own. A
+ * file that has left its shelf is deleted only when none of them can still come to it.
  */
 final class FileReaders {
   private final ColdReads coldReads;
@@ -36,12 +35,12 @@ final class FileReaders {
 
   FileReaders(ReadCaches caches, ColdReads coldReads, Consumer<HistoryFile> delete) {
     this.caches = caches;
-this.coldReads = coldReads;
+    this.coldReads = coldReads;
     this.delete = delete;
   }
 
   synchronized void resize(ReadCaches resized) {
-caches = resized;
+    caches = resized;
     closeIdle();
   }
 
@@ -59,7 +58,7 @@ caches = resized;
       }
     }
     if (closed || !lookups.caches.equals(caches)) {
-lookups.close();
+      lookups.close();
     } else {
       idle.add(lookups);
     }

@@ -7,8 +7,8 @@ import java.util.Map;
 
 /** One thread's open history files. */
 final class Lookups {
- final ReadCaches caches;
-private final ColdReads coldReads;
+  final ReadCaches caches;
+  private final ColdReads coldReads;
 
   /** Off while it reads for live writes, which touch too little of a file for that to pay. */
   boolean warmsFiles = true;
@@ -17,9 +17,9 @@ private final ColdReads coldReads;
   private final Map<IndexRun, RunReader> runs = new HashMap<>();
 
   Lookups(ReadCaches caches, ColdReads coldReads) {
-this.caches = caches;
-records = new RecordFinder(this, caches.bytes);
-this.coldReads = coldReads;
+    this.caches = caches;
+    records = new RecordFinder(this, caches.bytes);
+    this.coldReads = coldReads;
   }
 
   Node root(IndexRun run, long key) {

@@ -13,19 +13,17 @@ final class RecordFinder {
   /** Mostly its dictionary. */
   private static final int OPEN_SEGMENT_BYTES = 16 << 10;
 
-  
   private static final int MAX_CACHED_BLOCK_BYTES = 4 * HistoryBuffer.BLOCK_BYTES;
 
   private final Lookups lookups;
   private final int mostOpen;
-  
+
   private final LinkedHashMap<Segment, SegmentReader> open = new LinkedHashMap<>();
 
   /** Its open segments may take as much as the caches. */
   RecordFinder(Lookups lookups, long cacheBytes) {
     this.lookups = lookups;
     mostOpen = Math.clamp(cacheBytes / OPEN_SEGMENT_BYTES, MIN_OPEN_SEGMENTS, MAX_OPEN_SEGMENTS);
-    
   }
 
   /** The clock value must be within the segment's. */
