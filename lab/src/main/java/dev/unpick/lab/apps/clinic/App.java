@@ -54,7 +54,10 @@ public final class App implements BenchApp {
         city.departments,
         (n, _) ->
             Task.set(
-                AppScript.AGENT, Clinic.DAILY_MINUTES, city.department(n), city.dailyMinutes(n) / 2));
+                AppScript.AGENT,
+                Clinic.DAILY_MINUTES,
+                city.department(n),
+                city.dailyMinutes(n) / 2));
     int rounds = 8;
     for (int round = 0; round < rounds; round++) {
       int made = early + round * (late / rounds);
@@ -84,7 +87,8 @@ public final class App implements BenchApp {
 
     /** A tenth more than the department's skewed share of the demand. */
     long dailyMinutes(long number) {
-      double share = Math.cbrt((number + 1.0) / departments) - Math.cbrt((double) number / departments);
+      double share =
+          Math.cbrt((number + 1.0) / departments) - Math.cbrt((double) number / departments);
       return Math.max(120, Math.round(1.1 * share * visits * MEAN_MINUTES / DAYS));
     }
 

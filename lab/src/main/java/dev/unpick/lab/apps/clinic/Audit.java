@@ -26,8 +26,12 @@ final class Audit {
   void run() {
     rota.forEach(
         (department, capacity) -> {
-          rows.under(Clinic.APPOINTMENT, department).values().forEach(it -> checkVisit(department, it));
-          rows.under(Clinic.DAY, department).values().forEach(it -> checkDay(department, capacity, it));
+          rows.under(Clinic.APPOINTMENT, department)
+              .values()
+              .forEach(it -> checkVisit(department, it));
+          rows.under(Clinic.DAY, department)
+              .values()
+              .forEach(it -> checkDay(department, capacity, it));
         });
     rows.all(Clinic.ACCOUNT).keySet().forEach(it -> feesByHousehold.putIfAbsent(it, 0L));
     feesByHousehold.forEach(
@@ -43,13 +47,17 @@ final class Audit {
     String patient = appointment.get(Clinic.FOR_PATIENT);
     String status = appointment.get(Clinic.STATUS);
     long day = appointment.get(Clinic.ON_DAY);
-    RowView chart = rows.row(Clinic.VISIT, patient + appointment.key().substring(department.length()));
+    RowView chart =
+        rows.row(Clinic.VISIT, patient + appointment.key().substring(department.length()));
     if (!chart.find(Clinic.VISIT_STATUS).equals(Optional.of(status))
         || chart.get(Clinic.VISIT_DAY) != day) {
       broken.accept(chart.key() + " differs from the diary");
     }
     boolean listed =
-        appointment.find(Clinic.PLACE).filter(rows.all(Clinic.WAITING_LIST)::containsKey).isPresent();
+        appointment
+            .find(Clinic.PLACE)
+            .filter(rows.all(Clinic.WAITING_LIST)::containsKey)
+            .isPresent();
     if (listed != status.equals(Clinic.WAITING)) {
       broken.accept(appointment.key() + " is " + status + ", but the waiting list disagrees");
     }

@@ -30,7 +30,8 @@ public final class App implements BenchApp {
     var consumers = new Segment("c", script.scaled(20_000), List.of(Offer.SMALL, Offer.LARGE));
     var firms = new Segment("b", script.scaled(5000), List.of(Offer.BUSINESS));
 
-    script.step(Offer.values().length, (n, _) -> advertise(Offer.values()[(int) n]));
+    List<Offer> offers = List.of(Offer.values());
+    script.step(offers.size(), (n, _) -> advertise(offers.get((int) n)));
     script.step(
         NETWORKS,
         (n, _) -> Task.insert("wholesale", Telecom.NETWORK, "n" + n, Map.of("rate", 8 + n % 20)));
@@ -46,9 +47,11 @@ public final class App implements BenchApp {
     for (Offer offer : consumers.offers) {
       script.step(
           1,
-          (_, _) -> Task.set(AppScript.AGENT, Telecom.OFFER_MINUTES, offer.name(), offer.minutes / 10));
+          (_, _) ->
+              Task.set(AppScript.AGENT, Telecom.OFFER_MINUTES, offer.name(), offer.minutes / 10));
     }
-    script.step(consumers.lines, (n, random) -> consumers.buy(consumers.line(n), "renewal", random));
+    script.step(
+        consumers.lines, (n, random) -> consumers.buy(consumers.line(n), "renewal", random));
     script.step(script.scaled(150_000), consumers.traffic("late"));
 
     script.liveOnDamage(0.012, consumers.traffic("live"));
@@ -73,7 +76,8 @@ public final class App implements BenchApp {
 
     /** One wallet in four is refilled from a card. */
     Task openWallet(long number) {
-      var fields = new HashMap<String, Object>(Map.of("balance", OPENING_CENTS, "paid_in", OPENING_CENTS));
+      var fields =
+          new HashMap<String, Object>(Map.of("balance", OPENING_CENTS, "paid_in", OPENING_CENTS));
       if (number % 4 == 1) {
         fields.put("card", "card-" + line(number));
       }
@@ -95,9 +99,11 @@ public final class App implements BenchApp {
           return buy(line, id, random);
         }
         if (kind < 7) {
-          return Task.invoke(AppScript.user(random), Telecom.TOP_UP, new Telecom.Payment(line, id, 2000));
+          return Task.invoke(
+              AppScript.user(random), Telecom.TOP_UP, new Telecom.Payment(line, id, 2000));
         }
-        var call = new Telecom.Meter(line, id, "n" + Skew.pick(random, NETWORKS), random.nextInt(1, 16));
+        var call =
+            new Telecom.Meter(line, id, "n" + Skew.pick(random, NETWORKS), random.nextInt(1, 16));
         return Task.invoke(AppScript.user(random), Telecom.METER, call);
       };
     }

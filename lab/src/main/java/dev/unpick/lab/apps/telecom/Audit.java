@@ -25,8 +25,16 @@ final class Audit {
     rows.all(Telecom.NETWORK)
         .forEach(
             (network, row) -> {
-              expect(network, "minutes", row.get(Telecom.CARRIED), minutesByNetwork.getOrDefault(network, 0L));
-              expect(network, "revenue", row.get(Telecom.REVENUE), centsByNetwork.getOrDefault(network, 0L));
+              expect(
+                  network,
+                  "minutes",
+                  row.get(Telecom.CARRIED),
+                  minutesByNetwork.getOrDefault(network, 0L));
+              expect(
+                  network,
+                  "revenue",
+                  row.get(Telecom.REVENUE),
+                  centsByNetwork.getOrDefault(network, 0L));
             });
   }
 
@@ -43,14 +51,19 @@ final class Audit {
       long cents = usage.get(Telecom.EXTRA) * rows.row(Telecom.NETWORK, network).get(Telecom.RATE);
       unused -= usage.get(Telecom.BUNDLED);
       spent += cents;
-      minutesByNetwork.merge(network, usage.get(Telecom.BUNDLED) + usage.get(Telecom.EXTRA), Long::sum);
+      minutesByNetwork.merge(
+          network, usage.get(Telecom.BUNDLED) + usage.get(Telecom.EXTRA), Long::sum);
       centsByNetwork.merge(network, cents, Long::sum);
     }
     RowView wallet = rows.row(Telecom.WALLET, line);
     long balance = wallet.get(Telecom.BALANCE);
     expect(line, "bundled minutes", sum(Telecom.BUNDLE, Telecom.LEFT, line), unused);
     expect(line, "balance", balance, wallet.get(Telecom.PAID_IN) - spent);
-    expect(line, "statement", App.OPENING_CENTS + sum(Telecom.STATEMENT, Telecom.AMOUNT, line), balance);
+    expect(
+        line,
+        "statement",
+        App.OPENING_CENTS + sum(Telecom.STATEMENT, Telecom.AMOUNT, line),
+        balance);
     if (barred != (balance <= 0)) {
       broken.accept(line + (barred ? " is barred" : " is open") + " with a balance of " + balance);
     }

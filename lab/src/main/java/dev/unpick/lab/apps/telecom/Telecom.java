@@ -63,9 +63,11 @@ public final class Telecom implements ServiceProvider {
 
   static final Endpoint<Buy> BUY = new Endpoint<>("metering", "buy", Buy.class, "line");
   static final Endpoint<Meter> METER = new Endpoint<>("metering", "meter", Meter.class, "line");
-  static final Endpoint<Payment> TOP_UP = new Endpoint<>("wallets", "top-up", Payment.class, "line");
+  static final Endpoint<Payment> TOP_UP =
+      new Endpoint<>("wallets", "top-up", Payment.class, "line");
   private static final Endpoint<Bar> BAR = new Endpoint<>("metering", "bar", Bar.class, "line");
-  private static final Endpoint<Payment> DEBIT = new Endpoint<>("wallets", "debit", Payment.class, "line");
+  private static final Endpoint<Payment> DEBIT =
+      new Endpoint<>("wallets", "debit", Payment.class, "line");
   private static final Endpoint<Accrue> ACCRUE =
       new Endpoint<>("interconnect", "accrue", Accrue.class, "network");
 
@@ -139,14 +141,21 @@ public final class Telecom implements ServiceProvider {
     long before = wallet.get(BALANCE);
     long after = before + cents;
     wallet.add(BALANCE, cents);
-    context.row(STATEMENT, context.key() + "/" + id).insert().set(AMOUNT, cents).set(BALANCE_AFTER, after);
+    context
+        .row(STATEMENT, context.key() + "/" + id)
+        .insert()
+        .set(AMOUNT, cents)
+        .set(BALANCE_AFTER, after);
     if ((before > 0) != (after > 0)) {
       context.call("bar", BAR, new Bar(context.key(), after <= 0));
     }
   }
 
   private static void accrue(Context context, Accrue traffic) {
-    context.row(NETWORK, traffic.network()).add(CARRIED, traffic.minutes()).add(REVENUE, traffic.cents());
+    context
+        .row(NETWORK, traffic.network())
+        .add(CARRIED, traffic.minutes())
+        .add(REVENUE, traffic.cents());
   }
 
   @Override
