@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws the two plots of docs/reference/performance.md from benchmark results, as SVG.
+"""Draws the two plots of journal/earlier-figures.md from benchmark results, as SVG.
 
 usage: plot.py latency RESULT.json > FILE.svg
        plot.py closure RESULT.json... > FILE.svg

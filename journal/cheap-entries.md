@@ -1,7 +1,7 @@
 # The cost of an entry
 
 With [MicroRaft](microraft.md) the fleet still took about 21 cores for 25,000 writes a second. The figures that this work ended on are in
-[performance.md](../docs/reference/performance.md#the-cost-of-live-traffic).
+[the earlier figures](earlier-figures.md#the-cost-of-live-traffic).
 
 ## How it was measured
 

@@ -1,7 +1,7 @@
 # Scaling out
 
 The target: four times the machines give three times the writes and three times the repair rate, up to 300 processes.
-The current figures are in [performance.md](../docs/reference/performance.md#separate-machines).
+The runs are among [the earlier figures](earlier-figures.md#separate-machines).
 
 ## What is scaled
 

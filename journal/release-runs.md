@@ -1,0 +1,52 @@
+# The runs behind 0.5.0's figures
+
+[Performance](../docs/reference/performance.md) has the latest figure of each scenario. These are the runs that were made for it, with the command and the machine given there.
+Other entries have the runs that guided their own work. Each was right unless it says otherwise.
+
+## How the time was spent
+
+An earlier attempt lost most of its runs to time limits that ended the oracle's check. A checked run takes 75 to 145 s, of which the repair is often a twentieth, so three pairs of one scenario take 12 minutes.
+We had about an hour. So the night got three pairs, and most scenarios one run or pair: enough to show a target missed by a factor of two, but not a gain of a fifth.
+
+The night's check takes 31 s, against 15 at eb0069d9. Probably that is releasing the effects that wait for decisions, since other scenarios' checks did not grow.
+
+## The night
+
+In turns, with `--warm-up 30`. The host held the CPUs up for 24 s in the first run of eb0069d9, and for at most 4 s in the others.
+
+| | eb0069d9 | a6826c21 |
+|---|---|---|
+| `repair_s` | 5.25, 4.14, 4.79 | 4.69, 4.36, 3.90 |
+| `drained_s` | 8.9, 7.5, 8.2 | 10.1, 9.2, 8.8 |
+| `extra_cpu_us` | 257, 264, 276 | 298, 278, 265 |
+| Of which deferred | 70, 79, 83 | 112, 106, 96 |
+| `log_bytes_per_action` | 927, 922, 915 | 845, 843, 843 |
+| Live p50 before, ms | 8.1, 6.9, 7.2 | 7.2, 6.8, 6.9 |
+| Live p99 during, ms | 62, 57, 53 | 62, 51, 53 |
+| `refused_away_from_damage` | 3, 5, 5 | 7, 3, 5 |
+
+The ranges of `repair_s` overlap. From its end until the last compensation is answered takes 4.9 s, where it took 3.4. That was not traced.
+
+## Other shapes
+
+One pair each, in turns, with `--warm-up 20`. Each cell has eb0069d9, then a6826c21. The host held up the first `insurer` for 30 s in all.
+
+| | `repair_s` | Executions an action | `extra_cpu_us` | Log bytes an action | Live p99 during, ms | Longest refusal, ms |
+|---|---|---|---|---|---|---|
+| `app insurer` | 12.2, 7.7 | 0.98, 0.99 | 556, 431 | 2,626, 2,394 | 136, 125 | 33, 206 |
+| `fan-in` | 12.6, 5.5 | 0.98, 0.98 | 176, 103 | 1,173, 532 | 38, 38 | 70, 34 |
+| `look-ups` | 6.4, 5.6 | 1.38, 1.40 | 228, 207 | 913, 949 | 53, 43 | 89, 66 |
+| `app arena` | 31.1, 33.0 | 1.62, 2.21 | 587, 631 | 2,497, 3,143 | 36, 35 | 21,964, 25,988 |
+| `queue`, a6826c21 alone | 14.0 | 1.0 | 256 | 953 | 24 | 516 |
+
+`arena` left 3,038 decisions before, and 18 now.
+
+## Ten million actions
+
+`night --scale 30` ran once at 2464114a, in the usual heaps of 4 GB, on a quiet host. It repaired 10,594,189 actions in 199 s, on 20 cores, and drained in 332 s. That is 53,000 actions a second, against the night's 81,000.
+Live p99 rose from 14 to 243 ms. **We stopped it before its check**, since it had missed its 90 s, and by the night's figures the check would have taken over ten minutes.
+
+## A contended host
+
+The first `noisy`, `failover` and full replay, at 2464114a, lost 261 CPU seconds to their host in 252 s. So `noisy`'s quiet p99 of 63 ms is too high a base for its 54 ms in the flood and 22 with a slow node,
+and the flood got only 4,900 writes a second. Writes resumed 106 ms after a kill, and the replay took 5.2 s.
