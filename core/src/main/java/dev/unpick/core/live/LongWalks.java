@@ -1,7 +1,9 @@
 package dev.unpick.core.live;
 
+import dev.unpick.core.Settings;
+import dev.unpick.core.history.History;
 import dev.unpick.core.history.PastValues;
-import dev.unpick.core.partition.Parts;
+import dev.unpick.core.history.Schema;
 import dev.unpick.core.repair.Repairs;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
@@ -21,7 +23,9 @@ final class LongWalks {
   private static final int STEPS_PER_SLICE_STEP = 8;
   private static final int MOST_KEPT = 256;
 
-  private final Parts parts;
+  private final History history;
+  private final Schema schema;
+  private final Settings settings;
   private final Repairs repairs;
   private final Map<Question, Walk> walks = new LinkedHashMap<>();
   private final ArrayDeque<Walk> unfinished = new ArrayDeque<>();
@@ -41,20 +45,22 @@ final class LongWalks {
     }
 
     boolean goOn() {
-      steps += STEPS_PER_SLICE_STEP * parts.settings().sliceSteps();
+      steps += STEPS_PER_SLICE_STEP * settings.sliceSteps();
       found = past.within(steps, question.point, repairs.pastOf(question.row));
       return found != null;
     }
   }
 
-  LongWalks(Parts parts, Repairs repairs) {
-    this.parts = parts;
+  LongWalks(History history, Schema schema, Settings settings, Repairs repairs) {
+    this.history = history;
+    this.schema = schema;
+    this.settings = settings;
     this.repairs = repairs;
   }
 
   /** Null until all of them have been found. */
   @Nullable Cells at(RowRef row, long cells, Position point) {
-    long counters = cells & parts.schema().counters(row.table());
+    long counters = cells & schema.counters(row.table());
     PastValues.Basis past = repairs.pastOf(row);
     Cells values =
         Cells.gather(cells & ~counters, cell -> new PastValues(row, cell).before(point, past));
@@ -68,7 +74,7 @@ final class LongWalks {
   }
 
   private long markOf(RowRef row) {
-    return parts.history().counterMark(row).clock();
+    return history.counterMark(row).clock();
   }
 
   private @Nullable Value counter(Question question) {

@@ -49,7 +49,7 @@ public final class Reading {
     this.parts = parts;
     this.repairs = repairs;
     fetches = new Backlog(parts.staging());
-    walks = new LongWalks(parts, repairs);
+    walks = new LongWalks(parts.history(), parts.schema(), parts.settings(), repairs);
   }
 
   /** Throws an {@link IllegalArgumentException} that names what is wrong with the command. */

@@ -1,8 +1,10 @@
 package dev.unpick.core.live;
 
+import dev.unpick.core.Settings;
+import dev.unpick.core.history.History;
 import dev.unpick.core.link.Posting;
-import dev.unpick.core.partition.Parts;
 import dev.unpick.core.state.Register;
+import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.StateTable;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Hashes;
@@ -20,7 +22,8 @@ import java.util.function.Consumer;
  * Runs again, one at a time, the postings that this partition has lost in a resume or a restore.
  */
 public final class Reposts {
-  private final Parts parts;
+  private final History history;
+  private final Settings settings;
   private final Requests requests;
   private final Consumer<Ruling.Verdict> followUps;
   private final StateTable<Long, Posting> queue;
@@ -32,20 +35,24 @@ public final class Reposts {
 
   private boolean refused;
 
-  public Reposts(Parts parts, Requests requests, Consumer<Ruling.Verdict> followUps) {
-    this.parts = parts;
+  public Reposts(
+      History history,
+      Settings settings,
+      Staging staging,
+      Requests requests,
+      Consumer<Ruling.Verdict> followUps) {
+    this.history = history;
+    this.settings = settings;
     this.requests = requests;
     this.followUps = followUps;
     queue =
-        parts
-            .staging()
-            .table(
-                Spaces.INBOX,
-                Tables.Inbox.REPOSTS,
-                number -> Keys.of(number.longValue()),
-                Posting.CODEC);
-    first = parts.staging().register(Spaces.INBOX, Tables.Inbox.FIRST_REPOST, Codec.NUMBER, 0L);
-    end = parts.staging().register(Spaces.INBOX, Tables.Inbox.REPOSTS_END, Codec.NUMBER, 0L);
+        staging.table(
+            Spaces.INBOX,
+            Tables.Inbox.REPOSTS,
+            number -> Keys.of(number.longValue()),
+            Posting.CODEC);
+    first = staging.register(Spaces.INBOX, Tables.Inbox.FIRST_REPOST, Codec.NUMBER, 0L);
+    end = staging.register(Spaces.INBOX, Tables.Inbox.REPOSTS_END, Codec.NUMBER, 0L);
   }
 
   /** It does no harm if the posting is here after all. */
@@ -60,11 +67,11 @@ public final class Reposts {
 
   /** Returns whether more can run at once. */
   public boolean work(long now) {
-    for (int step = 0; step < parts.settings().sliceSteps() && isDue(); step++) {
+    for (int step = 0; step < settings.sliceSteps() && isDue(); step++) {
       Posting posting = Objects.requireNonNull(queue.read(first.get()));
       String key = posting.request().idempotencyKey();
       // A key's usual lifetime may be over by now.
-      if (Repeats.first(parts.history(), Caller.EFFECTS.principal(), key, 0) != null) {
+      if (Repeats.first(history, Caller.EFFECTS.principal(), key, 0) != null) {
         removeFirst();
       } else {
         running = true;

@@ -112,7 +112,13 @@ final class Partition implements Machine, Outbox.Host, Repairs.Host {
     inbox = new Inbox(parts, repairs, lookups, runner, outbox, lostCalls);
     sentCalls = new SentCalls(parts);
     requests = new Requests(parts, repairs, lookups, runner, coordinatorClient::isBlocked);
-    reposts = new Reposts(parts, requests, coordinatorClient::requestVerdict);
+    reposts =
+        new Reposts(
+            parts.history(),
+            parts.settings(),
+            parts.staging(),
+            requests,
+            coordinatorClient::requestVerdict);
     sweeper =
         new Sweeper(
             parts.staging(),

@@ -2,8 +2,8 @@ package dev.unpick.core.repair;
 
 import dev.unpick.core.history.History;
 import dev.unpick.core.history.Listings;
-import dev.unpick.core.partition.Parts;
 import dev.unpick.core.replay.KeyReplay;
+import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.Timelines;
 import dev.unpick.model.Position;
 import dev.unpick.model.history.Action;
@@ -18,10 +18,10 @@ public final class Drafts {
   private final History history;
   private final Timelines<Boolean, Long> listing;
 
-  Drafts(Parts parts, long epoch) {
+  Drafts(History history, Staging staging, long epoch) {
     this.epoch = epoch;
-    history = parts.history();
-    listing = Listings.ofEpoch(parts.staging(), epoch);
+    this.history = history;
+    listing = Listings.ofEpoch(staging, epoch);
   }
 
   /** Lists the entry at an address under a {@link Listings} mask, or with 0 lists nothing. */

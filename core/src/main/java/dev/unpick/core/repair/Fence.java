@@ -3,9 +3,9 @@ package dev.unpick.core.repair;
 import dev.unpick.core.control.Directive;
 import dev.unpick.core.history.History;
 import dev.unpick.core.history.Terms;
-import dev.unpick.core.partition.Parts;
 import dev.unpick.core.state.Clock;
 import dev.unpick.core.state.Register;
+import dev.unpick.core.state.Staging;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.codec.Codec;
@@ -64,19 +64,20 @@ final class Fence {
   private record Switched(long cells, Position last) {}
 
   Fence(
-      Parts parts,
+      Clock clock,
+      History history,
+      Staging staging,
       int space,
       OpenKeys keys,
       Register<Position> frontier,
       FenceAdmission fenceAdmission) {
     this.fenceAdmission = fenceAdmission;
-    history = parts.history();
-    clock = parts.clock();
+    this.history = history;
+    this.clock = clock;
     this.keys = keys;
     this.frontier = frontier;
-    widenedAt =
-        parts.staging().register(space, Tables.Epoch.FENCE_WIDENED_AT, Codec.NUMBER, NARROW);
-    count = parts.staging().register(space, Tables.Epoch.FENCE_COUNT, Codec.NUMBER, 0L);
+    widenedAt = staging.register(space, Tables.Epoch.FENCE_WIDENED_AT, Codec.NUMBER, NARROW);
+    count = staging.register(space, Tables.Epoch.FENCE_COUNT, Codec.NUMBER, 0L);
     inherited = isWidened();
   }
 

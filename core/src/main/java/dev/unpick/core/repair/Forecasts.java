@@ -2,7 +2,6 @@ package dev.unpick.core.repair;
 
 import dev.unpick.core.control.ControlCodec;
 import dev.unpick.core.outbox.Outbox;
-import dev.unpick.core.partition.Parts;
 import dev.unpick.core.replay.Differences;
 import dev.unpick.core.replay.Finding;
 import dev.unpick.core.state.Staging;
@@ -38,8 +37,7 @@ final class Forecasts {
   /** What will become of one changed outside effect. */
   record Forecast(String kind, Tally.Outside fate) {}
 
-  Forecasts(Parts parts, int space, Outbox outbox, Tallies tallies) {
-    Staging staging = parts.staging();
+  Forecasts(Staging staging, int space, Outbox outbox, Tallies tallies) {
     stored = table(staging, space);
     money = staging.table(space, Tables.Epoch.FORECAST_MONEY, Keys::of, ControlCodec.SUMS);
     this.outbox = outbox;

@@ -1,6 +1,7 @@
 package dev.unpick.core.repair;
 
-import dev.unpick.core.partition.Parts;
+import dev.unpick.core.Settings;
+import dev.unpick.core.partition.Workers;
 import java.util.function.IntSupplier;
 
 /**
@@ -8,19 +9,19 @@ import java.util.function.IntSupplier;
  * among its leaders, and a partition divides its share among its epochs, so it can change at any
  * time.
  */
-record MemoryBudget(Parts parts, IntSupplier shares) {
+record MemoryBudget(Settings settings, Workers workers, IntSupplier shares) {
   private long share() {
-    return parts.workers().memory() / Math.max(1, shares.getAsInt());
+    return workers.memory() / Math.max(1, shares.getAsInt());
   }
 
   /** For keys and their segments. The square makes the tiny caches of tests store nearly all. */
   long openKeys() {
-    long entries = parts.settings().cacheEntries();
+    long entries = settings.cacheEntries();
     return Math.min(share() / 4, 8 * entries * entries);
   }
 
   long cachedDrafts() {
-    return Math.min(share() / 8, 10_000L * parts.settings().cacheEntries());
+    return Math.min(share() / 8, 10_000L * settings.cacheEntries());
   }
 
   long queuedVisits() {

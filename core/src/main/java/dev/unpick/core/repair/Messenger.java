@@ -3,9 +3,10 @@ package dev.unpick.core.repair;
 import dev.unpick.core.control.ControlCodec;
 import dev.unpick.core.control.Report;
 import dev.unpick.core.link.Links;
-import dev.unpick.core.partition.Parts;
+import dev.unpick.core.link.Outputs;
 import dev.unpick.core.replay.Message;
 import dev.unpick.core.state.Register;
+import dev.unpick.core.state.Staging;
 import dev.unpick.model.Position;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
@@ -44,23 +45,19 @@ final class Messenger {
     }
   }
 
-  Messenger(Parts parts, int space, long epoch, Traces traces) {
+  Messenger(Outputs post, Staging staging, int space, long epoch, Traces traces) {
     this.traces = traces;
-    links = new Links<>(parts.staging(), space, epoch, parts.post(), Message.CODEC);
+    links = new Links<>(staging, space, epoch, post, Message.CODEC);
     logs =
-        parts
-            .staging()
-            .register(
-                space,
-                Tables.Epoch.MESSAGE_LOGS,
-                new Codec<>(
-                    (out, all) ->
-                        out.map(
-                            all,
-                            Encoder::count,
-                            (o, log) -> ControlCodec.writeSent(o, log.toSent())),
-                    in -> in.map(Decoder::count, i -> Log.of(ControlCodec.readSent(i)))),
-                new TreeMap<>());
+        staging.register(
+            space,
+            Tables.Epoch.MESSAGE_LOGS,
+            new Codec<>(
+                (out, all) ->
+                    out.map(
+                        all, Encoder::count, (o, log) -> ControlCodec.writeSent(o, log.toSent())),
+                in -> in.map(Decoder::count, i -> Log.of(ControlCodec.readSent(i)))),
+            new TreeMap<>());
   }
 
   Links<Message> links() {

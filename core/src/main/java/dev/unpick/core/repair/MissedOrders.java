@@ -1,7 +1,9 @@
 package dev.unpick.core.repair;
 
-import dev.unpick.core.partition.Parts;
+import dev.unpick.core.history.History;
+import dev.unpick.core.question.QuestionLists;
 import dev.unpick.core.state.Register;
+import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.StateTable;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Position;
@@ -22,7 +24,8 @@ import java.util.Objects;
  * action.
  */
 final class MissedOrders {
-  private final Parts parts;
+  private final History history;
+  private final QuestionLists questions;
   private final Rulings rulings;
   private final Drafts drafts;
 
@@ -31,14 +34,19 @@ final class MissedOrders {
 
   private final Register<Boolean> watching;
 
-  MissedOrders(Parts parts, int space, Rulings rulings, Drafts drafts) {
-    this.parts = parts;
+  MissedOrders(
+      History history,
+      QuestionLists questions,
+      Staging staging,
+      int space,
+      Rulings rulings,
+      Drafts drafts) {
+    this.history = history;
+    this.questions = questions;
     this.rulings = rulings;
     this.drafts = drafts;
-    watched =
-        parts.staging().table(space, Tables.Epoch.WATCHED_ORDERS, Keys::of, HistoryCodec.VERDICTS);
-    watching =
-        parts.staging().register(space, Tables.Epoch.WATCHING_ORDERS, RepairAttempt.FLAG, false);
+    watched = staging.table(space, Tables.Epoch.WATCHED_ORDERS, Keys::of, HistoryCodec.VERDICTS);
+    watching = staging.register(space, Tables.Epoch.WATCHING_ORDERS, RepairAttempt.FLAG, false);
   }
 
   /** Takes the verdicts of a brief, which may be a repeated one. */
@@ -47,7 +55,7 @@ final class MissedOrders {
       Position position = order.verdict().action().position();
       if (position.clock() >= horizon
           && mayMissUnseen(order.verdict())
-          && parts.history().get(position) == null) {
+          && history.get(position) == null) {
         var all = new LinkedHashSet<>(ordersAbout(position));
         all.add(order);
         watched.put(position.name(), new VerdictLog(List.copyOf(all)));
@@ -71,7 +79,7 @@ final class MissedOrders {
     Action action = drafts.action(position);
     review(position, action != null);
     if (action != null) {
-      parts.history().placesOf(action.home().position()).forEach(place -> review(place, true));
+      history.placesOf(action.home().position()).forEach(place -> review(place, true));
     }
   }
 
@@ -85,9 +93,9 @@ final class MissedOrders {
       if (found
           || rulings.placesOf(named.position()).stream()
               .anyMatch(each -> drafts.action(each) != null)) {
-        parts.questions().remove(question, named, note);
+        questions.remove(question, named, note);
       } else {
-        parts.questions().add(question, named, note);
+        questions.add(question, named, note);
       }
     }
   }

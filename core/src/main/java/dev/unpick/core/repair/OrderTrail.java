@@ -1,6 +1,6 @@
 package dev.unpick.core.repair;
 
-import dev.unpick.core.partition.Parts;
+import dev.unpick.core.Settings;
 import dev.unpick.core.replay.Message;
 import dev.unpick.core.replay.OrderedCall;
 import dev.unpick.core.state.Register;
@@ -25,7 +25,8 @@ final class OrderTrail {
    */
   private static final int MOST_CALLERS = 64;
 
-  private final Parts parts;
+  private final Settings settings;
+  private final Staging staging;
   private final Drafts drafts;
   private final Messenger messenger;
   private final StateTable<CallKey, OrderedCall> notes;
@@ -34,11 +35,11 @@ final class OrderTrail {
   /** The last note of a closed epoch that has been told again, or empty. */
   private final Register<byte[]> reminded;
 
-  OrderTrail(Parts parts, long epoch, Drafts drafts, Messenger messenger) {
-    this.parts = parts;
+  OrderTrail(Settings settings, Staging staging, long epoch, Drafts drafts, Messenger messenger) {
+    this.settings = settings;
+    this.staging = staging;
     this.drafts = drafts;
     this.messenger = messenger;
-    Staging staging = parts.staging();
     notes =
         staging.table(
             Spaces.ofRevisions(epoch),
@@ -85,14 +86,13 @@ final class OrderTrail {
             ? new byte[] {Tables.Revisions.ORDER_TRAIL}
             : Arrays.copyOf(last, last.length + 1);
     var entries =
-        parts
-            .staging()
+        staging
             .store()
             .entries(
                 Spaces.ofRevisions(closed),
                 from,
                 new byte[] {Tables.Revisions.ORDER_TRAIL + 1},
-                parts.settings().sliceSteps());
+                settings.sliceSteps());
     while (entries.hasNext() && !quota.isSpent()) {
       var entry = entries.next();
       OrderedCall call = OrderedCall.CODEC.decode(entry.value());

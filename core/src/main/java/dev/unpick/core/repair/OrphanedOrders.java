@@ -1,8 +1,9 @@
 package dev.unpick.core.repair;
 
-import dev.unpick.core.partition.Parts;
+import dev.unpick.core.history.History;
 import dev.unpick.core.replay.OrderedCall;
 import dev.unpick.core.state.Register;
+import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.StateTable;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.codec.Codec;
@@ -18,7 +19,8 @@ import java.util.function.Consumer;
  * about the run that is lost. See {@link OrderTrail}.
  */
 final class OrphanedOrders {
-  private final Parts parts;
+  private final History history;
+  private final int id;
   private final Consumer<Ruling.Verdict> followUps;
 
   /** Those whose calls have yet to run again. */
@@ -26,22 +28,18 @@ final class OrphanedOrders {
 
   private final Register<Long> count;
 
-  OrphanedOrders(Parts parts, Consumer<Ruling.Verdict> followUps) {
-    this.parts = parts;
+  OrphanedOrders(History history, int id, Staging staging, Consumer<Ruling.Verdict> followUps) {
+    this.history = history;
+    this.id = id;
     this.followUps = followUps;
     awaited =
-        parts
-            .staging()
-            .table(
-                Spaces.PACKETS, Tables.Packets.ORPHANED_ORDERS, CallKey::bytes, OrderedCall.CODEC);
-    count =
-        parts
-            .staging()
-            .register(Spaces.PACKETS, Tables.Packets.ORPHANED_ORDER_COUNT, Codec.NUMBER, 0L);
+        staging.table(
+            Spaces.PACKETS, Tables.Packets.ORPHANED_ORDERS, CallKey::bytes, OrderedCall.CODEC);
+    count = staging.register(Spaces.PACKETS, Tables.Packets.ORPHANED_ORDER_COUNT, Codec.NUMBER, 0L);
   }
 
   void remindedOf(OrderedCall call) {
-    Action action = parts.history().call(call.parent(), call.index(), 0);
+    Action action = history.call(call.parent(), call.index(), 0);
     var key = new CallKey(call.parent(), call.index());
     if (action != null) {
       askIfLost(call, action);
@@ -73,7 +71,7 @@ final class OrphanedOrders {
             : call.named() + ", which this call had led to";
     followUps.accept(
         Ruling.Verdict.ask(
-            new ActionId(parts.id(), action.position()),
+            new ActionId(id, action.position()),
             "Repair %d had an order about %s. This run is under no order"
                 .formatted(call.repair(), which)));
   }

@@ -1,6 +1,6 @@
 package dev.unpick.core.repair;
 
-import dev.unpick.core.partition.Parts;
+import dev.unpick.core.history.History;
 import dev.unpick.core.replay.BlockWriter;
 import dev.unpick.core.replay.RemoteValues;
 import dev.unpick.core.state.PendingLog;
@@ -18,7 +18,7 @@ final class RemoteCellCache {
   /** A value up to this long always stays in memory, and a longer one while there is room. */
   private static final int SHORT_CHARS = 64;
 
-  private final Parts parts;
+  private final History history;
   private final long epoch;
   private final RemoteValues remote;
   private final JobContexts contexts;
@@ -27,18 +27,19 @@ final class RemoteCellCache {
   private long heldChars;
 
   RemoteCellCache(
-      Parts parts,
+      History history,
+      Staging staging,
       int space,
       long epoch,
       RemoteValues remote,
       JobContexts contexts,
       MemoryBudget memoryBudget) {
-    this.parts = parts;
+    this.history = history;
     this.epoch = epoch;
     this.remote = remote;
     this.contexts = contexts;
     this.memoryBudget = memoryBudget;
-    log = log(parts.staging(), space);
+    log = log(staging, space);
     // Whoever needs a value for which this leader has no room asks for it again.
     log.recover(
         entry ->
@@ -72,7 +73,7 @@ final class RemoteCellCache {
   private long store(Value value) {
     var writer = new BlockWriter(contexts.newNumber());
     long address = writer.add(out -> out.value(value));
-    writer.finish((bytes, block) -> parts.history().revisions().put(epoch, block, bytes));
+    writer.finish((bytes, block) -> history.revisions().put(epoch, block, bytes));
     return address;
   }
 
@@ -84,7 +85,7 @@ final class RemoteCellCache {
         cell,
         read.point(),
         read.values().get(cell),
-        address -> parts.history().blocks().value(epoch, address));
+        address -> history.blocks().value(epoch, address));
   }
 
   void release(PendingLog.Entry<RemoteValues.Assignment> entry) {

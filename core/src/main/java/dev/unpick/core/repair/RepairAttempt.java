@@ -101,19 +101,21 @@ public final class RepairAttempt {
     frontier = staging.register(space, Tables.Epoch.FRONTIER, Codec.POSITION, Position.START);
     horizon = staging.register(space, Tables.Epoch.HORIZON, Codec.NUMBER, 0L);
     traces = new Traces(staging, space);
-    memoryBudget = new MemoryBudget(parts, this::memoryShares);
+    memoryBudget = new MemoryBudget(parts.settings(), parts.workers(), this::memoryShares);
     jobs = new Jobs(staging, parts.workers());
     rulings = new Rulings(parts, space);
     tallies = new Tallies(staging, space);
-    messenger = new Messenger(parts, space, number, traces);
-    drafts = new Drafts(parts, number);
+    messenger = new Messenger(parts.post(), staging, space, number, traces);
+    drafts = new Drafts(parts.history(), staging, number);
     overtaker = new Overtaker(staging, space, parts.history(), drafts);
-    missed = new MissedOrders(parts, space, rulings, drafts);
-    forecasts = new Forecasts(parts, space, outbox, tallies);
+    missed = new MissedOrders(parts.history(), parts.questions(), staging, space, rulings, drafts);
+    forecasts = new Forecasts(staging, space, outbox, tallies);
     keys = new OpenKeys(staging, space, parts.clock(), parts.settings(), memoryBudget);
     queue = new RepairQueue(staging, space, keys, parts.settings(), memoryBudget);
-    sweeps = new Sweeps(parts, space, queue, drafts, jobs, overtaker);
-    var serials = new ReplaySerials(parts, space, phase);
+    sweeps =
+        new Sweeps(
+            parts.history(), parts.settings(), staging, space, queue, drafts, jobs, overtaker);
+    var serials = new ReplaySerials(parts.serials(), staging, space, phase);
     previews =
         new Requeue(
             drafts,
@@ -133,9 +135,12 @@ public final class RepairAttempt {
     patchScan = new PatchScan(parts, space, rulings, queue);
     var remote = new RemoteValues();
     var contexts = new JobContexts(parts, space, number, rulings, remote, phase);
-    var said = new RemoteCellCache(parts, space, number, remote, contexts, memoryBudget);
+    var said =
+        new RemoteCellCache(
+            parts.history(), staging, space, number, remote, contexts, memoryBudget);
     notices = new Notices(parts, messenger, tallies, drafts, queue, sweeps, said);
-    fence = new Fence(parts, space, keys, frontier, fenceAdmission);
+    fence =
+        new Fence(parts.clock(), parts.history(), staging, space, keys, frontier, fenceAdmission);
     var signs = new ChainSigns();
     var pace = new RunAheadWindow(parts.settings().sliceSteps());
     var guesses = new Guesses(parts, space, queue, drafts, signs);
@@ -146,7 +151,7 @@ public final class RepairAttempt {
         new Publisher(
             parts, number, keys, queue, contexts, outbox, tallies, forecasts, fence, handFixes,
             frontier, traces);
-    var surveys = new Surveys(parts, keys, queue, drafts, contexts, publisher);
+    var surveys = new Surveys(parts.history(), keys, queue, drafts, contexts, publisher);
     scouting =
         new Scouting(parts, number, guesses, surveys, signs, pace, tallies, this::queuedFrom);
     var findings =
@@ -169,7 +174,7 @@ public final class RepairAttempt {
     collisions =
         new Collisions(parts.history(), parts.schema(), rulings, drafts, keys, queue, traces);
     var losses = new LossScan(parts, space, rulings, queue, messenger, notices, host);
-    var trail = new OrderTrail(parts, number, drafts, messenger);
+    var trail = new OrderTrail(parts.settings(), staging, number, drafts, messenger);
     var recheck =
         new Recheck(
             parts, space, drafts, queue, messenger, notices, findings, guesses, trail, horizon);

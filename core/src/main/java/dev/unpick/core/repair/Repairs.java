@@ -61,7 +61,8 @@ public final class Repairs {
 
   public Repairs(Parts parts, Outbox outbox, Host host) {
     this.host = host;
-    orphans = new OrphanedOrders(parts, host::requestVerdict);
+    orphans =
+        new OrphanedOrders(parts.history(), parts.id(), parts.staging(), host::requestVerdict);
     this.parts = parts;
     this.outbox = outbox;
 

@@ -2,10 +2,10 @@ package dev.unpick.core.repair;
 
 import dev.unpick.core.history.Listings;
 import dev.unpick.core.history.Serials;
-import dev.unpick.core.partition.Parts;
 import dev.unpick.core.replay.Finding;
 import dev.unpick.core.replay.SerialGrant;
 import dev.unpick.core.state.Register;
+import dev.unpick.core.state.Staging;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Run;
 import java.util.List;
@@ -20,10 +20,10 @@ final class ReplaySerials {
   private final Serials.Preview preview;
   private final Register<AttemptPhase> phase;
 
-  ReplaySerials(Parts parts, int space, Register<AttemptPhase> phase) {
+  ReplaySerials(Serials serials, Staging staging, int space, Register<AttemptPhase> phase) {
     this.phase = phase;
-    serials = parts.serials();
-    preview = serials.new Preview(parts.staging(), space);
+    this.serials = serials;
+    preview = serials.new Preview(staging, space);
   }
 
   List<SerialGrant> grant(Finding.NeedsSerials need) {

@@ -1,6 +1,6 @@
 package dev.unpick.core.repair;
 
-import dev.unpick.core.partition.Parts;
+import dev.unpick.core.history.History;
 import dev.unpick.core.replay.JobResources;
 import dev.unpick.core.replay.JobStore;
 import dev.unpick.core.replay.KeyView;
@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class Surveys {
   private static final int MAX_WAITING = 256;
 
-  private final Parts parts;
+  private final History history;
   private final OpenKeys keys;
   private final RepairQueue queue;
   private final Drafts drafts;
@@ -36,13 +36,13 @@ final class Surveys {
   }
 
   Surveys(
-      Parts parts,
+      History history,
       OpenKeys keys,
       RepairQueue queue,
       Drafts drafts,
       JobContexts contexts,
       Publisher publisher) {
-    this.parts = parts;
+    this.history = history;
     this.keys = keys;
     this.queue = queue;
     this.drafts = drafts;
@@ -61,7 +61,7 @@ final class Surveys {
   void find(Signal.NeedCall need, Receiver to, long now) {
     find(
         nothing(need.scout(), need.request()),
-        parts.history().call(need.parent(), need.index(), 0),
+        history.call(need.parent(), need.index(), 0),
         to,
         now);
   }

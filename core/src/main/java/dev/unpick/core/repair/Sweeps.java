@@ -1,7 +1,7 @@
 package dev.unpick.core.repair;
 
+import dev.unpick.core.Settings;
 import dev.unpick.core.history.History;
-import dev.unpick.core.partition.Parts;
 import dev.unpick.core.replay.JobStore;
 import dev.unpick.core.replay.Visit;
 import dev.unpick.core.state.PendingLog;
@@ -60,14 +60,22 @@ final class Sweeps {
     }
   }
 
-  Sweeps(Parts parts, int space, RepairQueue queue, Drafts drafts, Jobs jobs, Overtaker overtaker) {
+  Sweeps(
+      History history,
+      Settings settings,
+      Staging staging,
+      int space,
+      RepairQueue queue,
+      Drafts drafts,
+      Jobs jobs,
+      Overtaker overtaker) {
     this.overtaker = overtaker;
     this.jobs = jobs;
-    history = parts.history();
-    staging = parts.staging();
+    this.history = history;
+    this.staging = staging;
     this.queue = queue;
     this.drafts = drafts;
-    seedsPerJob = SEEDS_PER_SLICE_STEP * parts.settings().sliceSteps();
+    seedsPerJob = SEEDS_PER_SLICE_STEP * settings.sliceSteps();
     log = log(staging, space);
     log.recover(entry -> file(entry, 0));
   }
