@@ -57,3 +57,8 @@ it was never revoked, and no look-up was repaired. The harness now takes the tim
 
 **Found.** A node of 0.1.0 cannot read a later leader's list of open decisions, to which 0.2.0 added a member. A decision was retried for a minute and refused as
 `unavailable`. Nothing went wrong, but the operator waits meanwhile, so `halfway` from 0.1.0 makes few repairs. The changelog now says so.
+
+**Who gives the orders.** Up to 0.4.0 the later harness did, with a shim that read a repair's new lists as empty. By 0.5.0 that no longer held: a status and a grant had new members, and the client
+sent `principals` to nodes that knew only `principal`. More shims would grow with each release. The earlier release's `lab faults` could give the orders, but its acknowledgements would end with it.
+So the earlier release's commands give a fixed list of orders, and `--upgrade` keeps the harness to writes, reads, grants and the feed until the nodes have changed. Requests in flight still cross the upgrade.
+The list has each kind of order that the random operator gave, but for discards and decisions on a plan, and its stop can come too late.

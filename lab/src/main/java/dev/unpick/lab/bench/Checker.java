@@ -51,6 +51,9 @@ public final class Checker {
           "status_regressions",
           "needless_decisions");
 
+  /** Whoever upgrades the nodes during a run creates this file while they are all down. */
+  public static final String UPGRADED = "upgraded";
+
   private static final Duration QUIET = Duration.ofMillis(1500);
   private static final Duration REST_PATIENCE = Duration.ofMinutes(10);
 
@@ -125,9 +128,8 @@ public final class Checker {
     }
   }
 
-  /** Whoever upgrades the nodes during a run creates a file while they are all down. */
   private long lastBeforeUpgrade() throws IOException {
-    Path mark = bed.folder().resolve("upgraded");
+    Path mark = bed.folder().resolve(UPGRADED);
     long micros =
         Files.exists(mark) ? Files.getLastModifiedTime(mark).to(TimeUnit.MICROSECONDS) : 0;
     return repairs.stream()

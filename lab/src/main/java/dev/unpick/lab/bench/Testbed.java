@@ -228,6 +228,11 @@ public final class Testbed implements AutoCloseable {
     }
   }
 
+  /** Asks its user for a file of this name in the folder, and waits. */
+  public void awaitSignal(String name, Terminal terminal) {
+    Hosts.awaitSignal(folder.resolve(name), terminal);
+  }
+
   /** Stops the nodes cleanly, so that their stores can be read here. */
   void stop(Terminal terminal) {
     if (elsewhere) {

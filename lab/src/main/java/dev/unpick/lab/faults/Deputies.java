@@ -26,8 +26,8 @@ final class Deputies implements Gateway {
   /** Asks the cluster for a grant, and makes its token known under its id. */
   @FunctionalInterface
   interface Issuer {
-    /** Empty if the node that was asked gave none. */
-    Optional<Grants.Grant> delegate(String holder, Grants.Delegate request);
+    /** Returns its id, unless the node that was asked gave none. */
+    Optional<String> delegate(String holder, Grants.Delegate request);
   }
 
   /** A name to revoke, and the grants that must be refused once that is confirmed. */
@@ -129,11 +129,13 @@ final class Deputies implements Gateway {
   private Optional<Deputy> grant(Deputy holder, List<String> labels) {
     Optional<Deputy> granted =
         issuer
-            .delegate(holder.id(), new Grants.Delegate("helper", null, null, labels))
+            .delegate(
+                holder.id(),
+                new Grants.Delegate("helper", null, null, labels.isEmpty() ? null : labels))
             .map(
-                grant ->
+                id ->
                     new Deputy(
-                        Stream.of(holder.names(), labels, List.of(grant.id()))
+                        Stream.of(holder.names(), labels, List.of(id))
                             .flatMap(List::stream)
                             .toList()));
     granted.ifPresent(deputies::add);

@@ -81,6 +81,13 @@ final class FaultOptions {
       description = "Back the cluster up throughout, and check some cuts at the end.")
   boolean backup;
 
+  @Option(
+      names = "--upgrade",
+      description =
+          "With --hosts, begin with only writes and reads, while you upgrade nodes of an earlier"
+              + " release.")
+  boolean upgrade;
+
   @Mixin SiteOptions site = new SiteOptions();
 
   void validate() {
@@ -94,6 +101,8 @@ final class FaultOptions {
       throw new CommandFailure("deploy needs add-service, whose service it deploys.");
     } else if (backup && site.isElsewhere()) {
       throw new CommandFailure("--backup runs on this machine.");
+    } else if (upgrade && !site.isElsewhere()) {
+      throw new CommandFailure("--upgrade needs --hosts.");
     } else if (healing && restores != null) {
       throw new CommandFailure("--healing cannot go with --restores.");
     } else if ((healing || restores != null) && (site.isElsewhere() || shape.processPerReplica())) {

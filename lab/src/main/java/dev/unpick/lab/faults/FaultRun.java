@@ -98,7 +98,12 @@ final class FaultRun implements AutoCloseable {
     if (options.backup) {
       Files.createDirectory(bed.folder().resolve(Disaster.FOLDER));
     }
-    startNodes();
+    if (options.upgrade) {
+      terminal.say("Run with the earlier release: unpick up " + bed.cluster().file());
+      bed.awaitSignal("started", terminal);
+    } else {
+      startNodes();
+    }
     try (ClientGateway gateway = bed.gateway(threads())) {
       var witness = new Witness(gateway, logbook);
       var deputies = new Deputies(witness, this::delegate, logbook);
@@ -139,6 +144,17 @@ final class FaultRun implements AutoCloseable {
       }
       watching.start(Duration.ofSeconds(1), machines::supervise);
     }
+    awaitNodes();
+  }
+
+  /** Only the earlier release's own commands can give it orders, or read its repairs and status. */
+  private void awaitUpgrade() {
+    terminal.say("The load runs. Stop every node, and start this release's after the next step.");
+    bed.awaitSignal(Checker.UPGRADED, terminal);
+    awaitNodes();
+  }
+
+  private void awaitNodes() {
     terminal.progress("Waiting for the nodes");
     if (!health.awaitWhole(
         bed.cluster().groups().stream().filter(not(Topology::isLate)).toList())) {
@@ -168,6 +184,9 @@ final class FaultRun implements AutoCloseable {
     watching.start(HIRING, deputies::hire);
     LoadGenerator load = startLoad(deputies);
     try {
+      if (options.upgrade) {
+        awaitUpgrade();
+      }
       Loops.sleep(LEAD_IN);
       Span span = Span.starting(Span.nowMicros(), options.length());
       long lastReinstatement = span.fromMicros() + (long) (span.micros() * REINSTATING_SHARE);
@@ -227,16 +246,16 @@ final class FaultRun implements AutoCloseable {
   }
 
   /** Asks any node, since delegating must work without the coordinator. */
-  private Optional<Grants.Grant> delegate(String holder, Grants.Delegate asked) {
+  private Optional<String> delegate(String holder, Grants.Delegate asked) {
     NodeSpec node = Loops.pick(bed.cluster().nodes(), ThreadLocalRandom.current());
     JsonNode request = Json.MAPPER.valueToTree(asked);
     NodeApi.Answer answer = api.post(node, "/v1/grants", bed.token(holder), request);
     if (!answer.isOk()) {
       return Optional.empty();
     }
-    Grants.Grant grant = Json.MAPPER.convertValue(answer.body(), Grants.Grant.class);
-    bed.adopt(grant.id(), grant.token());
-    return Optional.of(grant);
+    String id = answer.body().required("id").asText();
+    bed.adopt(id, answer.body().required("token").asText());
+    return Optional.of(id);
   }
 
   /** The new service's traffic begins as soon as the file lists it, before most nodes know it. */

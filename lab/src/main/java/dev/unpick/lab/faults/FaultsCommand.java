@@ -49,10 +49,8 @@ public final class FaultsCommand extends TerminalCommand {
         new NightWorkload(firm, night, night.ordinaryActionsIn(options.history), Span.nowMicros());
     Layout layout = Layout.tidewell(options.shape, null);
     List<Phase> phases = workload.history();
-    // Nodes on other machines have only Tidewell's jar, and may be of an earlier release.
-    if (options.site.isElsewhere()) {
-      EarlierNodes.understand();
-    } else {
+    // Nodes on other machines have only Tidewell's jar.
+    if (!options.site.isElsewhere()) {
       layout = layout.with(new Layout.Jar(new Couriers(), Map.of()), Couriers.PARTITIONS);
       phases = Couriers.addedTo(phases, options.seed);
     }

@@ -1,7 +1,6 @@
 package dev.unpick.lab.faults;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.client.wire.Orders;
 import dev.unpick.lab.bench.Testbed;
 import dev.unpick.lab.load.Span;
@@ -160,14 +159,11 @@ final class Health {
   }
 
   private static Stream<ReplicaStatus> replicas(NodeApi.Answer answer) {
-    return answer.body().path("replicas").valueStream().map(Health::read);
-  }
-
-  /** The upgrade check begins on nodes of 0.3.0, which say nothing about their services' code. */
-  private static ReplicaStatus read(JsonNode replica) {
-    ObjectNode status =
-        Json.MAPPER.createObjectNode().put("code", 0).put("awaitsActivation", false);
-    return Json.MAPPER.convertValue(status.setAll((ObjectNode) replica), ReplicaStatus.class);
+    return answer
+        .body()
+        .path("replicas")
+        .valueStream()
+        .map(replica -> Json.MAPPER.convertValue(replica, ReplicaStatus.class));
   }
 
   private static boolean leads(ReplicaStatus replica) {

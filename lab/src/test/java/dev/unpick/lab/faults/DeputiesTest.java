@@ -71,9 +71,7 @@ class DeputiesTest {
     return CompletableFuture.completedFuture(new Gateway.Refused(problem, ""));
   }
 
-  private Optional<Grants.Grant> delegate(String holder, Grants.Delegate asked) {
-    var held =
-        new Grants.Holder(holder + "~" + asked.name(), "agent", "*", List.of(), List.of(), "");
-    return Optional.of(new Grants.Grant("grant-" + ++grants, "token", held));
+  private Optional<String> delegate(String holder, Grants.Delegate asked) {
+    return Optional.of("grant-" + ++grants);
   }
 }
