@@ -33,4 +33,5 @@ So a second listing, over an empty range, is now timed in ticks. A tick is 100 m
 The listing gets 20. That is 2 s where the machine keeps up. Where it does not, six rounds of queries and 1.2 s of waiting still fit, and a stall of any length costs one tick.
 As at first, it may try again for 30 s, since the proxies reset connections. `listing-waits-too-long` plants a wait of 2.7 s, which the first check would have passed.
 
-The price is that a saturated machine shows little. With 24 nodes on three cores a tick took 0.4 s or more, and that fault passed in 7 and 10 ticks. It needs a machine that keeps up, and has yet to be tried on one.
+The price is that a saturated machine shows little. With 24 nodes on three cores a tick took 0.4 s or more, and that fault passed in 7 and 10 ticks.
+So `PromptLeadersTest` holds the wait itself, on a clock that moves only while the request waits. That fault is now planted against it, and the ticks stay as a check of the whole path.

@@ -14,6 +14,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -32,9 +34,19 @@ final class PromptLeaders implements Leaders {
   private final Groups groups;
   private final int lastGroup;
   private final Identity asker;
+  private final LongFunction<Executor> timer;
   private final Map<Integer, CompletableFuture<Reply>> probes = new HashMap<>();
 
   PromptLeaders(Groups groups, int lastGroup, Identity asker) {
+    this(
+        groups,
+        lastGroup,
+        asker,
+        millis -> CompletableFuture.delayedExecutor(millis, MILLISECONDS));
+  }
+
+  PromptLeaders(Groups groups, int lastGroup, Identity asker, LongFunction<Executor> timer) {
+    this.timer = timer;
     this.groups = groups;
     this.lastGroup = lastGroup;
     this.asker = asker;
@@ -43,12 +55,10 @@ final class PromptLeaders implements Leaders {
   @Override
   public List<Reply> ask(List<Ask> asks) {
     List<CompletableFuture<Reply>> answers = asks.stream().map(this::send).toList();
-    boolean late =
-        CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new))
-            .thenApply(_ -> false)
-            .completeOnTimeout(true, LATE_MILLIS, MILLISECONDS)
-            .join();
-    if (late && asks.stream().allMatch(ask -> ask.command() instanceof Query)) {
+    CompletableFuture<Boolean> late =
+        CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new)).thenApply(_ -> false);
+    timer.apply(LATE_MILLIS).execute(() -> late.complete(true));
+    if (late.join() && asks.stream().allMatch(ask -> ask.command() instanceof Query)) {
       IntStream.rangeClosed(0, lastGroup)
           .forEach(group -> probes.computeIfAbsent(group, this::probe));
       for (int index = 0; index < asks.size(); index++) {
@@ -91,7 +101,8 @@ final class PromptLeaders implements Leaders {
   }
 
   private void watch(int group, CompletableFuture<Reply> probe, long afterMillis) {
-    CompletableFuture.delayedExecutor(afterMillis, MILLISECONDS)
+    timer
+        .apply(afterMillis)
         .execute(
             () -> {
               if (!probe.isDone() && groups.hearsLeader(group)) {
