@@ -80,3 +80,15 @@ At 8316009c, 3 of 2,000 fresh seeds failed. All three lose history, and none is 
 | 77101172 | After a resume, a payment stands that should not |
 
 All of these were [traced later](rare-seeds.md).
+
+## Lapses
+
+Two excuses came in with lapses, and are narrower now.
+
+| Checker | It excused | Now |
+|---|---|---|
+| `EffectsHappenOnce` | Anything at the receiver of a lapsed effect | The note's "Sent" and "Right" are held to the receiver and the oracle, as a decision's are. `lapse-misstates-what-was-sent` plants a wrong one |
+| `CompensationsWait` | Any decision that was 37.5 days old | Only one that its partition lists as lapsed when the compensation leaves |
+
+With every run made to lapse, 9 of 79 seeds first failed on a note's "Right". In the two that were opened, the horizon was still behind the lapsed actions, and later repairs reached them.
+The note is not rewritten then. The manual now says so, and an effect whose action a later repair has revised keeps the old excuse. After that, 193 such seeds passed, with 1,424 lapsed effects and 1,178 lapsed decisions.

@@ -49,5 +49,5 @@ Orders from earlier releases have no such values, and take them from the revisio
 - That comparison took the recomputed run's writes as they left the handler, and the published ones as they lie on the rows. So a write that waits for a missing row never matched,
   and each better input for it counted as a relapse. In a fault run (seed 263340249696223), a new tracking number for an undone order so held an automatic follow-up's mail.
   Both sides now go through `KeptWrites.onRows`. The seed stalled again on the old code, with an action that had been in doubt, re-executed, and in doubt again.
-  The run's last wait approved nothing, although a follow-up can have a true relapse. It now approves those, and names the repairs that it gives up on.
+  The run's last wait approved nothing, although a follow-up can have a true relapse, as when a new booking brings a withdrawn call back. It now approves those, and names the repairs that it gives up on.
 - A `run` on code newer than a patch counted as "not patched", so an action with unchanged reads got its faulty recorded results back. Seed 92000147 showed it.

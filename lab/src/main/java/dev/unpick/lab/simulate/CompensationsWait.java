@@ -21,9 +21,11 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /**
  * No reversal or correction leaves while an open decision could change its effect again, and
@@ -40,9 +42,10 @@ final class CompensationsWait implements Checker {
   private final Repairs repairs;
 
   /**
-   * By each repair's place in the order of publishing, what hung on a decision when it was done.
+   * By each repair's place in the order of publishing, what hangs on the decisions that were open
+   * when it was done, and have not lapsed since.
    */
-  private final TreeMap<Long, Hanging> hanging = new TreeMap<>();
+  private final TreeMap<Long, Supplier<Hanging>> hanging = new TreeMap<>();
 
   private final Set<String> keys = new HashSet<>();
   private boolean released;
@@ -66,6 +69,14 @@ final class CompensationsWait implements Checker {
       history.putAll(own);
       own.keySet().forEach(position -> partitions.put(position, store));
     }
+    Hanging found = hangingIn(history, partitions);
+    long first = history.isEmpty() ? Long.MAX_VALUE : history.firstKey().clock();
+    hanging.put(
+        repair.order(),
+        () -> first < Lapsed.dueBefore(cluster) ? hangingIn(history, partitions) : found);
+  }
+
+  private Hanging hangingIn(Map<Position, Revised> history, Map<Position, Store> partitions) {
     var found = new Hanging(new HashSet<>(), new HashSet<>());
     var cellsInDoubt = new HashMap<List<Object>, Long>();
     history.forEach(
@@ -74,7 +85,7 @@ final class CompensationsWait implements Checker {
           Revision standing = action.standing();
           boolean isOpen =
               standing.awaitsDecision()
-                  && position.clock() >= Lapsed.dueBefore(cluster)
+                  && !Lapsed.isListed(cluster, store, repairs.views(), position)
                   && !standing.restoresIncompleteRow()
                   && !action.action().isPosting();
           Position parent =
@@ -104,7 +115,7 @@ final class CompensationsWait implements Checker {
                 hangs ? before | write.setMask() | write.addMask() : before & ~write.setMask());
           }
         });
-    hanging.put(repair.order(), found);
+    return found;
   }
 
   /** An attempt has reached an outside receiver. */
@@ -133,6 +144,7 @@ final class CompensationsWait implements Checker {
     require(
         life.doneAt == Repairs.NEVER
             || hanging.tailMap(life.view.order()).values().stream()
+                .map(Supplier::get)
                 .anyMatch(
                     then ->
                         !(isPublishing ? then.byCalls : then.byAnything)

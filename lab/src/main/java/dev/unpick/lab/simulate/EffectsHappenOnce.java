@@ -1,5 +1,6 @@
 package dev.unpick.lab.simulate;
 
+import dev.unpick.core.outbox.EffectView;
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.lab.standin.OutsideAudit;
 import dev.unpick.lab.standin.Received;
@@ -117,11 +118,32 @@ final class EffectsHappenOnce implements Checker, Consumer<Oracle.Effect> {
   }
 
   /** Nobody answered in time, and a question says so. */
-  void lapsed(String effect, @Nullable Decision question) {
+  void lapsed(EffectView effect, @Nullable Decision question) {
     if (question != null) {
       left.add(question);
     }
-    audit.resolved(EffectId.parse(effect));
+    if (isRevisedSince(effect)) {
+      audit.resolved(effect.id());
+    } else {
+      audit.lapsed(effect);
+    }
+  }
+
+  /** History can outlast a lapse by a day. A note says what was right when it was written. */
+  private boolean isRevisedSince(EffectView note) {
+    ActionId id = note.id().action();
+    Revised action = Replicas.history(replicas.stores().get(id.partition() - 1)).get(id.position());
+    return action != null
+        && action.revisions().stream()
+            .anyMatch(it -> orderOf(it.repair()) > orderOf(note.repair()));
+  }
+
+  private long orderOf(long repair) {
+    return repairs.views().stream()
+        .filter(it -> it.id() == repair)
+        .mapToLong(RepairView::order)
+        .findAny()
+        .orElse(0);
   }
 
   /** Who said so stays in its repair's listing, also once its action has expired. */

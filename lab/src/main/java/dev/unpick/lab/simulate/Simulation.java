@@ -325,7 +325,7 @@ final class Simulation {
       effects.allowForLosses();
     }
     lapsed.read(reviewer.inspector());
-    lapsed.effects().forEach(id -> effects.lapsed(id, lapsed.asked().get(id)));
+    lapsed.effects().forEach(it -> effects.lapsed(it, lapsed.asked().get(it.id().toString())));
     checkers.forEach(Checker::ended);
     Report report = replay.report();
     return new Coverage(

@@ -65,7 +65,7 @@ final class PromptLeadersTest {
         nowMillis = next.dueMillis;
         next.task.run();
       }
-      Thread.yield();
+      Thread.sleep(1);
     }
 
     assertThat(listing.get()).hasSize(PARTITIONS).allMatch(PromptLeaders::isSilence);

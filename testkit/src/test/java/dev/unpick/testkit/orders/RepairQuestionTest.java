@@ -95,7 +95,10 @@ final class RepairQuestionTest {
 
     age(retention.minusDays(12));
     assertThat(unpick.listed(question)).hasSize(1);
-    assertThat(depot.operator.backlogs().troubles()).first().asString().contains(question.id());
+    assertThat(depot.operator.backlogs().troubles())
+        .satisfiesExactly(
+            open -> assertThat(open).contains(question.id()),
+            kept -> assertThat(kept).contains("retention"));
 
     unpick.close(question);
     age(retention);
