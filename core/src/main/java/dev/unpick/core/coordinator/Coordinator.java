@@ -30,7 +30,6 @@ import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.api.RestoreCommand;
 import dev.unpick.model.api.WebhookCommand;
-import dev.unpick.model.attach.Attached;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Spaces;
@@ -67,6 +66,7 @@ public final class Coordinator implements Machine {
   private final Scheduler scheduler;
   private final PlanSlots slots;
   private final Overtakers overtakers;
+  private final BlockWatch blocks;
 
   /** The last even epoch that an earlier leader began. */
   private final long inheritedThrough;
@@ -119,6 +119,7 @@ public final class Coordinator implements Machine {
     moments = new OrderPositions(staging, reports, now);
 
     reversals = new Reversals(repairStore);
+    blocks = new BlockWatch(catalog, repairStore, reports, this::courseOf);
     overtakers = new Overtakers(repairStore, reports, second, slots, this::courseOf);
     orders =
         new Orders(
@@ -215,7 +216,10 @@ public final class Coordinator implements Machine {
       case PLAN, STARTING, PUBLISHING -> course == null ? RepairView.State.WAITING : course.state();
       case QUEUED -> RepairView.State.WAITING;
       case WITHHELD -> RepairView.State.NEEDS_APPROVAL;
-      case DONE -> redos.isUnderway(repair) ? RepairView.State.APPLYING : RepairView.State.DONE;
+      case DONE ->
+          redos.isUnderway(repair) || repair.unblockVersion != 0
+              ? RepairView.State.APPLYING
+              : RepairView.State.DONE;
       case DISCARDED -> RepairView.State.DISCARDED;
       case STOPPING, TAKING_BACK -> RepairView.State.STOPPING;
       case STOPPED -> RepairView.State.STOPPED;
@@ -253,7 +257,7 @@ public final class Coordinator implements Machine {
         repair.doneMicros,
         repair.expiredBeforeMicros,
         course == null ? repair.doneMicros : course.frontierMicros(now),
-        notBlocked(repair).stream().map(catalog::groupName).toList(),
+        blocks.notBlocked(repair).stream().map(catalog::groupName).toList(),
         holdups,
         repair.fences,
         isSettled(repair),
@@ -275,32 +279,6 @@ public final class Coordinator implements Machine {
   private List<RepairView.Share> sharesOf(Repair repair) {
     RepairProgress course = courseOf(repair);
     return course == null ? List.copyOf(repair.shares) : course.shares();
-  }
-
-  private List<Integer> notBlocked(Repair repair) {
-    if (repair.blockedMicros != 0 || repair.blockVersion == 0) {
-      return List.of();
-    }
-    return reports.partitions().stream()
-        .filter(
-            partition -> {
-              Report report = reports.of(partition);
-              return report == null
-                  || report.blockVersion() < repair.blockVersion
-                  || awaitsDatabase(repair, partition);
-            })
-        .toList();
-  }
-
-  /** An attached database's partition takes a repair's rulings once the database enforces them. */
-  private boolean awaitsDatabase(Repair repair, int partition) {
-    if (partition > catalog.partitionCount()
-        || !Attached.is(catalog.ofPartition(partition).service())) {
-      return false;
-    }
-    Report.Progress progress =
-        courseOf(repair) == null ? null : reports.of(partition, repair.epoch());
-    return progress == null || progress.rulings() == 0;
   }
 
   @Override
@@ -368,10 +346,7 @@ public final class Coordinator implements Machine {
     reportValidator.heedLosses(now);
     schedule();
     for (Repair repair : repairStore.open()) {
-      if (repair.blockedMicros == 0 && notBlocked(repair).isEmpty()) {
-        repair.blockedMicros = now;
-        repairStore.save(repair);
-      }
+      blocks.confirmBlock(repair, now);
       RepairProgress course = courseOf(repair);
       if (course != null) {
         advance(repair, course, now);
@@ -380,6 +355,7 @@ public final class Coordinator implements Machine {
       second.review(repair, course, now);
     }
     outdated.discardContradicted(now);
+    blocks.confirmUnblockings();
     redos.release();
     settleResumed();
     slots.observe(this::isReadable, now);

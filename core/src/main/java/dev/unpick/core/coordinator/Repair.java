@@ -102,6 +102,9 @@ final class Repair {
   /** For each of its principals that was blocked already, the repair that began that. */
   TreeMap<String, Long> blockedSince = new TreeMap<>();
 
+  /** Of the revocation log, if it has let a principal in. It is 0 once every partition has that. */
+  long unblockVersion;
+
   long blockVersion;
   long createdMicros;
   long blockedMicros;
@@ -203,7 +206,7 @@ final class Repair {
 
   /** Whether the coordinator still has anything to do for it. */
   boolean isActive() {
-    return phase.isOpen() || isWithheld() || hold == Hold.LIFTED;
+    return phase.isOpen() || isWithheld() || hold == Hold.LIFTED || unblockVersion != 0;
   }
 
   /**

@@ -340,8 +340,18 @@ final class RepairStore {
       PrincipalState state = stateOf(ruling.principal());
       reinstated.confirm(repair.id, ruling.principal());
       if (state.isBlocked() && repair.mayUnblock(state)) {
-        revocations.append(List.of(state.unblock()));
+        changeBlocks(repair, List.of(state.unblock()));
+        save(repair);
       }
+    }
+  }
+
+  private void changeBlocks(Repair repair, List<PrincipalState> states) {
+    boolean letsIn =
+        states.stream().anyMatch(it -> !it.isBlocked() && stateOf(it.principal()).isBlocked());
+    revocations.append(states);
+    if (letsIn) {
+      repair.unblockVersion = revocations.version();
     }
   }
 
@@ -365,7 +375,7 @@ final class RepairStore {
     CoordinatorState coordinatorState = amend();
     RevocationDelta delta = deltaOf(repair);
     noteExpiry(repair, delta);
-    revocations.append(delta.after());
+    changeBlocks(repair, delta.after());
     delta.keepEndedIn(reinstated);
     coordinatorState.lastDone = repair.epoch();
     List<Integer> changed =

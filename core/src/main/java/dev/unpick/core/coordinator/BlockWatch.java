@@ -1,0 +1,69 @@
+package dev.unpick.core.coordinator;
+
+import dev.unpick.core.control.Report;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.attach.Attached;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Follows blocks and unblockings until every partition enforces them. */
+final class BlockWatch {
+  private final Catalog catalog;
+  private final RepairStore repairStore;
+  private final Reports reports;
+  private final Function<Repair, @Nullable RepairProgress> courses;
+
+  BlockWatch(
+      Catalog catalog,
+      RepairStore repairStore,
+      Reports reports,
+      Function<Repair, @Nullable RepairProgress> courses) {
+    this.catalog = catalog;
+    this.repairStore = repairStore;
+    this.reports = reports;
+    this.courses = courses;
+  }
+
+  void confirmBlock(Repair repair, long now) {
+    if (repair.blockedMicros == 0 && notBlocked(repair).isEmpty()) {
+      repair.blockedMicros = now;
+      repairStore.save(repair);
+    }
+  }
+
+  void confirmUnblockings() {
+    for (Repair repair : repairStore.active(it -> it.unblockVersion != 0)) {
+      if (reports.all(report -> report.blockVersion() >= repair.unblockVersion)) {
+        repair.unblockVersion = 0;
+        repairStore.save(repair);
+      }
+    }
+  }
+
+  List<Integer> notBlocked(Repair repair) {
+    if (repair.blockedMicros != 0 || repair.blockVersion == 0) {
+      return List.of();
+    }
+    return reports.partitions().stream()
+        .filter(
+            partition -> {
+              Report report = reports.of(partition);
+              return report == null
+                  || report.blockVersion() < repair.blockVersion
+                  || awaitsDatabase(repair, partition);
+            })
+        .toList();
+  }
+
+  /** An attached database's partition takes a repair's rulings once the database enforces them. */
+  private boolean awaitsDatabase(Repair repair, int partition) {
+    if (partition > catalog.partitionCount()
+        || !Attached.is(catalog.ofPartition(partition).service())) {
+      return false;
+    }
+    Report.Progress progress =
+        courses.apply(repair) == null ? null : reports.of(partition, repair.epoch());
+    return progress == null || progress.rulings() == 0;
+  }
+}

@@ -1,0 +1,58 @@
+package dev.unpick.testkit.orders;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.unpick.model.Catalog;
+import dev.unpick.model.api.Control;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.store.Batch;
+import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
+import dev.unpick.testkit.Network;
+import dev.unpick.testkit.TestCluster;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class UnblockTest {
+  private final Depot depot = new Depot();
+  private final TestCluster unpick = depot.unpick;
+
+  private static boolean changesBlocks(Batch batch) {
+    return batch.puts().stream()
+        .anyMatch(put -> put.space() == Spaces.META && put.key()[0] == Tables.Meta.REVOCATION_LOG);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itIsNotDoneWhileAPartitionStillRefusesThePrincipal(boolean reinstates) {
+    depot.charge("bot", 5);
+    unpick.revoke("bot");
+    var holds = new ArrayList<Network.Hold>();
+    unpick
+        .cluster()
+        .onCommit(
+            (group, batch) -> {
+              if (group == Catalog.COORDINATOR && changesBlocks(batch)) {
+                holds.add(unpick.cluster().network().hold((from, _) -> from == group));
+              }
+            });
+
+    RepairView order =
+        unpick.order(
+            reinstates
+                ? new Control.Reinstate(unpick.author(), "bot", true)
+                : new Control.Unblock(unpick.author(), List.of("bot")));
+    unpick.cluster().timeline().runFor(Duration.ofSeconds(5));
+
+    assertThatThrownBy(() -> depot.charge("bot", 7)).hasMessageContaining("revoked");
+    assertThat(unpick.show(order).state()).isEqualTo(RepairView.State.APPLYING);
+    holds.forEach(Network.Hold::release);
+    unpick.await(order, RepairView.State.DONE);
+    depot.charge("bot", 7);
+    depot.assertOwed(reinstates ? 12 : 7);
+  }
+}
