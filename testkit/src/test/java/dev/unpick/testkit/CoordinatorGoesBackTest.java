@@ -21,6 +21,8 @@ import java.util.HashSet;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A resume takes the coordinator back to before orders that the partitions have obeyed. */
 final class CoordinatorGoesBackTest {
@@ -122,6 +124,27 @@ final class CoordinatorGoesBackTest {
   }
 
   @Test
+  void followUpsGoOnFromEachPartition_andNotOnlyFromTheFirstThatIsAhead() {
+    loseASale("c");
+    shop.ledger.stop(0);
+    resume();
+    unpick.advance(Duration.ofSeconds(2));
+    shop.ledger.start();
+    assertBothHold("a12b");
+
+    loseASale("d");
+  }
+
+  private void loseASale(String item) {
+    Group.Point sales = shop.till.point();
+    shop.sell("clerk", item);
+    shop.till.goBackTo(sales);
+    shop.till.start();
+    unpick.advance(Duration.ofSeconds(5));
+    assertBothHold("a12b");
+  }
+
+  @Test
   void aPartitionThatIsStillEndingALostRepairDoesNotPassItOffAsItsNamesake() {
     unpick.settleAfterEachWrite(false);
     for (int customer = 0; customer < 2000; customer++) {
@@ -184,6 +207,29 @@ final class CoordinatorGoesBackTest {
 
     unpick.revoke("first");
     assertBothHold("a2b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, 20_000})
+  void aPlanThatIsAppliedThoughItWasDiscardedInWhatIsLostStandsWholeOrNotAtAll(int millisAway) {
+    var timeline = unpick.cluster().timeline();
+    RepairView plan = unpick.plan("first");
+    point = shop.coordinator.point();
+    shop.till.stop(0);
+    unpick.order(new Control.Stop(unpick.author(), plan.id()));
+    timeline.runFor(Duration.ofSeconds(1));
+    shop.ledger.stop(0);
+    resume();
+    shop.till.start();
+    unpick.order(new Control.Stop(unpick.author(), unpick.startRevoking("second").id()));
+    unpick.order(new Control.Apply(unpick.author(), plan.id(), null));
+    timeline.runFor(Duration.ofMillis(millisAway));
+
+    shop.ledger.start();
+    unpick.finish(plan);
+    unpick.reinstate("first");
+
+    assertBothHold("a12b");
   }
 
   @Test

@@ -42,7 +42,7 @@ final class LostOrders {
    * No epoch above the shared ones means the same in both histories. Returns whether one that does
    * not go on here may have published something, which other partitions may lack.
    */
-  boolean takeOverNumbers(int partition, LeaderTerms.Issued common) {
+  boolean takeOverNumbers(LeaderTerms.Issued common) {
     Directive.Standing theirs = footing.standing();
     var publishing = new HashSet<Long>();
     report.drafts().stream()
@@ -79,14 +79,18 @@ final class LostOrders {
     coordinatorState.lastDone = Math.max(coordinatorState.lastDone, theirs.lastDone());
     coordinatorState.released = Math.max(coordinatorState.released, theirs.released());
     coordinatorState.horizon = Math.max(coordinatorState.horizon, theirs.horizon());
-    coordinatorState.followUpsTaken.merge(partition, report.firstFollowUp(), Math::max);
+
     recordUpTo(footing.obeyed().mark());
     return published || !publishing.isEmpty();
   }
 
   /** One that is open here has ended in the lost history, and later ones may have followed it. */
   private void noteEnd(Repair repair, LeaderTerms.Issued common) {
-    if (repair.endedBefore || report.withheld().contains(repair.id)) {
+    // One that was only dropped there, and is publishing here, has to end with all its rulings.
+    boolean goesOn =
+        repair.phase().mayHavePublished()
+            && footing.standing().lastDone() <= repairStore.coordinatorState().lastDone;
+    if (goesOn || repair.endedBefore || report.withheld().contains(repair.id)) {
       return;
     }
     repair.record("lost", AUTHOR, now);
@@ -94,6 +98,12 @@ final class LostOrders {
     if (repair.phase().isApproved()) {
       repair.endedBefore = true;
       repairStore.save(repair);
+      if (!repair.phase().mayHavePublished()
+          && repair.attempt != null
+          && repair.epoch() > common.lastEpoch()) {
+        repairStore.redraft(
+            repair); // Partitions may have been briefed with what it no longer does.
+      }
     } else if (repair.attempt != null
         && footing.standing().lastDone() < repair.epoch()
         && repair.epoch() <= common.lastEpoch()) {

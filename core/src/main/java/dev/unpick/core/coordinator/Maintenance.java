@@ -188,20 +188,19 @@ final class Maintenance {
     for (int partition : reports.partitions()) {
       Report report = reports.of(partition);
       long taken = repairStore.coordinatorState().followUpsTaken.getOrDefault(partition, 0L);
-      // A report that starts past what was taken answers a later coordinator than this one.
-      if (report != null
-          && report.firstFollowUp() <= taken
-          && report.firstFollowUp() + report.followUps().size() > taken) {
-        verdicts.addAll(
-            report
-                .followUps()
-                .subList((int) (taken - report.firstFollowUp()), report.followUps().size()));
+      if (report != null && report.firstFollowUp() + report.followUps().size() > taken) {
+        // A report starts past what was taken if the coordinator has lost that.
+        int skipped = (int) Math.max(0, taken - report.firstFollowUp());
+        verdicts.addAll(report.followUps().subList(skipped, report.followUps().size()));
         repairStore
             .amend()
             .followUpsUnderWay
             .put(partition, report.firstFollowUp() + report.followUps().size());
       }
     }
+    // A partition that went back may not know what has expired, and take those callers for lost.
+    long horizon = repairStore.coordinatorState().horizon;
+    verdicts.removeIf(verdict -> verdict.action().position().clock() < horizon);
     if (!verdicts.isEmpty()) {
       Repair repair = repairStore.create(Repair.Kind.FOLLOW_UP, List.of(), AUTOMATIC, now);
       repairStore.addDecisions(repair, verdicts.stream().map(Maintenance::automatic).toList(), 0);

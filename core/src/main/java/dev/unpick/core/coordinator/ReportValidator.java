@@ -205,7 +205,7 @@ final class ReportValidator {
     boolean published = false;
     boolean wasAhead = isAhead(survey.footing);
     if (wasAhead) {
-      published = lost.takeOverNumbers(partition, tenures.shared(survey.footing.obeyed()));
+      published = lost.takeOverNumbers(tenures.shared(survey.footing.obeyed()));
       tenures.adopt(survey.footing.obeyed());
       catalog.services().forEach(service -> abandonNetting(service.firstPartition()));
     }
