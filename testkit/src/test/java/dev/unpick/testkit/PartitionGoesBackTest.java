@@ -3,6 +3,8 @@ package dev.unpick.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.core.inspect.Viewer;
+import dev.unpick.core.link.Envelope;
+import dev.unpick.core.link.Frame;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Command;
@@ -14,8 +16,10 @@ import dev.unpick.model.store.Archive;
 import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.Page;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -63,6 +67,54 @@ final class PartitionGoesBackTest {
     shop.ledger.start();
 
     assertBothHold("abefgh");
+  }
+
+  @Test
+  void aCallerThatGoesBackAgainWhileItsCalleeIsFetchingCallsLosesNone() {
+    var fresh = new TillAndLedger();
+    var timeline = fresh.unpick.cluster().timeline();
+    fresh.setSpecial("clerk", "s");
+    Group.Point point = fresh.till.point();
+    fresh.sell("clerk", "cde");
+    fresh.till.resumeFrom(point);
+    fresh.till.start();
+    runUntilSent(fresh, Frame.MissingCalls.class::isInstance);
+
+    fresh.till.resumeFrom(point);
+    Network.Hold apart =
+        fresh.unpick.cluster().network().hold((from, _) -> from == fresh.ledger.number());
+    timeline.runFor(Duration.ofSeconds(4));
+    fresh.till.start();
+    timeline.runFor(Duration.ofSeconds(2));
+    apart.drop();
+    runUntilSent(fresh, frame -> frame instanceof Frame.Align it && it.answers() != 0);
+    fresh.till.holdCommits(true);
+    fresh.till.submit(
+        new Command.Invoke(
+            Caller.of("clerk"),
+            "",
+            "sell",
+            Json.write(new TillAndLedger.Sale("ann", "f")),
+            List.of()),
+        _ -> {});
+    timeline.runFor(Duration.ofMillis(400));
+    fresh.till.holdCommits(false);
+
+    fresh.unpick.advance(Duration.ofSeconds(5));
+    assertThat(fresh.posted()).isEqualTo(fresh.sold()).isEqualTo("f");
+  }
+
+  private static void runUntilSent(TillAndLedger shop, Predicate<Frame> wanted) {
+    MemoryCluster cluster = shop.unpick.cluster();
+    var sent = new ArrayList<Frame>();
+    cluster
+        .network()
+        .setTap((_, _, message) -> sent.addAll(Envelope.CODEC.decode(message).frames()));
+    assertThat(
+            cluster
+                .timeline()
+                .runUntil(() -> sent.stream().anyMatch(wanted), Duration.ofSeconds(9)))
+        .isTrue();
   }
 
   @Test

@@ -41,6 +41,7 @@ public final class Links<M> {
   private final Outputs post;
   private final ArrayDeque<Arrival> arrivals = new ArrayDeque<>();
   private long arrivedBytes;
+  private long abandonedIn;
   private final Codec<M> codec;
   private final Register<Map<Integer, Peer>> peers;
   private final StateTable<PacketKey, byte[]> packets;
@@ -302,8 +303,14 @@ public final class Links<M> {
     peer.sealed = Math.max(peer.sealed, received) + 1;
     peer.acknowledged = peer.sealed;
     peers.set(peers.get());
+    abandonedIn = staging.openBatch();
     holdAfter(to, peer.sealed);
     return peer.sealed;
+  }
+
+  /** Whether the store has all that caused the packets which were {@linkplain #abandon dropped}. */
+  public boolean isAbandonmentCommitted() {
+    return abandonedIn <= staging.committedBatch();
   }
 
   /** Goes on after a packet, since what led up to it has come in another way, or never will. */

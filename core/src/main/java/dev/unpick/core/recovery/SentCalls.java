@@ -24,6 +24,9 @@ public final class SentCalls {
 
   /** Answers with the next page of the calls that a partition had acknowledged. */
   public void serve(int callee, Frame.MissingCalls missing) {
+    if (!parts.calls().isAbandonmentCommitted()) {
+      return; // The callee asks again.
+    }
     Delivery next = parts.calls().firstUnacknowledged(callee);
     var quota = Quota.page(CallRecovery.PAGE_RECORDS);
     var found = new ArrayList<Delivery>();
