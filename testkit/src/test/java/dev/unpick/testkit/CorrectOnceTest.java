@@ -10,6 +10,7 @@ import dev.unpick.model.view.Page;
 import dev.unpick.model.view.ReleaseOrder;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -108,6 +109,48 @@ final class CorrectOnceTest {
     long before = payments.storeReads();
     shop.unpick.revoke("bot");
     return payments.storeReads() - before;
+  }
+
+  @Test
+  void nothingGoesOnWaitingForADecisionThatLapsesAfterTheReview() {
+    unpick.as("bot").set(shop.price, "tea", 10_000L);
+    Actor clerk = unpick.as("clerk");
+    for (int product = 400; product >= 0; product--) {
+      clerk.read(shop.price, "tea");
+      clerk.upsert(
+          shop.price.table(),
+          product == 0 ? "tea" : "p" + product,
+          Map.of(shop.price.name(), 10_001));
+    }
+    runDays(20);
+    unpick.as("web").call(shop.open, new Refunds.Return("ann", "r1"));
+    unpick.as("web").call(shop.approve, new Refunds.Return("ann", "r1"));
+    shop.overcredit("ann");
+    unpick.as("cron").call(shop.pay, new Refunds.Customer("ann"));
+    unpick.revoke("bot");
+    assertThat(pending()).isNotEmpty();
+    unpick
+        .cluster()
+        .setConditions(
+            new Conditions() {
+              @Override
+              public long tickDelay(int group) {
+                return 200_000;
+              }
+            });
+
+    runDays(19);
+
+    assertThat(unpick.decisions()).isEmpty();
+    assertThat(pending()).isEmpty();
+  }
+
+  private void runDays(int days) {
+    for (int day = 0; day < days; day++) {
+      unpick.cluster().timeline().jump(Duration.ofDays(1));
+      unpick.as("clerk").upsert(shop.price.table(), "jam", Map.of(shop.price.name(), day));
+      unpick.cluster().timeline().runFor(Duration.ofSeconds(2));
+    }
   }
 
   @Test

@@ -30,7 +30,9 @@ final class Participants {
 
   /** Those that it has not reached, as far as the reports tell. */
   Set<Integer> bystanders() {
+    // One with no rulings tells all of them of a lapse.
     if (repair.redo != null
+        || repair.rulings.isEmpty()
         || repair.rulings.size() > MAX_RULINGS
         || repair.rulings.stream()
             .anyMatch(it -> it instanceof Ruling.OnPrincipal || it instanceof Ruling.OnHandler)) {

@@ -47,7 +47,10 @@ public final class PartitionReviews {
     return ended.getOrDefault(kind, Version.NONE);
   }
 
-  public void receive(ReviewMessage message) {
+  /**
+   * The decisions from before a clock value are about to lapse, which no later review would follow.
+   */
+  public void receive(ReviewMessage message, long lapsedBefore) {
     ReviewMessage.Scope scope = message.scope();
     if (message instanceof ReviewMessage.Survey) {
       reply(new ReviewMessage.Surveyed(scope, parts.flows().since(0)));
@@ -62,7 +65,7 @@ public final class PartitionReviews {
         reply(new ReviewMessage.Forgotten(scope));
         return;
       }
-      review = begin(scope);
+      review = begin(scope, Position.before(lapsedBefore));
       open.put(scope.kind(), review);
     }
     if (message instanceof ReviewMessage.Step step) {
@@ -87,7 +90,7 @@ public final class PartitionReviews {
     parts.post().send(Catalog.COORDINATOR, message.frame());
   }
 
-  private Open begin(ReviewMessage.Scope scope) {
+  private Open begin(ReviewMessage.Scope scope, Position lapsed) {
     var found = new Found(parts.id(), new HashMap<>(), new HashMap<>(), new HashMap<>());
     var search =
         new DependentSearch(
@@ -98,7 +101,11 @@ public final class PartitionReviews {
             scope.kind() == Review.Kind.STEPS
                 ? new OpenSteps()
                 : DependentSearch.decisions(
-                    after -> parts.listings().nextUndecidedSince(scope.epoch(), after), _ -> true),
+                    after ->
+                        parts
+                            .listings()
+                            .nextUndecidedSince(scope.epoch(), Position.max(after, lapsed)),
+                    _ -> true),
             found::add);
     return new Open(scope.id(), search, found);
   }

@@ -182,7 +182,7 @@ final class CoordinatorClient {
   }
 
   void review(ReviewMessage message) {
-    reviews.receive(message);
+    reviews.receive(message, lapse.before());
     news |= message instanceof ReviewMessage.End;
   }
 
