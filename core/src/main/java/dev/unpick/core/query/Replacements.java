@@ -13,6 +13,7 @@ import dev.unpick.model.Limits;
 import dev.unpick.model.api.Refusal;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Changes;
+import dev.unpick.model.history.Doubt;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Snapshot;
@@ -95,8 +96,10 @@ final class Replacements {
   @Nullable Snapshot snapshot(Action action, Revision shown, String input, long codeClock) {
     long decided = codeClock != 0 ? codeClock : shown.verdicts().sum().codeClock();
     Code code = parts.code();
+    // A plan may have patched it, with code that is not in force yet.
     boolean isFact =
-        code.forReplay(action, decided, input, _ -> true).isFact()
+        (shown.doubt() != null && shown.doubt().cause() == Doubt.Cause.FACT_CHANGED)
+            || code.forReplay(action, decided, input, _ -> true).isFact()
             || code.with(Patches.NONE).forReplay(action, 0, input, _ -> true).isFact();
     return isFact ? Snapshot.of(action, shown) : null;
   }
