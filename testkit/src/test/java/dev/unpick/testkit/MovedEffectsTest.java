@@ -20,6 +20,7 @@ import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
+import dev.unpick.testsupport.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -189,6 +190,25 @@ final class MovedEffectsTest {
     ann.call(REQUEST, new Request(desk(Twin.OTHER_PARTITION), 7, "C", 3));
     assertThat(unpick.revoke("other").settled()).isTrue();
     assertThat(seen()).containsExactly("SEND 2", "SEND 3");
+  }
+
+  @Test
+  void aBookingWhoseTakerIsLostIsStillAskedAbout() {
+    agent.set(X, "x", 5L);
+    ann.call(REQUEST, new Request(desk(Twin.OTHER_PARTITION), 5, "B", 2));
+    Group taker = unpick.cluster().partitionOf("travel", "first");
+    Group.Point before = taker.point();
+    ann.call(REQUEST, new Request("first", 10, "B", 3));
+    unpick.receivers().behave(BOOKING, _ -> Outcome.refused("Too late"));
+    unpick.revoke("agent");
+    assertThat(questions()).isOne();
+
+    taker.resumeFrom(before);
+    taker.start();
+    unpick.advance(Duration.ofSeconds(5));
+
+    assertThat(seen()).containsExactly("SEND 2");
+    KnownBug.stillBreaks(() -> assertThat(questions()).isOne());
   }
 
   @Test

@@ -22,7 +22,7 @@ final class EarlierLossesTest {
     Directive.Redo redo = Objects.requireNonNull(Json.read(BRIEF, Directive.Brief.class).redo());
     long clock = 1799396160000000L;
 
-    assertThat(redo.lostAfter())
+    assertThat(Objects.requireNonNull(redo.lostAfter()).byPartition())
         .isEqualTo(
             Map.of(
                 1,

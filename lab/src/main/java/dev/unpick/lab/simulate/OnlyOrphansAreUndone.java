@@ -1,11 +1,13 @@
 package dev.unpick.lab.simulate;
 
+import dev.unpick.model.ActionId;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Ruling;
+import dev.unpick.model.store.Archive;
 import dev.unpick.model.store.MemoryStore;
 import java.util.HashSet;
 import java.util.List;
@@ -43,11 +45,17 @@ record OnlyOrphansAreUndone(Losses losses, Replicas replicas, Repairs repairs) i
     }
   }
 
+  /** A replay's call can outlive its parent. It is withdrawn, and reverses its own postings. */
+  private boolean isLost(ActionId sender) {
+    return losses.has(sender.position())
+        && new Archive(replicas.stores().get(sender.partition() - 1)).revised(sender.position())
+            == null;
+  }
+
   private boolean isOrphan(Action action) {
     return switch (action.origin()) {
       case Origin.Called call -> losses.has(call.parent());
-      case Origin.Request request ->
-          request.sender() != null && losses.has(request.sender().position());
+      case Origin.Request request -> request.sender() != null && isLost(request.sender());
       case Origin.Result _ -> false;
     };
   }

@@ -114,6 +114,7 @@ final class Repairs {
       if (replies.next() instanceof Reply.Repairs(List<RepairView> views)) {
         Life life = of(id);
         life.view = views.getFirst();
+        life.appliedAt = life.view.order() == 0 ? NEVER : life.appliedAt;
         life.doneAt = life.view.doneMicros() == 0 ? NEVER : life.doneAt;
         life.lastRepairs.subList(life.view.orders().size(), life.lastRepairs.size()).clear();
       } else {
