@@ -21,6 +21,7 @@ import dev.unpick.model.history.Write;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Compares what the engine holds about each action with what the replay made of it. */
 final class Audit {
@@ -114,8 +115,7 @@ final class Audit {
     }
     Reads replayed = right.run().reads();
     // A fact, or a run that does not succeed, also depends on whatever could give it a kept run.
-    // One that a
-    // decision gave other code depends on what could make it as recorded.
+    // One that a decision gave other code depends on what could make it as recorded.
     boolean mayDependOnMore =
         !right.executed()
             || !right.run().isDone()
@@ -132,8 +132,11 @@ final class Audit {
   }
 
   private boolean isUnrecordedFact(Subject subject) {
-    return !subject.action().run().isDone()
-        && world.catalog().ofPartition(subject.partition()).service().handlers().stream()
+    Run first = subject.action().run();
+    return !first.isDone()
+        && Stream.concat(
+                Stream.ofNullable(deployed.choose(subject, 0, first.input()).handler()),
+                world.catalog().ofPartition(subject.partition()).service().handlers().stream())
             .anyMatch(it -> it.isFact() && it.endpoint().name().equals(subject.action().handler()));
   }
 
