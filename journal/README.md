@@ -68,7 +68,7 @@ their day. The current ones are in [performance](../docs/reference/performance.m
 | [Peak season](peak-season.md) | 2,000 partitions on many machines, with a lost zone |
 | [Backup and restore](backup.md) | Commit times on the links, idle groups that vouch by heartbeat, and what restoring under kills found |
 | [The topology](topology.md) | Healing, draining and balancing by a planner that holds only wishes |
-| [Live latency](live-latency.md) | Spending idle cores on it, three collectors, the disk, and a repair's share of a full node. Not applied |
+| [Live latency](live-latency.md) | Spending idle cores on it, three collectors, the disk, and a repair's share of a full node |
 | [Floods](floods.md) | Keeping one principal from delaying the others |
 | [Pacing entries](pacing-entries.md) | How often a leader writes to its log |
 | [The history store](history-store.md) | Segments, index runs, and reading against mapping |

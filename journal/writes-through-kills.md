@@ -68,7 +68,41 @@ In set 3 the slow writes came from three kinds of episode, none of them over 0.8
 All are a cold or small JVM on a full machine. Any one that lasts a second and a half, each second, uses up the 1% that the target allows.
 Next to try: compiled code in the start cache, once a JDK offers it; electing the follower that has run longest; and sending a backlog's newest writes first.
 
-In the worst seconds nearly no group acknowledges anything, although most nodes show no slow step or commit. That points at the load generator's own process, perhaps its collector. It was not traced.
+## A second look
+
+This time [the trace](patches/trace-kills.patch) also read how long each thread ran, and how long it waited for a core. During the repair about 130 threads were runnable on 32 cores, and **each waited four to six times as long as it ran**.
+So no thread gets over a fifth of a core, and whichever needs more falls behind: a cold leader, the tariff's leader, and the load generator's I/O threads, which ran 0.3 cores and waited 1.6.
+The last fits the empty seconds: its own pauses came to 0.7 s in all. Most of those threads wake to do very little. The cure is to wait on purpose, and not in the system's queue.
+
+`--history 0 --no-references --warm-up 36`. **Each row is one run, and none was checked by the oracle.** The trace works out the majorities itself, and the least second in steps of a half.
+Set 4's host held its CPUs up for 450 s in each run, and set 5's for 3, so the sets do not compare.
+
+| Set | Build | Restarts | p50 by step, ms | Over 500 ms | p99, ms | Least second | `repair_s` |
+|---|---|---|---|---|---|---|---|
+| 4 | With the [shorter gaps](live-latency.md) | 31 | 199 to 1,481 | 74% | 7,879 | 0 | 25.8 |
+| 4 | The first three changes below. A repair's own work waited for the next entry too, which was not kept | 42 | 97 to 584 | 24% | 4,583 | 0.38 | 34.7 |
+| 5 | All but the last | 47 | 44 to 119 | 6.1% | 3,229 | 0.55 | 26.7 |
+| 5 | That with eight threads of each kind in the load generator, not two. Not kept, so that the scenario stays as it is | 38 | 36 to 69 | 5.1% | 1,887 | 0.70 | 23.8 |
+
+A ★ applies only on a host with more than two nodes a core. No change was timed by itself.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| A cached read takes over 40 µs on a crowded machine, so leaders took their index for cold, and prefetched every key on another thread | 12% of the I/O threads' CPU in one region | A read is cold only if its thread slept |
+| Any slice of repair made a leader wake for every arrival, and write entries up to twice as often | Replicas' threads waited 19 cores | ★ It stays awake only for repair work, and yields as without a repair |
+| The budget's floor was a quarter of a core, whatever was idle | Workers ran 1.6 cores in all | ★ A floor of one core, at `nice 8` |
+| A cold leader fits few commands into 10 ms, so its entries looked light, and it slept up to 50 ms on its backlog | `MachineDriverTest` | A backlog never waits for company |
+| Restarted followers drilled during the repair. Stolen time made the machine look under 80% busy | 0.4 to 0.7 cores, without their compilers | A follower sees a repair in the batches that it applies |
+| A successor had never run its service's handlers | | ★ Every follower practises 500 requests, outside repairs |
+| After a second's outage the client sent its backlog to whichever node answered first, a follower too | The client's `FailoverTest` | It uses a follower only once that has had a leader for a second |
+| A silent leader got a batch each 8 to 24 ms, and restarting nodes up to 50 probes a second | | Both are spaced by how slow it is |
+| Leadership went back to nodes that were 14 to 18 s old, in mid-repair | Six or seven times in each run of set 5, for up to 3 s | ★ It waits a minute |
+
+What remains is the cost of starting a JVM. Restarted nodes' compilers and main threads take five cores. A whole service is away for 4 to 5 s, and its new leader needs up to 8 s more for its backlog.
+One such episode is 0.5 to 0.7% of a run's writes. Drafting ends after 9 s, and publishing then waits for three or four services in turn.
+
+Compiler flags gained nothing, again. Without the cache's profiles, and with less inlining or higher thresholds, an idle restart took 3.0 to 3.1 s of CPU against 3.7 to 3.9. But a first round of the drill took 3.7 to 6.4 s against 4.9 to 5.6, with more of it on the working thread.
+Not built: starting a node at a low priority, since only a privileged process can raise it again.
 
 ## Wrong guesses
 

@@ -2,7 +2,9 @@ package dev.unpick.client;
 
 import dev.unpick.client.wire.Topology;
 import java.net.URI;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -13,9 +15,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class Finder {
   private static final long ROUND_WHEN_LOST = TimeUnit.MILLISECONDS.toNanos(15);
-  private static final long ROUND_IN_DOUBT = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long ROUND_IN_DOUBT = TimeUnit.MILLISECONDS.toNanos(100);
 
-  /** How long no reachable node must claim to lead before a follower is asked to pass things on. */
+  /**
+   * How long followers must have a leader that does not answer, before one is asked to pass things
+   * on.
+   */
   private static final long SETTLE_AFTER = TimeUnit.SECONDS.toNanos(1);
 
   private final int group;
@@ -23,6 +28,7 @@ final class Finder {
   private final Supplier<List<URI>> replicas;
   private final Runnable onFound;
 
+  private final Map<URI, Long> followingSince = new HashMap<>();
   private @Nullable URI target;
   private long lostAt;
   private long nextRound = System.nanoTime();
@@ -39,8 +45,12 @@ final class Finder {
     return target;
   }
 
-  private boolean isLongLost(long now) {
-    return target == null && now - lostAt > SETTLE_AFTER;
+  /**
+   * After an outage a follower may answer a moment before its leader, and would get the backlog.
+   */
+  private boolean isLeaderOutOfReach(URI follower, long now) {
+    return target == null
+        && now - followingSince.computeIfAbsent(follower, _ -> now) > SETTLE_AFTER;
   }
 
   /** Holds requests back from a node that failed, until some node claims to lead. */
@@ -48,6 +58,7 @@ final class Finder {
     if (node.equals(target)) {
       target = null;
       lostAt = System.nanoTime();
+      followingSince.clear();
     }
     search();
   }
@@ -58,7 +69,9 @@ final class Finder {
     if (now - nextRound < 0) {
       return;
     }
-    nextRound = now + (target == null ? ROUND_WHEN_LOST : ROUND_IN_DOUBT);
+    // Past an election's time its nodes are restarting, and each probe slows that down.
+    nextRound =
+        now + (target == null && now - lostAt < SETTLE_AFTER ? ROUND_WHEN_LOST : ROUND_IN_DOUBT);
     replicas.get().forEach(node -> link.to(node).ask(this));
   }
 
@@ -67,13 +80,14 @@ final class Finder {
     boolean usable =
         switch (standing) {
           case LEADER -> true;
-          case FOLLOWER -> isLongLost(System.nanoTime());
+          case FOLLOWER -> isLeaderOutOfReach(node, System.nanoTime());
           case NONE -> false;
         };
     if (usable && !node.equals(target)) {
       target = node;
       onFound.run();
     } else if (standing == Topology.Standing.NONE) {
+      followingSince.remove(node);
       lose(node);
     }
   }

@@ -44,6 +44,9 @@ final class Lane {
   /** A node that answers this quickly has cores to spare, so company is worth little. */
   private static final long QUICK_ROUND_TRIP = TimeUnit.MILLISECONDS.toNanos(4);
 
+  /** One that takes this long is cold or short of cores, and many small batches keep it so. */
+  private static final long SLOW_ROUND_TRIP = TimeUnit.MILLISECONDS.toNanos(50);
+
   private static final long QUICK_GAP = TimeUnit.MICROSECONDS.toNanos(400);
   private static final int SMOOTHING = 16;
   private static final long WATCH_MILLIS = 10;
@@ -113,7 +116,7 @@ final class Lane {
         break;
       }
       long now = System.nanoTime();
-      long wait = window.isEmpty() ? 0 : lastSent + gap() - now;
+      long wait = window.isEmpty() ? 0 : lastSent + gap(now) - now;
       if (wait > 0) {
         pace(wait);
         break;
@@ -124,12 +127,17 @@ final class Lane {
     watchSoon();
   }
 
-  private long gap() {
+  private long gap(long now) {
     if (roundTrip < QUICK_ROUND_TRIP && window.size() * QUICK_GAP < QUICK_ROUND_TRIP) {
       return QUICK_GAP;
     }
     if (lastSize >= LARGE_BATCH) {
       return GAP_PER_FLIGHT;
+    }
+    long silence = Math.min(now - servedAt, now - window.getFirst().sentAt);
+    long delay = Math.max(roundTrip, silence);
+    if (delay > SLOW_ROUND_TRIP) {
+      return Math.min(delay / 2, SLOW_ROUND_TRIP);
     }
     long gap = Math.min(LONGEST_GAP, window.size() * GAP_PER_FLIGHT);
     return lastSize < SMALL_BATCH ? SMALL_BATCH_PATIENCE * gap : gap;

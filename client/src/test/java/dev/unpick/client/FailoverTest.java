@@ -190,6 +190,20 @@ class FailoverTest {
   }
 
   @Test
+  void afterAnOutageTheLeaderGetsTimeToAnswerBeforeAFollowerIsUsed() throws InterruptedException {
+    first.close();
+    second.standing = Topology.Standing.NONE;
+    CompletableFuture<Saved> write = write("both", "a");
+    Thread.sleep(1200);
+
+    long returned = System.nanoTime();
+    second.standing = Topology.Standing.FOLLOWER;
+    await(write);
+
+    assertThat(Duration.ofNanos(System.nanoTime() - returned)).isGreaterThan(Duration.ofSeconds(1));
+  }
+
+  @Test
   void aDeadPartitionStallsNoOther() {
     second.frozen = true;
     var stuck = IntStream.range(0, 5000).mapToObj(key -> write("lone", "k" + key)).toList();

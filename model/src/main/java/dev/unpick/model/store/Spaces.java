@@ -76,6 +76,10 @@ public final class Spaces {
     return Math.toIntExact(FIRST_DRAFT + epoch);
   }
 
+  public static boolean isOfEpoch(int space) {
+    return space >= FIRST_DRAFT && space < FIRST_REVISIONS;
+  }
+
   /** An epoch's blocks and its listing, which stay for as long as history points into them. */
   public static int ofRevisions(long epoch) {
     return Math.toIntExact(FIRST_REVISIONS + epoch);

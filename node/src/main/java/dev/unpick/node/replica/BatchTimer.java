@@ -83,6 +83,10 @@ final class BatchTimer {
     return load.gapNanos() > CROWDED_GAP_NANOS / 2;
   }
 
+  boolean sharesCores() {
+    return load.sharesCores();
+  }
+
   /** Notes an entry, with the commands and messages in it. */
   void sent(long nowNanos, int inputs, boolean repairing) {
     if (nowNanos - measuredNanos > DELAY_LIFETIME_NANOS) {
@@ -121,7 +125,9 @@ final class BatchTimer {
     double usual = crowding * CROWDED_GAP_NANOS;
     double commit = Math.min((double) quickestCommitNanos, usual) + meanDelayNanos;
     double shortest = Math.max(commit, Math.min((double) BUSY_GAP_NANOS, usual));
-    double yielded = Math.min((repairing ? 1 : 3) * meanDelayNanos, (double) MAX_YIELD_NANOS);
+    double yielded =
+        Math.min(
+            (repairing && !load.sharesCores() ? 1 : 3) * meanDelayNanos, (double) MAX_YIELD_NANOS);
     return (long) Math.min(Math.max(gathering, shortest), usual + crowding * yielded);
   }
 }

@@ -12,9 +12,9 @@ public final class CoreShares {
     this.floods = floods;
   }
 
-  /** Whether a leader has just been working on a repair or a plan. */
+  /** Whether one of its groups has just been working on a repair or a plan. */
   public boolean isRepairing() {
-    return budget.isInUse(System.nanoTime());
+    return budget.isRepairing(System.nanoTime());
   }
 
   /** Sets what repairs get, however slow live requests are. */

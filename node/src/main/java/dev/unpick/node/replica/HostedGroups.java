@@ -101,6 +101,7 @@ final class HostedGroups implements Groups {
     forks =
         new ForkSearch(
             () -> locator.placement().replicas().size(), admin::surveyPatiently, WORKERS);
+    NodeLoad load = config.newLoad();
     services =
         new Services(
             config,
@@ -123,12 +124,13 @@ final class HostedGroups implements Groups {
             new HeapRoom(config.settings().actionBytes(), HeapRoom.USUAL_PATIENCE),
             new RepairWorkers(
                 Runtime.getRuntime().availableProcessors(),
+                load.sharesCores(),
                 new HeapRoom(config.settings().actionBytes(), HeapRoom.USUAL_PATIENCE)),
             new Quarantine(config.data()),
             Inbox.Rooms.ofHeap(Runtime.getRuntime().maxMemory()),
             FileThreads.pool(),
             NodeMemory.of(config, replicas::size),
-            config.newLoad(),
+            load,
             admin::survey);
     links.serve(Lane.COMMANDS, router);
     links.serve(Lane.MESSAGES, courier);

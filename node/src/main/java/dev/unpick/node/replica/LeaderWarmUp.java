@@ -22,9 +22,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Compiles a leader's code in a new process that is about to be handed the leadership. Before it
- * applies a batch, it runs some of that batch's requests on a machine that it then throws away. A
- * machine only reads its store, so nothing comes of them.
+ * Compiles a leader's code in a new process that may be handed the leadership. Before it applies a
+ * batch, it runs some of that batch's requests on a machine that it then throws away. A machine
+ * only reads its store, so nothing comes of them.
  */
 final class LeaderWarmUp {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderWarmUp.class);
@@ -33,10 +33,14 @@ final class LeaderWarmUp {
   private static final long SLICE_NANOS = Duration.ofMillis(10).toNanos();
   private static final int REQUESTS = 15_000;
 
+  /** Enough to link the handlers, and for the quick compiler. */
+  private static final int STAND_BY_REQUESTS = 500;
+
   private final String replica;
   private final LongFunction<Machine> throwaway;
   private long nanosLeft = TOTAL_NANOS;
-  private int requestsLeft = REQUESTS;
+  private int requestsLeft;
+  private boolean yieldsToRepair;
   private long restUntilNanos = System.nanoTime();
 
   /** The function opens a machine on the replica's store, at a time. */
@@ -62,8 +66,21 @@ final class LeaderWarmUp {
   }
 
   /** It works at most half of the time, so that the replica keeps up with its log. */
-  boolean isKeen() {
-    return nanosLeft > 0 && requestsLeft > 0 && System.nanoTime() - restUntilNanos >= 0;
+  boolean isKeen(RepairBudget budget) {
+    long now = System.nanoTime();
+    return nanosLeft > 0
+        && requestsLeft > 0
+        && now - restUntilNanos >= 0
+        && !(yieldsToRepair && budget.isRepairing(now));
+  }
+
+  /**
+   * Leadership returns only to a group's first node. Where nodes share cores, each leads nothing
+   * until another dies, so all practise a little, but not at a repair's cost.
+   */
+  void begin(boolean isFirstNode, boolean sharesCores) {
+    requestsLeft = sharesCores ? STAND_BY_REQUESTS : isFirstNode ? REQUESTS : 0;
+    yieldsToRepair = sharesCores;
   }
 
   void stop() {

@@ -9,6 +9,7 @@ import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.store.Batch;
+import dev.unpick.replication.link.Cork;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -98,6 +99,8 @@ final class MachineDriver {
   private long inputBytes;
   private boolean undrained = true;
   private boolean mayHaveWork = true;
+  private boolean hasRepairWork;
+  private boolean hasBacklog;
   private boolean workedSinceDrain;
   private boolean retiring;
   private long busySinceNanos = System.nanoTime();
@@ -180,6 +183,7 @@ final class MachineDriver {
 
   void jobFinished() {
     mayHaveWork = true;
+    hasRepairWork = true;
     noteSlice();
   }
 
@@ -188,10 +192,11 @@ final class MachineDriver {
     retiring = true;
   }
 
-  /** Whether it has repaired in the last second, or its machines seem saturated. */
+  /** Whether it has repaired in the last second, or its machines are crowded or seem saturated. */
   boolean isPressed() {
     long nowNanos = System.nanoTime();
     return isRepairing(nowNanos)
+        || batchTimer.sharesCores()
         || (batchTimer.isStrained() && nowNanos - lastBusyNanos < IDLE_AFTER_NANOS);
   }
 
@@ -222,6 +227,7 @@ final class MachineDriver {
       }
       machine.hints().forEach(host::send);
     } while (mayHaveWork && System.nanoTime() - busySinceNanos < owedNanos);
+    hasRepairWork = mayHaveWork;
     workedSinceDrain = true;
     undrained = true;
   }
@@ -244,15 +250,17 @@ final class MachineDriver {
   /**
    * How long to leave the machine alone. Nothing can leave before the next entry is due, and a few
    * inputs cost far less together than each by itself on cold caches. A repair has work of its own.
-   * A look-up could leave sooner, which is worth a wake-up unless the machine is crowded.
+   * A look-up could leave sooner, which is worth a wake-up unless the machine is crowded. A cold
+   * leader's entries look light however much waits, so a backlog never does.
    */
   private long gatheringNanos(long nowNanos) {
-    boolean eager =
-        retiring
-            || isRepairing(nowNanos)
-            || !batchTimer.hasLightEntries()
-            || machine.followsChain()
-            || (machine.awaitsHint() && !batchTimer.isCrowded());
+    boolean worthWaking =
+        batchTimer.sharesCores()
+            ? hasRepairWork
+            : isRepairing(nowNanos)
+                || !batchTimer.hasLightEntries()
+                || (machine.awaitsHint() && !batchTimer.isCrowded());
+    boolean eager = retiring || hasBacklog || worthWaking || machine.followsChain();
     return eager ? 0 : nanosUntilDrain(nowNanos);
   }
 
@@ -266,6 +274,7 @@ final class MachineDriver {
 
   private void feed(long now) {
     long startNanos = System.nanoTime();
+    hasBacklog = true;
     // Messages and requests take turns, so that a flood of one cannot starve the other.
     while (!isFull() && mayFeedOn(System.nanoTime() - startNanos)) {
       byte[] message = inbox.pollMessage();
@@ -274,6 +283,7 @@ final class MachineDriver {
         count(1, message.length);
       }
       if (!feedCommands(now) && message == null) {
+        hasBacklog = false;
         break;
       }
     }
@@ -373,7 +383,7 @@ final class MachineDriver {
     while (!unsettled.isEmpty() && unsettled.getFirst().vouchedFor) {
       Drain drain = unsettled.removeFirst();
       unsettledBytes -= drain.bytes;
-      emit(drain.outputs);
+      Cork.around(() -> emit(drain.outputs));
     }
   }
 

@@ -60,6 +60,13 @@ final class NodeLoad {
     }
   }
 
+  /**
+   * Whether its machine runs several nodes for each core, so that they take time from each other.
+   */
+  boolean sharesCores() {
+    return cores < 0.5;
+  }
+
   /** Between one group's entries, while its commits are prompt. */
   long gapNanos() {
     return gapNanos;

@@ -1,5 +1,7 @@
 package dev.unpick.node.replica;
 
+import dev.unpick.model.store.Batch;
+import dev.unpick.model.store.Spaces;
 import dev.unpick.node.config.Cluster;
 
 /**
@@ -23,6 +25,9 @@ final class RepairBudget {
   /** A node that starts amid a repair is slow anyway, with its cold code and its backlog. */
   static final long STARTING_NANOS = 30_000_000_000L;
 
+  /** A group may wait this long for others in the middle of a repair. */
+  static final long BETWEEN_DRAFTS_NANOS = 10_000_000_000L;
+
   private static final double TOLERATED_RATIO = 1.5;
   private static final double SHRINK = 0.7;
   private static final double GROW = 1.15;
@@ -39,6 +44,7 @@ final class RepairBudget {
   private volatile double cores;
   private long periodEnd;
   private long lastJobAt;
+  private volatile long lastDraftAt;
   private long servedNanos;
   private int served;
   private double usualNanos;
@@ -55,6 +61,7 @@ final class RepairBudget {
     cores = mostCores;
     periodEnd = now + PERIOD_NANOS;
     lastJobAt = now - QUIET_NANOS;
+    lastDraftAt = now - BETWEEN_DRAFTS_NANOS;
     paidUntil = now;
   }
 
@@ -80,6 +87,21 @@ final class RepairBudget {
 
   synchronized boolean isInUse(long now) {
     return now - lastJobAt < QUIET_NANOS;
+  }
+
+  /** Notes a batch that a follower applies. */
+  void follow(Batch batch, long now) {
+    for (Batch.Put put : batch.puts()) {
+      if (Spaces.isOfEpoch(put.space())) {
+        lastDraftAt = now;
+        return;
+      }
+    }
+  }
+
+  /** Whether a group of this node is being repaired, here or by its leader elsewhere. */
+  boolean isRepairing(long now) {
+    return now - lastDraftAt < BETWEEN_DRAFTS_NANOS || isInUse(now);
   }
 
   /** When a job that is ready now may start. */

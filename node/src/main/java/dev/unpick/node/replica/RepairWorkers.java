@@ -28,6 +28,7 @@ final class RepairWorkers implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RepairWorkers.class);
 
   private static final int LEAST_THREADS = 3;
+  private static final int LOW_PRIORITY_MULTIPLE = 4;
 
   /** What a job that needs no room of its own may hold, with what it was given. */
   private static final long BYTES_PER_JOB = 2 * Quota.PAGE_BYTES;
@@ -52,6 +53,9 @@ final class RepairWorkers implements AutoCloseable {
 
     private void run() {
       IS_WORKER.set(true);
+      if (sharesCores) {
+        LowPriority.enter();
+      }
       try {
         for (Job job; !replaced && (job = take(added)) != null; ) {
           group = job.group;
@@ -87,14 +91,22 @@ final class RepairWorkers implements AutoCloseable {
   private final AtomicInteger favoured = new AtomicInteger();
 
   private final int size;
+  private final boolean sharesCores;
   private boolean started;
   private boolean closed;
 
-  /** Replicas, collections and compactions need about as many cores again as the jobs do. */
-  RepairWorkers(int cores, HeapRoom room) {
+  /**
+   * Replicas, collections and compactions need about as many cores again as the jobs do. A budget
+   * cannot see which cores other nodes leave idle, so where they share them, jobs get a larger one
+   * at a low priority.
+   */
+  RepairWorkers(int cores, boolean sharesCores, HeapRoom room) {
+    this.sharesCores = sharesCores;
     this.room = room;
     size = Math.max(LEAST_THREADS, cores / 2);
-    budget = new RepairBudget(size, cores, System.nanoTime());
+    budget =
+        new RepairBudget(
+            size, sharesCores ? LOW_PRIORITY_MULTIPLE * cores : cores, System.nanoTime());
   }
 
   RepairBudget budget() {

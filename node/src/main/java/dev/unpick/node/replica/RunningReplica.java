@@ -99,10 +99,8 @@ final class RunningReplica implements AutoCloseable {
   }
 
   void open(Whereabouts where) throws IOException {
-    // Leadership returns only to a group's first node.
-    if (!where.placed().getFirst().equals(services.self())) {
-      leaderWarmUp.stop();
-    }
+    leaderWarmUp.begin(
+        where.placed().getFirst().equals(services.self()), services.load().sharesCores());
     Path data = services.config().data();
     closeToOthers(GroupsConfig.replicaFolder(data, group));
     log =
@@ -364,7 +362,9 @@ final class RunningReplica implements AutoCloseable {
 
   /** Only once it has caught up, which matters more. */
   private void practise(Batch next) {
-    if (leaderWarmUp.isKeen() && !events.isBacklogged()) {
+    RepairBudget budget = services.workers().budget();
+    budget.follow(next, System.nanoTime());
+    if (leaderWarmUp.isKeen(budget) && !events.isBacklogged()) {
       leaderWarmUp.practise(next, services.clock().micros());
     }
   }

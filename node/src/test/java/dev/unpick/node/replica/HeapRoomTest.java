@@ -19,7 +19,7 @@ final class HeapRoomTest {
 
   @Test
   void anotherMachinesJobWaitsUntilALargeOneIsCommitted() throws Exception {
-    try (var workers = new RepairWorkers(1, room)) {
+    try (var workers = new RepairWorkers(1, false, room)) {
       Workers one = workers.forMachine(1, workers.newShare(), NO_LOAN, () -> {});
       Workers other = workers.forMachine(2, workers.newShare(), NO_LOAN, () -> {});
       var claim = new CompletableFuture<Workers.Room>();

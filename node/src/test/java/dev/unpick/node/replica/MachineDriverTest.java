@@ -9,6 +9,7 @@ import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.store.Batch;
 import dev.unpick.node.transport.ReplySink;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Collections;
 import java.util.List;
@@ -35,11 +36,7 @@ final class MachineDriverTest {
   void aGroupThatHasUsedUpItsEntriesRunsNothingUntilTheNextIsDue() {
     inbox.open();
     long later = System.nanoTime() + TimeUnit.HOURS.toNanos(1);
-    var batchTimer = new BatchTimer(later, new NodeLoad(1, 4, later));
-    var clock = new SteadyClock(InstantSource.system(), System::nanoTime);
-    var driver =
-        new MachineDriver(
-            machine, new IdleHost(), inbox, clock, new RepairBudget(1, 1, later), batchTimer);
+    MachineDriver driver = driver(new BatchTimer(later, new NodeLoad(1, 4, later)));
     inbox.offer(new byte[1]);
 
     assertThat(driver.step()).isPositive();
@@ -48,6 +45,34 @@ final class MachineDriverTest {
     driver.jobFinished();
     driver.step();
     assertThat(machine.inputs).as("a repair does not wait").hasToString("m");
+  }
+
+  /** Its entries look light, since so few commands fit into a turn. */
+  @Test
+  void aColdLeaderWithABacklogDoesNotWaitForCompany() {
+    inbox.open();
+    long now = System.nanoTime();
+    var batchTimer = new BatchTimer(now, new NodeLoad(1, 4, now));
+    MachineDriver driver = driver(batchTimer);
+    machine.messageTime = Duration.ofMillis(11);
+    for (int message = 0; message < 3; message++) {
+      inbox.offer(new byte[1]);
+    }
+    while (machine.inputs.isEmpty()) {
+      driver.step();
+    }
+    batchTimer.sent(now + TimeUnit.HOURS.toNanos(1), 1, false);
+
+    while (!inbox.isEmpty()) {
+      long sleep = driver.step();
+      assertThat(sleep <= 0 || inbox.isEmpty()).as("it sleeps on its backlog").isTrue();
+    }
+  }
+
+  private MachineDriver driver(BatchTimer batchTimer) {
+    var clock = new SteadyClock(InstantSource.system(), System::nanoTime);
+    var budget = new RepairBudget(1, 1, System.nanoTime());
+    return new MachineDriver(machine, new IdleHost(), inbox, clock, budget, batchTimer);
   }
 
   /** The order in which the machine gets messages (m) and commands (c) that all wait at once. */
@@ -61,15 +86,7 @@ final class MachineDriverTest {
       inbox.offer(new byte[1]);
     }
     long now = System.nanoTime();
-    var clock = new SteadyClock(InstantSource.system(), System::nanoTime);
-    var driver =
-        new MachineDriver(
-            machine,
-            new IdleHost(),
-            inbox,
-            clock,
-            new RepairBudget(1, 1, now),
-            new BatchTimer(now, new NodeLoad(1, 0, now)));
+    MachineDriver driver = driver(new BatchTimer(now, new NodeLoad(1, 0, now)));
     while (!inbox.isEmpty()) {
       driver.step();
     }
@@ -78,6 +95,7 @@ final class MachineDriverTest {
 
   private static final class Recorder implements Machine {
     final StringBuilder inputs = new StringBuilder();
+    Duration messageTime = Duration.ZERO;
 
     @Override
     public void submit(long ticket, Command command, long now) {
@@ -87,6 +105,9 @@ final class MachineDriverTest {
     @Override
     public void receive(byte[] message, long now) {
       inputs.append('m');
+      for (long start = System.nanoTime(); System.nanoTime() - start < messageTime.toNanos(); ) {
+        Thread.onSpinWait();
+      }
     }
 
     @Override

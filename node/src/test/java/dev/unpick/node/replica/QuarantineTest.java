@@ -92,7 +92,7 @@ class QuarantineTest {
                 .map(it -> new StallDetector.Culprit(piece(1, it), "line 7"))
                 .toList());
 
-    try (var workers = new RepairWorkers(1, new HeapRoom(1, HeapRoom.USUAL_PATIENCE))) {
+    try (var workers = new RepairWorkers(1, false, new HeapRoom(1, HeapRoom.USUAL_PATIENCE))) {
       Executor replays = workers.forMachine(1, workers.newShare(), NO_LOAN, () -> {})::startUrgent;
       CompletableFuture.runAsync(() -> assertRefuses(quarantine), replays).join();
     }
@@ -125,7 +125,7 @@ class QuarantineTest {
   void stuckJobsAreNamed_andOtherThreadsTakeTheirPlace() throws InterruptedException {
     var release = new Semaphore(0);
     Runnable hang = Hang.until(release);
-    try (var workers = new RepairWorkers(1, new HeapRoom(1, HeapRoom.USUAL_PATIENCE))) {
+    try (var workers = new RepairWorkers(1, false, new HeapRoom(1, HeapRoom.USUAL_PATIENCE))) {
       HeapRoom.Share leader = workers.newShare();
       Workers ofGroup = workers.forMachine(1, leader, NO_LOAN, () -> {});
       for (int job = 0; job < 3; job++) {

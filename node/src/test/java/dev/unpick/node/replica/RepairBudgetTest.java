@@ -3,6 +3,9 @@ package dev.unpick.node.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import dev.unpick.model.store.Batch;
+import dev.unpick.model.store.Spaces;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RepairBudgetTest {
@@ -99,6 +102,21 @@ class RepairBudgetTest {
     budget.spent(60_000 * MILLISECOND, now);
 
     assertThat(budget.startAt(now) - now).isBetween(1L, RepairBudget.QUIET_NANOS / 2);
+  }
+
+  @Test
+  void aFollowerSeesARepairInItsLeadersBatches() {
+    budget.follow(putInto(Spaces.ROWS), now);
+    assertThat(budget.isRepairing(now)).isFalse();
+
+    budget.follow(putInto(Spaces.ofEpoch(2)), now);
+    assertThat(budget.isRepairing(now)).isTrue();
+    assertThat(budget.isRepairing(now + RepairBudget.BETWEEN_DRAFTS_NANOS)).isFalse();
+  }
+
+  private static Batch putInto(int space) {
+    var put = new Batch.Put(space, new byte[1], new byte[1]);
+    return new Batch(2, 1, List.of(put), List.of(), List.of(), 0);
   }
 
   /** For a hundred periods, with or without jobs. */
