@@ -96,6 +96,9 @@ public record Following(Terminal terminal, Connection connection, long id) {
       steps.add("unpick repair effects " + id + " --outside --status pending");
       steps.add("unpick repair release " + id + " --reason TEXT");
     }
+    if (summary.repair().hasLapsed()) {
+      terminal.say("\nIt needs another approval. " + summary.repair().orders().getLast().reason());
+    }
     if (!steps.isEmpty()) {
       terminal.say("\n" + ChangeText.block("Next", steps));
     }

@@ -41,7 +41,7 @@ public record Question(
     FIXED_BY_HAND(
         false,
         true,
-        "This repair has moved %s, and others had added to it in the same direction. An add that"
+        "This repair has moved %s, and others had added to it. An add that"
             + " was meant to put it right now counts twice",
         "Undo the listed adds that were such fixes. Deliveries and sales need nothing"),
     UNKNOWN_GRANT(
