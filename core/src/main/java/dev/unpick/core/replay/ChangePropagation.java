@@ -148,10 +148,12 @@ final class ChangePropagation {
     }
     long term = Terms.guards(row, cell);
     Chain chain = view.draft.row(row).chain(cell);
-    long earlier = view.counterMark(row).swingFrom(position);
+    // The mark is dear to read, and says nothing of guards that are yet to be committed.
+boolean guarded = view.history().next(term, Cells.ALL, position) != null;
+long earlier = guarded ? view.counterMark(row).swingFrom(position) : 0;
     long margins = Terms.marginsUpTo(CounterMarks.widen(chain.swing(), earlier));
     Position end =
-        view.history().next(term, margins, position) == null
+        !guarded || view.history().next(term, margins, position) == null
             ? null
             : view.nextSet(row, cell, position, Position.END);
     follow(new Cursor(term, null, margins, end == null ? Cursor.OPEN : end.clock()), position);
