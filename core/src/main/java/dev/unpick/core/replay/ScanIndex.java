@@ -150,7 +150,8 @@ public final class ScanIndex {
     }
     String end = recorded.to().compareTo(to) < 0 ? recorded.to() : to;
     var keys = new TreeSet<>(recorded.keys());
-    int left = LEAST_PAGE + 2 * keys.size();
+    // Loading a first page costs more than passing many keys that are in memory.
+int left = (loaded.isEmpty() ? LARGEST_PAGE : LEAST_PAGE) + 2 * keys.size();
     for (String key : drafted.subSet(from, end)) {
       if (--left < 0) {
         return from;
