@@ -149,8 +149,8 @@ final class ChangePropagation {
     long term = Terms.guards(row, cell);
     Chain chain = view.draft.row(row).chain(cell);
     // The mark is dear to read, and says nothing of guards that are yet to be committed.
-boolean guarded = view.history().next(term, Cells.ALL, position) != null;
-long earlier = guarded ? view.counterMark(row).swingFrom(position) : 0;
+    boolean guarded = view.history().next(term, Cells.ALL, position) != null;
+    long earlier = guarded ? view.counterMark(row).swingFrom(position) : 0;
     long margins = Terms.marginsUpTo(CounterMarks.widen(chain.swing(), earlier));
     Position end =
         !guarded || view.history().next(term, margins, position) == null

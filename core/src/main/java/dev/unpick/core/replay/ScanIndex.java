@@ -151,7 +151,7 @@ public final class ScanIndex {
     String end = recorded.to().compareTo(to) < 0 ? recorded.to() : to;
     var keys = new TreeSet<>(recorded.keys());
     // Loading a first page costs more than passing many keys that are in memory.
-int left = (loaded.isEmpty() ? LARGEST_PAGE : LEAST_PAGE) + 2 * keys.size();
+    int left = (loaded.isEmpty() ? LARGEST_PAGE : LEAST_PAGE) + 2 * keys.size();
     for (String key : drafted.subSet(from, end)) {
       if (--left < 0) {
         return from;

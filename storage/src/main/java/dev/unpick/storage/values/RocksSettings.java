@@ -20,9 +20,10 @@ final class RocksSettings implements AutoCloseable {
   private static final int MAX_OPEN_FILES = 512;
 
   /** All of a process's stores share them. A quarter flush, or one, and the rest compact. */
-private static final int BACKGROUND_THREADS = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 2, 8);
+  private static final int BACKGROUND_THREADS =
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 2, 8);
 
-/** Each checkpoint copies RocksDB's own manifest. */
+  /** Each checkpoint copies RocksDB's own manifest. */
   private static final long MAX_MANIFEST_BYTES = 1 << 20;
 
   final Options options;
@@ -51,7 +52,8 @@ private static final int BACKGROUND_THREADS = Math.clamp(Runtime.getRuntime().av
             .setCreateIfMissing(true)
             .setTableFormatConfig(tables)
             .setWriteBufferSize(memtableBytes(memoryBytes))
-            .setMaxWriteBufferNumber(MEMTABLES).setMaxBackgroundJobs(BACKGROUND_THREADS)
+            .setMaxWriteBufferNumber(MEMTABLES)
+            .setMaxBackgroundJobs(BACKGROUND_THREADS)
             // Each compaction rewrites the whole level below, and a repair fills memtables all the
             // time.
             .setLevel0FileNumCompactionTrigger(COMPACTED_LEVEL0_FILES)
