@@ -120,7 +120,7 @@ final class Audit {
         !right.executed()
             || !right.run().isDone()
             || isUnrecordedFact(subject)
-            || rulings.verdicts.about(subject.id()).codeClock() != 0;
+            || rulings.verdicts.about(subject).codeClock() != 0;
     boolean seesTheReplay =
         (right.executed() && Runs.sameReads(held.reads(), replayed))
             || (mayDependOnMore
@@ -160,7 +160,7 @@ final class Audit {
     Ruled recorded = log.sum();
     boolean earlier =
         log.entries().stream().anyMatch(entry -> entry.order() == VerdictLog.Entry.WHOLE);
-    Orders.Standing orders = rulings.verdicts.about(subject.id());
+    Orders.Standing orders = rulings.verdicts.about(subject);
     String offered = subject.offered();
     if (hasLeft(subject)) {
       return true;

@@ -1,11 +1,14 @@
 package dev.unpick.oracle;
 
 import dev.unpick.model.Position;
+import dev.unpick.model.codec.HistoryCodec;
 import dev.unpick.model.codec.Keys;
+import dev.unpick.model.history.Revised;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.RevisionPage;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
+import java.util.List;
 
 /** Alters a store's record of repairs, to show that a check notices. */
 public final class Forgery {
@@ -17,5 +20,15 @@ public final class Forgery {
     page.remove(action, action.successor());
     return new Batch.Put(
         Spaces.REVISION_INDEX, Keys.of(page.until()), RevisionPage.CODEC.encode(page));
+  }
+
+  /** Gives an action other revisions, in a store that no machine has open. */
+  public static void replace(Store store, Revised forged) {
+    Position action = forged.action().position();
+    var put = new Batch.Put(Spaces.REVISED, Keys.of(action), HistoryCodec.REVISED.encode(forged));
+    long last = store.lastBatch();
+    store.apply(
+        new Batch(
+            last + 1, last, List.of(forgetting(store, action), put), List.of(), List.of(), 0));
   }
 }

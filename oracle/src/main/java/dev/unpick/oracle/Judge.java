@@ -78,6 +78,6 @@ final class Judge {
   }
 
   private Orders.Standing orders(Subject subject) {
-    return rulings.verdicts.about(subject.id());
+    return rulings.verdicts.about(subject);
   }
 }

@@ -12,6 +12,7 @@ import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.Ruling.Choice;
 import dev.unpick.model.history.Selector;
 import dev.unpick.model.history.Snapshot;
+import dev.unpick.model.history.VerdictLog;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -347,9 +348,25 @@ final class Orders {
                     || (lasted && isOfEarlierRelease.test(taker)));
   }
 
-  Standing about(ActionId action) {
-    List<Order> all = given.isEmpty() ? null : given.get(moves.nameOf(action));
-    return all == null ? NONE : new Standing(all.stream().filter(this::stands).toList());
+  Standing about(Subject subject) {
+    List<Order> all = given.isEmpty() ? null : given.get(moves.nameOf(subject.id()));
+    if (all == null) {
+      return NONE;
+    }
+    // In 0.3.0 a void's follow-up gave a plain undo, and a rebooking ended every order.
+    boolean answered = all.stream().anyMatch(order -> order.is(Choice.ANSWERED));
+    int ended = answered ? 1 + new Standing(all).last(order -> isWhole(order, subject)) : 0;
+    return new Standing(all.stream().skip(ended).filter(this::stands).toList());
+  }
+
+  /** That release stored no revision for an order which repeated the one before. */
+  private boolean isWhole(Order order, Subject subject) {
+    return subject.recorded().revisions().stream()
+        .filter(revision -> revision.repair() == order.repair)
+        .map(revision -> revision.verdicts().entries())
+        .map(log -> !log.isEmpty() && log.getLast().order() == VerdictLog.Entry.WHOLE)
+        .findAny()
+        .orElse(isOfEarlierRelease.test(order.repair));
   }
 
   boolean names(ActionId action) {

@@ -29,7 +29,7 @@ record RestoredRows(World world, Rulings rulings, Deployed deployed) {
     if (claimed == null || !bringsRowBack(subject, replayed.run())) {
       return replayed;
     }
-    Orders.Standing orders = rulings.verdicts.about(subject.id());
+    Orders.Standing orders = rulings.verdicts.about(subject);
     boolean kept = orders.keeps(claimed.seen());
     return new Judgement(
         replayed.run(), claimed.cause(), kept, replayed.wouldSucceed(), replayed.executed());

@@ -36,7 +36,7 @@ final class Trial {
     this.rulings = rulings;
     this.deployed = deployed;
     this.subject = subject;
-    orders = rulings.verdicts.about(subject.id());
+    orders = rulings.verdicts.about(subject);
     patches = rulings.patches.naming(subject, deployed, orders.codeClock());
     first = subject.action().run();
     input = orders.input(Objects.requireNonNull(subject.offered()));

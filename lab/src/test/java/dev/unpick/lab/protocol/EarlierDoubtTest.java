@@ -5,12 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.model.ActionId;
 import dev.unpick.model.api.RepairView;
-import dev.unpick.model.codec.HistoryCodec;
-import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Doubt;
 import dev.unpick.model.history.Revised;
-import dev.unpick.model.store.Batch;
-import dev.unpick.model.store.Spaces;
 import dev.unpick.oracle.Forgery;
 import dev.unpick.sdk.Context;
 import dev.unpick.sdk.Endpoint;
@@ -21,7 +17,6 @@ import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
 import dev.unpick.testkit.Group;
 import dev.unpick.testkit.TestCluster;
-import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -52,13 +47,7 @@ final class EarlierDoubtTest {
     Revised asked = revised.plus(revised.standing().withDoubt(doubt));
     Group group = unpick.cluster().group(action.partition());
     group.stop(0);
-    var puts =
-        List.of(
-            Forgery.forgetting(group.store(), action.position()),
-            new Batch.Put(
-                Spaces.REVISED, Keys.of(action.position()), HistoryCodec.REVISED.encode(asked)));
-    long last = group.store().lastBatch();
-    group.store().apply(new Batch(last + 1, last, puts, List.of(), List.of(), 0));
+    Forgery.replace(group.store(), asked);
     group.start();
   }
 
