@@ -66,6 +66,10 @@ public final class Undoer {
       return steps.values().iterator().next();
     }
 
+    List<Long> numbers() {
+      return steps.values().stream().map(step -> step.what().number()).toList();
+    }
+
     boolean isWhole() {
       return steps.size() >= PARTS_PER_UNDO
           || steps.values().stream()
@@ -112,6 +116,7 @@ public final class Undoer {
     while (fetch()) {
       news = true;
     }
+    long newsBefore = newsNanos;
     boolean quiet = isOlder(newsNanos, lull);
     List<Unit> due =
         units.descendingMap().values().stream()
@@ -126,7 +131,7 @@ public final class Undoer {
     }
     boolean crowded = units.size() >= CROWD;
     for (Unit unit : List.copyOf(units.values())) {
-      if (quiet && unit.stoppedAt == succeeded) {
+      if (quiet && newsNanos == newsBefore && unit.stoppedAt == succeeded) {
         boolean first = unit.any().attempt() % (1 << Attempt.COUNT_BITS) <= 1;
         end(
             unit,
@@ -194,7 +199,7 @@ public final class Undoer {
     for (int at = 0; at < due.size() && largeParts < PARTS_PER_UNDO; at++) {
       Unit unit = due.get(at);
       taken.add(unit);
-      unit.steps.values().forEach(step -> numbers.add(step.what().number()));
+      numbers.addAll(unit.numbers());
       largeParts += unit.steps.size() - 1;
     }
     var logs = new Logs(new Journal(sql, packer.layouts()), packer, numbers);
@@ -202,13 +207,20 @@ public final class Undoer {
     var slice = new ArrayList<Unit>();
     int rows = 0;
     for (Unit unit : taken) {
+      // One that has got more parts meanwhile waits for the next round.
+      if (!numbers.containsAll(unit.numbers())) {
+        continue;
+      }
       slice.add(unit);
-      rows +=
-          unit.steps.values().stream().mapToInt(step -> logs.rowsOf(step.what().number())).sum();
+      rows += unit.numbers().stream().mapToInt(logs::rowsOf).sum();
       if (rows >= ROWS_PER_UNDO) {
         attempt(logs, slice, startNanos);
         slice.clear();
         rows = 0;
+        // Unpick then prepares the next round's steps while the database does this one's.
+        if (outcomes.size() >= STEPS_PER_FETCH) {
+          fetch();
+        }
       }
     }
     attempt(logs, slice, startNanos);
