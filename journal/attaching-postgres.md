@@ -74,9 +74,38 @@ It then read the code for steps in which attaching meets something else, and ran
 | Exclude a table and take it in again, or rename an enum's value | Every later write to a changed row was `wrong-row`, with no repair | Unpick's cells had gone stale. Both now end the table's generation, as does `SET UNLOGGED`. The price is that earlier work in its unchanged rows can no longer be undone |
 | `remove --gone`, and the database comes back | Revocations said that every partition refused a role that could still write | Nothing ended a detachment. An adapter's start now does. Any report would not do, since one can arrive just after `remove` |
 
+## Where the time goes
+
+One traced run on four busy cores and PostgreSQL 18, of 94,485 transactions under 500 live ones a second. It took 105 s, and was right.
+
+| Step | Seconds | Why |
+|---|---|---|
+| Drafting and publishing | 50 | A database is one key, so 18 s of jobs and 5 of merges run one after another. Look-ups in RocksDB are 28% of the jobs, most of them for counters' marks that are not there |
+| Netting, before the first step leaves | 7 | Each effect is loaded twice, though no transaction can have a twin |
+| Fetching steps | 15 | The partition starts 256 in each commit, and the database was idle meanwhile |
+| Rereading the journal | 11 | Once for each 12,288 steps, since the busy rows are in every chunk |
+| The undos themselves | 21 | One connection. Their own changes are recorded too |
+
+| Tried, one run together | Result |
+|---|---|
+| Hand outcomes in during a round | Kept. The pauses between rounds fell from 1.7 s to 0.7, and rounds took in 0.4 s of fetching |
+| [Unpack four chunks at once](patches/parallel-journal-scan.patch) | Worse by about 2 s, with no core to spare. Most chunks are tiny |
+
+So no tuning of the adapter reaches 30 s. That needs a database's rows to be drafted under many keys, or voids to leave before all is published.
+
+The trigger's cost is mostly that of having one. With no adapter running, on 15, in medians of 15 noisy rounds in shuffled order:
+
+| Trigger | Share of plain `pgbench` |
+|---|---|
+| As it is | 0.71 |
+| Without the test for large rows | 0.72 |
+| Only the xid and the images | 0.72 |
+| Without the inbox's index, by which a drain passes its dead rows | 0.79 |
+| One that only returns | 0.83 |
+
 ## Left open
 
-- The target was 90,000 transactions in 30 s, and it takes about 75. On a busy machine, a run of 94,361 with faults was right in every check, and spent 44 of its 100 s before the first undo could leave. A database is one key, so its jobs run one after another, and no void leaves until all is published. The adapter also rereads the busy rows' journal for each 12,288 steps. None of this has been tuned.
+- The target was 90,000 transactions in 30 s, and it takes about 75.
 - A transaction of over 4,000 cells is several actions. A revocation undoes them together, but a decision is about one. The design was for them to share rulings, which needs a verdict on one action to reach earlier ones.
 - A refused undo leaves Unpick's cells right and the database's wrong, so later writes there go on being asked about.
 - An application that saves whole rows keeps a bad value standing through its first save, so its questions come one round at a time.

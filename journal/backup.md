@@ -52,6 +52,7 @@ Each store gets one more batch, which the first leader takes for a [resume](a-lo
 The hold is new, and is a flag of its own: the question about the loss may stay open for a day, and mail cannot. Raft's first snapshot now has the term of the store's last batch, or batch ids would recur.
 
 Webhooks wait for the same release. Later revocations are taken from every incarnation that ran after the cut. They are compared by what they revoke, since each incarnation numbers its own repairs.
+Each machine of a restore works that list out for itself. So they can differ if the old cluster goes on revoking meanwhile, as in a drill.
 
 ## What the checks found
 
@@ -107,5 +108,7 @@ The first was right. The second met its time limit after the repair, so it was *
 | 0.9 million | 2.4 | 18.8; 19.7; 23.2 ms | 3.3 | 1.39; 0.20, for 346 MB | 47.6; 34.3 |
 | 9 million | 2.3 | 16.4; 17.8; 40.2 ms | 3.6 | 1.66; 0.72 | not reached |
 
-**A restore is short of half the disk's speed:** 14% and 43%. The added history went at more than the disk's speed for one writer, so the rest is probably the replay of up to 128 MiB of log
-on one thread for each group. That was not profiled. Nothing paces a first backup, which doubled the p99 for its four seconds.
+**A restore is short of half the disk's speed:** 14% and 43%. The added history went at more than the disk's speed for one writer, so the rest is the replay of up to 128 MiB of log
+for each group. In a profile, applying it and writing its index were each about a seventh of the CPU outside the compiler, and fetching the bases a twentieth.
+Since then the coordinator's later state is read beside the partitions, batches are decoded ahead, and stores are linked into place side by side.
+Bases every 16 MiB would cut the replay, but their history files are never merged, and there would be eight times as many. Nothing paces a first backup, which doubled the p99 for its four seconds.
