@@ -96,7 +96,7 @@ A ★ applies only on a host with more than two nodes a core. No change was time
 | A successor had never run its service's handlers | | ★ Every follower practises 500 requests, outside repairs |
 | After a second's outage the client sent its backlog to whichever node answered first, a follower too | The client's `FailoverTest` | It uses a follower only once that has had a leader for a second |
 | A silent leader got a batch each 8 to 24 ms, and restarting nodes up to 50 probes a second | | Both are spaced by how slow it is |
-| Leadership went back to nodes that were 14 to 18 s old, in mid-repair | Six or seven times in each run of set 5, for up to 3 s | ★ It waits a minute |
+| Leadership went back to nodes that were 14 to 18 s old, in mid-repair | Six or seven times in each run of set 5, for up to 3 s | ★ It waits for 20 s after its last repair work. Always waiting a minute kept an idle cluster unbalanced, which a test on two cores caught |
 
 What remains is the cost of starting a JVM. Restarted nodes' compilers and main threads take five cores. A whole service is away for 4 to 5 s, and its new leader needs up to 8 s more for its backlog.
 One such episode is 0.5 to 0.7% of a run's writes. Drafting ends after 9 s, and publishing then waits for three or four services in turn.

@@ -47,6 +47,9 @@ final class MachineDriver {
   private static final long IDLE_TICK_NANOS = 100_000_000;
   private static final long IDLE_AFTER_NANOS = 1_000_000_000;
 
+  /** Where nodes share cores, the others' part of a repair goes on long after this one's. */
+  private static final long CROWDED_REPAIR_NANOS = 20_000_000_000L;
+
   /** Even an idle partition sends its report, but less often than this. */
   private static final long IDLE_OUTPUT_NANOS = 250_000_000;
 
@@ -107,7 +110,7 @@ final class MachineDriver {
   private long nextTickNanos = System.nanoTime();
   private long lastOutputNanos = System.nanoTime();
   private long lastBusyNanos = System.nanoTime();
-  private long lastSliceNanos = System.nanoTime() - IDLE_AFTER_NANOS;
+  private long lastSliceNanos = System.nanoTime() - CROWDED_REPAIR_NANOS;
 
   MachineDriver(
       Machine machine,
@@ -192,11 +195,11 @@ final class MachineDriver {
     retiring = true;
   }
 
-  /** Whether it has repaired in the last second, or its machines are crowded or seem saturated. */
+  /** Whether it has repaired lately, or its machines seem saturated. */
   boolean isPressed() {
     long nowNanos = System.nanoTime();
     return isRepairing(nowNanos)
-        || batchTimer.sharesCores()
+        || (batchTimer.sharesCores() && nowNanos - lastSliceNanos < CROWDED_REPAIR_NANOS)
         || (batchTimer.isStrained() && nowNanos - lastBusyNanos < IDLE_AFTER_NANOS);
   }
 
