@@ -27,10 +27,10 @@ Three runs each on fresh seeds, alternating with the tag `measured-0.3.0` (9f4a4
 | `drained_s` | 12.0 (11.4 to 13.3) | 10.6 (10.4 to 13.2) | Met: no worse |
 
 The ranges of `repair_s` and `extra_cpu_us` overlap. The repair fills the machine, and the compilers of 39 processes take more of it than
-the repair's workers. The journal has [the roofline](../../journal/second-engine.md) and [the threads' shares](../../journal/repair-budget.md).
+the repair's workers. The journal has [the roofline](second-engine.md) and [the threads' shares](repair-budget.md).
 
 Other damage, with `--history 0 --no-references`. The first two rows had `--warm-up 15` and one run of 0.3.0's engine beside them. The rest had `--warm-up 9`,
-and ran just before [drafting was put in position order](../../journal/second-engine.md#running-ahead). ‡ marks a run whose host held its CPUs up for minutes in all.
+and ran just before [drafting was put in position order](second-engine.md#running-ahead). ‡ marks a run whose host held its CPUs up for minutes in all.
 
 | Scenario | Actions | `repair_s` | Executions an action | Live p99 before, during | Longest refusal | 0.3.0's engine |
 |---|---|---|---|---|---|---|
@@ -42,13 +42,13 @@ and ran just before [drafting was put in position order](../../journal/second-en
 | `app exchange` | 208,000 | 22.2 | 0.78 | 109, 67 ms | 4.5 s | |
 | `app insurer` | 213,000 | 22.3 | 1.11 | 55, 115 ms | none | |
 
-None reaches the target of 100,000 actions a second. `app arena` is [slower than in 0.3.0](../../journal/second-engine.md#running-ahead).
+None reaches the target of 100,000 actions a second. `app arena` is [slower than in 0.3.0](second-engine.md#running-ahead).
 A node with no core to spare repairs at the floor of its budget, a few hundred actions a second.
 
 ## The bad night in 0.3.0
 
 About 354,000 actions are repaired under 25,000 live writes a second. It is the first real repair on those nodes, after the
-[drill](../../journal/first-repair.md#the-drill) that every leader runs by itself. The machine did nothing else. Three runs are given as median and range.
+[drill](first-repair.md#the-drill) that every leader runs by itself. The machine did nothing else. Three runs are given as median and range.
 
 | Command | History, actions | `repair_s` | Target | `blocked_s` | Live p99 before, during | Longest refusal | Largest node |
 |---|---|---|---|---|---|---|---|
@@ -106,7 +106,7 @@ All ran on the default shape under 25,000 writes a second. `old` and `vanishing-
 | `half` † | 1.0 million | 11.1 | 1.08 | 34, 42 ms | none | |
 
 `fan-out` is repaired at the same rate as a large night, so its limit is the cost of each action and not its shape. A full replay of `half` takes 7.2 s. Its 57
-processes and the harness need 62 GB. [The journal](../../journal/deep-chains.md) has the designs for chains.
+processes and the harness need 62 GB. [The journal](deep-chains.md) has the designs for chains.
 
 ## Live writes
 
@@ -126,7 +126,7 @@ Those searches did not yet try a failed ceiling again.
 | The same with one primary, on an earlier day | 120,000 |
 
 **The targets are missed**: 1.5 times 0.3.0, twice sharded PostgreSQL, and 500,000. For about a minute after a start, the drill and the compilers take more than half of the machine.
-After that the busiest partition's thread and its full collections set the limit, so more partitions raise it. [The journal](../../journal/cheaper-door.md#the-peak) has unchecked runs with 30, which reached 400,000.
+After that the busiest partition's thread and its full collections set the limit, so more partitions raise it. [The journal](cheaper-door.md#the-peak) has unchecked runs with 30, which reached 400,000.
 In 0.3.0, recording provenance cost about a third of the CPU.
 
 ## The cost of live traffic
@@ -145,7 +145,7 @@ The runs alternated with the tag `measured-0.3.0`, and each is given:
 | Live p99, ms | 40 | 21, 22 | Missed: 10 |
 
 ‡ Its host held its CPUs up for 149 s in all. An idle group takes 2.6 ms of CPU a second over its three replicas: that is 106 groups against 6, on three nodes and 8 cores.
-The journal has [what each change gained](../../journal/cheap-entries.md).
+The journal has [what each change gained](cheap-entries.md).
 
 ## Separate machines
 
@@ -170,7 +170,7 @@ smaller firm that goes with `--scale 0.4`, repaired 14,532 a second, which is mo
 
 **The latency targets are missed.** `most_writes` is throughput at saturation, with a p99 of seconds. Only the 12 machines held a p99 of 50 ms, at 48,000 writes a
 second. Live p99 during `fleet`'s repairs was 0.9 to 1.2 s. With one process a machine it was 0.3 to 0.4 s, and 3.2 s in one run. A write was refused for up to 7.9 s.
-[The journal](../../journal/scaling-out.md) says where the time goes.
+[The journal](scaling-out.md) says where the time goes.
 
 ## What an operator waits for
 
