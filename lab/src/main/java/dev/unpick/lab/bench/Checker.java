@@ -65,8 +65,9 @@ public final class Checker {
   public Checker(Testbed bed, Terminal terminal) throws IOException {
     this.bed = bed;
     this.terminal = terminal;
-    this.repairs = awaitRest(bed, terminal);
+    List<RepairView> shown = awaitRest(bed, terminal);
     bed.stop(terminal);
+    repairs = FactSnapshots.addTo(shown, bed);
   }
 
   /** Adds what it finds to the figures. It changes no file, so it can be repeated. */
