@@ -87,6 +87,7 @@ their day. The current ones are in [performance](../docs/reference/performance.m
 | [Queries, and what to alert on](protecting-and-watching.md) | Why a query is recorded, ages without timestamps, and the console's false statements |
 | [Revoked operators](revoked-operators.md) | Checking revocation beside each question, and while every group is halted |
 | [What an action costs](cost-of-an-action.md) | The engine alone and in a full machine, the partition's thread, a bounded heap, and ten times the damage |
+| [Tuning repairs](tuning-repairs.md) | A flag that turned off intrinsics, hot keys first, and each scenario's roofline |
 | [Drafting in bulk](drafting-in-bulk.md) | Why there is no engine by key, what each application waits for, scans from their records, and serial numbers on workers |
 | [JVM flags](jvm-and-layout.md) | Compilers, collectors and partition counts, measured on a first repair |
 | [A first repair](first-repair.md) | Less inlining, the drill, collectors side by side, and what survived their pauses |

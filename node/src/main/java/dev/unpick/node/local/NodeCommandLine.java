@@ -97,7 +97,7 @@ public final class NodeCommandLine {
    * It may not guess that a branch is never taken: a repair takes hundreds of such branches at
    * once, and each would discard compiled code. So it gets no counts of branches. A trap limit of 0
    * would do that too, but also turns off many intrinsics, such as a lambda's allocation. See
-   * journal/repair-budget.md.
+   * journal/tuning-repairs.md.
    */
   private static List<String> compilerFlags(Cluster cluster, NodeSpec node) {
     int cores = Runtime.getRuntime().availableProcessors();
