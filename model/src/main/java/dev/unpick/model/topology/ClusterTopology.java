@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param fileHash of the {@link Declaration} that it last took up
  * @param groups by number, those that have been seen with a leader
  * @param safeguards null until a node has reported its own
+ * @param removed the names of the joined nodes that operators have removed
  */
 public record ClusterTopology(
     long version,
@@ -25,10 +27,11 @@ public record ClusterTopology(
     List<Member> nodes,
     Map<Integer, Assignment> groups,
     @Nullable Rollout rollout,
-    @Nullable Safeguards safeguards) {
+    @Nullable Safeguards safeguards,
+    List<String> removed) {
 
   public static final ClusterTopology NONE =
-      new ClusterTopology(0, 0, 0, List.of(), Map.of(), null, null);
+      new ClusterTopology(0, 0, 0, List.of(), Map.of(), null, null, List.of());
 
   /** Tells versions apart without their contents. */
   public record Stamp(long version, long changedMillis) {
@@ -41,6 +44,7 @@ public record ClusterTopology(
 
   public ClusterTopology {
     nodes = List.copyOf(nodes);
+    removed = List.copyOf(removed);
     groups = Collections.unmodifiableMap(new TreeMap<>(groups));
   }
 
@@ -55,25 +59,37 @@ public record ClusterTopology(
   /** The same contents as the next version. */
   public ClusterTopology next(long nowMillis) {
     return new ClusterTopology(
-        version + 1, nowMillis, fileHash, nodes, groups, rollout, safeguards);
+        version + 1, nowMillis, fileHash, nodes, groups, rollout, safeguards, removed);
   }
 
   public ClusterTopology withNodes(List<Member> others) {
+    var gone = new TreeSet<>(removed);
+    nodes.stream()
+        .filter(it -> it.origin() == Member.Origin.JOINED)
+        .forEach(it -> gone.add(it.name()));
+    others.forEach(it -> gone.remove(it.name()));
     return new ClusterTopology(
-        version, changedMillis, fileHash, others, groups, rollout, safeguards);
+        version, changedMillis, fileHash, others, groups, rollout, safeguards, List.copyOf(gone));
+  }
+
+  /** Whether it has lost all record of a node that has joined. */
+  public boolean hasForgotten(String name) {
+    return node(name).isEmpty() && !removed.contains(name);
   }
 
   public ClusterTopology withGroups(Map<Integer, Assignment> others) {
     return new ClusterTopology(
-        version, changedMillis, fileHash, nodes, others, rollout, safeguards);
+        version, changedMillis, fileHash, nodes, others, rollout, safeguards, removed);
   }
 
   public ClusterTopology withRollout(@Nullable Rollout other) {
-    return new ClusterTopology(version, changedMillis, fileHash, nodes, groups, other, safeguards);
+    return new ClusterTopology(
+        version, changedMillis, fileHash, nodes, groups, other, safeguards, removed);
   }
 
   public ClusterTopology withSafeguards(@Nullable Safeguards others) {
-    return new ClusterTopology(version, changedMillis, fileHash, nodes, groups, rollout, others);
+    return new ClusterTopology(
+        version, changedMillis, fileHash, nodes, groups, rollout, others, removed);
   }
 
   /** In place of its namesake, or else at the end. */

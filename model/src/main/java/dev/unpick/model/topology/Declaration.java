@@ -46,7 +46,8 @@ public record Declaration(List<Member> nodes, List<Assignment> groups) {
         List.copyOf(members.values()),
         placed,
         topology.rollout(),
-        topology.safeguards());
+        topology.safeguards(),
+        topology.removed());
   }
 
   private static Assignment under(PlacementRule rule, Assignment known) {

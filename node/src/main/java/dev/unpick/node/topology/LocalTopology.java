@@ -136,6 +136,19 @@ public final class LocalTopology {
         Problem.UNAVAILABLE, "The topology keeps changing. Nothing was done");
   }
 
+  /**
+   * Nobody polls a node that joined in a history which the others have lost, so it has to speak up.
+   * It blocks.
+   *
+   * @param ofPeer the version that some other node has
+   */
+  void rejoinIfForgotten(ClusterTopology.Stamp ofPeer) {
+    if (self.joined() && (current().stamp().isAfter(ofPeer) || current().hasForgotten(self()))) {
+      var _ = latest();
+      change(it -> it.hasForgotten(self()) ? NodeOrders.join(it, self.asMember()) : it);
+    }
+  }
+
   /** Unless another has taken its place. It blocks. */
   public void withdraw(Rollout rollout) {
     change(it -> rollout.equals(it.rollout()) ? it.withRollout(null) : it);

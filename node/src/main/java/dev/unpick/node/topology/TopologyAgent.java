@@ -110,8 +110,9 @@ public final class TopologyAgent implements AutoCloseable {
       List<NodeSpec> nodes = local.layout().nodes();
       var _ =
           send(
-              nodes.get(Math.floorMod(turn++, nodes.size())).name(),
-              new Poll(local.current().stamp(), null, null, List.of()));
+                  nodes.get(Math.floorMod(turn++, nodes.size())).name(),
+                  new Poll(local.current().stamp(), null, null, List.of()))
+              .thenAccept(answer -> local.rejoinIfForgotten(answer.stamp()));
     }
   }
 
