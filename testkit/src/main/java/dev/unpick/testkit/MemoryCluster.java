@@ -53,6 +53,7 @@ public final class MemoryCluster {
   private Conditions conditions = Conditions.CALM;
   private final FakeReceivers receivers = new FakeReceivers(this);
   private Receiver receiver = receivers;
+  private Consumer<Attempt> dispatchListener = _ -> {};
   private long lastActivity;
 
   private MemoryCluster(Catalog catalog, Settings settings) {
@@ -148,6 +149,11 @@ public final class MemoryCluster {
     listeners.add(listener);
   }
 
+  /** Hears each attempt at an effect as it leaves its partition. */
+  public void onDispatch(Consumer<Attempt> listener) {
+    dispatchListener = listener;
+  }
+
   /** Its questions run the cluster until they are answered. */
   public Inspection inspector(Viewer viewer) {
     return new Inspection(
@@ -213,6 +219,7 @@ public final class MemoryCluster {
   }
 
   void dispatch(int group, Attempt attempt, Consumer<OutboxCommand.Attempted> answer) {
+    dispatchListener.accept(attempt);
     if (attempt.verb() != Attempt.Verb.LOOK_UP) {
       lastActivity = timeline.now();
     }

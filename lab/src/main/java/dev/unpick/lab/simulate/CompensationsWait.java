@@ -48,6 +48,7 @@ final class CompensationsWait implements Checker {
   private final TreeMap<Long, Supplier<Hanging>> hanging = new TreeMap<>();
 
   private final Set<String> keys = new HashSet<>();
+  private final Map<String, Long> leftFor = new HashMap<>();
   private boolean released;
 
   private record Hanging(Set<Position> byCalls, Set<Position> byAnything) {}
@@ -118,6 +119,18 @@ final class CompensationsWait implements Checker {
     return found;
   }
 
+  /** A later repair may list its effect before it arrives. */
+  void dispatched(Attempt attempt) {
+    if (attempt.target() instanceof Attempt.Outside && !attempt.amends().isEmpty()) {
+      leftFor.put(attempt.key(), outboxOf(attempt).views().repairOf(attempt.effect()));
+    }
+  }
+
+  private Outbox outboxOf(Attempt attempt) {
+    int partition = attempt.effect().action().partition();
+    return Outbox.reading(cluster.group(partition).store(), cluster.catalog(), partition);
+  }
+
   /** An attempt has reached an outside receiver. */
   void attempted(Attempt attempt) {
     boolean isFirst = attempt.number() % (1 << Attempt.COUNT_BITS) == 1;
@@ -129,11 +142,8 @@ final class CompensationsWait implements Checker {
       return;
     }
     ActionId action = attempt.effect().action();
-    Outbox outbox =
-        Outbox.reading(
-            cluster.group(action.partition()).store(), cluster.catalog(), action.partition());
-    long repair = outbox.views().repairOf(attempt.effect());
-    EffectView listed = outbox.views().find(repair, attempt.effect());
+    long repair = Objects.requireNonNull(leftFor.get(attempt.key()));
+    EffectView listed = outboxOf(attempt).views().find(repair, attempt.effect());
     if (listed != null && listed.status() == Status.AWAITING_DECISION) {
       return; // What a person has been asked about follows without waiting.
     }

@@ -178,6 +178,7 @@ final class Simulation {
           return receivers.attempt(attempt);
         });
     cluster.onCommit(this::committed);
+    cluster.onDispatch(waits::dispatched);
     cluster.network().setTap(this::sent);
   }
 
