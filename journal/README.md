@@ -102,6 +102,7 @@ their day. The current ones are in [performance](../docs/reference/performance.m
 | [Verifying a repair](verify.md) | The oracle on a live cluster: starting rows, half-published repairs, bounded memory, and the rules that it lacked |
 | [Checks without excuses](checks-without-excuses.md) | An oracle that works kept runs out, three laws, losses in the simulator, and what they found |
 | [The rare seeds](rare-seeds.md) | Every failure of tens of thousands of simulator seeds, sorted by root |
+| [What only the lost history knew](second-losses.md) | Two losses in a row, a needless `read-lost`, and a forgotten node |
 | [The simulator](simulator.md) | The bugs that it found, its own bugs, and the planted faults |
 | [Fault checks](fault-checks.md) | Each promise, the check that holds it, every run, and the bugs found |
 | [Dependable tests](dependable-tests.md) | The tests that failed now and then, and why |

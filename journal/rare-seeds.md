@@ -106,11 +106,28 @@ About 1,500 runs that all had stops, or expiry amid orders, or a resumed coordin
 | 70013363 | In an outage, stored keys were loaded by the page. One was stored again before its turn, which restarted the pass, for ever | Keys are loaded only until one is due |
 | none | A colleague answered an effect between an order's check and the rest | The check reserves its effects for 5 s. Partitions are asked in the order of their numbers, or two orders could refuse each other |
 
+## The seeds from 140000000
+
+Of 16,000, run while the fixes went in, 15 failed. Those after a loss are in [their own entry](second-losses.md).
+
+| Seed | Root | Rule |
+|---|---|---|
+| 81020241 | Nobody may be let in whom a plan would revoke, but an approval could lapse after that check | It is checked in each step. The later order is discarded, or the revocation if all its principals are being reinstated. Always discarding the revocation would leave damage behind an unblocking, unseen |
+| 140001494, 140103415 | A later round set aside or handed on what a withheld repair had moved, and its void left past the limit | A holding takes its withheld repairs along |
+| 140400607, 140401344, 140402288 | A decision lapsed just after the review that had found it, and a mail waited for it for ever | A review passes over what is due to lapse |
+| 140402919 | An answer on a plan stored no snapshot, since only that plan's patch gave its fact any code. It was asked again | The question's cause shows that it is a fact |
+| 141001959, bent | Every reader of a cell was warned, long after a set had made it right. Their 10,900 questions kept the key's queue from emptying, so 14 actions took 40 s | A cell is suspect only up to its last write |
+
+For the last, widening the fence when the frontier loses in long strides was tried first. It widened, and the seed still failed. Going by the draft's last entry alone passed the seed and was wrong,
+since a set that only ends a difference is not counted there.
+
+Five checks were wrong: the oracle's step 2 ignored the snapshot that step 1 ran on (140100147), and it knew a fact only by today's jar (140400731). A write that no longer wipes a counter was taken for a fix (140002431).
+A correction was judged by a repair that came after it had left (140301139). A withdrawn call's reversal was taken for an orphan (140501044).
+
+Three failed for known causes: 140400236 and 140502460 for `WorkIsLinear`, and 140401229 as 70014504 does. Seed 3060014, a plan of amendments that expiry had passed, passes. 70010989 still costs 3.2 times as much for each unit, where 3 is allowed.
+
 ## Open
 
-- **A needless `read-lost`** (77100197, 61007392). A reader cannot tell a value that a redo changes from one whose write was lost. That is mended where it looked up its own partition.
-  Across partitions each look-up would have to record its writer, at a cost to every live write and look-up. Comparing its value with what the source still has would cost nothing, but is a guess: a lost write may have set the same value.
-- **A lapsed revocation outlives a reinstatement** (81020241). A reinstatement is refused while a plan revokes its principal, but an approval can lapse after that check.
 - **The order among one action's new calls to different keys** goes by the run that first made each, so it can depend on the sequence of orders. Each result is a serial replay.
 - **`WorkIsLinear`** (61002227, 63005674, 63014124): the known square of a deep chain's positions.
 - **Plans of many amendments on hot rows are drafted again and again** (65004993, 68001978). Three of them took 220,000 executions for 3,000 actions. They end, and are right.
@@ -127,7 +144,7 @@ About 1,500 runs that all had stops, or expiry amid orders, or a resumed coordin
 | `ProviderCheck` | Early sends for ever, once a payload was right again | Only until what that payload replaces is taken back |
 | `LostRevisions` | Every lost change, if the coordinator went back | A question must name that partition's loss |
 | `Trial` | A keep of what a run without its code gives | Only if one of the action's repairs may have lacked that code |
-| `StateFollowsOrders` | No loss reached back to the traffic | It does. Only a run that asks `read-lost` is played again with a later commit |
+| `StateFollowsOrders` | No loss reached back to the traffic | It does |
 
 One is left:
 

@@ -18,7 +18,7 @@ Wrong guesses:
 
 - **Effects that wait for a lapsed decision should be left too.** Each partition lapses by itself, so one could release what another had not yet left (simulator seed 220, with expiry forced). They now go on, since nothing can change them.
 - **A listed decision always has its history.** Not in a partition that was resumed from before the lapse (175 and 363).
-- **A repair needs no ruling.** One without any was never briefed, and never ended.
+- **A repair needs no ruling.** One without any was never briefed, and never ended. Having none now counts as one.
 
 A repair that needs approval still holds history without limit, since stopping it must bring everything back.
 

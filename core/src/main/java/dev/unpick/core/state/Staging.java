@@ -232,11 +232,6 @@ public final class Staging {
     return batch >>> BATCH_BITS;
   }
 
-  /** Whether two batches were proposed in the same term, and so by the same leader. */
-  public static boolean areOfOneTerm(long batch, long other) {
-    return termOf(batch) == termOf(other);
-  }
-
   long sealedBatch() {
     return sealed;
   }
