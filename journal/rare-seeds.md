@@ -108,7 +108,7 @@ About 1,500 runs that all had stops, or expiry amid orders, or a resumed coordin
 
 ## The seeds from 140000000
 
-Of 16,000, run while the fixes went in, 15 failed. Those after a loss are in [their own entry](second-losses.md).
+Of 15,500, run while the fixes went in, 15 failed. Those after a loss are in [their own entry](second-losses.md).
 
 | Seed | Root | Rule |
 |---|---|---|

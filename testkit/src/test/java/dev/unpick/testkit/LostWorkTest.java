@@ -1,13 +1,22 @@
 package dev.unpick.testkit;
 
+import static dev.unpick.testkit.BillingServices.ACCOUNTS;
+import static dev.unpick.testkit.BillingServices.BALANCE;
+import static dev.unpick.testkit.BillingServices.BILL;
+import static dev.unpick.testkit.BillingServices.CLAIM;
+import static dev.unpick.testkit.BillingServices.ORDER_PRICE;
+import static dev.unpick.testkit.BillingServices.PAY;
+import static dev.unpick.testkit.BillingServices.PRICE;
+import static dev.unpick.testkit.BillingServices.PRICES;
+import static dev.unpick.testkit.BillingServices.SELL;
+import static dev.unpick.testkit.BillingServices.SWIPE;
+import static dev.unpick.testkit.BillingServices.WIRE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.unpick.core.Settings;
 import dev.unpick.core.inspect.Viewer;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.ActionId;
-import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Outcome;
 import dev.unpick.model.api.Question;
 import dev.unpick.model.history.Ruling;
@@ -16,14 +25,8 @@ import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.DecisionOrder;
 import dev.unpick.model.view.Page;
 import dev.unpick.model.view.QuestionItem;
-import dev.unpick.sdk.Context;
-import dev.unpick.sdk.EffectKind;
 import dev.unpick.sdk.Endpoint;
-import dev.unpick.sdk.Field;
-import dev.unpick.sdk.Handler;
-import dev.unpick.sdk.Rejection;
-import dev.unpick.sdk.Service;
-import dev.unpick.sdk.Table;
+import dev.unpick.testkit.BillingServices.Sum;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -32,86 +35,9 @@ import org.junit.jupiter.api.Test;
 
 /** A resume loses work that other partitions, or receivers outside, have built on. */
 final class LostWorkTest {
-  record Sum(String account, long amount) {}
-
-  private static final Table PRICES = Table.of("shop", "prices");
-  private static final Field<Long> PRICE = PRICES.integer("price");
-  private static final Table ACCOUNTS = Table.of("bank", "accounts");
-  private static final Field<Long> BALANCE = ACCOUNTS.integer("balance");
-
-  private static final Endpoint<Sum> SELL = new Endpoint<>("shop", "sell", Sum.class, "account");
-  private static final Endpoint<Sum> CLAIM = new Endpoint<>("shop", "claim", Sum.class, "account");
-  private static final Endpoint<Sum> PAY = new Endpoint<>("shop", "pay", Sum.class, "account");
-  private static final Endpoint<Sum> SWIPE = new Endpoint<>("shop", "swipe", Sum.class, "account");
-  private static final Endpoint<Sum> REPRICE =
-      new Endpoint<>("shop", "reprice", Sum.class, "account");
-  private static final Endpoint<Sum> ORDER_PRICE =
-      new Endpoint<>("bank", "order-price", Sum.class, "account");
-  private static final Endpoint<Sum> POST = new Endpoint<>("bank", "post", Sum.class, "account");
-  private static final Endpoint<Sum> BILL = new Endpoint<>("bank", "bill", Sum.class, "account");
-  private static final Endpoint<Sum> RELAY = new Endpoint<>("bank", "relay", Sum.class, "account");
-
-  private static final EffectKind<Sum> POSTING =
-      EffectKind.into(POST, "posting").reversedBy(sum -> new Sum(sum.account, -sum.amount));
-  private static final EffectKind<Sum> WIRE = EffectKind.through("wires", "wire", Sum.class);
-
-  private static final EffectKind<Sum> CHARGE =
-      EffectKind.through("cards", "charge", Sum.class)
-          .reversedBy(sum -> new Sum(sum.account, -sum.amount));
-
-  private final TestCluster unpick =
-      TestCluster.of(
-          new Catalog()
-              .add(
-                  Service.named("shop")
-                      .tables(PRICES)
-                      .effect(POSTING)
-                      .effect(WIRE)
-                      .effect(CHARGE)
-                      .handler(
-                          Handler.of(
-                              REPRICE, 1, (c, sum) -> c.row(PRICES, "tea").set(PRICE, sum.amount)))
-                      .handler(Handler.of(SWIPE, 1, (c, sum) -> c.effect("c", CHARGE, "r", sum)))
-                      .handler(Handler.of(SELL, 1, (c, sum) -> c.effect("p", POSTING, "r", sum)))
-                      .handler(Handler.of(CLAIM, 1, (c, sum) -> c.call("relay", RELAY, sum)))
-                      .handler(Handler.of(PAY, 1, (c, sum) -> c.effect("w", WIRE, "r", sum)))
-                      .build(),
-                  1)
-              .add(
-                  Service.named("bank")
-                      .tables(ACCOUNTS)
-                      .handler(
-                          Handler.of(
-                              ORDER_PRICE,
-                              1,
-                              (c, sum) -> c.call("set", REPRICE, new Sum("tea", sum.amount))))
-                      .handler(Handler.answering(POST, 1, LostWorkTest::post))
-                      .handler(Handler.of(BILL, 1, LostWorkTest::bill))
-                      .handler(Handler.of(RELAY, 1, LostWorkTest::relay))
-                      .build(),
-                  1),
-          Settings.defaults("test"));
+  private final TestCluster unpick = BillingServices.open();
   private final Group shop = unpick.cluster().group(1);
   private final Group bank = unpick.cluster().group(2);
-
-  private static Sum post(Context context, Sum sum) {
-    var account = context.row(ACCOUNTS, sum.account);
-    if (account.get(BALANCE) + sum.amount < 0) {
-      throw new Rejection("Overdrawn");
-    }
-    account.set(BALANCE, account.get(BALANCE) + sum.amount);
-    return new Sum(sum.account, account.get(BALANCE));
-  }
-
-  private static void bill(Context context, Sum sum) {
-    post(context, new Sum(sum.account, sum.amount * context.lookUp(PRICES, "tea").get(PRICE)));
-  }
-
-  /** The look-up makes it wait for a batch or two. */
-  private static void relay(Context context, Sum sum) {
-    context.call(
-        "pay", PAY, new Sum(sum.account, sum.amount * context.lookUp(PRICES, "tea").get(PRICE)));
-  }
 
   @BeforeEach
   void open() {

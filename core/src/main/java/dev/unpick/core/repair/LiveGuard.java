@@ -2,6 +2,7 @@ package dev.unpick.core.repair;
 
 import dev.unpick.core.control.Outage;
 import dev.unpick.core.exec.Source;
+import dev.unpick.core.history.Terms;
 import dev.unpick.core.link.Frame;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.state.Register;
@@ -14,6 +15,7 @@ import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Run;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -61,10 +63,30 @@ final class LiveGuard {
     if (row.table() == RowRef.ANSWERS) {
       wrong = attempt.drafts().isUnpublished(Position.parse(row.key())) ? cells : 0;
     } else {
-      wrong = cells & keys.suspectCells(row, point, parts.history());
+      wrong = cells & suspectCells(row, point);
     }
     long circulating = attempt.fence().circulating(row, cells);
     return (wrong | circulating) == 0 ? null : new Frame.Suspicion(number, wrong, circulating);
+  }
+
+  /** The cells of a row whose published values at a read point may be wrong. */
+  private long suspectCells(RowRef row, Position point) {
+    OpenKeys.Marked mark = keys.mark(row);
+    if (mark == null || !Objects.requireNonNull(mark.key().status).first().isBefore(point)) {
+      return 0;
+    }
+    if (point.clock() >= parts.clock().read() || mark.wrong() == mark.changed()) {
+      return mark.wrong();
+    }
+    // Readers' needless questions could keep the key's queue from emptying, so that it never
+    // switched.
+    boolean areRightByThen =
+        Objects.requireNonNull(mark.key().status).last().isBefore(point)
+            && parts
+                    .history()
+                    .next(Terms.row(row), Terms.writes(mark.changed() & ~mark.wrong()), point)
+                == null;
+    return areRightByThen ? mark.wrong() : mark.changed();
   }
 
   /**

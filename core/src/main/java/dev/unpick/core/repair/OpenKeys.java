@@ -1,7 +1,6 @@
 package dev.unpick.core.repair;
 
 import dev.unpick.core.Settings;
-import dev.unpick.core.history.HistoryView;
 import dev.unpick.core.history.Schema;
 import dev.unpick.core.history.Terms;
 import dev.unpick.core.replay.Publication;
@@ -265,24 +264,6 @@ final class OpenKeys {
     for (Segment.RowMark row : segment.rows()) {
       marks.put(row.row(), new Marked(key, row.wrong(), row.changed()));
     }
-  }
-
-  /** The cells of a row whose published values at a read point may be wrong. */
-  long suspectCells(RowRef row, Position point, HistoryView history) {
-    Marked mark = mark(row);
-    if (mark == null || !Objects.requireNonNull(mark.key.status).first().isBefore(point)) {
-      return 0;
-    }
-    if (point.clock() >= clock.read() || mark.wrong == mark.changed) {
-      return mark.wrong;
-    }
-    // Readers' needless questions could keep the key's queue from emptying, so that it never
-    // switched.
-    boolean areRightByThen =
-        mark.key.status.last().isBefore(point)
-            && history.next(Terms.row(row), Terms.writes(mark.changed & ~mark.wrong), point)
-                == null;
-    return areRightByThen ? mark.wrong : mark.changed;
   }
 
   /** How far the draft has got that has yet to change a row, or null if there is none. */
