@@ -74,3 +74,4 @@ That thread would have to stop handling single visits, and one key's independent
 - **`arena` refused a purchase for 26 s** of 33, against a target of 1 s. Its handler rejects it on a balance that duels still change, so it [waits for the frontier](one-fence.md#rejections). Only a quicker repair shortens that.
 - A hot key waits for the commit of each spill, which is at most 6 to 10% of `queue` and `arena`. Reading through the uncommitted spill would end that.
 - `night --scale 30` took 199 s in one unchecked run, before rows 1 to 9. It has not been profiled.
+- The [untuned applications](untuned-applications.md) have the same flat profile, and partitions' threads bound both. Cold, `clinic` took 3.7 s and `telecom` 3.4. The clinic's long refusals did not occur in that run.
