@@ -114,6 +114,7 @@ their day. The current ones are in [performance](../docs/reference/performance.m
 | [Twenty faults of 0.3.0](faults-of-the-third-release.md) | The test of each, how it fails on that release, and why it had been missed |
 | [Wrong answers](wrong-answers.md) | Fields by name, a past value of neither history, and what fresh seeds found |
 | [Measuring a repair](measuring-a-repair.md) | Judging reads during a repair, counting work that is put off, and applications that the engine has not seen |
+| [Untuned applications](untuned-applications.md) | A clinic and a telecom timed as first written, and the guides for operators followed on one |
 | [The runs behind 0.5.0's figures](release-runs.md), [earlier figures](earlier-figures.md) | Each run beside 0.4.0, and what 0.3.0 and 0.4.0 measured, at larger sizes too |
 | [The benchmark harness](benchmark-harness.md) | Loading history, fixed-schedule load, and checking from outside |
 | [The PostgreSQL reference](postgres-reference.md) | Making the comparison fair to PostgreSQL |
