@@ -190,7 +190,7 @@ public final class ControlCodec {
         .list(directive.drafts(), ControlCodec::writeDrive)
         .list(directive.questions(), ListSize.CODEC.writer());
     Lapse.CODEC.writer().accept(out, directive.lapse());
-    out.number(directive.callees());
+    out.number(directive.callees()).number(directive.reportGapMicros());
   }
 
   private static Directive readDirective(Decoder in) {
@@ -208,6 +208,7 @@ public final class ControlCodec {
         in.list(ControlCodec::readDrive),
         in.list(ListSize.CODEC.reader()),
         Lapse.CODEC.reader().apply(in),
+        in.number(),
         in.number());
   }
 

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param drafts the open epochs
  * @param questions those of the partition's latest report, which are stored
  * @param callees the digest of the partition's that are stored
+ * @param reportGapMicros the least time between the partition's reports
  */
 public record Directive(
     Version version,
@@ -41,7 +42,8 @@ public record Directive(
     List<Drive> drafts,
     List<ListSize> questions,
     Lapse lapse,
-    long callees) {
+    long callees,
+    long reportGapMicros) {
   public boolean closes(long epoch) {
     return standing.hasBegun(epoch) && drafts.stream().noneMatch(drive -> drive.epoch == epoch);
   }

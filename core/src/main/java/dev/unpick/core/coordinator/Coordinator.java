@@ -335,7 +335,7 @@ public final class Coordinator implements Machine {
   private long pauseMicros() {
     boolean quiet = courses.isEmpty();
     return Math.max(
-        quiet && !news ? QUIET_STEP_MICROS : STEP_MICROS,
+        quiet && !news ? QUIET_STEP_MICROS : Math.max(STEP_MICROS, reports.gapMicros()),
         (quiet ? QUIET_MICROS_PER_PARTITION : STEP_MICROS_PER_PARTITION)
             * catalog.partitionCount());
   }

@@ -27,6 +27,14 @@ final class DirectiveSender {
    */
   private static final long REDO_BYTES_PER_MICRO = 10;
 
+  /**
+   * A directive can list every partition too, in a revocation's cuts or among those that changed
+   * effects. Repeating those any faster would leave no time to read the answers.
+   */
+  private static final long REPEAT_BYTES_PER_MICRO = 10;
+
+  private static final long LONGEST_PAUSE_MICROS = 2_000_000;
+
   private final Outputs post;
   private final Reports reports;
   private final ReportValidator reportValidator;
@@ -35,7 +43,7 @@ final class DirectiveSender {
   private int turn;
   private long directedAt;
 
-  private record Last(Directive directive, Lineage.Mandate mandate, long at) {}
+  private record Last(Directive directive, Lineage.Mandate mandate, long at, int bytes) {}
 
   DirectiveSender(Outputs post, Reports reports, ReportValidator reportValidator) {
     this.reportValidator = reportValidator;
@@ -50,6 +58,7 @@ final class DirectiveSender {
     Directive.Standing standing = repairStore.summary();
     boolean redoing = courses.values().stream().anyMatch(RepairProgress::redoes);
     long furthestClock = reports.furthestClock();
+    long reportGap = reports.updateGap();
     List<Integer> partitions = reports.partitions();
     long elapsed = Math.clamp(Math.abs(now - directedAt), 1, BUSY_MICROS);
     directedAt = now;
@@ -85,19 +94,25 @@ final class DirectiveSender {
               drives,
               report == null ? List.of() : report.questions(),
               Expiry.lapseOf(repairStore),
-              reports.callees(partition).digest());
+              reports.callees(partition).digest(),
+              reportGap);
       Last last = sent.get(partition);
       if (last == null
           || mandate.isNewsAfter(last.mandate)
-          || Math.abs(now - last.at) >= (current ? QUIET_MICROS : BUSY_MICROS)
+          || Math.abs(now - last.at) >= pauseAfter(last, current)
           || isNews(directive, last.directive, report)) {
         count++;
-        sent.put(partition, new Last(directive, mandate, now));
         byte[] bytes = ControlCodec.DIRECTIVE.encode(directive);
+        sent.put(partition, new Last(directive, mandate, now, bytes.length));
         room -= bytes.length;
         post.send(partition, new Frame.Control(bytes, Lineage.Mandate.CODEC.encode(mandate)));
       }
     }
+  }
+
+  private long pauseAfter(Last last, boolean current) {
+    long round = (long) last.bytes * reports.partitions().size() / REPEAT_BYTES_PER_MICRO;
+    return Math.clamp(round, current ? QUIET_MICROS : BUSY_MICROS, LONGEST_PAUSE_MICROS);
   }
 
   /** Whether an epoch has nothing for a partition to do, and that has said so. */

@@ -21,7 +21,17 @@ import java.util.Set;
  * is stored, so a new leader starts another.
  */
 final class EffectReviews {
+  /**
+   * A step or its answer can take the coordinator milliseconds. With hundreds under way, each would
+   * be overdue before its answer was read, and their repeats would leave time for nothing else.
+   */
+  private static final int STEPS_UNDER_WAY = 64;
+
   private static final long RESEND_MICROS = 200_000;
+
+  /** While answers keep coming, one that is missing is more likely queued than lost. */
+  private static final long BUSY_RESEND_MICROS = 2_000_000;
+
   private static final long LONGEST_REST_MICROS = 5_000_000;
 
   /** Until then, a new leader may only have a stored report of a partition that is well. */
@@ -151,23 +161,27 @@ final class EffectReviews {
   }
 
   private void advance(long now) {
+    for (int partition : search.unanswered().keySet()) {
+      if (search.hasLedTo(partition)) {
+        presumedEmpty.remove(partition);
+      }
+      long silence = Math.abs(now - silentSince.getOrDefault(partition, now));
+      if (silence
+          >= (presumedEmpty.contains(partition)
+              ? FIRST_REPORT_MICROS
+              : Maintenance.OUTAGE_MICROS)) {
+        search.skip(partition);
+      }
+    }
+    sendSteps(now);
+  }
+
+  private void sendSteps(long now) {
     search
-        .unanswered()
-        .forEach(
-            (partition, step) -> {
-              if (search.hasLedTo(partition)) {
-                presumedEmpty.remove(partition);
-              }
-              long silence = Math.abs(now - silentSince.getOrDefault(partition, now));
-              if (silence
-                  >= (presumedEmpty.contains(partition)
-                      ? FIRST_REPORT_MICROS
-                      : Maintenance.OUTAGE_MICROS)) {
-                search.skip(partition);
-              } else {
-                send(partition, new ReviewMessage.Step(scope, step), now);
-              }
-            });
+        .oldestFirst()
+        .filter(step -> !silentSince.containsKey(step.getKey()))
+        .limit(STEPS_UNDER_WAY)
+        .forEach(step -> send(step.getKey(), new ReviewMessage.Step(scope, step.getValue()), now));
   }
 
   private void announce(Set<Integer> wanting, long now) {
@@ -214,7 +228,8 @@ final class EffectReviews {
 
   private void send(int partition, ReviewMessage message, long now) {
     Sent last = sent.get(partition);
-    if (last == null || !last.message.equals(message) || Math.abs(now - last.at) >= RESEND_MICROS) {
+    long patience = Math.abs(now - busyUntil) < RESEND_MICROS ? BUSY_RESEND_MICROS : RESEND_MICROS;
+    if (last == null || !last.message.equals(message) || Math.abs(now - last.at) >= patience) {
       sent.put(partition, new Sent(message, now));
       outputs.send(partition, message.frame());
     }
@@ -228,7 +243,7 @@ final class EffectReviews {
     if (message instanceof ReviewMessage.Stepped stepped) {
       search.take(partition, stepped.result());
       busyUntil = now;
-      advance(now);
+      sendSteps(now);
     } else if (message instanceof ReviewMessage.Surveyed surveyed) {
       survey.take(partition, surveyed.flows());
     }

@@ -27,6 +27,11 @@ final class Reports {
   private static final long SILENT_MICROS = 600_000;
   private static final long SAVE_MICROS = 100_000;
 
+  /** One thread takes every report, and answers most with a directive. */
+  private static final long GAP_MICROS_PER_BUSY_PARTITION = 100;
+
+  private static final long LONGEST_GAP_MICROS = SILENT_MICROS / 4;
+
   private final Catalog catalog;
   private final StateTable<Integer, Report> stored;
   private final StateTable<Integer, Callees> callees;
@@ -37,6 +42,7 @@ final class Reports {
   private List<Integer> partitions = List.of();
   private @Nullable Long furthestClock;
   private int lastSpeaker;
+  private long gapMicros;
   private long savedAt;
   private long firstHeardAt;
 
@@ -111,6 +117,23 @@ final class Reports {
       furthestClock = latest.values().stream().mapToLong(Report::clock).max().orElse(0);
     }
     return furthestClock;
+  }
+
+  /** The least time between a partition's reports, and between the coordinator's steps. */
+  long gapMicros() {
+    return gapMicros;
+  }
+
+  /** Sets the gap by how many partitions are repairing, so that a small repair does not wait. */
+  long updateGap() {
+    int busy = 0;
+    for (Report report : latest.values()) {
+      for (Report.Progress draft : report.drafts()) {
+        busy += draft.isIdle() || draft.tally().actions().isEmpty() ? 0 : 1;
+      }
+    }
+    gapMicros = Math.min(busy * GAP_MICROS_PER_BUSY_PARTITION, LONGEST_GAP_MICROS);
+    return gapMicros;
   }
 
   /** Those with which a partition has exchanged packets of an open repair. */

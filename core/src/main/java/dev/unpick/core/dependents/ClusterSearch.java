@@ -5,12 +5,13 @@ import dev.unpick.model.api.SearchStep;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.List;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** Passes leads between the partitions' {@link DependentSearch}es, until all of them are idle. */
 public final class ClusterSearch {
@@ -18,7 +19,7 @@ public final class ClusterSearch {
 
   private final Map<Integer, ArrayDeque<Lead>> queued = new TreeMap<>();
   private final Map<Integer, Integer> stepCounts = new TreeMap<>();
-  private final Map<Integer, SearchStep> unanswered = new TreeMap<>();
+  private final Map<Integer, SearchStep> unanswered = new LinkedHashMap<>();
   private final Set<Integer> skipped = new TreeSet<>();
   private final Set<Integer> ledTo = new TreeSet<>();
   private boolean full;
@@ -31,6 +32,11 @@ public final class ClusterSearch {
   /** By partition, the step that it has yet to answer. With none, the search is over. */
   public SortedMap<Integer, SearchStep> unanswered() {
     return new TreeMap<>(unanswered);
+  }
+
+  /** The same, from the one that has waited longest. */
+  public Stream<Map.Entry<Integer, SearchStep>> oldestFirst() {
+    return unanswered.entrySet().stream();
   }
 
   public void take(int partition, SearchStep.Result result) {
@@ -53,10 +59,13 @@ public final class ClusterSearch {
     if (result.state() == SearchStep.State.BUSY) {
       step(partition);
     }
-    for (int next : List.copyOf(queued.keySet())) {
-      if (!unanswered.containsKey(next)) {
-        step(next);
-      }
+    stepIfQueued(partition);
+    result.leads().forEach(lead -> stepIfQueued(lead.partition()));
+  }
+
+  private void stepIfQueued(int partition) {
+    if (queued.containsKey(partition) && !unanswered.containsKey(partition)) {
+      step(partition);
     }
   }
 

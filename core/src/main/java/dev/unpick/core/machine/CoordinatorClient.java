@@ -79,6 +79,7 @@ final class CoordinatorClient {
   private long storedCallees;
 
   private long furthestClock;
+  private long reportGap;
   private long reportedAt;
   private boolean news = true;
   private boolean busy;
@@ -219,6 +220,7 @@ final class CoordinatorClient {
     gossip.directed(now);
     storedCallees = directive.callees();
     furthestClock = directive.furthestClock();
+    reportGap = directive.reportGapMicros();
     parts.loss().follow(mandate);
     earlierFailures.directed();
     if (isEnlisted()) {
@@ -302,7 +304,7 @@ final class CoordinatorClient {
             : repairs.isBounding()
                 ? BOUNDING_MICROS
                 : busy ? BUSY_MICROS : repairs.isOpen() ? UNTOUCHED_MICROS : QUIET_MICROS;
-    if (Math.abs(now - reportedAt) < pause) {
+    if (Math.abs(now - reportedAt) < Math.max(pause, reportGap)) {
       return;
     }
     List<Report.Progress> drafts =
