@@ -49,6 +49,9 @@ public final class Links<M> {
   /** By peer, the last packet that may leave until it is known that later numbers are unused. */
   private final Map<Integer, Long> limits = new HashMap<>();
 
+  /** The peers that may be owed a packet or an acknowledgement. Thousands of others may not be. */
+  private final Map<Integer, Peer> active = new TreeMap<>();
+
   private record PacketKey(int peer, long number) {}
 
   private static final class Peer {
@@ -102,6 +105,7 @@ public final class Links<M> {
             Tables.Link.PACKETS,
             key -> new Encoder().number(key.peer).fixed(key.number).toBytes(),
             Codec.BYTES);
+    active.putAll(peers.get());
   }
 
   /** Returns the number of the packet that carries the message. */
@@ -209,7 +213,7 @@ public final class Links<M> {
 
   /** Stores what is new, in place of a {@link #flush} while nothing may leave. */
   public void store() {
-    peers.get().forEach(this::seal);
+    active.forEach(this::seal);
   }
 
   /** Stores what is new, and posts what is due. Call it before each seal. */
@@ -220,7 +224,8 @@ public final class Links<M> {
   /** The same, with about a number of bytes on their way to all peers together. */
   public void flush(long now, long bytes) {
     long each = Math.clamp(bytes / Math.max(1, peers.get().size()), 1, QuotaMeter.LIMIT);
-    peers.get().forEach((number, peer) -> flush(number, peer, each, now));
+    active.forEach((number, peer) -> flush(number, peer, each, now));
+    active.values().removeIf(peer -> peer.sealed <= peer.acknowledged);
   }
 
   private void flush(int to, Peer peer, long bytes, long now) {
@@ -382,7 +387,9 @@ public final class Links<M> {
   }
 
   private Peer peer(int number) {
-    return peers.get().computeIfAbsent(number, _ -> new Peer());
+    Peer peer = peers.get().computeIfAbsent(number, _ -> new Peer());
+    active.put(number, peer);
+    return peer;
   }
 
   private static void write(Encoder out, Map<Integer, Peer> peers) {

@@ -27,6 +27,8 @@ public final class Readers {
   /** A row's last use is kept in periods of about six days, so that it is seldom written again. */
   private static final int PERIOD_SHIFT = 39;
 
+  private static final int LISTED_READERS = 16;
+
   private final Clock clock;
   private final StateTable<Integer, List<Integer>> byTable;
   private final StateTable<RowRef, OfRow> byRow;
@@ -39,17 +41,27 @@ public final class Readers {
 
   private record Reader(int partition, long cells) {}
 
-  /** The period is the last in which a reader was given a value of the row. */
-  private record OfRow(long period, List<Reader> readers) {
-    static final OfRow NONE = new OfRow(0, List.of());
+  /**
+   * One row's readers.
+   *
+   * @param period the last in which a reader was given a value of the row
+   * @param more those after the first few
+   */
+  private record OfRow(long period, List<Reader> readers, ReaderBitmaps more) {
+    static final OfRow NONE = new OfRow(0, List.of(), ReaderBitmaps.NONE);
 
     static final Codec<OfRow> CODEC =
         new Codec<>(
-            (out, row) ->
-                out.number(row.period)
-                    .list(
-                        row.readers, (o, reader) -> o.number(reader.partition).mask(reader.cells)),
-            in -> new OfRow(in.number(), in.list(i -> new Reader(i.count(), i.mask()))));
+            (out, row) -> {
+              out.number(row.period)
+                  .list(row.readers, (o, reader) -> o.number(reader.partition).mask(reader.cells));
+              row.more.writeLast(out);
+            },
+            in ->
+                new OfRow(
+                    in.number(),
+                    in.list(i -> new Reader(i.count(), i.mask())),
+                    ReaderBitmaps.readLast(in)));
 
     long cellsOf(int partition) {
       for (Reader reader : readers) {
@@ -57,7 +69,7 @@ public final class Readers {
           return reader.cells;
         }
       }
-      return 0;
+      return more.cellsOf(partition);
     }
   }
 
@@ -100,9 +112,12 @@ public final class Readers {
       return;
     }
     var readers = new ArrayList<>(known.readers);
-    readers.remove(new Reader(partition, had));
-    readers.add(new Reader(partition, had | cells));
-    put(row, readers);
+    if (readers.remove(new Reader(partition, had)) || readers.size() < LISTED_READERS) {
+      readers.add(new Reader(partition, had | cells));
+      put(row, readers, known.more);
+    } else {
+      put(row, readers, known.more.with(partition, cells));
+    }
     if ((cells & ~watchedIn(row.table())) != 0) {
       watched.put(row.table(), cells | watchedIn(row.table()));
       readTables = null;
@@ -126,15 +141,16 @@ public final class Readers {
         all.add(reader.partition);
       }
     }
+    known.more.of(Cells.bit(cell)).filter(reader -> !whole.contains(reader)).forEach(all::add);
     return all;
   }
 
   /** Those who may have read any of some cells. */
   public List<Integer> of(RowRef row, long cells) {
     OfRow known = (watchedIn(row.table()) & cells) == 0 ? OfRow.NONE : ofRow(row);
-    return Stream.concat(
-            ofTable(row.table()).stream(),
-            known.readers.stream().filter(it -> (it.cells & cells) != 0).map(Reader::partition))
+    Stream<Integer> listed =
+        known.readers.stream().filter(it -> (it.cells & cells) != 0).map(Reader::partition);
+    return Stream.concat(ofTable(row.table()).stream(), Stream.concat(listed, known.more.of(cells)))
         .distinct()
         .toList();
   }
@@ -174,12 +190,12 @@ public final class Readers {
 
   private void renew(RowRef row, OfRow known) {
     if (known.period < period()) {
-      put(row, known.readers);
+      put(row, known.readers, known.more);
     }
   }
 
-  private void put(RowRef row, List<Reader> readers) {
-    byRow.put(row, new OfRow(period(), readers));
+  private void put(RowRef row, List<Reader> readers, ReaderBitmaps more) {
+    byRow.put(row, new OfRow(period(), readers, more));
   }
 
   private long period() {
