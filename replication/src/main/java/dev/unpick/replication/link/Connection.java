@@ -9,12 +9,14 @@ import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One socket, seen as a stream of frames. Any thread may write, and does so itself as far as the
- * socket has room, which saves waking the event loop. All else is the event loop's.
+ * socket has room, which saves waking the event loop. One that finds another writing leaves its
+ * frames to that one, so nobody waits for a system call. All else is the event loop's.
  */
 final class Connection implements Cork.Flushable {
   /** Until a peer has proved itself, it cannot make this node allocate more than this. */
@@ -39,10 +41,16 @@ final class Connection implements Cork.Flushable {
   private int filled;
   private boolean heard;
 
+  // These belong to the thread that is writing.
+  private final Queue<ByteBuffer> taken = new ArrayDeque<>();
+  private final ByteBuffer leaving = ByteBuffer.allocate(WRITE_BYTES).flip();
+
+  private final AtomicLong queuedBytes = new AtomicLong();
+
   // These are guarded by the connection's lock.
   private final Queue<ByteBuffer> frames = new ArrayDeque<>();
-  private final ByteBuffer leaving = ByteBuffer.allocate(WRITE_BYTES).flip();
-  private long queuedBytes;
+  private boolean writing;
+  private boolean flushAgain;
 
   /** No clock is sent during the handshake, which any release must be able to read. */
   private long sentClock = Long.MAX_VALUE;
@@ -93,8 +101,8 @@ final class Connection implements Cork.Flushable {
   }
 
   /** Roughly. Any thread may ask. */
-  synchronized long unwrittenBytes() {
-    return queuedBytes;
+  long unwrittenBytes() {
+    return queuedBytes.get();
   }
 
   /** Whether any byte arrived since the last call. */
@@ -105,8 +113,11 @@ final class Connection implements Cork.Flushable {
   }
 
   /** Any thread may. It never blocks, and calls nobody back. */
-  synchronized void write(ByteBuffer frame) {
-    if (!closed) {
+  void write(ByteBuffer frame) {
+    synchronized (this) {
+      if (closed) {
+        return;
+      }
       long time = commitClock.latest();
       if (time > sentClock) {
         sentClock = time;
@@ -114,32 +125,37 @@ final class Connection implements Cork.Flushable {
             new Frame(Frame.CLOCK, ByteBuffer.allocate(Long.BYTES).putLong(time).array()).encode());
       }
       queue(frame);
-      if (!awaitsRoom && !Cork.holds(this)) {
-        flush();
+      if (awaitsRoom || writing) {
+        return;
       }
+    }
+    if (!Cork.holds(this)) {
+      flush();
     }
   }
 
   private void queue(ByteBuffer frame) {
     frames.add(frame);
-    queuedBytes += frame.remaining();
+    queuedBytes.addAndGet(frame.remaining());
   }
 
   /** Any thread may. */
   @Override
-  public synchronized void flush() {
-    if (closed || !key.isValid()) {
-      return;
+  public void flush() {
+    synchronized (this) {
+      flushAgain = true;
+      if (writing || closed || !key.isValid()) {
+        return;
+      }
+      writing = true;
     }
     try {
-      boolean unfinished = !writeSome();
-      if (unfinished != awaitsRoom) {
-        awaitsRoom = unfinished;
-        key.interestOps(SelectionKey.OP_READ | (unfinished ? SelectionKey.OP_WRITE : 0));
-        loop.wake();
-      }
+      writeSome();
     } catch (IOException | CancelledKeyException e) {
       closeSoon(String.valueOf(e.getMessage()));
+    } catch (RuntimeException | Error e) {
+      closeSoon("a frame could not be written");
+      throw e;
     }
   }
 
@@ -164,38 +180,57 @@ final class Connection implements Cork.Flushable {
     onClose.accept(reason);
   }
 
-  /** Returns whether all is written that can be. */
-  private boolean writeSome() throws IOException {
-    for (int writes = 0; writes < WRITES_IN_A_ROW; writes++) {
+  private void writeSome() throws IOException {
+    for (int writes = 1; ; writes++) {
+      takeFrames();
       if (!leaving.hasRemaining()) {
         gather();
-        if (!leaving.hasRemaining()) {
-          return true;
+      }
+      // Frames that wait for the TLS handshake give nothing to write.
+      boolean more = leaving.hasRemaining() && !taken.isEmpty();
+      if (leaving.hasRemaining()) {
+        channel.write(leaving);
+      }
+      synchronized (this) {
+        more |= leaving.hasRemaining() || flushAgain || !frames.isEmpty();
+        if (!more || leaving.hasRemaining() || writes == WRITES_IN_A_ROW) {
+          writing = false;
+          awaitRoom(more);
+          return;
         }
       }
-      channel.write(leaving);
-      if (leaving.hasRemaining() || frames.isEmpty()) {
-        return !leaving.hasRemaining();
-      }
     }
-    return false;
+  }
+
+  private synchronized void takeFrames() {
+    flushAgain = false;
+    taken.addAll(frames);
+    frames.clear();
+  }
+
+  private void awaitRoom(boolean awaits) {
+    if (awaits != awaitsRoom) {
+      awaitsRoom = awaits;
+      key.interestOps(SelectionKey.OP_READ | (awaits ? SelectionKey.OP_WRITE : 0));
+      loop.wake();
+    }
   }
 
   private void gather() throws IOException {
     leaving.clear();
     try {
       if (tls != null) {
-        queuedBytes -= tls.seal(frames, leaving);
+        queuedBytes.addAndGet(-tls.seal(taken, leaving));
         return;
       }
-      for (ByteBuffer frame; leaving.hasRemaining() && (frame = frames.peek()) != null; ) {
+      for (ByteBuffer frame; leaving.hasRemaining() && (frame = taken.peek()) != null; ) {
         int count = Math.min(frame.remaining(), leaving.remaining());
         leaving.put(frame.array(), frame.arrayOffset() + frame.position(), count);
-        queuedBytes -= count;
         if (!frame.position(frame.position() + count).hasRemaining()) {
-          frames.remove();
+          taken.remove();
         }
       }
+      queuedBytes.addAndGet(-leaving.position());
     } finally {
       leaving.flip();
     }

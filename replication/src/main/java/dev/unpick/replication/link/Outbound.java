@@ -14,7 +14,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The way to one peer on one lane. It dials on demand. Any thread may send, and all else is the
- * event loop's. Nobody is called back under its lock.
+ * event loop's. Nobody is called back under its lock, and a {@link Cork} keeps the socket's writes
+ * out of it.
  */
 final class Outbound {
   private static final Logger LOG = LoggerFactory.getLogger(Outbound.class);
@@ -60,6 +61,10 @@ final class Outbound {
   }
 
   void request(long id, ByteBuffer frame, Links.Reply reply, long deadlineNanos) {
+    Cork.around(() -> queueRequest(id, frame, reply, deadlineNanos));
+  }
+
+  private void queueRequest(long id, ByteBuffer frame, Links.Reply reply, long deadlineNanos) {
     String refusal;
     synchronized (this) {
       refusal = pending.size() < MAX_PENDING ? refusal() : "too many requests await an answer";
@@ -72,7 +77,11 @@ final class Outbound {
     reply.failed(new LinkException(peer + ": " + refusal, false));
   }
 
-  synchronized void send(ByteBuffer frame) {
+  void send(ByteBuffer frame) {
+    Cork.around(() -> queue(frame));
+  }
+
+  private synchronized void queue(ByteBuffer frame) {
     if (refusal() == null) {
       write(frame);
     }

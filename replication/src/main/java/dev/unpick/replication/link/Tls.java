@@ -3,6 +3,8 @@ package dev.unpick.replication.link;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
+import java.util.Arrays;
+import java.util.Iterator;
 import java.util.Queue;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
@@ -18,7 +20,9 @@ import javax.net.ssl.SSLException;
 final class Tls {
   static final String PROTOCOL = "TLSv1.3";
   private static final int READ_BYTES = 64 << 10;
-  private static final ByteBuffer NOTHING = ByteBuffer.allocate(0);
+
+  /** Sealing or opening a record costs more than a small frame's bytes do. */
+  private static final int FRAMES_PER_RECORD = 64;
 
   private final SSLEngine engine;
   private final ByteBuffer arrived = ByteBuffer.allocate(READ_BYTES);
@@ -39,17 +43,23 @@ final class Tls {
   int seal(Queue<ByteBuffer> frames, ByteBuffer sealed) throws SSLException {
     int taken = 0;
     while (runTasks() == HandshakeStatus.NEED_WRAP || !frames.isEmpty()) {
-      ByteBuffer frame = frames.isEmpty() ? NOTHING : frames.element();
-      SSLEngineResult result = engine.wrap(frame, sealed);
+      SSLEngineResult result = engine.wrap(firstOf(frames), sealed);
       taken += result.bytesConsumed();
-      if (!frame.hasRemaining()) {
-        frames.poll();
+      while (!frames.isEmpty() && !frames.element().hasRemaining()) {
+        frames.remove();
       }
       if (result.bytesProduced() == 0) {
         break;
       }
     }
     return taken;
+  }
+
+  private static ByteBuffer[] firstOf(Queue<ByteBuffer> frames) {
+    var first = new ByteBuffer[Math.min(frames.size(), FRAMES_PER_RECORD)];
+    Iterator<ByteBuffer> each = frames.iterator();
+    Arrays.setAll(first, _ -> each.next());
+    return first;
   }
 
   /** Reads and opens whole records. The buffer must be larger than one read. */
