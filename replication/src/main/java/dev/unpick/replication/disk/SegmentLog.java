@@ -98,7 +98,12 @@ public final class SegmentLog implements Closeable {
 
   /** Returns once the records, none of which may be empty, are on disk. */
   public void append(List<byte[]> payloads) throws IOException {
-    writes.run(() -> appendToLast(payloads));
+    writes.run(() -> appendToLast(payloads, true));
+  }
+
+  /** The same, but it fills no next file with zeros, which only small appends gain from. */
+  void appendInBulk(List<byte[]> payloads) throws IOException {
+    writes.run(() -> appendToLast(payloads, false));
   }
 
   /** Drops whole segments below an index, or everything if the log ends before it. */
@@ -128,7 +133,7 @@ public final class SegmentLog implements Closeable {
     }
   }
 
-  private void appendToLast(List<byte[]> payloads) throws IOException {
+  private void appendToLast(List<byte[]> payloads, boolean wantsSpare) throws IOException {
     Segment last = segments.isEmpty() ? startSegment() : segments.lastEntry().getValue();
     if (last.bytes() >= segmentBytes
         || (last.bytes() > 0 && spare.isReady() && !last.hasZerosFor(payloads))) {
@@ -136,7 +141,7 @@ public final class SegmentLog implements Closeable {
     }
     last.append(payloads);
     nextIndex = last.nextIndex();
-    if (last.isFillingSlowly(segmentBytes)) {
+    if (wantsSpare && last.isFillingSlowly(segmentBytes)) {
       spare.prepare();
     }
   }

@@ -124,7 +124,9 @@ final class SharedTail {
       all = new ArrayList<>(entries);
       all.addAll(next);
     }
-    if (!all.isEmpty()) {
+    if (!isEmpty() || next.stream().mapToLong(entry -> entry.length).sum() > MAX_APPEND_BYTES) {
+      own.appendInBulk(all);
+    } else if (!all.isEmpty()) {
       own.append(all);
     }
     SharedLog.Owner joined = owner;

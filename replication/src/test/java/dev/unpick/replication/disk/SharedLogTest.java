@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import dev.unpick.replication.Await;
 import dev.unpick.replication.LogRecord;
 import dev.unpick.replication.Position;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.AfterEach;
@@ -163,6 +165,21 @@ class SharedLogTest {
     Files.delete(obstacle);
 
     assertThat(entriesOf(open("replica"))).containsExactly("a");
+  }
+
+  @Test
+  void aReplicasOwnLogIsNotPaddedWithFilesOfZeros() throws IOException {
+    ReplicaDisk disk = open("replica");
+    List<byte[]> bulk = Collections.nCopies(300, entry("x".repeat(10_000)).getFirst());
+
+    disk.append(bulk, new Position(1, bulk.size()));
+    Await.until(
+        "no zeros are being written",
+        () ->
+            Thread.getAllStackTraces().keySet().stream()
+                .noneMatch(it -> it.getName().equals("log-zeros")));
+
+    assertThat(root.resolve("replica/log").toFile().list()).hasSize(1);
   }
 
   private ReplicaDisk open(String name) throws IOException {
