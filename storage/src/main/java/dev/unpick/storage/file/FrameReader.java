@@ -6,9 +6,9 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.concurrent.Semaphore;
 import java.util.function.Predicate;
 
 /**
@@ -33,7 +33,7 @@ public final class FrameReader implements AutoCloseable {
   private static final int MIN_COLD_READS = 32;
 
   private final Path path;
-  private final FileChannel channel;
+  private final ReadOnlyFile file;
   private final long size;
   private final byte[] window;
   private final Predicate<Path> whenCold;
@@ -43,13 +43,13 @@ public final class FrameReader implements AutoCloseable {
   private int coldStreak;
   private boolean reportedCold;
 
-  private FrameReader(Path path, int windowBytes, Predicate<Path> whenCold) {
+  private FrameReader(Path path, int windowBytes, Semaphore permits, Predicate<Path> whenCold) {
     this.path = path;
     this.whenCold = whenCold;
     window = new byte[windowBytes];
+    file = new ReadOnlyFile(path, permits);
     try {
-      channel = FileChannel.open(path);
-      size = channel.size();
+      size = file.size();
     } catch (NoSuchFileException e) {
       throw new CorruptStoreException(path, "it is missing", e);
     } catch (IOException e) {
@@ -59,17 +59,17 @@ public final class FrameReader implements AutoCloseable {
 
   /** For going through a file roughly from start to end. */
   public static FrameReader sequential(Path path) {
-    return new FrameReader(path, SEQUENTIAL_WINDOW_BYTES, _ -> true);
+    return new FrameReader(path, SEQUENTIAL_WINDOW_BYTES, new Semaphore(1), _ -> true);
   }
 
   /**
-   * For look-ups.
+   * For look-ups. The file must not be deleted before its last read.
    *
    * @param whenCold told, until it says yes, that so many reads wait for the disk that reading it
    *     all would pay
    */
   public static FrameReader scattered(Path path, Predicate<Path> whenCold) {
-    return new FrameReader(path, SCATTERED_WINDOW_BYTES, whenCold);
+    return new FrameReader(path, SCATTERED_WINDOW_BYTES, ReadOnlyFile.LOOK_UP_PERMITS, whenCold);
   }
 
   /** The footer's payload, valid until the next read. */
@@ -123,7 +123,7 @@ public final class FrameReader implements AutoCloseable {
     var buffer = ByteBuffer.wrap(target, 0, length);
     try {
       while (buffer.hasRemaining()) {
-        if (channel.read(buffer, offset + buffer.position()) < 0) {
+        if (file.read(buffer, offset + buffer.position()) < 0) {
           throw new CorruptStoreException(path, "it ends before offset " + (offset + length));
         }
       }
@@ -148,7 +148,7 @@ public final class FrameReader implements AutoCloseable {
 
   @Override
   public void close() {
-    Folders.run(path, channel::close);
+    Folders.run(path, file::close);
   }
 
   private void moveWindow(long offset, int stored) {
