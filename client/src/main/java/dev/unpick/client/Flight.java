@@ -58,8 +58,13 @@ final class Flight {
 
   /** Goes as a request of its own. */
   void send(Link link, Buffer body) {
+    link.to(node).connectInTurn(() -> over ? Future.succeededFuture() : connect(link, body));
+  }
+
+  private Future<?> connect(Link link, Buffer body) {
     // The lane watches the time, so that no timer is set for each batch.
-    link.open(node, HttpMethod.POST, Batches.PATH, 0)
+    Future<HttpClientRequest> connected = link.open(node, HttpMethod.POST, Batches.PATH, 0);
+    connected
         .compose(
             opened -> {
               request = opened;
@@ -73,6 +78,7 @@ final class Flight {
                   .compose(this::receive);
             })
         .onFailure(failure -> fail(failure.getMessage()));
+    return connected;
   }
 
   /** Its connection has failed. */

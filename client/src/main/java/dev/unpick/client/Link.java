@@ -17,8 +17,10 @@ import io.vertx.core.net.impl.ConnectionBase;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One I/O thread and the connections that belong to it. */
@@ -32,8 +34,15 @@ final class Link {
 
   record Answer(int status, Buffer body) {}
 
-  Link(Vertx vertx, @Nullable Path authority) {
-    context = ((VertxInternal) vertx).createEventLoopContext();
+  /** Vert.x deals its threads out in turn, also to HTTP clients, so the contexts go first. */
+  static List<Link> onEachThread(Vertx vertx, int threads, @Nullable Path authority) {
+    List<ContextInternal> contexts =
+        Stream.generate(((VertxInternal) vertx)::createEventLoopContext).limit(threads).toList();
+    return contexts.stream().map(context -> new Link(vertx, context, authority)).toList();
+  }
+
+  private Link(Vertx vertx, ContextInternal context, @Nullable Path authority) {
+    this.context = context;
     http =
         HttpClients.create(
             vertx,

@@ -2,10 +2,14 @@ package dev.unpick.client;
 
 import dev.unpick.client.wire.Topology;
 import dev.unpick.model.Json;
+import io.vertx.core.Future;
 import java.net.URI;
+import java.util.ArrayDeque;
 import java.util.HashSet;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +19,12 @@ import org.jspecify.annotations.Nullable;
 final class NodeLink {
   /** Each lane has its own until there are more lanes. */
   static final int MAX_STREAMS = 16;
+
+  /**
+   * Thousands of TLS handshakes at once keep the thread from reading answers. Streams then look
+   * stuck, and still more flights want a connection of their own.
+   */
+  static final int MAX_CONNECTING = 8;
 
   private static final long REOPEN_AFTER = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long PROBE_MILLIS = 1000;
@@ -27,6 +37,8 @@ final class NodeLink {
   private final Link link;
   private final URI node;
   private final @Nullable OpenStream[] streams = new OpenStream[MAX_STREAMS];
+  private final Queue<Supplier<Future<?>>> unconnected = new ArrayDeque<>();
+  private int connecting;
   private int turn;
   private Set<Finder> asking = new HashSet<>();
   private boolean probing;
@@ -49,6 +61,26 @@ final class NodeLink {
       stream.open(link);
     }
     return stream;
+  }
+
+  /** Starts a task that takes a connection, once few enough others are waiting for theirs. */
+  void connectInTurn(Supplier<Future<?>> connect) {
+    unconnected.add(connect);
+    if (connecting < MAX_CONNECTING) {
+      connecting++;
+      connectNext();
+    }
+  }
+
+  private void connectNext() {
+    for (Supplier<Future<?>> next; (next = unconnected.poll()) != null; ) {
+      Future<?> connected = next.get();
+      if (!connected.isComplete()) {
+        connected.onComplete(_ -> connectNext());
+        return;
+      }
+    }
+    connecting--;
   }
 
   /** The finder hears the answer to a probe that leaves after this call, if there is one. */

@@ -131,8 +131,7 @@ public final class UnpickClient implements AutoCloseable {
 
   private UnpickClient(Builder options) {
     vertx = Vertx.vertx(HttpClients.vertxOptions(options.threads).setUseDaemonThread(true));
-    links =
-        Stream.generate(() -> new Link(vertx, options.authority)).limit(options.threads).toList();
+    links = Link.onEachThread(vertx, options.threads, options.authority);
     seeds = options.seeds;
     calls = new Calls(links.getFirst(), seeds);
     ownToken = options.token;

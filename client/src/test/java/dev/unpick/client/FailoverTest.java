@@ -18,7 +18,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Gatherers;
@@ -69,6 +71,26 @@ class FailoverTest {
       await(write("both", "warm"));
     }
     first.received.clear();
+  }
+
+  @Test
+  void twoThreadsShareThePartitions() {
+    Set<Thread> used = ConcurrentHashMap.newKeySet();
+    Set<String> refused = ConcurrentHashMap.newKeySet();
+    first.answer =
+        _ -> refused.add("first") ? FakeNode.refusal(Problem.OVERLOADED) : FakeNode.SAVED;
+    second.answer =
+        _ -> refused.add("second") ? FakeNode.refusal(Problem.OVERLOADED) : FakeNode.SAVED;
+    try (UnpickClient two =
+        UnpickClient.builder(List.of(first.url()), "token")
+            .threads(2)
+            .onRetry((_, _) -> used.add(Thread.currentThread()))
+            .connect()) {
+      await(two.write("token", Request.delete("both", "table", "a")));
+      await(two.write("token", Request.delete("lone", "table", "a")));
+    }
+
+    assertThat(used).hasSize(2);
   }
 
   @Test
@@ -378,7 +400,9 @@ class FailoverTest {
 
       assertThatThrownBy(
               () ->
-                  await(new Calls(new Link(vertx, null), nodes).send(order, Duration.ofMinutes(1))))
+                  await(
+                      new Calls(Link.onEachThread(vertx, 1, null).getFirst(), nodes)
+                          .send(order, Duration.ofMinutes(1))))
           .isInstanceOfSatisfying(
               RefusedException.class, e -> assertThat(e.problem()).isEqualTo(Problem.REVOKED));
       vertx.close().await();

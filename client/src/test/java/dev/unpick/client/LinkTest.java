@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.unpick.client.wire.HttpClients;
 import io.vertx.core.Future;
+import io.vertx.core.Promise;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.buffer.Buffer;
@@ -21,6 +22,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.concurrent.TimeoutException;
 import java.util.logging.Logger;
 import java.util.logging.SimpleFormatter;
@@ -44,13 +46,33 @@ class LinkTest {
     VertxOptions options = HttpClients.vertxOptions(1);
     options.getAddressResolverOptions().setHostsPath(hosts.toString());
     vertx = Vertx.vertx(options);
-    link = new Link(vertx, null);
+    link = Link.onEachThread(vertx, 1, null).getFirst();
   }
 
   @AfterEach
   void stop() throws IOException {
     server.close();
     vertx.close().await();
+  }
+
+  @Test
+  void onlyAFewConnectionsToANodeAreOpenedAtATime() {
+    var begun = new ArrayList<Promise<Void>>();
+    NodeLink toNode = new NodeLink(link, node);
+    for (int flight = 0; flight < 100; flight++) {
+      toNode.connectInTurn(
+          () -> {
+            begun.add(Promise.promise());
+            return begun.getLast().future();
+          });
+    }
+
+    for (int ended = 0; ended < 100; ended++) {
+      assertThat(begun).hasSize(Math.min(100, ended + NodeLink.MAX_CONNECTING));
+      begun
+          .get(ended)
+          .handle(ended % 2 == 0 ? Future.succeededFuture() : Future.failedFuture("refused"));
+    }
   }
 
   @Test
