@@ -17,12 +17,17 @@ import org.jspecify.annotations.Nullable;
 
 /** One partition's actions with their revisions, in position order, decoded a page ahead. */
 final class Feed implements Replay.Source {
-  private static final int PAGE = 2048;
+  private static final int LONGEST_PAGE = 2048;
+  private static final int SHORTEST_PAGE = 64;
+
+  /** The feeds that are read together share so many actions among their pages. */
+  private static final int ALL_PAGES = 1 << 18;
 
   private final int partition;
   private final Store store;
   private final long fromClock;
   private final Executor reader;
+  private final int pageActions;
 
   // The reader's side. Only one page is being read at a time.
   private final ArrayDeque<Revised> revised = new ArrayDeque<>();
@@ -35,7 +40,8 @@ final class Feed implements Replay.Source {
   private List<Revised> page = List.of();
   private int index;
 
-  Feed(int partition, Store store, long fromClock, Executor reader) {
+  Feed(int partition, Store store, long fromClock, int feeds, Executor reader) {
+    pageActions = Math.clamp(ALL_PAGES / feeds, SHORTEST_PAGE, LONGEST_PAGE);
     this.fromClock = fromClock;
     lastClock = fromClock - 1;
     this.partition = partition;
@@ -78,7 +84,7 @@ final class Feed implements Replay.Source {
   }
 
   private List<Revised> mergePage() {
-    List<Action> actions = new Archive(store).actions(lastClock, PAGE);
+    List<Action> actions = new Archive(store).actions(lastClock, pageActions);
     var merged = new ArrayList<Revised>(actions.size());
     for (Action action : actions) {
       takeRevisedBefore(action.position(), merged);

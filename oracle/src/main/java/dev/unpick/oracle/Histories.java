@@ -23,7 +23,7 @@ record Histories(List<Store> stores, long fromClock) {
   }
 
   Feed feed(int partition, Executor reader) {
-    return new Feed(partition, stores.get(partition - 1), fromClock, reader);
+    return new Feed(partition, stores.get(partition - 1), fromClock, partitions(), reader);
   }
 
   List<Feed> feeds(Executor readers) {

@@ -106,8 +106,10 @@ final class PartitionReplay implements World.Lookback {
     }
     // Waiting only for earlier actions cannot go round in a circle.
     boolean earlier = !reached.isBefore(point);
-    while (earlier && all.get(partition - 1).reached.isBefore(point)) {
-      LockSupport.parkNanos(POLL_NANOS);
+    // A thousand that poll at the first pace would leave no core to the one that they wait for.
+    for (int polls = 1; earlier && all.get(partition - 1).reached.isBefore(point); ) {
+      LockSupport.parkNanos(polls * POLL_NANOS);
+      polls = Math.min(2 * polls, Math.ceilDiv(all.size(), 4));
     }
     Cells past = earlier ? shared.watched().at(partition, row, point) : null;
     if (past == null) {

@@ -104,7 +104,7 @@ public final class UnaffectedValues {
   }
 
   private static void follow(int partition, Store store, Map<Place, RowHistory> rows) {
-    var feed = new Feed(partition, store, 0, Runnable::run);
+    var feed = new Feed(partition, store, 0, 1, Runnable::run);
     for (Revised action = feed.next(); action != null; action = feed.next()) {
       for (RowRef row : rowsWritten(action)) {
         RowHistory history = rows.get(new Place(partition, row));

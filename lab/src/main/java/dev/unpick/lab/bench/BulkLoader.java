@@ -8,6 +8,7 @@ import dev.unpick.model.api.OutboxCommand;
 import dev.unpick.storage.Checkpoint;
 import dev.unpick.storage.DiskStore;
 import dev.unpick.storage.StoreOptions;
+import dev.unpick.storage.values.Values;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +31,9 @@ final class BulkLoader implements Rounds.Stage, AutoCloseable {
   private static final int MAX_TICKS_PER_ROUND = 3000;
   private static final long POLL_NANOS = 100_000;
   private static final long MAX_STORE_BYTES = 128 << 20;
+
+  /** Each full memtable becomes a file that stays open, in each of up to thousands of stores. */
+  private static final long LEAST_ROCKS_BYTES = 16 << 20;
 
   private final Catalog catalog;
   private final List<LoadingGroup> groups = new CopyOnWriteArrayList<>();
@@ -56,13 +61,27 @@ final class BulkLoader implements Rounds.Stage, AutoCloseable {
     this.clock = clock;
     this.outside = outside;
     int count = catalog.partitionCount() + 1;
-    StoreOptions options =
-        StoreOptions.ofMemory(
-            Math.min(MAX_STORE_BYTES, Runtime.getRuntime().maxMemory() / 4 / count));
+    StoreOptions options = storeOptions(count);
+    List<DiskStore> stores =
+        IntStream.range(0, count)
+            .parallel()
+            .mapToObj(group -> DiskStore.open(folder.resolve(Integer.toString(group)), options))
+            .toList();
     for (int group = 0; group < count; group++) {
-      DiskStore store = DiskStore.open(folder.resolve(Integer.toString(group)), options);
+      DiskStore store = stores.get(group);
       groups.add(new LoadingGroup(this, group, catalog, Settings.defaults(cluster), store));
     }
+  }
+
+  private static StoreOptions storeOptions(int count) {
+    StoreOptions even =
+        StoreOptions.ofMemory(
+            Math.min(MAX_STORE_BYTES, Runtime.getRuntime().maxMemory() / 4 / count));
+    Values.Budget values = even.values();
+    long rocksBytes = Math.max(LEAST_ROCKS_BYTES, values.rocksBytes());
+    return new StoreOptions(
+        new Values.Budget(values.cacheBytes(), values.filterBytes(), rocksBytes, null),
+        even.history());
   }
 
   @Override

@@ -13,6 +13,7 @@ import dev.unpick.model.store.Batch;
 import dev.unpick.storage.DiskStore;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
@@ -42,6 +43,8 @@ final class LoadingGroup {
     this.loader = loader;
     this.store = store;
     this.machine = Machines.open(group, catalog, settings, store, TERM, loader.now());
+    // Nobody is revoked yet, and thousands of partitions would take minutes to ask each other.
+    machine.gossipWith(_ -> List.of());
     this.thread =
         Thread.ofPlatform()
             .name("load " + catalog.groupName(group))

@@ -7,6 +7,7 @@ import dev.unpick.node.config.EffectiveLayout;
 import dev.unpick.node.config.GroupSpec;
 import dev.unpick.node.config.TopologyCache;
 import dev.unpick.storage.DiskStore;
+import dev.unpick.storage.StoreOptions;
 import dev.unpick.terminal.CommandFailure;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -20,6 +21,9 @@ import java.util.stream.Stream;
 
 /** The stores of a stopped cluster: for each partition, that of the replica which got furthest. */
 public final class Stores implements AutoCloseable {
+  private static final long LEAST_BYTES = 1 << 20;
+  private static final long MOST_BYTES = 96 << 20;
+
   private final List<Opened> partitions;
 
   private record Opened(Path folder, DiskStore store) {}
@@ -95,10 +99,12 @@ public final class Stores implements AutoCloseable {
 
   /** Other hosts need to return only one replica of each group. */
   private static Opened furthest(Testbed bed, GroupSpec group) {
+    long share = Runtime.getRuntime().maxMemory() / 2 / bed.cluster().groups().size();
+    StoreOptions options = StoreOptions.ofMemory(Math.clamp(share, LEAST_BYTES, MOST_BYTES));
     List<Opened> replicas =
         bed.storeFolders(group).stream()
             .filter(folder -> !bed.isElsewhere() || Files.exists(folder))
-            .map(folder -> new Opened(folder, DiskStore.openReadOnly(folder)))
+            .map(folder -> new Opened(folder, DiskStore.openReadOnly(folder, options)))
             .sorted(Comparator.comparingLong(replica -> -replica.store().lastBatch()))
             .toList();
     if (replicas.isEmpty()) {

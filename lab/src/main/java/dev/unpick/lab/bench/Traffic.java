@@ -19,6 +19,7 @@ import java.util.function.UnaryOperator;
 /** The live traffic of a run, with what is needed to judge its latency and its acknowledgements. */
 public final class Traffic implements AutoCloseable {
   private static final int WRITES_PER_THREAD = 30_000;
+  private static final int MOST_THREADS = 8;
   private static final Duration WARM_UP_STEP = Duration.ofSeconds(3);
 
   /** The warm-up ends after this many steps whose p99 is not below this share of the best. */
@@ -133,7 +134,7 @@ public final class Traffic implements AutoCloseable {
   }
 
   private static int threads(int rate) {
-    int most = Math.max(1, Runtime.getRuntime().availableProcessors() / 4);
+    int most = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MOST_THREADS);
     return Math.min(most, 1 + Math.ceilDiv(rate, WRITES_PER_THREAD));
   }
 }

@@ -54,6 +54,10 @@ final class OpenQuestions {
     return this;
   }
 
+  boolean hasLostChanges(String token) {
+    return lost.containsKey(token);
+  }
+
   /** How many of some effects have a payload on one side of a lost change. */
   long lost(
       List<String> tokens,

@@ -219,10 +219,11 @@ final class ProviderCheck {
       var wishes = new ArrayList<>(warnings);
       long spareTooMany = tokens.stream().mapToLong(questions::settled).sum();
       long spareTooFew = spareTooMany;
+      List<String> lost = tokens.stream().filter(questions::hasLostChanges).toList();
       var unshown = new ArrayList<Item>();
       for (Item item : account.items.values()) {
-        long forgotten = questions.lost(tokens, LostChange::after, account.kind, item.payload);
-        long takenBack = questions.lost(tokens, LostChange::before, account.kind, item.payload);
+        long forgotten = questions.lost(lost, LostChange::after, account.kind, item.payload);
+        long takenBack = questions.lost(lost, LostChange::before, account.kind, item.payload);
         for (long n = item.wanted + forgotten; n < item.held; n++) {
           if (!use(warnings, it -> OpenQuestions.shows(it, account.kind, item.payload))) {
             unshown.add(item);
