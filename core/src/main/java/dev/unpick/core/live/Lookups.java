@@ -30,6 +30,9 @@ public final class Lookups {
   private static final int RESENDS_PER_FLUSH = 1000;
   private static final int ID_BITS = 40;
 
+  /** Every partition may be probing the same one, which could then never catch up. */
+  private static final long PROBE_MICROS_PER_PARTITION = 250;
+
   /** A fetch that has been overdue this often is sent again, whatever may have become of it. */
   private static final int MOST_WAITS = 8;
 
@@ -50,7 +53,7 @@ public final class Lookups {
   private final Map<Ask, Pending> unsent = new LinkedHashMap<>();
   private final LinkedHashMap<Long, Pending> sent = new LinkedHashMap<>();
   private final FetchedRoom room = new FetchedRoom();
-  private final FetchLosses losses = new FetchLosses(RESEND_MICROS / 3);
+  private final FetchLosses losses;
   private int awaitedRows;
   private long lastId;
   private long inUseUntil;
@@ -286,6 +289,8 @@ public final class Lookups {
     this.parts = parts;
     this.repairs = repairs;
     lastId = firstId(parts);
+    long turn = PROBE_MICROS_PER_PARTITION * parts.catalog().partitionCount();
+    losses = new FetchLosses(Math.max(RESEND_MICROS / 3, turn));
   }
 
   private boolean isOwn(Address address) {
