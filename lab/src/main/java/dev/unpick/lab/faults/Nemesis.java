@@ -328,7 +328,7 @@ final class Nemesis {
     int dice = random.nextInt(5);
     if (dice == 0) {
       return cluster.groups().get(Catalog.COORDINATOR);
-    } else if (dice == 1 || repair.isEmpty() || repair.get().partitions().isEmpty()) {
+    } else if (dice == 1 || repair.isEmpty()) {
       return Loops.pick(targets, random);
     }
     ToLongFunction<Tally> work =
@@ -339,7 +339,9 @@ final class Nemesis {
             .sorted(Comparator.comparingLong(share -> -work.applyAsLong(share.tally())))
             .limit(Math.max(BUSIEST, cluster.groups().size() / 3))
             .toList();
-    return cluster.groups().get(Loops.pick(busiest, random).partition());
+    return busiest.isEmpty()
+        ? Loops.pick(targets, random)
+        : cluster.groups().get(Loops.pick(busiest, random).partition());
   }
 
   /** A long fault must leave the run some time to go on. */
