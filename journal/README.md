@@ -100,6 +100,7 @@ their day. The current ones are in [performance](../docs/reference/performance.m
 |---|---|
 | [The oracle](oracle.md) | One serial replay that judges any number of repairs |
 | [Verifying a repair](verify.md) | The oracle on a live cluster: starting rows, half-published repairs, bounded memory, and the rules that it lacked |
+| [The checks before 0.5.0](last-checks.md) | Fault runs, three upgrades and the earlier bugs' scripts, and an oracle that misread 0.3.0 |
 | [Checks without excuses](checks-without-excuses.md) | An oracle that works kept runs out, three laws, losses in the simulator, and what they found |
 | [The rare seeds](rare-seeds.md) | Every failure of tens of thousands of simulator seeds, sorted by root |
 | [What only the lost history knew](second-losses.md) | Two losses in a row, a needless `read-lost`, and a forgotten node |

@@ -10,7 +10,7 @@ Nodes were killed, paused, stopped, cut off in one direction or both, wiped, dra
 
 ## The promises
 
-The last column names edits to a right record. All 21 were caught.
+The last column names edits to a right record. All 24 were caught.
 
 | Promise | From | Judged by | Spoilt by |
 |---|---|---|---|
@@ -32,8 +32,10 @@ The last column names edits to a right record. All 21 were caught.
 | A large repair shows nothing until two have applied it | [Security](../docs/reference/security.md) | Its orders, and all reads before the second | Dropping or delaying the second |
 | Each end is told, signed, under one id | [Webhooks](../docs/operate/monitoring.md#webhooks) | A receiver that fails one request in ten | Dropping or redating events |
 | A dead or drained node's replicas move, and a deployment ends, while the cluster serves | [Nodes](../docs/operate/nodes.md) | Waiting for each | The first run's deployment failed |
+| A small repair overtakes, counts as the earlier, and leaves the same state. It ends in an outage that it cannot reach | [Overtaking](../docs/reference/repair.md) | Amendments approved just behind revocations. A read may show either repair alone | Leaving its row as it was |
+| A flood is refused first, and saves only what it was told | [Overload](../docs/reference/operations.md) | Nobody else is `overloaded` within 8 s. The flood's counter against its answers | A bystander's refusal, or the counter |
 
-**Not judged:** the brief's sizes (25,000 writes a second, 200,000 readers, 50 services, 30 days), mail, money, patches, labels, MCP, sign-on, attached databases, resumes, restores, power cuts and wrong clocks.
+**Not judged:** the others' latency in a flood, the brief's sizes (25,000 writes a second, 200,000 readers, 50 services, 30 days), mail, money, patches, labels, MCP, sign-on, attached databases, resumes, restores, power cuts and wrong clocks.
 
 ## Runs
 
@@ -42,9 +44,12 @@ The last column names edits to a right record. All 21 were caught.
 | `cc9e579c` | 752989 | 59,865 | 10: four outages, two healings, a wipe, a deployment | **The deployment failed.** The other complaints were traced to the checker, and the record was not judged again |
 | `da7164b4` | 787575 | 59,193 | 13: three outages, a healing, two wipes, a deployment, all killed | Right at three quiet points. **The fourth was not judged** |
 | `da7164b4` | 499758 | 21,755 | 19: an outage, three drains, and kills, pauses and cuts | Right |
+| Before `b8e131cf` | 599160 | 12,977 | 6, with a flood. Two overtakings | Two complaints, both the checker's |
+| `5d943513` | 602033 | 30,469 | 18: three outages, two healings, a flood, a deployment, all killed. Five overtakings | Right. 53,000 of the flood's 72,000 writes were refused, and nobody else's |
 
 In the first, the checker did not know that [steps wait for open decisions](correcting-once.md), and took a small repair for one that needed two.
 In the second, the take-back of a stop waited at `needs-approval`, which the operator never gave. It had no limit and no holding question, which leaves a relapse.
+In the fourth, the model expected a row before it was made, and took every `overloaded` for an early one. Two bystanders had got it after 8.3 s, on a machine with six times too few cores.
 
 ## What was found
 
