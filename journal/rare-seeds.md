@@ -121,6 +121,8 @@ Of 15,500, run while the fixes went in, 15 failed. Those after a loss are in [th
 For the last, widening the fence when the frontier loses in long strides was tried first. It widened, and the seed still failed. Going by the draft's last entry alone passed the seed and was wrong,
 since a set that only ends a difference is not counted there.
 
+A repair that was overtaken kept a cited answer that it had asked for before the overtaker changed it, and so left no decision (140800003). Rebasing now tells of answers again, as it does of rows.
+
 Five checks were wrong: the oracle's step 2 ignored the snapshot that step 1 ran on (140100147), and it knew a fact only by today's jar (140400731). A write that no longer wipes a counter was taken for a fix (140002431).
 A correction was judged by a repair that came after it had left (140301139). A withdrawn call's reversal was taken for an orphan (140501044).
 

@@ -1,5 +1,6 @@
 package dev.unpick.testkit;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
@@ -170,6 +171,21 @@ class OvertakingTest extends SlowRepair {
 
     finishAll();
     assertThat(unpick.get(OWED, "jam")).isEqualTo(2);
+  }
+
+  @Test
+  void andAnAnswerThatOnlyTheLargeOneCites() {
+    frontierStopsHere();
+    Reply.Done quote = unpick.as("small").call(QUOTE, new In("tea", 0));
+    unpick.as("large").cite(requireNonNull(quote.receipt())).call(BILL, new In("tea", 2));
+    unpick.revoke("large");
+    holdUpTheSlowService();
+    RepairView large = after(unpick.order(new Control.Reinstate(unpick.author(), "large", true)));
+
+    assertOvertakes(unpick.startRevoking("small"), large);
+
+    finishAll();
+    assertThat(unpick.decisions()).hasSize(1);
   }
 
   @Test

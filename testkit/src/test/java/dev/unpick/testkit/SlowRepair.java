@@ -44,6 +44,7 @@ abstract class SlowRepair {
   static final Endpoint<In> BUY = new Endpoint<>("shop", "buy", In.class, "key");
   static final Endpoint<In> MOVE = new Endpoint<>("shop", "move", In.class, "key");
   static final Endpoint<In> CHECK = new Endpoint<>("shop", "check", In.class, "key");
+  static final Endpoint<In> QUOTE = new Endpoint<>("shop", "quote", In.class, "key");
   static final Endpoint<In> BILL = new Endpoint<>("bank", "bill", In.class, "key");
   static final Endpoint<In> COPY = new Endpoint<>("bank", "copy", In.class, "key");
   static final Endpoint<In> OFFER = new Endpoint<>("shop", "offer", In.class, "key");
@@ -72,6 +73,7 @@ abstract class SlowRepair {
                       .handler(Handler.of(MOVE, 1, (it, in) -> item(it).add(STOCK, in.number)))
                       .handler(Handler.of(CHECK, 1, SlowRepair::check))
                       .handler(Handler.of(OFFER, 1, SlowRepair::offer))
+                      .handler(Handler.answering(QUOTE, 1, (it, _) -> item(it).get(PRICE)))
                       .build(),
                   1)
               .add(
@@ -132,6 +134,11 @@ abstract class SlowRepair {
   }
 
   RepairView startLarge() {
+    holdUpTheSlowService();
+    return after(unpick.startRevoking("large"));
+  }
+
+  void holdUpTheSlowService() {
     cluster.setConditions(
         new Conditions() {
           @Override
@@ -139,7 +146,6 @@ abstract class SlowRepair {
             return group == SLOW ? BACKLOG.toNanos() / 1000 : 0;
           }
         });
-    return after(unpick.startRevoking("large"));
   }
 
   RepairView after(RepairView repair) {

@@ -210,7 +210,7 @@ final class ChangePropagation {
             position, row, cell.number(), until == null ? bound : until, known ? value : null));
   }
 
-  /** Amends the calls that an action makes otherwise than it did, and tells of another answer. */
+  /** Amends the calls that an action makes otherwise than it did. */
   void calls(Action action, Run before, Run after) {
     // A call that moves is withdrawn from its old place, and made again in the new one.
     Differences.forEach(
@@ -221,12 +221,17 @@ final class ChangePropagation {
             findings.add(
                 new Finding.Amended(
                     action, Objects.requireNonNull(call == null ? old : call), call == null)));
+  }
+
+  /** Tells of another answer. A reader may have asked for it before an overtaker changed it. */
+  void answer(Action action, Run before, Run after, boolean rebased) {
     boolean citable =
         action.origin() instanceof Origin.Request
             && action.run().isDone()
             && !action.run().answer().isEmpty();
     if (citable
-        && (before.isDone() != after.isDone()
+        && (rebased
+            || before.isDone() != after.isDone()
             || (after.isDone() && !before.answer().equals(after.answer())))) {
       findings.add(new Finding.Answered(action.position(), after.answerCells().get(1)));
     }
