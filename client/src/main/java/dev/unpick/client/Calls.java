@@ -151,7 +151,7 @@ final class Calls {
   /** An answer that is not a problem document comes from a proxy, and leaves the outcome open. */
   static Reply.Refused refusal(URI node, Link.Answer answer) {
     try {
-      return Json.read(answer.body().toString(), ProblemDetails.class).toRefusal();
+      return Json.readAnswer(answer.body().toString(), ProblemDetails.class).toRefusal();
     } catch (IllegalArgumentException _) {
       return Reply.refuse(
           answer.status() >= 500 || answer.status() == 429

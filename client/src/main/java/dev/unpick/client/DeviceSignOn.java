@@ -59,7 +59,7 @@ public final class DeviceSignOn implements AutoCloseable {
     var last = new RefusedException(Problem.BAD_REQUEST, "Name a node");
     for (URI node : nodes) {
       try {
-        return Json.read(ask(node.resolve(path), body), type);
+        return Json.readAnswer(ask(node.resolve(path), body), type);
       } catch (RefusedException e) {
         if (!e.problem().retryable()) {
           throw e;
@@ -94,7 +94,7 @@ public final class DeviceSignOn implements AutoCloseable {
 
   private static String textOrThrow(int status, String text) {
     if (status != 200) {
-      throw new RefusedException(Json.read(text, ProblemDetails.class).toRefusal());
+      throw new RefusedException(Json.readAnswer(text, ProblemDetails.class).toRefusal());
     }
     return text;
   }

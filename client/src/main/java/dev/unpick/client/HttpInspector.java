@@ -102,13 +102,14 @@ public final class HttpInspector implements Inspector {
   public Decided decide(DecisionOrder order) {
     var keyed =
         order.idempotencyKey() == null ? order.withKey(UUID.randomUUID().toString()) : order;
-    return Json.read(exchange.send("POST", "/v1/decisions", Json.write(keyed)), Decided.class);
+    return Json.readAnswer(
+        exchange.send("POST", "/v1/decisions", Json.write(keyed)), Decided.class);
   }
 
   @Override
   public Decided reopen(long repair, String reason) {
     String body = Json.write(Map.of("reason", reason));
-    return Json.read(
+    return Json.readAnswer(
         exchange.send("POST", "/v1/repairs/" + repair + "/reopen", body), Decided.class);
   }
 
@@ -119,7 +120,7 @@ public final class HttpInspector implements Inspector {
 
   @Override
   public RepairView release(long repair, ReleaseOrder order) {
-    return Json.read(
+    return Json.readAnswer(
         exchange.send("POST", "/v1/repairs/" + repair + "/release", Json.write(order)),
         RepairView.class);
   }
@@ -137,7 +138,7 @@ public final class HttpInspector implements Inspector {
   @Override
   public RepairView closeQuestion(String question, @Nullable Long seen, String reason) {
     String body = Json.write(new Orders.CloseQuestion(question, reason, seen));
-    return Json.read(exchange.send("POST", "/v1/questions/close", body), RepairView.class);
+    return Json.readAnswer(exchange.send("POST", "/v1/questions/close", body), RepairView.class);
   }
 
   @Override
@@ -222,7 +223,7 @@ public final class HttpInspector implements Inspector {
   @Override
   public FeedPage feed(String service, @Nullable String cursor) {
     String body = Json.write(new FeedRequest(service, cursor));
-    return Json.read(exchange.send("POST", "/v1/feed", body), FeedPage.class);
+    return Json.readAnswer(exchange.send("POST", "/v1/feed", body), FeedPage.class);
   }
 
   @Override
@@ -260,7 +261,7 @@ public final class HttpInspector implements Inspector {
     }
 
     <T> T as(Class<T> type) {
-      return Json.read(exchange.send("GET", target.toString(), null), type);
+      return Json.readAnswer(exchange.send("GET", target.toString(), null), type);
     }
 
     <T> Page<T> page(Paging paging, Class<T> item) {
@@ -270,8 +271,9 @@ public final class HttpInspector implements Inspector {
     <T> Page<T> page(Class<T> item) {
       String body = exchange.send("GET", target.toString(), null);
       try {
-        return Json.MAPPER.readValue(
-            body, Json.MAPPER.getTypeFactory().constructParametricType(Page.class, item));
+        return Json.answerMapper()
+            .readValue(
+                body, Json.MAPPER.getTypeFactory().constructParametricType(Page.class, item));
       } catch (JsonProcessingException e) {
         throw new UncheckedIOException("The node's answer is not a page", e);
       }

@@ -103,7 +103,7 @@ final class Lines {
         case "answer" -> answer = in.raw();
         case "receipt" -> receipt = in.string();
         case "fields" -> fields = in.takeNull() ? null : Json.read(in.raw(), ObjectNode.class);
-        case "problem" -> problem = Json.read(in.raw(), ProblemDetails.class);
+        case "problem" -> problem = Json.readAnswer(in.raw(), ProblemDetails.class);
         case "forwarded" -> forwarded = in.flag();
         default -> in.skip();
       }

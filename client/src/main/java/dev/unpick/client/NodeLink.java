@@ -97,7 +97,7 @@ final class NodeLink {
       Set<Finder> finders = asking;
       asking = new HashSet<>();
       link.probe(node, "/health/groups", PROBE_MILLIS)
-          .map(answer -> Json.read(answer.body().toString(), Topology.Standings.class))
+          .map(answer -> Json.readAnswer(answer.body().toString(), Topology.Standings.class))
           .onSuccess(standings -> finders.forEach(finder -> finder.hear(node, standings)))
           .onComplete(
               _ ->

@@ -216,7 +216,7 @@ public final class UnpickClient implements AutoCloseable {
   public <T> CompletableFuture<T> call(
       String token, String method, String pathAndQuery, @Nullable Object body, Class<T> answer) {
     return send(token, method, pathAndQuery, body == null ? null : Json.write(body), deadline)
-        .thenApply(json -> Json.read(json, answer));
+        .thenApply(json -> Json.readAnswer(json, answer));
   }
 
   private CompletableFuture<String> send(
@@ -305,7 +305,7 @@ public final class UnpickClient implements AutoCloseable {
     return send(token, "GET", "/v1/routes", null, patience)
         .thenAccept(
             json -> {
-              Topology found = Json.read(json, Topology.class);
+              Topology found = Json.readAnswer(json, Topology.class);
               // A node with an older cluster file knows fewer groups than the lanes already use.
               if (found.groups().size() >= topology.groups().size()) {
                 topology = found;

@@ -77,6 +77,8 @@ public final class Json {
   private static final class Variants {
     static final ObjectMapper COMPONENTS =
         MAPPER.copy().registerModule(DerivedMembers.notWritten());
+    static final ObjectMapper ANSWERS =
+        MAPPER.copy().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
     static final ObjectMapper NULLS =
         MAPPER.copy().setAnnotationIntrospector(new RequiredComponents(true));
   }
@@ -193,6 +195,16 @@ public final class Json {
   /** Decodes a client's body, once it is known to be within the limits. */
   public static <T> T readBody(String json, Class<T> type) {
     return read(admit(json, Limits.JSON_DEPTH + BODY_LEVELS), type);
+  }
+
+  /** Decodes a node's answer, in which a later release may have more members. */
+  public static <T> T readAnswer(String json, Class<T> type) {
+    T plain = PlainJson.read(json, type);
+    return plain != null ? plain : read(answerMapper(), json, type);
+  }
+
+  public static ObjectMapper answerMapper() {
+    return Variants.ANSWERS;
   }
 
   /** Decodes what was written from this very type, whose nulls were left out. */
