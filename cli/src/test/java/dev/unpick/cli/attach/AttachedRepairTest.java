@@ -67,6 +67,23 @@ class AttachedRepairTest extends OnPostgres {
   }
 
   @Test
+  void anUnblockingIsNotDoneWhileTheDatabaseStillRefusesTheRole() throws Exception {
+    attach(ITEMS);
+    shop.as("bot", BAD_PRICE);
+    shop.revoke("bot");
+
+    RepairView order = shop.unpick.order(new Control.Unblock(shop.unpick.author(), List.of("bot")));
+    shop.unpick.cluster().timeline().runFor(Duration.ofSeconds(5));
+
+    assertThatThrownBy(() -> shop.as("bot", BAD_PRICE)).hasMessageContaining("bot is revoked");
+    assertThat(shop.unpick.show(order).state()).isEqualTo(RepairView.State.APPLYING);
+    assertThat(RepairText.progress(shop.unpick.show(order))).contains("shop", "adapter");
+    shop.settle();
+    assertThat(shop.unpick.show(order).state()).isEqualTo(RepairView.State.DONE);
+    shop.as("bot", BAD_PRICE);
+  }
+
+  @Test
   void tablesKeysAndColumnsGoByTheirOwnNames() throws Exception {
     attach(ITEMS);
     shop.as("bot", BAD_PRICE);

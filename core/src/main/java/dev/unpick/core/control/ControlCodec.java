@@ -63,7 +63,8 @@ public final class ControlCodec {
     ReviewStatus.CODEC.writer().accept(out, report.reviews());
     out.optional(report.callees(), Callees.CODEC.writer())
         .optional(report.survey(), Outage.Survey.CODEC.writer())
-        .map(report.obstacles(), Encoder::number, Encoder::constant);
+        .map(report.obstacles(), Encoder::number, Encoder::constant)
+        .flag(report.databaseLags());
   }
 
   private static Report readReport(Decoder in) {
@@ -88,7 +89,8 @@ public final class ControlCodec {
         in.hasMore() ? ReviewStatus.CODEC.reader().apply(in) : ReviewStatus.UNKNOWN,
         in.hasMore() ? in.optional(Callees.CODEC.reader()) : null,
         in.hasMore() ? in.optional(Outage.Survey.CODEC.reader()) : null,
-        in.hasMore() ? in.map(Decoder::number, Overtaking.Obstacle::read) : Map.of());
+        in.hasMore() ? in.map(Decoder::number, Overtaking.Obstacle::read) : Map.of(),
+        in.hasMore() && in.flag());
   }
 
   private static List<ListSize> readQuestions(Decoder in) {

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param callees what its handlers may call, until the coordinator has stored that
  * @param survey its answer to an outage
  * @param obstacles by epoch, why it cannot overtake
+ * @param databaseLags whether its attached database has yet to enforce {@code blockVersion}
  */
 public record Report(
     Version version,
@@ -48,7 +49,8 @@ public record Report(
     ReviewStatus reviews,
     @Nullable Callees callees,
     Outage.@Nullable Survey survey,
-    Map<Long, Overtaking.Obstacle> obstacles) {
+    Map<Long, Overtaking.Obstacle> obstacles,
+    boolean databaseLags) {
 
   /**
    * Where one epoch stands.

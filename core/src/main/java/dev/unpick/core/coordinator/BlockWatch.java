@@ -4,6 +4,8 @@ import dev.unpick.core.control.Report;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.attach.Attached;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -34,11 +36,25 @@ final class BlockWatch {
 
   void confirmUnblockings() {
     for (Repair repair : repairStore.active(it -> it.unblockVersion != 0)) {
-      if (reports.all(report -> report.blockVersion() >= repair.unblockVersion)) {
+      if (stillBlocking(repair).isEmpty()) {
         repair.unblockVersion = 0;
         repairStore.save(repair);
       }
     }
+  }
+
+  /** The partitions that may still refuse a principal whom a repair has let in, and why. */
+  Map<Integer, String> stillBlocking(Repair repair) {
+    var reasons = new TreeMap<Integer, String>();
+    for (int partition : repair.unblockVersion == 0 ? List.<Integer>of() : reports.partitions()) {
+      Report report = reports.of(partition);
+      if (report == null || report.blockVersion() < repair.unblockVersion) {
+        reasons.put(partition, "has not confirmed the unblocking");
+      } else if (report.databaseLags()) {
+        reasons.put(partition, "has not heard from its adapter");
+      }
+    }
+    return reasons;
   }
 
   List<Integer> notBlocked(Repair repair) {

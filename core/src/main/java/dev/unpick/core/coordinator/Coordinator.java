@@ -160,7 +160,7 @@ public final class Coordinator implements Machine {
             case AuditCommand audit -> trail.submit(audit, now);
             case Command.SaveTopology save -> topology.save(save.topology());
             case Query.ShowRepairWaits query ->
-                new Waits(catalog, repairStore, this::courseOf)
+                new Waits(catalog, repairStore, blocks, this::courseOf)
                     .answer(query, maintenance.expiry.overdue(), now);
             case Query.ShowStanding query ->
                 new Query.Stands(repairStore.standing(query.principal()));
@@ -237,13 +237,10 @@ public final class Coordinator implements Machine {
   private RepairView view(Repair repair, List<Ruling> rulings, long now) {
     RepairProgress course = courseOf(repair);
     var holdups = new ArrayList<RepairView.Holdup>();
-    if (course != null) {
-      course
-          .holders(now)
-          .forEach(
-              (partition, why) ->
-                  holdups.add(new RepairView.Holdup(catalog.groupName(partition), why)));
-    }
+    Map<Integer, String> holders =
+        course == null ? blocks.stillBlocking(repair) : course.holders(now);
+    holders.forEach(
+        (partition, why) -> holdups.add(new RepairView.Holdup(catalog.groupName(partition), why)));
     return new RepairView(
         repair.id,
         shown(repair),

@@ -10,6 +10,7 @@ import dev.unpick.model.view.Backlogs.OfRepair;
 import dev.unpick.model.view.Backlogs.Wait;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -17,7 +18,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Says what each unfinished repair waits for, and for how long it has. */
 record Waits(
-    Catalog catalog, RepairStore repairStore, Function<Repair, @Nullable RepairProgress> courses) {
+    Catalog catalog,
+    RepairStore repairStore,
+    BlockWatch blocks,
+    Function<Repair, @Nullable RepairProgress> courses) {
   private static final int HOLDERS_NAMED = 4;
 
   Query.RepairWaits answer(Query.ShowRepairWaits query, Query.Overdue history, long now) {
@@ -25,11 +29,7 @@ record Waits(
     for (Repair repair : repairStore.open()) {
       RepairProgress course = courses.apply(repair);
       if (course != null) {
-        String holders =
-            course.holders(now).entrySet().stream()
-                .limit(HOLDERS_NAMED)
-                .map(holder -> catalog.groupName(holder.getKey()) + " " + holder.getValue())
-                .collect(joining("; "));
+        String holders = describe(course.holders(now));
         waits.add(new OfRepair(repair.id, Wait.PROGRESS, seconds(course.movedAt(), now), holders));
         RepairView.Outage outage = course.outage();
         if (outage != null) {
@@ -43,6 +43,10 @@ record Waits(
       if (repair.phase() == Phase.PLAN) {
         waits.add(new OfRepair(repair.id, Wait.APPROVAL, age(repair, now), ""));
       }
+    }
+    for (Repair repair : repairStore.active(each -> each.unblockVersion != 0)) {
+      String holders = describe(blocks.stillBlocking(repair));
+      waits.add(new OfRepair(repair.id, Wait.PROGRESS, age(repair, now), holders));
     }
     for (Repair repair :
         repairStore.active(each -> each.isWithheld() && !each.phase().isStopped())) {
@@ -66,6 +70,13 @@ record Waits(
       ages.put(id, repair == null || repair.phase().isOpen() ? 0 : age(repair, now));
     }
     return new Query.RepairWaits(waits, ages, history);
+  }
+
+  private String describe(Map<Integer, String> holders) {
+    return holders.entrySet().stream()
+        .limit(HOLDERS_NAMED)
+        .map(holder -> catalog.groupName(holder.getKey()) + " " + holder.getValue())
+        .collect(joining("; "));
   }
 
   private static OfRepair forAnswers(long repair, List<Question> open, long now) {

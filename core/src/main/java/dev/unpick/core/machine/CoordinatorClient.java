@@ -343,7 +343,8 @@ final class CoordinatorClient {
             reviews.status(),
             areCalleesStored() ? null : parts.flows().callees(),
             repairs.survey(peers -> recovery.unconfirmed(peers, now), now),
-            repairs.obstacles());
+            repairs.obstacles(),
+            reported != null && reported.isBehind(revocations.version()));
     var footing =
         new Lineage.Footing(
             stamp.get(),

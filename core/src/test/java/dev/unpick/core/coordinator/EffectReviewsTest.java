@@ -98,7 +98,8 @@ class EffectReviewsTest {
             status,
             null,
             null,
-            Map.of());
+            Map.of(),
+            false);
     reports.partitions().forEach(partition -> reports.take(partition, report, now));
     return reports;
   }
