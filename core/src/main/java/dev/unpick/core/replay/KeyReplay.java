@@ -320,7 +320,9 @@ public final class KeyReplay {
         | (published.equals(drafted) ? 0 : KeyDraft.Entry.CHANGES_EFFECTS)
         | (published.isEmpty() && drafted.isEmpty() ? 0 : KeyDraft.Entry.HAS_EFFECTS)
         | (revision != null && revision.awaitsDecision() ? KeyDraft.Entry.UNDECIDED : 0)
-        | (stored.standing().awaitsDecision() ? KeyDraft.Entry.WAS_UNDECIDED : 0);
+        | (revision != null && stored.standing().awaitsDecision()
+            ? KeyDraft.Entry.WAS_UNDECIDED
+            : 0);
   }
 
   /** Tells the partition's thread of a draft that is listed, or was. */
