@@ -123,8 +123,11 @@ since a set that only ends a difference is not counted there.
 
 A repair that was overtaken kept a cited answer that it had asked for before the overtaker changed it, and so left no decision (140800003). Rebasing now tells of answers again, as it does of rows.
 
-Five checks were wrong: the oracle's step 2 ignored the snapshot that step 1 ran on (140100147), and it knew a fact only by today's jar (140400731). A write that no longer wipes a counter was taken for a fix (140002431).
+A repair that a resume cuts off publishes even the actions that still wait for an answer. That took their earlier decisions off the list, though no revision had settled them (140803089).
+
+Six checks were wrong: the oracle's step 2 ignored the snapshot that step 1 ran on (140100147), and it knew a fact only by today's jar (140400731). A write that no longer wipes a counter was taken for a fix (140002431).
 A correction was judged by a repair that came after it had left (140301139). A withdrawn call's reversal was taken for an orphan (140501044).
+A question that lapsed before the simulator had seen it did not count as left (140803433).
 
 Three failed for known causes: 140400236 and 140502460 for `WorkIsLinear`, and 140401229 as 70014504 does. Seed 3060014, a plan of amendments that expiry had passed, passes. 70010989 still costs 3.2 times as much for each unit, where 3 is allowed.
 

@@ -2,7 +2,8 @@ package dev.unpick.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.unpick.core.inspect.Viewer;import dev.unpick.model.view.DecisionFilter;
+import dev.unpick.core.inspect.Viewer;
+import dev.unpick.model.view.DecisionFilter;
 import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;

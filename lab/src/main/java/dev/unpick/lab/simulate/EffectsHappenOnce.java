@@ -36,6 +36,7 @@ final class EffectsHappenOnce implements Checker, Consumer<Oracle.Effect> {
   private final Catalog heard;
   private final Checker changes;
   private final List<Decision> left = new ArrayList<>();
+  private final List<EffectView> lapsed = new ArrayList<>();
   private final MemoryCluster cluster;
   private final Replicas replicas;
   private final Repairs repairs;
@@ -54,7 +55,7 @@ final class EffectsHappenOnce implements Checker, Consumer<Oracle.Effect> {
     heard = application.asHeard();
     changes =
         application.changesKinds()
-            ? new EffectsOutliveDeployments(application, cluster, replicas, rollout, left)
+            ? new EffectsOutliveDeployments(application, cluster, replicas, rollout, left, lapsed)
             : new Checker() {};
     this.cluster = cluster;
     this.replicas = replicas;
@@ -119,6 +120,7 @@ final class EffectsHappenOnce implements Checker, Consumer<Oracle.Effect> {
 
   /** Nobody answered in time, and a question says so. */
   void lapsed(EffectView effect, @Nullable Decision question) {
+    lapsed.add(effect);
     if (question != null) {
       left.add(question);
     }
