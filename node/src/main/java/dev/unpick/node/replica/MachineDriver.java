@@ -159,7 +159,7 @@ final class MachineDriver {
       }
     }
     if (mayHaveWork && !retiring && (!workedSinceDrain || inbox.isEmpty())) {
-      work(now, (long) ((fedNanos - nowNanos) / feedingPerWork()));
+      work(now, (long) (Math.min(fedNanos - nowNanos, MAX_FEED_NANOS) / feedingPerWork()));
     }
     if (undrained && (isFull() || nanosUntilDrain(System.nanoTime()) <= 0)) {
       drain();
