@@ -6,7 +6,7 @@ Other entries have the runs that guided their own work. Each was right unless it
 ## How the time was spent
 
 An earlier attempt lost most of its runs to time limits that ended the oracle's check. A checked run takes 75 to 145 s, of which the repair is often a twentieth, so three pairs of one scenario take 12 minutes.
-We had about an hour. So the night got three pairs, and most scenarios one run or pair: enough to show a target missed by a factor of two, but not a gain of a fifth.
+We had about 65 minutes. So the night got three pairs, and most scenarios one run or pair: enough to show a target missed by a factor of two, but not a gain of a fifth.
 
 The night's check takes 31 s, against 15 at eb0069d9. Probably that is releasing the effects that wait for decisions, since other scenarios' checks did not grow.
 
@@ -40,6 +40,20 @@ One pair each, in turns, with `--warm-up 20`. Each cell has eb0069d9, then a6826
 | `queue`, a6826c21 alone | 14.0 | 1.0 | 256 | 953 | 24 | 516 |
 
 `arena` left 3,038 decisions before, and 18 now.
+
+After [tuning](tuning-repairs.md), 1c66a4f8 ran each once more, on another quiet machine. Only `queue` had eb0069d9 beside it, which took 150 s and was stopped before its check.
+
+| | `repair_s` | Executions an action | `extra_cpu_us` | `live_cores` | Live p50 before, ms |
+|---|---|---|---|---|---|
+| `app insurer` | 6.03 | 0.99 | 289 | 11.0 | 3.2 |
+| `fan-in` | 4.80 | 0.98 | 52 | 9.7 | 3.1 |
+| `look-ups` | 4.75 | 1.39 | 131 | 9.4 | 3.5 |
+| `app arena` | 25.4 | 1.99 | 358 | 10.9 | 3.8 |
+| `queue` | 8.40 | 1.0 | 190 | 9.2 | 2.9 |
+
+Do not compare these `extra_cpu_us` with those above. Live traffic now [spends idle cores](live-latency.md#the-gaps), which are subtracted, and gives them up in a repair.
+
+There `backup` restored 350 MB in 1.05 s, which the disk wrote in 0.21. `live` held 225,000 writes a second at a p99 of 37 ms, for 49 µs of CPU each, and failed twice at 232,000.
 
 ## Ten million actions
 
