@@ -1,7 +1,7 @@
 # Live latency
 
 Under the night's 25,000 writes a second, a write took 7 ms at the median, most of it waiting for company in the client's lane and then in `BatchTimer`. During a repair p99 was 55 ms.
-The targets are 3 and 35 ms. With the changes below the median is about 3 ms. **The p99 is missed.**
+The targets are 3 and 35 ms. With the changes below the median was 2.9 to 3.8 ms. **The p99 is missed.**
 
 ## The runs
 
@@ -70,4 +70,4 @@ A node that never gets quieter keeps the first eight rounds alone.
 | eb0069d9 | 132 | 110 | 94, 100 | 21,375 |
 | Now | 155 | 112 | 83 | 30,375 |
 
-Turns among principals and the throttle were under 0.7 µs together. So the fall is put down to the drill, which no run has shown by itself.
+No step of a write stood out as new or dearer in the profiles. On 32 cores one right run at 1c66a4f8 then gave 225,000, with no old one beside it. The drill is the likeliest cause of the fall, but no run has shown that by itself.

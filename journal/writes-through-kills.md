@@ -57,7 +57,7 @@ One machine of 32 cores, three processes, one run of each, and all were right.
 Near the peak the nodes took about three cores more, whatever the rate. That fits three drills that were still running: with the quick compiler, the 21st round took 2.9 s of CPU, against 0.9 s at eb0069d9.
 Changing leaders in each round was 0.7 s of that, and most of the rest grew with the rounds before. The drill now changes leaders once, and takes new stores every six rounds. One more run, with no old one beside it, then gave 178,125.
 
-## What is left
+## What was left
 
 In set 3 the slow writes came from three kinds of episode, none of them over 0.8% of the writes:
 
@@ -97,6 +97,13 @@ A ★ applies only on a host with more than two nodes a core. No change was time
 | After a second's outage the client sent its backlog to whichever node answered first, a follower too | The client's `FailoverTest` | It uses a follower only once that has had a leader for a second |
 | A silent leader got a batch each 8 to 24 ms, and restarting nodes up to 50 probes a second | | Both are spaced by how slow it is |
 | Leadership went back to nodes that were 14 to 18 s old, in mid-repair | Six or seven times in each run of set 5, for up to 3 s | ★ It waits for 20 s after its last repair work. Always waiting a minute kept an idle cluster unbalanced, which a test on two cores caught |
+
+With all of them, and no trace, one run of each build followed the other on one machine, with `--warm-up 30`. The oracle found both right. The later build has other work on repairs too.
+
+| | Kills; whole services | `repair_s` | p99 with a majority, ms | Least second | Longest refusal, ms |
+|---|---|---|---|---|---|
+| eb0069d9 | 34; 8 | 35.1 | 3,179 | 0.31 | 7,403 |
+| c54d4632 | 20; 6 | 20.5 | 1,401 | 0.73 | 1,617 |
 
 What remains is the cost of starting a JVM. Restarted nodes' compilers and main threads take five cores. A whole service is away for 4 to 5 s, and its new leader needs up to 8 s more for its backlog.
 One such episode is 0.5 to 0.7% of a run's writes. Drafting ends after 9 s, and publishing then waits for three or four services in turn.
