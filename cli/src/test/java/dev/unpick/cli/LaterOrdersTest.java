@@ -65,7 +65,7 @@ class LaterOrdersTest {
       String note = edit("cafe.tab", "note=oops", "clerk");
       Path file = Files.writeString(folder.resolve("undo.csv"), "action,undo\n" + note + ",yes\n");
 
-      CommandsTest.run(
+      CafeCluster.run(
           cluster.file(), "amend", file.toString(), "--reason=Slip", "--cluster=" + cluster.file());
       JsonNode approved = exits(0, "repair", "apply", "2", "--no-limit", "--no-wait");
 

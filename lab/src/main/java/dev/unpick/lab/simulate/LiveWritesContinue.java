@@ -14,7 +14,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class LiveWritesContinue implements Checker {
   /** How long a partition may take to hear that a repair is over, faults included. */
-  private static final long HEARSAY_MICROS = 10_000_000;
+  private static final long STALE_NEWS_MICROS = 10_000_000;
 
   private final Repairs repairs;
   private final Catalog firstRelease;
@@ -38,7 +38,7 @@ final class LiveWritesContinue implements Checker {
     return switch (refusal.problem()) {
       case UNAVAILABLE -> true;
       case REJECTED, HANDLER_FAILED -> refusal.action() != null;
-      case UNDER_REPAIR -> wasApplyingSince(exchange.sentAt() - HEARSAY_MICROS);
+      case UNDER_REPAIR -> wasApplyingSince(exchange.sentAt() - STALE_NEWS_MICROS);
       case STALE_RECEIPT ->
           !write.receipts().isEmpty() && (isAnythingFinal() || citesOld(write, exchange));
       case REVOKED ->

@@ -136,7 +136,7 @@ final class HostedGroups implements Groups {
     links.serve(Lane.MESSAGES, courier);
     links.serve(Lane.ADMIN, admin);
     revocationPoll = new RevocationPoll(links, replicas.values(), WORKERS);
-    links.serve(Lane.HEARSAY, revocationPoll);
+    links.serve(Lane.REVOCATIONS, revocationPoll);
     links.serve(Lane.CULPRITS, services.quarantine());
     links.serve(Lane.REACH, services.reach());
 

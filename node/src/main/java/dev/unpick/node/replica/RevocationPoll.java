@@ -53,7 +53,7 @@ final class RevocationPoll implements Links.Service {
             .map(
                 node ->
                     links
-                        .request(node, Lane.HEARSAY, question, NODE_TIMEOUT)
+                        .request(node, Lane.REVOCATIONS, question, NODE_TIMEOUT)
                         .thenApply(bytes -> Json.read(new String(bytes, UTF_8), Word.class))
                         .exceptionally(_ -> Word.NONE))
             .toList();

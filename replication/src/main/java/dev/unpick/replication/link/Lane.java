@@ -13,7 +13,7 @@ public enum Lane {
   CODE,
 
   REACH,
-  HEARSAY,
+  REVOCATIONS,
   DETOURS,
   CULPRITS,
   TOPOLOGY,
