@@ -35,3 +35,19 @@ One pass at `d3081cd1` gave 172 right.
 | K10 | Its mail server counted a mail that was broken off before the final dot | A copy counts only whole ones. On one starved core it showed such mails, and the right ones once |
 | K15 | It found no release 0.3.0 to start from | It passes with one |
 | K33, K41, N14, N33, N95 | Time ran out: a token of 2 s, four turns of the five needed, and limits of 900, 40 and 30 s | They need a quieter machine |
+
+## All of it again, at `bfa20611`
+
+The runs shared 32 cores, and the upgrades had 300,000 actions of history.
+
+| Run | Seed | Result |
+|---|---|---|
+| The record check | 69806 | Right: 44,717 writes, 25 faults |
+| Three replicas, 4 minutes | 204337719890054 | Right, 45 faults |
+| Five replicas, 4 minutes | 10563808995199 | Right, 54 faults |
+| From 54952cf | 2943821744 | Right, 333,032 actions |
+| From c61fad5d | 523229107 | Right, 466,103 actions |
+| From eb0069d9 | 2361412119 | Wrong: one needless revision among 473,331 actions, and no wrong value |
+
+Release 0.4.0 had written that revision before the upgrade: it stored the same guess about a fix by hand twice. The oracle already took those guesses as recorded, and now takes their repeats too. `unpick verify` then passed on those stores.
+Two scripts, of N29 and N30, broke themselves this time. They must apply a plan before it is drafted, and were rightly refused when they came second.

@@ -185,7 +185,7 @@ final class Audit {
           () -> "revised twice, out of order or by a repair not done: " + subject);
       findings.add(
           CHANGED_OUTSIDE_CLOSURE,
-          changesSomething(revision, before) ? 0 : 1,
+          changesSomething(revision, before) || EarlierFixes.wasGuessed(revision, rulings) ? 0 : 1,
           () -> "needlessly revised by repair " + revision.repair() + ": " + subject);
       before = before.plus(revision);
       lastOrder = order;

@@ -16,8 +16,7 @@ final class EarlierFixes {
       Subject subject, Orders.Standing orders, Judgement replayed, Rulings rulings) {
     if (replayed.cause() != null
         || !isGuess(subject.recorded().standing().doubt())
-        || subject.recorded().revisions().stream()
-            .noneMatch(it -> isGuess(it.doubt()) && rulings.isOfEarlierRelease(it.repair()))) {
+        || subject.recorded().revisions().stream().noneMatch(it -> wasGuessed(it, rulings))) {
       return replayed;
     }
     boolean kept =
@@ -26,6 +25,11 @@ final class EarlierFixes {
                 .map(Revision::doubt)
                 .anyMatch(doubt -> doubt != null && isGuess(doubt) && orders.keeps(doubt.seen()));
     return new Judgement(replayed.run(), Cause.FIXED_BY_HAND, kept, false, false);
+  }
+
+  /** That release sometimes stored one guess twice. */
+  static boolean wasGuessed(Revision revision, Rulings rulings) {
+    return isGuess(revision.doubt()) && rulings.isOfEarlierRelease(revision.repair());
   }
 
   private static boolean isGuess(@Nullable Doubt doubt) {
