@@ -8,6 +8,7 @@ import dev.unpick.model.RowRef;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.AddedFields;
+import dev.unpick.model.history.Doubt;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Releases;
@@ -260,10 +261,23 @@ final class Deployed {
   }
 
   private Presence presence(Activation activation, Subject subject) {
-    Revision latest = subject.recorded().latest();
-    return latest == null
-        ? Presence.LOADED
-        : copies.apply(activation.fingerprint(), latest.repair());
+    List<Revision> all = subject.recorded().revisions();
+    int judged = all.size() - 1;
+    while (judged > 0 && onlyAsksAboutASlip(all.get(judged - 1), all.get(judged))) {
+      judged--;
+    }
+    return all.stream()
+        .skip(Math.max(0, judged))
+        .map(it -> copies.apply(activation.fingerprint(), it.repair()))
+        .reduce((one, other) -> one == other ? one : Presence.EITHER)
+        .orElse(Presence.LOADED);
+  }
+
+  /** That question is put and withdrawn without any code. */
+  private static boolean onlyAsksAboutASlip(Revision before, Revision after) {
+    return before.run().equals(after.run())
+        && Stream.of(before.doubt(), after.doubt())
+            .anyMatch(it -> it != null && it.cause() == Doubt.Cause.MAYBE_SLIPPED);
   }
 
   /** Whether any repair that revised an action may have lacked its release, or a later one. */
