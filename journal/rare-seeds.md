@@ -131,6 +131,12 @@ A question that lapsed before the simulator had seen it did not count as left (1
 
 Three failed for known causes: 140400236 and 140502460 for `WorkIsLinear`, and 140401229 as 70014504 does. Seed 3060014, a plan of amendments that expiry had passed, passes. 70010989 still costs 3.2 times as much for each unit, where 3 is allowed.
 
+The seeds from 150000000, at bfa20611, found these:
+
+- 150001386: a redo never ended. A partition went back with an epoch that only a peer had told it of, and sent nothing in any epoch up to that one. The coordinator had gone back too, and counted from lower down. The stray epoch still stays open until the coordinator's numbers pass it.
+- 150002171: a decision's question changed between an order's two look-ups, and the order was refused as malformed. It now counts as no longer open. Only the seed shows this.
+- 150000937: the oracle wanted `handler-missing` from a repair that only asked `maybe-slipped`, which needs no code.
+
 ## Open
 
 - **The order among one action's new calls to different keys** goes by the run that first made each, so it can depend on the sequence of orders. Each result is a serial replay.

@@ -365,6 +365,28 @@ final class LostWorkTest {
   }
 
   @Test
+  void aRedoEnds_thoughOnlyAPeerHadToldOfALostRepair() {
+    Group coordinator = unpick.cluster().coordinator();
+    Group.Point orders = coordinator.point();
+    Group.Point point = shop.point();
+    Network.Hold cut = unpick.cluster().network().hold((from, to) -> from == 0 && to == 2);
+    coordinator.restart();
+    setPrice("bot", 7);
+    call("clerk", BILL, 1);
+    unpick.startRevoking("bot");
+    unpick.cluster().timeline().runFor(Duration.ofMillis(200));
+    coordinator.resumeFrom(orders);
+    shop.resumeFrom(point);
+    bank.resumeFrom(bank.point());
+    cut.release();
+    unpick.cluster().timeline().runFor(Duration.ofSeconds(5));
+
+    List.of(coordinator, shop, bank).forEach(Group::start);
+
+    assertThat(causes()).singleElement().asString().startsWith("read-lost");
+  }
+
+  @Test
   void butAllOfABacklogIsIfTheCallerHasGoneBackToo() {
     bank.stop(0);
     for (int index = 0; index < 4; index++) {

@@ -244,8 +244,13 @@ final class Deciding {
     int most = Math.clamp(MOST_INPUT_CHARS / Math.max(1, changes().length()), 1, MOST_VERDICTS);
     List<Query.Open> taken = chosen.subList(0, Math.min(chosen.size(), most));
     if (patch != null) {
+      Set<List<String>> asked =
+          taken.stream().map(it -> List.of(it.id(), it.group())).collect(Collectors.toSet());
+      // A repair may have put another question since.
       List<Query.Open> stillOpen =
-          find(selection, taken.stream().map(Query.Open::id).toList(), patch);
+          find(selection, taken.stream().map(Query.Open::id).toList(), patch).stream()
+              .filter(it -> asked.contains(List.of(it.id(), it.group())))
+              .toList();
       taken =
           order.ids() != null && stillOpen.size() < taken.size() ? List.of() : fitting(stillOpen);
     }

@@ -222,7 +222,8 @@ public final class Repairs {
 
   /** This partition has lost some of its history. The coordinator will close all that is open. */
   public void wentBack() {
-    open.keySet().forEach(lostThrough::set);
+    // A coordinator that has gone back too may never get as far as one that only peers spoke of.
+    open.keySet().stream().filter(standing.get()::hasBegun).forEach(lostThrough::set);
   }
 
   public boolean isOpen() {
