@@ -27,6 +27,7 @@ import dev.unpick.model.view.Page;
 import dev.unpick.model.view.QuestionItem;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.testkit.BillingServices.Sum;
+import dev.unpick.testsupport.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -211,6 +212,21 @@ final class LostWorkTest {
     resume(shop, point);
 
     assertThat(balance()).isEqualTo(119);
+  }
+
+  @Test
+  void oneThatWasUndoneDuringTheRedoIsAskedAboutWhenItIsReinstated() {
+    Group.Point point = shop.point();
+    setPrice("clerk", 7);
+    call("bot", BILL, 1);
+    unpick.revoke("bot");
+    resume(shop, point);
+
+    unpick.reinstate("bot");
+
+    assertThat(balance()).isGreaterThan(100);
+    KnownBug.stillBreaks(
+        () -> assertThat(causes()).anyMatch(cause -> cause.startsWith("read-lost")));
   }
 
   @Test
