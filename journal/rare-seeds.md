@@ -139,6 +139,7 @@ The seeds from 150000000, at bfa20611, found these:
 
 ## Open
 
+- **Not traced, and without a test**, at bfa20611: 150005758 fails `RightRepairsVerify` with a wrong before-image, and 150005646 fails `EverythingEnds` with work that has no bound.
 - **A reinstated reader of a lost write is not asked about** (150004635). Only a redo finds `read-lost`, and it passes over what is cancelled. A cancelled revision would have to keep the finding, or later repairs would have to know each loss.
 - **The order among one action's new calls to different keys** goes by the run that first made each, so it can depend on the sequence of orders. Each result is a serial replay.
 - **`WorkIsLinear`** (61002227, 63005674, 63014124): the known square of a deep chain's positions.
