@@ -64,3 +64,21 @@ Live p99 rose from 14 to 243 ms. **We stopped it before its check**, since it ha
 
 The first `noisy`, `failover` and full replay, at 2464114a, lost 261 CPU seconds to their host in 252 s. So `noisy`'s quiet p99 of 63 ms is too high a base for its 54 ms in the flood and 22 with a slow node,
 and the flood got only 4,900 writes a second. Writes resumed 106 ms after a kill, and the replay took 5.2 s.
+
+## The last runs
+
+62a7bcfd ran the night in turns with eb0069d9 on two machines, both contended. Each cell has eb0069d9, then 62a7bcfd. The second machine's waits of 123 and 238 s include `app exchange` and `tpcc`.
+
+| Machine | Waited for the host, s | `repair_s` | `drained_s` | Live p99 before, ms | During |
+|---|---|---|---|---|---|
+| 1 | 638, 767 | 9.04, 6.87 | 17.2, 18.7 | 159, 123 | 414, 313 |
+| 1 | 216, 43 | 11.20, 5.07 | 21.0, 11.3 | 69, 17 | 444, 237 |
+| 1 | 29, 4 | 7.09, 4.45 | 12.0, 8.6 | 40, 25 | 133, 193 |
+| 2 | 111, 123 | 5.39, 3.44 | 9.5, 8.2 | 27, 9 | 76, 111 |
+| 2 | 39, 238 | 7.01, 7.52 | 11.2, 14.1 | 36, 14 | 125, 385 |
+| 2: 62a7bcfd alone, cut off in its check and not counted | 69 | 4.41 | 9.3 | 11 | 139 |
+
+**Live p99 during the night has probably got worse since a6826c21**, which had 51 to 62 ms on a quiet host. It is above eb0069d9's in the last three pairs, although it starts lower,
+and it was 193 ms in a run that hardly waited for its host. It was not traced, and no quiet machine ran this pair. First suspects are [a repair's larger share](live-latency.md#a-repair-on-a-full-node) of the leader's thread, and the budget's higher tolerance.
+
+`app exchange` took 10.2 s there, against [7.3 to 8.1](drafting-in-bulk.md#on-a-cluster) on an earlier build and another host. `tpcc` took 39.3 s, and eight minutes with its load and check.
