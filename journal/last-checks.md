@@ -51,3 +51,11 @@ The runs shared 32 cores, and the upgrades had 300,000 actions of history.
 
 Release 0.4.0 had written that revision before the upgrade: it stored the same guess about a fix by hand twice. The oracle already took those guesses as recorded, and now takes their repeats too. `unpick verify` then passed on those stores.
 Two scripts, of N29 and N30, broke themselves this time. They must apply a plan before it is drafted, and were rightly refused when they came second.
+In all, 182 of the 188 scripts were right. The other four were K42, and K33, N33 and N114, which ran out of time.
+
+## At `a51dbbc4`
+
+On a quieter machine, the five scripts that had run out of time or come second were right. So was the upgrade from eb0069d9 (seed 3272022838, 407,545 actions).
+
+The record check **failed** (seed 528821, 44,680 writes, 218 repairs), with four missing decisions and nothing else. Each of those actions had been kept twice, on different values, and a later repair brought back exactly the values of the first keep.
+The engine honours every keep, and the check's model remembers only the last. The model was not changed, and the run was not repeated.
