@@ -94,10 +94,11 @@ final class Operations {
     return operation;
   }
 
-  /** Whether an entry's next step is an adjustment. */
+  /** Whether an entry's next step is an adjustment. That is only between runs of one action. */
   boolean adjusts(Entry entry) {
     Kinds.Declared declared = entry.corrected() == null || entry.isRight() ? null : kinds.of(entry);
     return declared != null
+        && !entry.holdsAnothers()
         && declared.compensation() instanceof Compensation.Reversal
         && declared.kind().difference().isPresent();
   }
