@@ -411,3 +411,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [Faults in the fixes of outside effects](effects-after-the-fixes.md)
 - [A full disk was taken for damage](full-disk-taken-for-damage.md)
 - [A node that only collects garbage did not stop after 10 s](heap-watch-starts-again.md)
+- [N2001: An acknowledged `save` writes nothing, if its session saw the row deleted and then inserted it anew](N2001-save-after-a-new-row.md)
+- [N2002: The mirror takes over the tables of another cluster of the same name, and deletes their rows](N2002-mirror-takes-a-namesakes-tables.md)
+- [N2003: The mirror says "caught up" over an unlogged table that a crash has emptied](N2003-mirror-current-over-an-empty-table.md)
+- [N2004: `import` exits 0 with wrong rows: from joined exports, a key such as `4E+12`, a quoted comma in a header, or a byte order mark that contradicts `--encoding`](N2004-import-misreads-files.md)
