@@ -1,5 +1,8 @@
 package dev.unpick.attach;
 
+import static java.util.Objects.requireNonNullElse;
+
+import dev.unpick.attach.feed.Blocker;
 import dev.unpick.attach.feed.Feeder;
 import dev.unpick.attach.journal.Packer;
 import dev.unpick.attach.setup.Installation;
@@ -9,6 +12,7 @@ import dev.unpick.model.attach.Sync;
 import dev.unpick.model.attach.Synced;
 import dev.unpick.postgres.Postgres;
 import dev.unpick.postgres.Sql;
+import dev.unpick.terminal.CommandFailure;
 import dev.unpick.terminal.Terminal;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -32,20 +36,35 @@ public final class Adapter {
     boolean step() throws SQLException;
   }
 
+  /** A failure of an adapter that was at work. It must start again, or nobody would be blocked. */
+  public static final class Setback extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    private Setback(ExecutionException failure) {
+      super(requireNonNullElse(failure.getCause(), failure).getMessage(), failure.getCause());
+    }
+  }
+
   private Adapter() {}
 
   /** Returns only by throwing. A second adapter waits in here until the first has gone. */
   public static void serve(
       String service, Postgres database, Function<Sync, Synced> partition, Terminal terminal)
       throws SQLException, InterruptedException {
+    database.requireOwnSessions();
     try (var threads = Executors.newCachedThreadPool();
+        Connection blocking = database.connect();
         Connection packing = database.connect();
         Connection feeding = database.connect();
         Connection undoing = database.connect()) {
       Sql feed = Sessions.prepare(feeding);
-      var packer = new Packer(exclusive(packing, 1, service, terminal));
-      long journal = Installation.require(feed, service).journal();
-      var feeder = new Feeder(feed, packer, journal, partition, terminal::warn);
+      Sql pack = exclusive(packing, 1, service, terminal);
+      Installation installed = Installation.require(feed, service);
+      installed.upgrade(feed);
+      var blocker = new Blocker(Sessions.prepare(blocking), service, partition, terminal::warn);
+      var packer = new Packer(pack);
+      long journal = installed.journal();
+      var feeder = new Feeder(feed, packer, journal, partition, blocker);
       var undoer =
           new Undoer(exclusive(undoing, 2, service, terminal), packer, journal, partition, LULL);
       terminal.say(service + ": attached, and following");
@@ -53,16 +72,23 @@ public final class Adapter {
       try {
         var _ = ends.submit(() -> repeat(feeder::work));
         var _ = ends.submit(() -> repeat(undoer::work));
+        var _ =
+            ends.submit(
+                () ->
+                    repeat(
+                        () -> {
+                          blocker.work();
+                          return false;
+                        }));
         ends.take().get();
       } catch (ExecutionException e) {
         switch (e.getCause()) {
-          case SQLException cause -> throw cause;
-          case RuntimeException cause -> throw cause;
-          case null, default -> throw new IllegalStateException(e);
+          case CommandFailure cause -> throw cause;
+          case null, default -> throw new Setback(e);
         }
       } finally {
         threads.shutdownNow();
-        for (Connection connection : List.of(packing, feeding, undoing)) {
+        for (Connection connection : List.of(blocking, packing, feeding, undoing)) {
           connection.abort(Runnable::run);
         }
       }

@@ -4,7 +4,9 @@ import dev.unpick.terminal.CommandFailure;
 import java.sql.Connection;
 import java.sql.Driver;
 import java.sql.DriverManager;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** A user's database. No message shows the URL, which may hold a password. */
 public final class Postgres implements AutoCloseable {
   private static final Duration LONGEST_STATEMENT = Duration.ofMinutes(10);
+  private static final int POOLER_PROBES = 10;
   private static final String SESSIONS =
       "select pid || ' ' || extract(epoch from pg_postmaster_start_time()) from pg_stat_activity";
 
@@ -83,6 +86,38 @@ public final class Postgres implements AutoCloseable {
     } catch (SQLException e) {
       connection.close();
       throw e;
+    }
+  }
+
+  /**
+   * Refuses a pooler that lends a session for a transaction at a time, where settings and locks
+   * would pass to other clients. It shows by giving one client's session to another, or a second
+   * session to the same.
+   */
+  public void requireOwnSessions() throws SQLException {
+    try (Connection one = driver.connect(url, properties);
+        Connection other = driver.connect(url, properties)) {
+      int ones = processOf(one);
+      int others = processOf(other);
+      for (int probe = 0; probe < POOLER_PROBES; probe++) {
+        new Sql(other).script("begin");
+        boolean own = ones != others && processOf(other) == others && processOf(one) == ones;
+        new Sql(other).script("rollback");
+        if (!own) {
+          throw new CommandFailure(
+              "This address is a pooler's that shares sessions among clients. Give PostgreSQL's own"
+                  + " address, or a pool in session mode");
+        }
+      }
+    }
+  }
+
+  /** It prepares no statement, which would stay in the session. */
+  private static int processOf(Connection connection) throws SQLException {
+    try (Statement plain = connection.createStatement();
+        ResultSet row = plain.executeQuery("select pg_catalog.pg_backend_pid()")) {
+      row.next();
+      return row.getInt(1);
     }
   }
 

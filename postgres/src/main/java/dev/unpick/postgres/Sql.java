@@ -55,8 +55,13 @@ public record Sql(Connection connection) {
   /** Inside a transaction, it holds only a page of the rows at a time. */
   public void forEach(String query, RowReader reader, @Nullable Object... parameters)
       throws SQLException {
+    forEach(ROWS_PER_FETCH, query, reader, parameters);
+  }
+
+  public void forEach(int pageRows, String query, RowReader reader, @Nullable Object... parameters)
+      throws SQLException {
     try (PreparedStatement bound = bind(query, parameters)) {
-      bound.setFetchSize(ROWS_PER_FETCH);
+      bound.setFetchSize(pageRows);
       try (ResultSet rows = bound.executeQuery()) {
         while (rows.next()) {
           reader.read(rows);

@@ -1,8 +1,10 @@
 package dev.unpick.attach.feed;
 
+import dev.unpick.postgres.Postgres;
 import dev.unpick.postgres.Sql;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -18,15 +20,26 @@ final class Blocks {
   private static final Duration GRACE = Duration.ofSeconds(2);
 
   /**
-   * A transaction takes this lock with its first change, and then learns of a replaced function,
+   * A transaction takes such a lock with its first change, and then learns of a replaced function,
    * however old its snapshot is. A prepared one has no process.
    */
   private static final String WRITERS =
       """
       select virtualtransaction, pid, usename from pg_locks left join pg_stat_activity using (pid)
-      where relation = 'unpick.inbox'::regclass and mode = 'RowExclusiveLock'
+      where relation in (select 'unpick.inbox'::regclass union select tgrelid from pg_trigger where tgfoid = 'unpick.guard'::regproc)
+        and mode = 'RowExclusiveLock'
         and database = (select oid from pg_database where datname = current_database())
         and (pid is null or usename = any (?::text[]))
+      """;
+
+  /** A revoked role can still lock rows and tables, and so keep an undo out. */
+  private static final String END_LOCKERS =
+      """
+      select pg_terminate_backend(pid) from pg_stat_activity a
+      where usename = any (?::text[]) and datname = current_database() and xact_start < now() - ? * interval '1 second'
+        and (usename <> session_user or application_name <> current_setting('application_name'))
+        and exists (select from pg_locks l join pg_trigger on tgrelid = relation
+          where l.pid = a.pid and tgname = '!unpick' and mode not in ('AccessShareLock', 'SIReadLock'))
       """;
 
   private record Writer(int pid, @Nullable String role) {}
@@ -34,9 +47,11 @@ final class Blocks {
   private final Sql sql;
   private final Consumer<String> warnings;
   private @Nullable List<String> enforced;
+  private List<String> names = List.of();
   private List<String> roles = List.of();
   private Set<String> awaited = new HashSet<>();
   private long sinceNanos;
+  private long sweptNanos = System.nanoTime();
   private boolean warned;
 
   Blocks(Sql sql, Consumer<String> warnings) {
@@ -46,16 +61,19 @@ final class Blocks {
 
   /** Returns whether none of these principals can commit a change any more. Ask until it does. */
   boolean enforce(List<String> principals) throws SQLException {
-    List<String> names =
-        principals.stream().map(Principals::nameOf).filter(name -> !name.contains("\0")).toList();
-    if (!names.equals(enforced)) {
+    if (!principals.equals(enforced)) {
+      names = storable(principals.stream().map(Principals::nameOf).toList());
       List<String> pools = sql.texts("select unnest(pools) from unpick.installation");
-      define(names);
+      define();
       roles = Stream.concat(names.stream(), pools.stream()).toList();
       awaited = names.isEmpty() ? new HashSet<>() : new HashSet<>(writers().keySet());
-      enforced = names;
+      enforced = principals;
       sinceNanos = System.nanoTime();
       warned = false;
+    }
+    if (!names.isEmpty() && System.nanoTime() - sweptNanos > GRACE.toNanos()) {
+      sweptNanos = System.nanoTime();
+      sql.texts(END_LOCKERS, names, GRACE.toSeconds());
     }
     if (awaited.isEmpty()) {
       return true;
@@ -80,8 +98,25 @@ final class Blocks {
     return awaited.isEmpty();
   }
 
+  /** Revocations are of the whole cluster. Nobody here has a name that this encoding lacks. */
+  private List<String> storable(List<String> given) throws SQLException {
+    try {
+      return sql.texts("select unnest(?::text[])", given);
+    } catch (SQLException e) {
+      if (!Postgres.isAboutARow(e)) {
+        throw e;
+      }
+      var kept = new ArrayList<String>();
+      if (given.size() > 1) {
+        kept.addAll(storable(given.subList(0, given.size() / 2)));
+        kept.addAll(storable(given.subList(given.size() / 2, given.size())));
+      }
+      return kept;
+    }
+  }
+
   /** Only a superuser can be a replica, as an undo is, so that exempts no agent. */
-  private void define(List<String> names) throws SQLException {
+  private void define() throws SQLException {
     String check =
         """
         case when current_setting('session_replication_role') = 'replica' and session_user = %2$L then session_user::text

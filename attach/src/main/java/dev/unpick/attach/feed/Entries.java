@@ -7,6 +7,7 @@ import dev.unpick.attach.journal.Layout;
 import dev.unpick.attach.journal.Layouts;
 import dev.unpick.attach.journal.Values;
 import dev.unpick.model.Limits;
+import dev.unpick.model.attach.Addition;
 import dev.unpick.model.attach.CellChange;
 import dev.unpick.model.attach.RowChange;
 import dev.unpick.model.attach.RowName;
@@ -32,22 +33,15 @@ final class Entries {
     var rows = new ArrayList<RowChange>();
     for (Edit edit : commit.edits()) {
       Layout table = edit.layout();
-      boolean reads = !commit.isUndo() && !onlyAdds(edit);
+      boolean reads = !commit.isUndo() && !edit.onlyAdds();
       if (table.hasKey() || !commit.isUndo()) {
         rows.add(table.hasKey() ? change(edit, reads) : copy(edit));
       }
       if (table.hasKey() && table.body().referenced()) {
         referenced.add(table.generation());
       }
-      Image after = edit.after();
-      for (Layout.Parent key : table.body().parents()) {
-        Layout parent = layouts.named(key.name());
-        if (reads
-            && after != null
-            && parent != null
-            && key.slots().stream().allMatch(slot -> after.get(slot) != null)) {
-          parents.add(new RowName(parent.generation(), Values.key(after, key.slots())));
-        }
+      if (reads) {
+        parents.addAll(layouts.parentsOf(edit).keySet());
       }
     }
     List<String> principals = commit.isUndo() ? List.of("") : Principals.behind(commit);
@@ -62,7 +56,8 @@ final class Entries {
         receipts(commit),
         rows,
         List.copyOf(parents),
-        List.copyOf(referenced));
+        List.copyOf(referenced),
+        commit.beganMicros() == 0 ? null : commit.beganMicros());
   }
 
   /** Too many become one that is not valid, so that a person is asked. */
@@ -72,12 +67,6 @@ final class Entries {
             || all.stream().mapToLong(String::length).sum() > Limits.INPUT_CHARS
         ? List.of("too-many")
         : all;
-  }
-
-  private static boolean onlyAdds(Edit edit) {
-    return edit.intent().blind()
-        && edit.layout().columns().stream()
-            .noneMatch(column -> !column.generated() && edit.how(column) == CellChange.How.SET);
   }
 
   private static RowChange change(Edit edit, boolean reads) {
@@ -94,10 +83,13 @@ final class Entries {
       }
       String from = before == null ? null : Values.brief(before.get(column.slot()));
       if (reads && how != CellChange.How.SET) {
-        cells.add(cell(column, CellChange.How.SAW, from, null));
+        cells.add(cell(column, CellChange.How.SAW, from, null, null));
       }
       if (after != null && how != CellChange.How.SAW) {
-        cells.add(cell(column, how, from, Values.brief(after.get(column.slot()))));
+        String to = Values.brief(after.get(column.slot()));
+        Addition addition = edit.addition(column);
+        boolean plain = addition == null || addition.equals(Addition.between(from, to));
+        cells.add(cell(column, how, from, to, plain ? null : addition));
       }
     }
     return row(
@@ -109,8 +101,12 @@ final class Entries {
   }
 
   private static CellChange cell(
-      Layout.Column column, CellChange.How how, @Nullable String from, @Nullable String to) {
-    return new CellChange(column.name(), column.slot(), column.scale(), how, from, to);
+      Layout.Column column,
+      CellChange.How how,
+      @Nullable String from,
+      @Nullable String to,
+      @Nullable Addition addition) {
+    return new CellChange(column.name(), column.slot(), column.scale(), how, from, to, addition);
   }
 
   private static RowChange copy(Edit edit) {
@@ -122,7 +118,8 @@ final class Entries {
             COPIES.scale(),
             CellChange.How.ADD,
             inserts ? "0" : "1",
-            inserts ? "1" : "0");
+            inserts ? "1" : "0",
+            null);
     return row(edit, inserts ? RowChange.Op.INSERT_COPY : RowChange.Op.DELETE_COPY, List.of(count));
   }
 

@@ -1,5 +1,7 @@
 package dev.unpick.attach.feed;
 
+import static dev.unpick.model.attach.Sync.NO_VERSION;
+
 import dev.unpick.attach.journal.Commit;
 import dev.unpick.attach.journal.Edit;
 import dev.unpick.attach.journal.Journal;
@@ -19,7 +21,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Reports each commit once and in order. Where it goes on is Unpick's to say. */
@@ -32,15 +33,12 @@ public final class Feeder {
 
   private static final Duration EXPIRY_PAUSE = Duration.ofMinutes(1);
 
-  /** Not 0, at which nobody is revoked: the database may have blocks that a restore has lost. */
-  private static final long NO_VERSION = -1;
-
   private final Sql sql;
   private final Packer packer;
   private final Journal journal;
   private final long id;
   private final Function<Sync, Synced> partition;
-  private final Blocks blocks;
+  private final Blocker blocker;
   private final ArrayDeque<Commit> unsent = new ArrayDeque<>();
   private final Set<Long> namedLayouts = new HashSet<>();
   private Synced state;
@@ -54,19 +52,17 @@ public final class Feeder {
   private long expiredNanos = System.nanoTime() - EXPIRY_PAUSE.toNanos();
 
   /** The connection is its own, and commits each statement. */
-  public Feeder(
-      Sql sql, Packer packer, long id, Function<Sync, Synced> partition, Consumer<String> warnings)
+  public Feeder(Sql sql, Packer packer, long id, Function<Sync, Synced> partition, Blocker blocker)
       throws SQLException {
     this.sql = sql;
     this.packer = packer;
     this.id = id;
     this.partition = partition;
     journal = new Journal(sql, packer.layouts());
-    blocks = new Blocks(sql, warnings);
-    state = partition.apply(Sync.feeding(id, enforced, List.of(), List.of(), false));
-    List<Commit> known = journal.from(state.number());
-    if (state.number() >= journal.first()
-        && (known.isEmpty() || known.getFirst().micros() != state.micros())) {
+    this.blocker = blocker;
+    state = partition.apply(Sync.asking(id));
+    if (journal.hasLost(new Sync.Mark(state.number(), state.micros()))
+        || journal.hasLost(state.reached())) {
       throw new CommandFailure(
           "The database has lost transactions that Unpick has recorded, as after a restore or a"
               + " failover to a standby that lagged. Run `unpick attach remove`, and install"
@@ -76,9 +72,7 @@ public final class Feeder {
 
   /** Does what there is to do. Returns whether there is more at once. */
   public boolean work() throws SQLException {
-    List<String> blocked = state.blocked();
-    boolean blocks =
-        blocked != null && blockedVersion != state.revocations() && this.blocks.enforce(blocked);
+    boolean blocks = blockedVersion != state.revocations() && blocker.enforces(state.revocations());
     long last = packer.pack();
     if (blocks) {
       blockedVersion = state.revocations();
@@ -113,6 +107,7 @@ public final class Feeder {
       }
       Sync.Entry entry = Entries.of(commit, packer.layouts());
       entries.add(entry);
+      cells += entry.parents().size() + entry.via().size();
       cells += 1 + entry.rows().stream().mapToInt(row -> row.cells().size() + 1).sum();
       cells += entry.receipts().stream().mapToInt(String::length).sum() / CellChange.MOST_CHARS;
     }

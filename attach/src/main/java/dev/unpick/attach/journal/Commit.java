@@ -9,10 +9,11 @@ import java.util.List;
  * of its changes.
  *
  * @param micros when the transaction made its last change
+ * @param beganMicros when it began, or 0 if that is not known
  * @param labels what it set {@code unpick.principal} to, if its role was a pool
  * @param reaches if it is the adapter's own undo, the earliest number that it was about. Otherwise
  *     0
- * @param unreadable a table of which it changed a row that did not fit the known columns, or empty
+ * @param unreadable a table of which it changed a row that could not be read, or empty
  */
 public record Commit(
     long number,
@@ -20,6 +21,7 @@ public record Commit(
     int part,
     boolean last,
     long micros,
+    long beganMicros,
     String role,
     List<String> labels,
     List<String> receipts,
@@ -32,23 +34,30 @@ public record Commit(
   }
 
   void write(Encoder out) {
-    out.number(number).number(xid).count(part).flag(last).number(micros).text(role);
+    out.number(number)
+        .number(xid)
+        .count(part)
+        .flag(last)
+        .number(micros)
+        .number(beganMicros)
+        .text(role);
     out.list(labels, Encoder::text).list(receipts, Encoder::text).number(reaches).text(unreadable);
     out.list(edits, (to, edit) -> edit.write(to));
   }
 
-  static Commit read(Decoder in, Layouts layouts) {
+  static Commit read(Decoder in, Layouts layouts, int format) {
     return new Commit(
         in.number(),
         in.number(),
         in.count(),
         in.flag(),
         in.number(),
+        format == 1 ? 0 : in.number(),
         in.text(),
         in.list(Decoder::text),
         in.list(Decoder::text),
         in.number(),
         in.text(),
-        in.list(from -> Edit.read(from, layouts)));
+        in.list(from -> Edit.read(from, layouts, format)));
   }
 }

@@ -2,11 +2,14 @@ package dev.unpick.attach.journal;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.unpick.model.attach.Addition;
 import dev.unpick.model.attach.CellChange;
 import dev.unpick.model.attach.RowName;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
+import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,12 +27,64 @@ public record Edit(Layout layout, @Nullable Image before, @Nullable Image after,
   public CellChange.How how(Layout.Column column) {
     String from = requireNonNull(before).get(column.slot());
     String to = requireNonNull(after).get(column.slot());
-    if (intent.added().contains(column.slot()) && CellChange.difference(from, to) != null) {
-      return CellChange.How.ADD;
+    if (intent.added().containsKey(column.slot())) {
+      if (addition(column) != null) {
+        return CellChange.How.ADD;
+      }
+      // An unknown amount that was added to null does not make that null the writer's own.
+      return Objects.equals(from, to) ? CellChange.How.SAW : CellChange.How.SET;
     }
     return intent.named().contains(column.slot()) || !Objects.equals(from, to)
         ? CellChange.How.SET
         : CellChange.How.SAW;
+  }
+
+  /** Null unless an update added a known amount to a column. */
+  public @Nullable Addition addition(Layout.Column column) {
+    Increment increment = intent.added().get(column.slot());
+    return increment == null
+        ? null
+        : increment.between(
+            requireNonNull(before).get(column.slot()), requireNonNull(after).get(column.slot()));
+  }
+
+  /** Whether it would have done the same to any row with its key. */
+  public boolean onlyAdds() {
+    return intent.blind()
+        && layout.columns().stream()
+            .filter(column -> !column.generated())
+            .allMatch(
+                column ->
+                    how(column)
+                        == (intent.added().containsKey(column.slot())
+                            ? CellChange.How.ADD
+                            : CellChange.How.SAW));
+  }
+
+  List<Image> images() {
+    return Stream.concat(Stream.ofNullable(before), Stream.ofNullable(after)).toList();
+  }
+
+  public long chars() {
+    return images().stream().mapToLong(Image::chars).sum();
+  }
+
+  /** Marks the digests in an update's images. Format 1 did not list their slots. */
+  Edit markDigests(@Nullable List<String> slots) {
+    if (before == null || after == null || (slots != null && slots.isEmpty())) {
+      return this;
+    }
+    for (int slot = 0; slot < before.width(); slot++) {
+      String value = before.get(slot);
+      if (value != null
+          && value.equals(after.get(slot))
+          && !layout.body().key().contains(slot)
+          && (slots == null || slots.contains(Integer.toString(slot)))) {
+        before.set(slot, slots == null ? Values.perhapsAbridged(value) : Values.abridged(value));
+        after.set(slot, before.get(slot));
+      }
+    }
+    return this;
   }
 
   public boolean isUpdate() {
@@ -51,12 +106,10 @@ public record Edit(Layout layout, @Nullable Image before, @Nullable Image after,
         }
       }
     }
-    out.list(intent.named(), Encoder::count)
-        .list(intent.added(), Encoder::count)
-        .flag(intent.blind());
+    intent.write(out);
   }
 
-  static Edit read(Decoder in, Layouts layouts) {
+  static Edit read(Decoder in, Layouts layouts, int format) {
     Layout layout = layouts.byId(in.number());
     Image before = in.flag() ? Image.unknown(layout.width()) : null;
     Image after = in.flag() ? Image.unknown(layout.width()) : null;
@@ -69,7 +122,7 @@ public record Edit(Layout layout, @Nullable Image before, @Nullable Image after,
         after.set(column.slot(), in.flag() ? in.optional(Decoder::text) : from);
       }
     }
-    var intent = new Intent(in.list(Decoder::count), in.list(Decoder::count), in.flag());
-    return new Edit(layout, before, after, intent);
+    var edit = new Edit(layout, before, after, Intent.read(in, format));
+    return format == 1 ? edit.markDigests(null) : edit;
   }
 }

@@ -1,5 +1,7 @@
 package dev.unpick.attach.journal;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -40,5 +42,25 @@ public final class Image {
 
   public Image copy() {
     return new Image(values.clone());
+  }
+
+  /** A copy that agrees with the same rows, and takes little room. */
+  public Image abridged() {
+    Image small = copy();
+    for (int slot = 0; slot < values.length; slot++) {
+      String value = values[slot];
+      if (value != null && Values.isLong(value)) {
+        small.set(slot, Values.abridged(requireNonNull(Values.brief(value))));
+      }
+    }
+    return small;
+  }
+
+  long chars() {
+    long chars = 0;
+    for (String value : values) {
+      chars += value == null ? 0 : value.length();
+    }
+    return chars;
   }
 }

@@ -1,32 +1,28 @@
 package dev.unpick.attach.journal;
 
-import static java.util.Objects.requireNonNullElse;
-
+import dev.unpick.model.attach.RowName;
 import dev.unpick.postgres.Sql;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Turns the inbox's rows into numbered commits. A transaction that changes a row after another has
- * waited for that one's commit, so its last turn is later, and that order is right for every row.
- */
+/** Turns the inbox's entries into numbered commits. */
 public final class InboxReader {
   /** A part is one action in Unpick, and has to keep within the limits of one. */
   private static final int CELLS_PER_PART = 4000;
 
   private static final int CHARS_PER_PART = 8 << 20;
 
-  private static final String ORDERED =
-      """
-      select xid::text::bigint, (date_part('epoch', max(at) over whole) * 1e6)::bigint, rel::oid, depth,
-        role, label, receipts, statement, old, new
-      from %s window whole as (partition by xid) order by max(turn) over whole, turn
-      """;
+  private static final int PARENT_CELLS_PER_PART = 15_000;
+
+  /** {@code unpick.statement} gives a longer one only once in a row, and then {@link #AGAIN}. */
+  private static final int LONG_STATEMENT = 4096;
+
+  private static final String AGAIN = "=";
 
   /** Takes commits in their order. */
   public interface Sink {
@@ -50,9 +46,13 @@ public final class InboxReader {
   private long chars;
   private String role = "";
   private String unreadable = "";
-  private String lastStatement = "";
-  private long lastLayout;
-  private Intent lastIntent = Intent.NONE;
+  private final List<String> unread = new ArrayList<>();
+  private final Set<RowName> parents = new HashSet<>();
+  private int parentCells;
+  private long boot;
+  private long beganMicros;
+  private String longStatement = "";
+  private @Nullable Statement statement;
 
   private InboxReader(Sql sql, Layouts layouts, long after, Sink sink) {
     this.sql = sql;
@@ -64,34 +64,37 @@ public final class InboxReader {
   /** Shows what waits, as it would be numbered. */
   public static void peek(Sql sql, Layouts layouts, long after, Sink sink) throws SQLException {
     var reader = new InboxReader(sql, layouts, after, sink);
-    sql.forEach(ORDERED.formatted("unpick.inbox"), reader::take);
+    new Inbox(sql).read("0", reader::take);
     reader.end(true);
   }
 
   /** Takes out what waits. No transaction in it has an xid below the floor. */
-  static void drain(Sql sql, Layouts layouts, long after, String floor, Sink sink)
+  static void drain(Sql sql, Inbox inbox, Layouts layouts, long after, String floor, Sink sink)
       throws SQLException {
     var reader = new InboxReader(sql, layouts, after, sink);
-    sql.forEach(
-        "with taken as (delete from unpick.inbox where xid >= ?::xid8 returning *) "
-            + ORDERED.formatted("taken"),
-        reader::take,
-        floor);
+    inbox.read(floor, reader::take);
     reader.end(true);
+    if (reader.xid != 0) {
+      inbox.clear(floor, reader.unread);
+    }
     for (long id : reader.layoutsReached) {
       sql.run("update unpick.layouts set packed = true where id = ?", id);
     }
   }
 
-  private void take(ResultSet row) throws SQLException {
-    if (row.getLong(1) != xid) {
+  private void take(Inbox.Entry entry) throws SQLException {
+    if (entry.xid() != xid || entry.boot() != boot) {
       end(true);
-      xid = row.getLong(1);
-      micros = row.getLong(2);
+      xid = entry.xid();
+      boot = entry.boot();
+      micros = entry.micros();
+      beganMicros = entry.beganMicros();
     }
-    if (row.getString(5) == null) {
-      long marked = Long.parseLong(row.getString(10));
-      if (row.getString(8).equals("undo")) {
+    Inbox.Texts texts = entry.texts();
+    String said = texts.statement();
+    if (entry.role().isEmpty()) {
+      long marked = Long.parseLong(texts.now());
+      if (said.equals("undo")) {
         reaches = marked;
       } else {
         layouts.reach(sql, marked);
@@ -99,22 +102,27 @@ public final class InboxReader {
       }
       return;
     }
-    if (cells >= CELLS_PER_PART || chars >= CHARS_PER_PART) {
+    if (cells >= CELLS_PER_PART
+        || chars >= CHARS_PER_PART
+        || parentCells >= PARENT_CELLS_PER_PART) {
       end(false);
     }
-    role = row.getString(5);
-    String label = requireNonNullElse(row.getString(6), "");
-    if (!label.isEmpty() && pools().contains(role)) {
-      labels.add(label);
+    role = entry.role();
+    if (!entry.label().isEmpty() && pools().contains(role)) {
+      labels.add(entry.label());
     }
-    String cited = requireNonNullElse(row.getString(7), "").strip();
-    if (!cited.isEmpty()) {
-      receipts.addAll(List.of(cited.split("\\s+")));
+    if (!texts.receipts().isBlank()) {
+      receipts.addAll(List.of(texts.receipts().strip().split("\\s+")));
     }
-    Layout layout = layouts.current(row.getLong(3));
-    String statement = row.getInt(4) == 1 ? requireNonNullElse(row.getString(8), "") : "";
-    if (layout == null || !add(layout, row.getString(9), row.getString(10), statement)) {
-      unreadable = layout == null ? "the table with the oid " + row.getLong(3) : layout.name();
+    if (said.codePointCount(0, said.length()) > LONG_STATEMENT) {
+      longStatement = said;
+    }
+    Layout layout = layouts.current(entry.rel());
+    if (layout == null
+        || !texts.readable()
+        || !add(layout, entry, said.equals(AGAIN) ? longStatement : said)) {
+      unreadable = layout == null ? "the table with the oid " + entry.rel() : layout.name();
+      unread.add(entry.place());
     }
   }
 
@@ -125,8 +133,10 @@ public final class InboxReader {
     return pools;
   }
 
-  /** An image is empty if there is none. Returns whether they fit the layout. */
-  private boolean add(Layout layout, String old, String now, String statement) {
+  /** Returns whether its images fit the layout. */
+  private boolean add(Layout layout, Inbox.Entry entry, String said) {
+    String old = entry.texts().old();
+    String now = entry.texts().now();
     Image before = old.isEmpty() ? null : layout.parse(old);
     Image after = now.isEmpty() ? null : layout.parse(now);
     if ((before == null) != old.isEmpty() || (after == null) != now.isEmpty()) {
@@ -135,23 +145,26 @@ public final class InboxReader {
     cells += layout.columns().size() + 1;
     chars += old.length() + now.length();
     if (before == null || after == null) {
-      edits.add(new Edit(layout, before, after, Intent.NONE));
+      keep(new Edit(layout, before, after, Intent.NONE));
     } else if (layout.hasKey() && layout.nameOf(before).equals(layout.nameOf(after))) {
-      edits.add(new Edit(layout, before, after, intentOf(statement, layout)));
+      if (statement == null || !statement.is(said, layout)) {
+        statement = new Statement(said, layout);
+      }
+      keep(
+          new Edit(layout, before, after, statement.intentFor(before, after))
+              .markDigests(entry.abridged()));
     } else {
-      edits.add(new Edit(layout, before, null, Intent.NONE));
-      edits.add(new Edit(layout, null, after, Intent.NONE));
+      keep(new Edit(layout, before, null, Intent.NONE));
+      keep(new Edit(layout, null, after, Intent.NONE));
     }
     return true;
   }
 
-  private Intent intentOf(String statement, Layout layout) {
-    if (layout.id() != lastLayout || !statement.equals(lastStatement)) {
-      lastLayout = layout.id();
-      lastStatement = statement;
-      lastIntent = Intent.of(statement, layout);
-    }
-    return lastIntent;
+  private void keep(Edit edit) {
+    edits.add(edit);
+    layouts
+        .parentsOf(edit)
+        .forEach((row, table) -> parentCells += parents.add(row) ? table.columns().size() + 1 : 0);
   }
 
   private void end(boolean last) throws SQLException {
@@ -163,6 +176,7 @@ public final class InboxReader {
               part++,
               last,
               micros,
+              beganMicros,
               role,
               List.copyOf(labels),
               List.copyOf(receipts),
@@ -173,6 +187,8 @@ public final class InboxReader {
     edits = new ArrayList<>();
     cells = 0;
     chars = 0;
+    parentCells = 0;
+    parents.clear();
     if (last) {
       part = 0;
       reaches = 0;

@@ -3,14 +3,17 @@ package dev.unpick.attach.journal;
 import dev.unpick.model.Hashes;
 import dev.unpick.model.attach.Attached;
 import dev.unpick.model.attach.RowName;
+import dev.unpick.model.attach.Sync;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.postgres.Sql;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -19,7 +22,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the packed transactions, on one connection. */
 public record Journal(Sql sql, Layouts layouts) {
+  /** Of the schema {@code unpick}. Each chunk keeps the format in which it was packed. */
+  public static final int FORMAT = 2;
+
   private static final int CHUNKS_PER_QUERY = 32;
+  private static final int BYTES_PER_FETCH = 8 << 20;
 
   static int hashOf(RowName row) {
     return (int) Hashes.of(row.table(), row.key());
@@ -35,17 +42,27 @@ public record Journal(Sql sql, Layouts layouts) {
         "select coalesce((select first from unpick.journal order by last limit 1), 1)");
   }
 
+  /** Null if it has no commit with that number. */
+  public Sync.@Nullable Mark markOf(long number) throws SQLException {
+    List<Commit> found = from(number);
+    return found.isEmpty() ? null : new Sync.Mark(number, found.getFirst().micros());
+  }
+
+  public boolean hasLost(Sync.@Nullable Mark mark) throws SQLException {
+    return mark != null && mark.number() >= first() && !mark.equals(markOf(mark.number()));
+  }
+
   /** Some commits from a number on. None if there are no more. */
   public List<Commit> from(long number) throws SQLException {
     var commits = new ArrayList<Commit>();
     sql.forEach(
         """
-        select body from (
-          select body, sum(octet_length(body)) over (order by last) - octet_length(body) as before
+        select body, format from (
+          select body, format, sum(octet_length(body)) over (order by last) - octet_length(body) as before
           from (select * from unpick.journal where last >= ? order by last limit ?) page) sized
         where before < 65536
         """,
-        row -> unpack(row.getBytes(1), number, Long.MAX_VALUE, commits::add),
+        row -> unpack(row, number, Long.MAX_VALUE, commits::add),
         number,
         CHUNKS_PER_QUERY);
     return commits;
@@ -59,8 +76,10 @@ public record Journal(Sql sql, Layouts layouts) {
     Set<Integer> hashes =
         rows == null ? null : rows.stream().map(Journal::hashOf).collect(Collectors.toSet());
     var chunks = new ArrayList<Long>();
+    var sizes = new IntSummaryStatistics();
     sql.forEach(
-        "select last, rows from unpick.journal where last >= ? and first <= ? order by last",
+        "select last, rows, octet_length(body) from unpick.journal where last >= ? and first <= ?"
+            + " order by last",
         row -> {
           boolean wanted = hashes == null;
           var own = ByteBuffer.wrap(row.getBytes(2));
@@ -69,23 +88,25 @@ public record Journal(Sql sql, Layouts layouts) {
           }
           if (wanted) {
             chunks.add(row.getLong(1));
+            sizes.accept(row.getInt(3));
           }
         },
         from,
         through);
     for (int at = 0; at < chunks.size(); at += CHUNKS_PER_QUERY) {
       sql.forEach(
-          "select body from unpick.journal where last = any (?::bigint[]) order by last",
-          row -> unpack(row.getBytes(1), from, through, sink),
+          Math.ceilDiv(BYTES_PER_FETCH, sizes.getMax()),
+          "select body, format from unpick.journal where last = any (?::bigint[]) order by last",
+          row -> unpack(row, from, through, sink),
           chunks.subList(at, Math.min(at + CHUNKS_PER_QUERY, chunks.size())));
     }
   }
 
-  private void unpack(byte[] body, long from, long through, InboxReader.Sink sink)
+  private void unpack(ResultSet chunk, long from, long through, InboxReader.Sink sink)
       throws SQLException {
-    try (var plain = new InflaterInputStream(new ByteArrayInputStream(body))) {
+    try (var plain = new InflaterInputStream(new ByteArrayInputStream(chunk.getBytes(1)))) {
       for (var in = new Decoder(plain.readAllBytes()); in.hasMore(); ) {
-        Commit commit = Commit.read(in, layouts);
+        Commit commit = Commit.read(in, layouts, chunk.getInt(2));
         if (commit.number() >= from && commit.number() <= through) {
           sink.accept(commit);
         }
@@ -123,8 +144,10 @@ public record Journal(Sql sql, Layouts layouts) {
             + " (select last from unpick.journal where last < ? order by last limit 20000)",
         kept);
     sql.run("delete from unpick.rulings where number < ?", first());
-    sql.run(
-        "delete from unpick.steps where at < now() - ? * interval '1 day'",
-        Attached.KEY_LIFETIME.toDays() + 1);
+    for (String table : List.of("steps", "unread")) {
+      sql.run(
+          "delete from unpick." + table + " where at < now() - ? * interval '1 day'",
+          Attached.KEY_LIFETIME.toDays() + 1);
+    }
   }
 }

@@ -31,13 +31,16 @@ public record Layout(long id, long rel, long generation, Body body) {
       boolean referenced,
       boolean reacts) {}
 
-  /** See {@link CellChange} for the scale. Only the database needs an enum's labels. */
-  @JsonIgnoreProperties("labels")
+  /** See {@link CellChange} for the scale. Only the database needs what is inside a type. */
+  @JsonIgnoreProperties({"labels", "attributes"})
   public record Column(
       int slot, String name, boolean generated, long type, @Nullable Integer scale) {}
 
-  /** A foreign key, with its slots in the order of the other table's primary key. */
-  public record Parent(String name, List<Integer> slots) {}
+  /**
+   * A foreign key, with its slots in the order of the other table's primary key. Format 1 gave a
+   * partitioned table no name.
+   */
+  public record Parent(@Nullable String name, List<Integer> slots) {}
 
   public String name() {
     return body.name;

@@ -3,9 +3,11 @@ package dev.unpick.attach.journal;
 import static java.util.Objects.requireNonNull;
 
 import dev.unpick.model.Json;
+import dev.unpick.model.attach.RowName;
 import dev.unpick.postgres.Sql;
 import java.sql.SQLException;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -28,7 +30,10 @@ public final class Layouts {
 
   private void load(Sql sql, String condition, Object value) throws SQLException {
     sql.forEach(
-        "select id, rel::oid, generation, body from unpick.layouts where "
+        // After a restore, a live table may have the oid that a dropped one had.
+        "select id, rel::oid::bigint * case when dropped and exists (select from pg_class c where"
+            + " c.oid = rel) then -1 else 1 end, generation, unpick.legible(body::text) from"
+            + " unpick.layouts where "
             + condition
             + " order by id",
         row -> {
@@ -49,9 +54,18 @@ public final class Layouts {
     return byRel.get(rel);
   }
 
-  /** The latest that had a name. */
-  public @Nullable Layout named(String table) {
-    return byName.get(table);
+  /** The rows to which a changed row referred, before or after, each with its table. */
+  public Map<RowName, Layout> parentsOf(Edit edit) {
+    var parents = new LinkedHashMap<RowName, Layout>();
+    for (Layout.Parent key : edit.layout().body().parents()) {
+      Layout parent = key.name() == null ? null : byName.get(key.name());
+      for (Image row : edit.images()) {
+        if (parent != null && key.slots().stream().allMatch(slot -> row.get(slot) != null)) {
+          parents.put(new RowName(parent.generation(), Values.key(row, key.slots())), parent);
+        }
+      }
+    }
+    return parents;
   }
 
   /** Those of one generation, oldest first. */

@@ -17,6 +17,7 @@ public final class Packer {
   private static final int CHUNK_BYTES = 256 << 10;
 
   private final Sql sql;
+  private final Inbox inbox;
   private final Layouts layouts;
   private final Encoder body = new Encoder();
   private final Set<Integer> rows = new HashSet<>();
@@ -34,6 +35,9 @@ public final class Packer {
     this.sql = sql;
     // The inbox is mostly dead rows, so its statistics mislead.
     sql.run("set enable_seqscan = off");
+    // What a pack deletes must be just what it has read.
+    sql.run("set default_transaction_isolation = 'repeatable read'");
+    inbox = new Inbox(sql);
     layouts = new Layouts(sql);
     last = new Journal(sql, layouts).last();
     open = last;
@@ -53,7 +57,7 @@ public final class Packer {
   public synchronized long pack() throws SQLException {
     try {
       String next = sql.texts("select pg_snapshot_xmin(pg_current_snapshot())").getFirst();
-      InboxReader.drain(sql, layouts, last, floor, this::add);
+      InboxReader.drain(sql, inbox, layouts, last, floor, this::add);
       flush();
       sql.connection().commit();
       floor = next;
@@ -86,12 +90,13 @@ public final class Packer {
     var hashes = ByteBuffer.allocate(Integer.BYTES * rows.size());
     rows.forEach(hashes::putInt);
     sql.run(
-        "insert into unpick.journal values (?, ?, nullif(?, 0), ?, ?)",
+        "insert into unpick.journal values (?, ?, nullif(?, 0), ?, ?, ?)",
         open,
         first,
         reaches,
         hashes.array(),
-        deflate(body.toBytes()));
+        deflate(body.toBytes()),
+        Journal.FORMAT);
     body.clear();
     rows.clear();
     reaches = 0;

@@ -4,12 +4,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A stretch of SQL. A constant is {@code '}, a quoted name starts with {@code "}, and other words
+ * A stretch of SQL. A constant starts with {@code '}, a quoted name with {@code "}, and other words
  * are in lower case. Words are looked for only outside brackets.
  */
 record Tokens(List<String> all) {
@@ -19,18 +20,25 @@ record Tokens(List<String> all) {
   private static final Pattern TOKEN =
       Pattern.compile(
           """
-          \\s*+(?: ([\\p{L}_][\\p{L}\\d_$]*+)
-            | ( \\$\\d++ | \\d++(?:\\.\\d*+)? | (?:'[^']*+(?<!\\\\)')++ )
+          \\s*+(?: (?![eE]')([\\p{L}_][\\p{L}\\d_$]*+)
+            | ( \\$\\d++ | \\d++(?:\\.\\d*+)? | (?:'[^']*+(?<!\\\\)')++ | [eE](?:'(?:[^'\\\\]++|\\\\.)*+')++ )
             | ( (?:"[^"]*+")++ )
             | ( --[^\\r\\n]*+ | /\\*(?:[^*/]++|\\*(?!/)|/(?!\\*))*+\\*/ | \\z )
-            | ( :: | (?!/\\*)[^'"$] ) )
+            | ( :: | (?!/\\*)[^'"$] )
+            | ( \\$[\\p{L}\\d_]*+\\$ ) .*? \\6 )
           """,
-          Pattern.COMMENTS);
+          Pattern.COMMENTS | Pattern.DOTALL);
 
   private static final Set<String> HARMLESS = Set.of("begin", "start", "set", "commit", "end");
 
-  /** Null unless the text is understood, and has just one statement that can change rows. */
-  static @Nullable Tokens ofOnlyStatement(String text) {
+  private static final Set<String> WHOLE_TYPES =
+      Set.of("int", "int2", "int4", "int8", "smallint", "integer", "bigint");
+
+  /** What follows {@code SET} in an update, an upsert or a merge. */
+  record SetList(String table, Tokens assignments) {}
+
+  /** Null unless the text is understood. */
+  static @Nullable Tokens of(String text) {
     var tokens = new ArrayList<String>();
     Matcher next = TOKEN.matcher(text);
     for (int at = 0; at < text.length(); at = next.end()) {
@@ -40,6 +48,12 @@ record Tokens(List<String> all) {
       if (next.start(1) >= 0) {
         tokens.add(next.group(1).toLowerCase(Locale.ROOT));
       } else if (next.start(2) >= 0) {
+        String constant = next.group(2);
+        tokens.add(
+            constant.startsWith(CONSTANT)
+                ? constant.substring(0, constant.length() - 1)
+                : CONSTANT + constant);
+      } else if (next.start(6) >= 0) {
         tokens.add(CONSTANT);
       } else if (next.start(3) >= 0) {
         tokens.add('"' + text.substring(next.start(3) + 1, next.end() - 1).replace("\"\"", "\""));
@@ -47,7 +61,43 @@ record Tokens(List<String> all) {
         tokens.add(next.group(5));
       }
     }
-    List<Tokens> statements = new Tokens(tokens).split(";");
+    return new Tokens(tokens);
+  }
+
+  List<SetList> setLists() {
+    var lists = new ArrayList<SetList>();
+    String into = "";
+    String target = null;
+    for (int at = 0; at < all.size(); at++) {
+      switch (all.get(at)) {
+        case "into" -> into = from(at + 1).tableName();
+        case "update" -> target = from(at + 1).startsWith("set") ? into : from(at + 1).tableName();
+        case ";" -> target = null;
+        case "set" -> {
+          if (target != null) {
+            lists.add(new SetList(target, from(at + 1).assignments()));
+          }
+          target = null;
+        }
+        default -> {}
+      }
+    }
+    return lists;
+  }
+
+  private Tokens from(int start) {
+    return new Tokens(all.subList(start, all.size()));
+  }
+
+  /** A merge's next {@code WHEN} stays with the last value, since it has no comma of its own. */
+  private Tokens assignments() {
+    return new Tokens(
+        all.subList(0, find(Set.of(";", ")", "from", "where", "returning", "set")::contains)));
+  }
+
+  /** Null unless it has just one statement that can change rows. */
+  @Nullable Tokens onlyStatement() {
+    List<Tokens> statements = split(";");
     statements.removeIf(each -> each.all.isEmpty() || HARMLESS.contains(each.all.getFirst()));
     return statements.size() == 1 ? statements.getFirst() : null;
   }
@@ -79,10 +129,14 @@ record Tokens(List<String> all) {
   }
 
   private int find(String word) {
+    return find(word::equals);
+  }
+
+  private int find(Predicate<String> wanted) {
     int depth = 0;
     for (int at = 0; at < all.size(); at++) {
       String token = all.get(at);
-      if (depth == 0 && token.equals(word) && (at == 0 || !all.get(at - 1).equals("distinct"))) {
+      if (depth == 0 && wanted.test(token) && (at == 0 || !all.get(at - 1).equals("distinct"))) {
         return at;
       }
       switch (token.charAt(0)) {
@@ -103,34 +157,52 @@ record Tokens(List<String> all) {
     return at < all.size() ? nameOf(all.get(at)) : "";
   }
 
-  /** Whether it is a whole column, or a list in brackets that has it. */
+  /** Whether it is a column or a part of it, or a list in brackets that has one. */
   boolean lists(String column) {
-    return all.size() == 1
-        ? nameOf(all.getFirst()).equals(column)
-        : startsWith("(")
-            && new Tokens(all.subList(1, all.size() - 1))
-                .split(",").stream().anyMatch(member -> member.lists(column));
+    return startsWith("(")
+        ? from(1).before(")").split(",").stream().anyMatch(member -> member.lists(column))
+        : !all.isEmpty() && nameOf(all.getFirst()).equals(column);
+  }
+
+  /** The text of each constant. It is empty if a cast may change the value. */
+  List<String> constants() {
+    var constants = new ArrayList<String>();
+    for (int at = 0; at < all.size(); at++) {
+      if (all.get(at).startsWith(CONSTANT)) {
+        String text = all.get(at).substring(1);
+        String type =
+            at + 2 < all.size() && all.get(at + 1).equals("::") ? all.get(at + 2) : "numeric";
+        boolean exact =
+            type.equals("numeric") || (WHOLE_TYPES.contains(type) && !text.contains("."));
+        constants.add(exact ? text : "");
+      }
+    }
+    return constants;
   }
 
   /**
    * An expression without its brackets, qualifiers and constants' casts: {@code c} for the column,
-   * {@code k} for a constant, {@code z} for coalesce, and {@code ?} for any other word.
+   * {@code k} for a constant, {@code z} and {@code )} around a coalesce, and {@code ?} for any
+   * other word.
    */
   String sketch(String column) {
     var sketch = new StringBuilder();
+    int coalesceEnd = -1;
     for (int at = 0; at < all.size(); at++) {
       String token = all.get(at);
       String following = at + 1 < all.size() ? all.get(at + 1) : "";
-      if (token.equals(CONSTANT)) {
+      if (token.startsWith(CONSTANT)) {
         sketch.append('k');
         at += following.equals("::") ? 2 : 0;
       } else if (following.equals(".")) {
         at++;
-      } else if ("+-=,".contains(token)) {
+      } else if (token.equals("coalesce") && following.equals("(")) {
+        sketch.append('z');
+        coalesceEnd = at + 2 + from(at + 2).find(")");
+      } else if ("+-=,".contains(token) || at == coalesceEnd) {
         sketch.append(token);
       } else if (!"()".contains(token)) {
-        boolean isColumn = nameOf(token).equals(column) && !following.equals("(");
-        sketch.append(isColumn ? 'c' : token.equals("coalesce") ? 'z' : '?');
+        sketch.append(nameOf(token).equals(column) && !following.equals("(") ? 'c' : '?');
       }
     }
     return sketch.toString();

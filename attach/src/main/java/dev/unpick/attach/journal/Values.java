@@ -14,8 +14,13 @@ import org.jspecify.annotations.Nullable;
 
 /** PostgreSQL's text for rows and values, and the short forms that stand for long ones. */
 public final class Values {
-  /** The trigger puts this and a hash in place of a long value that an update leaves. */
   private static final String DIGEST = "sha256:";
+
+  /** Before a digest that stands for a long value. No text of PostgreSQL's has this character. */
+  private static final String ABRIDGED = "\0=";
+
+  /** Format 1 did not say whether such a text was a digest, or the value itself. */
+  private static final String PERHAPS_ABRIDGED = "\0?";
 
   private static final int DIGEST_CHARS = DIGEST.length() + 64;
   private static final int KEY_CHARS = 200;
@@ -45,16 +50,34 @@ public final class Values {
     return fields;
   }
 
-  public static boolean isDigest(@Nullable String value) {
-    return value != null && value.length() == DIGEST_CHARS && value.startsWith(DIGEST);
+  static String abridged(String digest) {
+    return ABRIDGED + digest;
+  }
+
+  /** For a value that an update of format 1 left as it was. */
+  static String perhapsAbridged(String value) {
+    return value.length() == DIGEST_CHARS && value.startsWith(DIGEST)
+        ? PERHAPS_ABRIDGED + value
+        : value;
+  }
+
+  public static boolean isAbridged(@Nullable String value) {
+    return value != null && (value.startsWith(ABRIDGED) || value.startsWith(PERHAPS_ABRIDGED));
   }
 
   /** The value itself, or its digest if it is too long for Unpick's cells. */
   public static @Nullable String brief(@Nullable String value) {
-    return value == null || value.length() <= CellChange.MOST_CHARS ? value : digest(value);
+    if (value != null && isAbridged(value)) {
+      return value.substring(ABRIDGED.length());
+    }
+    return value != null && isLong(value) ? digest(value) : value;
   }
 
-  public static String digest(String value) {
+  static boolean isLong(String value) {
+    return value.length() > CellChange.MOST_CHARS || value.startsWith(ABRIDGED);
+  }
+
+  private static String digest(String value) {
     try {
       byte[] hash = MessageDigest.getInstance("SHA-256").digest(value.getBytes(UTF_8));
       return DIGEST + HexFormat.of().formatHex(hash);
@@ -64,9 +87,13 @@ public final class Values {
   }
 
   public static boolean areSame(@Nullable String one, @Nullable String other) {
-    return isDigest(one) == isDigest(other)
-        ? Objects.equals(one, other)
-        : Objects.equals(brief(one), brief(other));
+    if (one == null || other == null || !(isAbridged(one) || isAbridged(other))) {
+      return Objects.equals(one, other);
+    }
+    return Objects.equals(brief(one), brief(other))
+        && (isLong(one) == isLong(other)
+            || one.startsWith(PERHAPS_ABRIDGED)
+            || other.startsWith(PERHAPS_ABRIDGED));
   }
 
   /** One value as it is, or several with commas between them and quotes where those are needed. */

@@ -2,7 +2,9 @@ package dev.unpick.attach.setup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
 
+import dev.unpick.attach.journal.Journal;
 import dev.unpick.postgres.Sql;
 import dev.unpick.terminal.CommandFailure;
 import java.io.IOException;
@@ -12,6 +14,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,12 +22,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param journal tells it from every other installation
  * @param pools the roles that may name another principal
+ * @param format of the schema {@code unpick} and all that is in it
+ * @param owner the claim of the cluster that it belongs to, once an adapter has run
  */
 public record Installation(
-    String service, long journal, List<String> pools, List<String> excluded) {
-  /** Of the schema {@code unpick} and all that is in it, the journal's bytes included. */
-  private static final int FORMAT = 1;
-
+    String service,
+    long journal,
+    List<String> pools,
+    List<String> excluded,
+    int format,
+    @Nullable Long owner) {
   private static final int TRIES = 40;
   private static final Duration PAUSE = Duration.ofMillis(250);
 
@@ -37,18 +44,24 @@ public record Installation(
       return null;
     }
     long format = sql.number("select format from unpick.installation");
-    if (format != FORMAT) {
+    if (format > Journal.FORMAT) {
       throw new CommandFailure(
           "This database's journal has format %d, and this release knows %d. Use the release that installed it, or a later one"
-              .formatted(format, FORMAT));
+              .formatted(format, Journal.FORMAT));
     }
     var found = new ArrayList<Installation>();
     sql.forEach(
-        "select service, journal, pools, excluded from unpick.installation",
+        "select service, journal, pools, excluded, format, (to_jsonb(i) ->> 'owner')::bigint from"
+            + " unpick.installation i",
         row ->
             found.add(
                 new Installation(
-                    row.getString(1), row.getLong(2), Sql.texts(row, 3), Sql.texts(row, 4))));
+                    row.getString(1),
+                    row.getLong(2),
+                    Sql.texts(row, 3),
+                    Sql.texts(row, 4),
+                    row.getInt(5),
+                    row.getObject(6, Long.class))));
     return found.getFirst();
   }
 
@@ -65,28 +78,56 @@ public record Installation(
     return found;
   }
 
-  /** The SQL that installs the journal or, if it is there, gives it these pools and exclusions. */
+  /** Whether a cluster's adapters and commands may change it. */
+  public void requireOwner(long claim) {
+    if (owner != null && owner != claim) {
+      throw new CommandFailure(
+          "This database belongs to another cluster. If that one is gone, run `unpick attach install %s --take-over`. That ends its blocks"
+              .formatted(service));
+    }
+  }
+
+  /** With null, the cluster of the next adapter to start becomes the owner. */
+  public static void setOwner(Sql sql, @Nullable Long claim) throws SQLException {
+    sql.run("update unpick.installation set owner = ?::bigint", claim);
+  }
+
+  /** Brings what an earlier release installed up to date. */
+  public void upgrade(Sql sql) throws SQLException, InterruptedException {
+    if (format < Journal.FORMAT) {
+      install(sql, service, pools, excluded);
+    }
+  }
+
+  /** The SQL that installs the journal or brings it up to date, with these pools and exclusions. */
   public static String script(Sql sql, String service, List<String> pools, List<String> excluded)
       throws SQLException {
     String schema = "";
     if (find(sql) == null) {
       schema =
-          resource("install.sql").replace("${TABLES}", resource("tables.sql").strip())
+          withFunctions("install.sql")
               + format(
                   sql,
                   "\n"
                       + "insert into unpick.installation values (%s, %L, extract(epoch from"
                       + " clock_timestamp()) * 1e6, '{}', '{}');",
-                  FORMAT,
+                  Journal.FORMAT,
                   service);
-    } else {
-      require(sql, service);
+    } else if (require(sql, service).format == 1) {
+      schema = withFunctions("upgrade-1.sql");
     }
     return "set local search_path = pg_catalog, pg_temp;\n\n"
         + schema
         + format(
             sql, "\nupdate unpick.installation set pools = %L, excluded = %L;\n\n", pools, excluded)
         + resource("configure.sql");
+  }
+
+  private static String withFunctions(String tables) {
+    return Stream.of(tables, "capture.sql", "watch.sql", "adapter.sql")
+        .map(Installation::resource)
+        .collect(joining("\n"))
+        .replace("${TABLES}", resource("tables.sql").strip());
   }
 
   private static String format(Sql sql, String template, Object one, Object other)
@@ -99,8 +140,17 @@ public record Installation(
     yielding(sql, script(sql, service, pools, excluded));
   }
 
-  /** The triggers depend on the schema's functions, and go with it. */
+  /** A table at a time, since one transaction can hold only so many locks. */
   public static void remove(Sql sql) throws SQLException, InterruptedException {
+    yielding(sql, "drop event trigger if exists unpick_ddl, unpick_rewrite, unpick_drop");
+    for (String drops :
+        sql.texts(
+            """
+            select string_agg(format('drop trigger if exists %I on %s', tgname, tgrelid::regclass), ';')
+            from pg_trigger where tgname in ('!unpick', '!unpick truncate') group by tgrelid
+            """)) {
+      yielding(sql, drops);
+    }
     yielding(sql, "drop schema unpick cascade");
   }
 

@@ -30,4 +30,14 @@ public final class Sessions {
         set bytea_output = 'hex'; set lc_monetary = 'C'; set xmloption = content; set array_nulls = on
         """);
   }
+
+  /**
+   * Takes a step under a table's {@code unpick.path_of}, so its statements must qualify every name.
+   * After a failure, the rollback restores the path.
+   */
+  public static void onPath(Sql sql, String path, Sql.Step step) throws SQLException {
+    sql.texts("select set_config('search_path', ?, true)", path);
+    step.run();
+    sql.run("set local search_path = pg_catalog, pg_temp");
+  }
 }

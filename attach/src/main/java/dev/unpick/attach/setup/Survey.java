@@ -2,6 +2,7 @@ package dev.unpick.attach.setup;
 
 import dev.unpick.postgres.Sql;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -28,7 +29,7 @@ public record Survey(
       union all select format('There is no role %s to be a pool', name) from given, unnest(pools) name
         where not exists (select from pg_roles where rolname = name)
       union all select format('The publication %s is for all tables, so its subscribers would fail on the journal', pubname)
-        from pg_publication where puballtables
+        from pg_publication where puballtables and to_regnamespace('unpick') is null
       """;
 
   private static final String FAILING =
@@ -45,8 +46,6 @@ public record Survey(
         from every where oid not in (select oid from watched) order by 1)
       union all (select format('%s has no primary key, so an update counts as a delete and an insert', names[1]) from watched w
         where not exists (select from pg_constraint where conrelid = w.oid and contype = 'p') order by 1)
-      union all select format('%s has the deferrable exclusion constraint %s, so each undo there is refused', names[1], conname)
-        from watched w join pg_constraint on conrelid = w.oid where contype = 'x' and condeferrable
       union all select format('%s has the trigger %s, which fires for replicas. An undo is refused if that changes a recorded row', names[1], tgname)
         from watched w join pg_trigger on tgrelid = w.oid where tgenabled in ('A', 'R') and tgname !~ '^!unpick'
       union all select format('%s may be a queue. An undo would bring finished work back, and take back nothing that was sent. If so, exclude it', names[1])
@@ -66,9 +65,17 @@ public record Survey(
         watched as (select oid, names from every, given where unwatchable is null and not names && excluded)
         """
             .formatted(Installation.resource("tables.sql"));
+    // A role or a table that was named earlier may have been dropped since.
+    var newPools = new ArrayList<>(pools);
+    var newExcluded = new ArrayList<>(excluded);
+    Installation installed = Installation.find(sql);
+    if (installed != null) {
+      newPools.removeAll(installed.pools());
+      newExcluded.removeAll(installed.excluded());
+    }
     return new Survey(
         sql.number(with + "select count(*) from watched", pools, excluded),
-        sql.texts(with + OBSTACLES, pools, excluded),
+        sql.texts(with + OBSTACLES, newPools, newExcluded),
         sql.texts(with + FAILING, pools, excluded),
         sql.texts(with + UNREPAIRABLE, pools, excluded));
   }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.unpick.attach.journal.Commit;
 import dev.unpick.attach.journal.Edit;
 import dev.unpick.attach.journal.Image;
+import dev.unpick.attach.journal.Inbox;
 import dev.unpick.attach.journal.InboxReader;
 import dev.unpick.attach.journal.Journal;
 import dev.unpick.attach.journal.Layout;
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 public final class Verifier {
   private static final int MOST_LISTED = 100;
 
+  /** Few, since a row may be large. */
+  private static final int ROWS_PER_FETCH = 100;
+
   /** A larger journal is read several times, each for a share of its rows. */
   private static final long BYTES_PER_PASS = 16 << 20;
 
@@ -39,8 +43,11 @@ public final class Verifier {
     }
   }
 
+  /** What a row's last change left. */
+  private record Left(Layout layout, @Nullable Image after) {}
+
   private final Sql sql;
-  private final Map<RowName, Edit> latest = new HashMap<>();
+  private final Map<RowName, Left> latest = new HashMap<>();
 
   /** In tables with no primary key, the fewest copies of each row that there can be. */
   private final Map<RowName, Integer> copies = new HashMap<>();
@@ -74,7 +81,7 @@ public final class Verifier {
             where relkind = 'r' and unpick.is_watched(oid)
               and (select count(*) from pg_trigger where tgrelid = c.oid and tgname ~ '^!unpick' and tgenabled = 'A') < 2
             union all select 'The event triggers are off, so changes to tables are not followed. Install again'
-            where (select count(*) from pg_event_trigger where evtname ~ '^unpick_' and evtenabled = 'A') < 2
+            where (select count(*) from pg_event_trigger where evtname ~ '^unpick_' and evtenabled = 'A') < 3
             """)
         .forEach(this::fault);
     passes = 1 + sql.number("select pg_table_size('unpick.journal')") / BYTES_PER_PASS;
@@ -97,7 +104,7 @@ public final class Verifier {
       transactions += commit.last() && !commit.isUndo() ? 1 : 0;
       if (!commit.unreadable().isEmpty()) {
         fault(
-            "xid %d changed %s, whose columns were not known"
+            "xid %d changed a row of %s that could not be read"
                 .formatted(commit.xid(), commit.unreadable()));
       }
     }
@@ -106,7 +113,9 @@ public final class Verifier {
       if (Math.floorMod(Hashes.of(row.table(), row.key()), passes) != pass) {
         continue;
       }
-      Edit earlier = latest.put(row, edit);
+      Left earlier =
+          latest.put(
+              row, new Left(edit.layout(), edit.after() == null ? null : edit.after().abridged()));
       if (!edit.layout().hasKey()) {
         copies.put(row, Math.max(0, copies.getOrDefault(row, 0) + (edit.after() == null ? -1 : 1)));
       } else if (earlier != null && !edit.layout().agree(earlier.after(), edit.before())) {
@@ -122,9 +131,15 @@ public final class Verifier {
         sql.texts(
             "select oid::regclass from pg_class where oid = ?::oid and unpick.is_watched(oid)",
             table.rel())) {
-      sql.forEach(
-          "select concat(t.*) from only " + name + " t",
-          row -> meet(table, table.parse(row.getString(1))));
+      String query =
+          "select %s from only %s t"
+              .formatted(Inbox.legible(sql).formatted("pg_catalog.concat(t.*)"), name);
+      Sessions.onPath(
+          sql,
+          sql.texts("select unpick.path_of(?::oid)", table.rel()).getFirst(),
+          () ->
+              sql.forEach(
+                  ROWS_PER_FETCH, query, row -> meet(table, table.parse(row.getString(1)))));
       latest.forEach(
           (row, edit) -> {
             boolean expected =
@@ -144,7 +159,7 @@ public final class Verifier {
     }
     RowName row = table.nameOf(actual);
     copies.computeIfPresent(row, (_, count) -> count - 1);
-    Edit edit = table.hasKey() ? latest.remove(row) : null;
+    Left edit = table.hasKey() ? latest.remove(row) : null;
     if (edit != null && !table.agree(edit.after(), actual)) {
       fault("%s %s is not as the journal left it".formatted(table.name(), row.key()));
     }

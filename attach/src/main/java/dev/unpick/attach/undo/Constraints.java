@@ -14,8 +14,9 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
- * Checks what PostgreSQL checks by triggers. An undo writes as a replica, so that nothing cascades
- * and no trigger of the application's fires again, and that turns these checks off too.
+ * Checks foreign keys, which PostgreSQL does by triggers. An undo writes as a replica, so that
+ * nothing cascades and no trigger of the application's fires again, and that turns these checks off
+ * too.
  */
 final class Constraints {
   private static final String OF_TABLE =
@@ -23,7 +24,7 @@ final class Constraints {
       with family as (select ?::oid as oid union select relid from pg_partition_ancestors(?::oid)),
       tables as not materialized (
         select oid, case relkind when 'p' then '' else 'only ' end || oid::regclass as name from pg_class)
-      select conname, contype, conrelid in (table family), confrelid in (table family),
+      select conname, confmatchtype, conrelid in (table family), confrelid in (table family),
         (select name from tables where oid = conrelid),
         array(select attname::text from unnest(conkey) with ordinality k (attnum, n) join pg_attribute using (attnum)
           where attrelid = conrelid order by n),
@@ -32,8 +33,8 @@ final class Constraints {
           where attrelid = confrelid order by n),
         array(select format('operator(%s.%s)', oprnamespace::regnamespace, oprname)
           from unnest(conpfeqop) with ordinality k (oid, n) join pg_operator using (oid) order by n)
-      from pg_constraint
-      where conparentid = 0 and (contype = 'f' or condeferrable and contype in ('p', 'u', 'x'))
+      from pg_constraint c
+      where conparentid = 0 and contype = 'f' and to_jsonb(c) -> 'conenforced' is distinct from 'false'
         and (conrelid in (table family) or confrelid in (table family))
       """;
 
@@ -52,11 +53,9 @@ final class Constraints {
     }
   }
 
-  private final Sql sql;
   private final LiveTable table;
 
-  private Constraints(Sql sql, LiveTable table) {
-    this.sql = sql;
+  private Constraints(LiveTable table) {
     this.table = table;
   }
 
@@ -64,28 +63,15 @@ final class Constraints {
   static void check(Sql sql, LiveTable table) throws SQLException {
     long rel = table.layout.rel();
     if (!table.written.isEmpty()) {
-      sql.forEach(OF_TABLE, new Constraints(sql, table)::checkOne, rel, rel);
+      sql.forEach(OF_TABLE, new Constraints(table)::checkOne, rel, rel);
     }
   }
 
   private void checkOne(ResultSet row) throws SQLException {
     String name = row.getString(1);
     List<String> columns = Sql.texts(row, 6);
-    boolean foreign = row.getString(2).equals("f");
-    List<String> equalities =
-        foreign ? Sql.texts(row, 9) : columns.stream().map(table::equalityOf).toList();
+    List<String> equalities = Sql.texts(row, 9);
     var own = new Side(row.getString(5), columns, equalities);
-    if (row.getString(2).equals("x")) {
-      throw new Conflict("An undo cannot check the deferrable exclusion constraint " + name);
-    }
-    if (!foreign) {
-      refuseAny(
-          own.columns,
-          true,
-          given -> "exists (%s offset 1)".formatted(own.matching(given)),
-          "Two rows would break the constraint " + name);
-      return;
-    }
     var parent = new Side(row.getString(7), Sql.texts(row, 8), equalities);
     Function<List<Layout.Column>, String> orphaned =
         given ->
@@ -94,6 +80,15 @@ final class Constraints {
     String reason = "A row would be left without the one that it refers to by " + name;
     if (row.getBoolean(3)) {
       refuseAny(own.columns, true, orphaned, reason);
+      if (row.getString(2).equals("f")) {
+        refuseAny(
+            own.columns,
+            true,
+            given ->
+                "pg_catalog.num_nulls(%1$s)::boolean and pg_catalog.num_nonnulls(%1$s)::boolean"
+                    .formatted(LiveTable.names("v.", given)),
+            "A key would be null in part, against " + name);
+      }
     }
     if (row.getBoolean(4)) {
       refuseAny(parent.columns, false, orphaned, reason);
@@ -128,10 +123,10 @@ final class Constraints {
       }
     }
     String query =
-        "select concat(v.*) from %s where %s"
+        "select pg_catalog.concat(v.*) from %s where %s"
             .formatted(table.values(columns), fault.apply(columns));
     List<String> faults =
-        rows.isEmpty() ? List.of() : sql.texts(query, LiveTable.arrays(columns, rows));
+        rows.isEmpty() ? List.of() : table.texts(query, LiveTable.arrays(columns, rows));
     if (!faults.isEmpty()) {
       throw new Conflict(
           "%s: (%s) = %.200s".formatted(reason, String.join(", ", names), faults.getFirst()));

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 
 import dev.unpick.attach.journal.Image;
 import dev.unpick.attach.journal.Layout;
+import dev.unpick.attach.setup.Sessions;
 import dev.unpick.model.attach.RowName;
 import dev.unpick.postgres.Sql;
 import java.sql.SQLException;
@@ -26,7 +27,7 @@ final class LiveTable {
   private static final Pattern COMPARABLE =
       Pattern.compile("smallint|integer|bigint|text|character varying|uuid|date|timestamp[a-z ]*");
 
-  /** The search path has no extension's schema, so a plain {@code =} would take citext for text. */
+  /** A plain {@code =} depends on the search path, and might take citext for text. */
   private static final String COLUMNS =
       """
       select attname, format_type(atttypid, -1), coalesce((
@@ -35,7 +36,7 @@ final class LiveTable {
         from pg_opclass join pg_am m on m.oid = opcmethod
           join pg_amop on (amopfamily, amoplefttype, amoprighttype) = (opcfamily, opcintype, opcintype)
           join pg_operator o on o.oid = amopopr
-        where opcdefault and amname = 'btree' and amopstrategy = 3 and opcintype in (table bases) limit 1), '=')
+        where opcdefault and amname = 'btree' and amopstrategy = 3 and opcintype in (table bases) limit 1), 'operator(pg_catalog.=)')
       from pg_attribute where attrelid = ?::oid
       """;
 
@@ -44,8 +45,10 @@ final class LiveTable {
 
   final Layout layout;
   final String name;
+  final String path;
   final List<Written> written = new ArrayList<>();
   private final Sql sql;
+
   private final Map<String, String> types = new HashMap<>();
   private final Map<String, String> equalities = new HashMap<>();
 
@@ -55,12 +58,13 @@ final class LiveTable {
     List<String> names =
         sql.texts(
             "select tgrelid::regclass from pg_trigger where tgrelid = ?::oid and tgname ="
-                + " '!unpick'",
+                + " '!unpick' and tgfoid <> 'unpick.guard'::regproc",
             layout.rel());
     if (names.isEmpty()) {
       throw new Conflict(layout.name() + " has been dropped or excluded");
     }
     name = names.getFirst();
+    path = sql.texts("select unpick.path_of(?::oid)", layout.rel()).getFirst();
     sql.forEach(
         COLUMNS,
         row -> {
@@ -74,7 +78,7 @@ final class LiveTable {
   Map<RowName, Image> lock(Collection<Image> rows) throws SQLException {
     List<Layout.Column> key = layout.keyColumns();
     String query =
-        "select concat(t.*) from only %s t where exists (select from %s where %s) order by %s for no key update"
+        "select pg_catalog.concat(t.*) from only %s t where exists (select from %s where %s) order by %s for no key update"
             .formatted(name, values(key), sameKey(), names("t.", key));
     var found = new HashMap<RowName, Image>();
     for (Image row : images(query, arrays(key, rows))) {
@@ -87,7 +91,7 @@ final class LiveTable {
     if (!rows.isEmpty()) {
       List<Layout.Column> key = layout.keyColumns();
       String statement =
-          "delete from only %s t using %s where %s returning concat(t.*)"
+          "delete from only %s t using %s where %s returning pg_catalog.concat(t.*)"
               .formatted(name, values(key), sameKey());
       expect(rows, images(statement, arrays(key, rows)))
           .forEach(row -> written.add(new Written(row, null)));
@@ -107,11 +111,13 @@ final class LiveTable {
             .filter(column -> rows.stream().allMatch(row -> row.get(column.slot()) != null))
             .toList();
     // "is true" keeps it a hashed look-up, however few values the planner expects.
+    // As text, a varchar has an operator that no other schema's can outdo.
     String among =
-        "(%s) in (select * from %s) is true".formatted(names("t.", known), values(known));
+        "(%s) in (select %s from %s) is true"
+            .formatted(comparable("t.", known), comparable("v.", known), values(known));
     var places = new ArrayList<String>();
-    sql.forEach(
-        "select ctid, concat(t.*) from only %s t where %s"
+    forEach(
+        "select ctid, pg_catalog.concat(t.*) from only %s t where %s"
             .formatted(name, known.isEmpty() ? "true" : among),
         row -> {
           Integer left =
@@ -122,14 +128,25 @@ final class LiveTable {
         },
         arrays(known, rows));
     String statement =
-        "delete from only %s t where ctid = any (?::tid[]) returning concat(t.*)".formatted(name);
+        "delete from only %s t where ctid operator(pg_catalog.=) any (?::tid[]) returning pg_catalog.concat(t.*)"
+            .formatted(name);
     expect(rows, images(statement, places)).forEach(row -> written.add(new Written(row, null)));
+  }
+
+  private String comparable(String prefix, List<Layout.Column> columns) {
+    return columns.stream()
+        .map(
+            it ->
+                prefix
+                    + Sql.quote(it.name())
+                    + (typeOf(it).equals("character varying") ? "::text" : ""))
+        .collect(joining(", "));
   }
 
   void insert(List<Image> rows) throws SQLException {
     if (!rows.isEmpty()) {
       String statement =
-          "insert into %s as t (%s) overriding system value select * from %s returning concat(t.*)"
+          "insert into %s as t (%s) overriding system value select * from %s returning pg_catalog.concat(t.*)"
               .formatted(name, names("", stored()), values(stored()));
       expect(rows, images(statement, arrays(stored(), rows)))
           .forEach(row -> written.add(new Written(null, row)));
@@ -154,7 +171,7 @@ final class LiveTable {
       List<Layout.Column> set = group.getKey();
       List<Layout.Column> sent = Stream.concat(key.stream(), set.stream()).distinct().toList();
       String statement =
-          "update only %s t set (%s) = row(%s) from %s where %s returning concat(t.*)"
+          "update only %s t set (%s) = row(%s) from %s where %s returning pg_catalog.concat(t.*)"
               .formatted(name, names("", set), names("v.", set), values(sent), sameKey());
       for (Image row :
           expect(group.getValue(), images(statement, arrays(sent, group.getValue())))) {
@@ -192,7 +209,19 @@ final class LiveTable {
   }
 
   private List<Image> images(String query, Object... parameters) throws SQLException {
-    return sql.texts(query, parameters).stream().map(this::parse).toList();
+    return texts(query, parameters).stream().map(this::parse).toList();
+  }
+
+  List<String> texts(String query, Object... parameters) throws SQLException {
+    var texts = new ArrayList<String>();
+    forEach(query, row -> texts.add(row.getString(1)), parameters);
+    return texts;
+  }
+
+  /** The table's own functions need a wider path, so the query must qualify every name. */
+  private void forEach(String query, Sql.RowReader reader, Object... parameters)
+      throws SQLException {
+    Sessions.onPath(sql, path, () -> sql.forEach(query, reader, parameters));
   }
 
   private Image parse(String row) {
@@ -225,12 +254,12 @@ final class LiveTable {
 
   /** A table {@code v} with some of the columns, whose parameters are {@link #arrays}. */
   String values(List<Layout.Column> columns) {
-    return "(select %s from unnest(%s) u (%s)) v (%s)"
+    return "(select %s from rows from (%s) u (%s)) v (%s)"
         .formatted(
             columns.stream()
                 .map(column -> "u." + Sql.quote(column.name()) + "::" + typeOf(column))
                 .collect(joining(", ")),
-            String.join(", ", Collections.nCopies(columns.size(), "?::text[]")),
+            String.join(", ", Collections.nCopies(columns.size(), "pg_catalog.unnest(?::text[])")),
             names("", columns),
             names("", columns));
   }

@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches steps, and carries them out many at a time. They come in no useful order, so one that a
@@ -42,6 +43,9 @@ public final class Undoer {
   private static final int CROWD = 2048;
 
   private static final int TRIES_FOR_LOCKS = 3;
+
+  /** Live writers queue behind a patient try, so after one that failed they get this long. */
+  private static final Duration RESPITE = Duration.ofSeconds(4);
 
   private static final Duration ROUND = Duration.ofSeconds(15);
 
@@ -89,6 +93,7 @@ public final class Undoer {
 
   private final List<Sync.Ended> outcomes = new ArrayList<>();
   private long newsNanos = System.nanoTime();
+  private long waitedInVainNanos = System.nanoTime() - RESPITE.toNanos();
   private long succeeded;
   private boolean exposed = true;
   private boolean anew = true;
@@ -106,7 +111,7 @@ public final class Undoer {
     this.journal = journal;
     this.partition = partition;
     Sessions.pinText(sql);
-    sql.script("set session_replication_role = replica");
+
     sql.connection().commit();
   }
 
@@ -154,10 +159,12 @@ public final class Undoer {
     var exposures = new Exposures(sql);
     // They go with the outcomes, so that a repair has its questions when it is settled.
     List<Exposure> found = exposed ? exposures.list() : List.of();
+    Sync sync = Sync.undoing(journal, found, List.copyOf(told), STEPS_PER_FETCH, anew);
+    // Reports may be far behind, and Unpick must be able to tell if the database loses these undos.
+    Sync.Mark reached =
+        told.isEmpty() ? null : new Journal(sql, packer.layouts()).markOf(packer.pack());
     List<Synced.Step> steps =
-        partition
-            .apply(Sync.undoing(journal, found, List.copyOf(told), STEPS_PER_FETCH, anew))
-            .steps();
+        partition.apply(reached == null ? sync : sync.reaching(reached)).steps();
     if (exposed) {
       exposures.clear();
       sql.connection().commit();
@@ -202,7 +209,17 @@ public final class Undoer {
       numbers.addAll(unit.numbers());
       largeParts += unit.steps.size() - 1;
     }
-    var logs = new Logs(new Journal(sql, packer.layouts()), packer, numbers);
+    Logs logs;
+    try {
+      logs = new Logs(new Journal(sql, packer.layouts()), packer, numbers);
+    } catch (Conflict tooLarge) {
+      if (taken.size() > 1) {
+        carryOut(taken.subList(0, taken.size() / 2));
+      } else {
+        stop(taken.getFirst(), tooLarge.getMessage());
+      }
+      return;
+    }
     long startNanos = System.nanoTime();
     var slice = new ArrayList<Unit>();
     int rows = 0;
@@ -233,9 +250,15 @@ public final class Undoer {
     }
     List<Synced.Step> steps = slice.stream().flatMap(unit -> unit.steps.values().stream()).toList();
     String conflict = null;
-    for (int tries = 0; tries < TRIES_FOR_LOCKS && conflict == null; tries++) {
+    var locking = new Locking(sql);
+    for (int tries = 1; tries <= TRIES_FOR_LOCKS && conflict == null; tries++) {
+      boolean patient =
+          tries == TRIES_FOR_LOCKS && slice.size() == 1 && isOlder(waitedInVainNanos, RESPITE);
+      if (patient) {
+        locking.bePatient();
+      }
       try {
-        Undo.carryOut(sql, logs, steps);
+        Undo.carryOut(sql, logs, steps, locking);
         succeeded++;
         exposed = true;
         slice.forEach(unit -> end(unit, Outcome.done("")));
@@ -254,16 +277,20 @@ public final class Undoer {
             BUSY.contains(state) ? null : "%.500s".formatted(e.getMessage()).replace("\n ", "");
       }
       sql.connection().rollback();
+      waitedInVainNanos = patient ? System.nanoTime() : waitedInVainNanos;
     }
     if (slice.size() > 1) {
       attempt(logs, slice.subList(0, slice.size() / 2), startNanos);
       attempt(logs, slice.subList(slice.size() / 2, slice.size()), startNanos);
     } else {
-      slice.getFirst().obstacle =
-          requireNonNullElse(conflict, "Another transaction holds its rows");
-      slice.getFirst().stoppedAt =
-          (conflict == null || ++slice.getFirst().conflicts == 1) ? -1 : succeeded;
+      stop(slice.getFirst(), conflict);
     }
+  }
+
+  /** The conflict is null if it only lacked a lock. */
+  private void stop(Unit unit, @Nullable String conflict) {
+    unit.obstacle = requireNonNullElse(conflict, "Another transaction holds its rows");
+    unit.stoppedAt = (conflict == null || ++unit.conflicts == 1) ? -1 : succeeded;
   }
 
   private void end(Unit unit, Outcome outcome) {

@@ -44,14 +44,19 @@ class IntentTest {
           update items set "Note" = 'x'', n = n + 1' where id = 1                       | [2] [] true
           update items set (n, "Note") = (1, '') where id = 1                           | [1, 2] [] true
           update items set "Note" = 1 is distinct from 2, n = 1                         | [2, 1] [] false
-          update items set "Note" = E'\\', n = n + 1 --' where id = 1                   | [] [] false
-          update items set "Note" = $$, n = n + 1$$ where id = 1                        | [] [] false
-          update items set n = n + 1 where id = 1; update items set n = 0               | [] [] false
-          update other set n = n + 1 where id = 1                                       | [] [] false
-          select restock(1)                                                             | [] [] false
+          update items set "Note" = E'\\', n = n + 1 --' where id = 1                   | [2] [] true
+          update items set "Note" = $$, n = n + 1$$ where id = 1                        | [2] [] true
+          update items set n = n + 1 where id = 1; update items set n = 0               | [1] [] false
+          update other set n = n + 1 where id = 1                                       | [1] [] false
+          select restock(1)                                                             | [1, 2] [] false
+          update items set n = coalesce(n, 0 + 1) where id = 1                          | [1] [] true
+          insert into items values (1) on conflict (id) do update set n = 1, "Note" = 2 | [1, 2] [] false
+          with a as (update items set n = n + 1 where id = 1) select 1, "Note" = 2      | [1] [] false
+          merge into items using o on true when matched then update set n = 1           | [1] [] false
           """)
   void onlyWhatAStatementPlainlySaysCounts(String statement, String expected) {
-    Intent intent = Intent.of(statement, ITEMS);
-    assertThat(intent.named() + " " + intent.added() + " " + intent.blind()).isEqualTo(expected);
+    Intent intent = new Statement(statement, ITEMS).intentFor(Image.unknown(3), Image.unknown(3));
+    assertThat(intent.named() + " " + intent.added().keySet() + " " + intent.blind())
+        .isEqualTo(expected);
   }
 }

@@ -1,11 +1,13 @@
 package dev.unpick.cli.attach;
 
+import dev.unpick.attach.journal.Journal;
 import dev.unpick.attach.setup.Installation;
 import dev.unpick.attach.setup.Survey;
 import dev.unpick.attach.setup.Verifier;
 import dev.unpick.cli.access.ConnectedCommand;
 import dev.unpick.cli.access.Connection;
 import dev.unpick.model.attach.Sync;
+import dev.unpick.terminal.CommandFailure;
 import dev.unpick.terminal.Terminal;
 import dev.unpick.terminal.TerminalCommand;
 import dev.unpick.terminal.Words;
@@ -59,13 +61,28 @@ public final class AttachCommand {
     @Option(names = "--print", description = "Only print the SQL.")
     private boolean print;
 
+    @Option(
+        names = "--take-over",
+        description =
+            "Its cluster is gone. Give it to the cluster of the next adapter that starts.")
+    private boolean takeOver;
+
     @Override
     protected Object run(Terminal terminal) throws InterruptedException {
       if (!print) {
-        return database.run(sql -> coverage.install(sql, service, terminal));
+        return database.run(
+            sql -> {
+              coverage.install(sql, service, terminal);
+              if (takeOver) {
+                Installation.setOwner(sql, null);
+              }
+              return Installation.require(sql, service);
+            });
       }
       String script =
-          database.run(sql -> Installation.script(sql, service, coverage.pools, coverage.excluded));
+          database.run(
+              sql ->
+                  Installation.script(sql, service, coverage.pools(sql), coverage.excluded(sql)));
       terminal.say("begin;\n" + script + "commit;");
       return Map.of("sql", script);
     }
@@ -98,7 +115,11 @@ public final class AttachCommand {
       Verifier.Result result =
           database.run(
               sql -> {
-                Installation.require(sql, service);
+                if (Installation.require(sql, service).format() < Journal.FORMAT) {
+                  throw new CommandFailure(
+                      "An earlier release installed this journal. `unpick attach run` or `unpick"
+                          + " attach install` brings it up to date");
+                }
                 return Verifier.verify(sql);
               });
       result.faults().forEach(terminal::say);
@@ -139,7 +160,12 @@ public final class AttachCommand {
             target.url,
             sql -> {
               if (Installation.find(sql) != null) {
-                Installation.require(sql, service);
+                Installation installed = Installation.require(sql, service);
+                if (installed.owner() != null) {
+                  installed.requireOwner(
+                      Supervisor.sync(connection, service, Sync.asking(installed.journal()))
+                          .claim());
+                }
                 Installation.remove(sql);
               }
               return true;

@@ -11,6 +11,8 @@ import dev.unpick.terminal.Words;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import picocli.CommandLine.Option;
 
 /** The options that say what is recorded, and what follows from them. */
@@ -19,16 +21,51 @@ final class Coverage {
       names = "--pool",
       paramLabel = "ROLE",
       description = "A role that may name its principal with SET LOCAL unpick.principal.")
-  List<String> pools = new ArrayList<>();
+  private List<String> pools = new ArrayList<>();
 
   @Option(
       names = "--exclude",
       paramLabel = "[SCHEMA.]TABLE",
       description = "A table not to record, such as a cache or a queue. Leave out `public.`")
-  List<String> excluded = new ArrayList<>();
+  private List<String> excluded = new ArrayList<>();
+
+  @Option(
+      names = "--no-pool",
+      paramLabel = "ROLE",
+      description = "A role that is a pool no longer.")
+  private List<String> formerPools = new ArrayList<>();
+
+  @Option(
+      names = "--include",
+      paramLabel = "[SCHEMA.]TABLE",
+      description = "A table that is excluded no longer.")
+  private List<String> included = new ArrayList<>();
+
+  List<String> pools(Sql sql) throws SQLException {
+    return merged(sql, Installation::pools, pools, formerPools);
+  }
+
+  List<String> excluded(Sql sql) throws SQLException {
+    return merged(sql, Installation::excluded, excluded, included);
+  }
+
+  /** What is installed stays, unless it is taken away by name. */
+  private static List<String> merged(
+      Sql sql,
+      Function<Installation, List<String>> stored,
+      List<String> added,
+      List<String> removed)
+      throws SQLException {
+    return Stream.concat(
+            Stream.ofNullable(Installation.find(sql)).map(stored).flatMap(List::stream),
+            added.stream())
+        .filter(name -> !removed.contains(name))
+        .distinct()
+        .toList();
+  }
 
   Survey survey(Sql sql, Terminal terminal) throws SQLException {
-    Survey survey = Survey.of(sql, pools, excluded);
+    Survey survey = Survey.of(sql, pools(sql), excluded(sql));
     terminal.say(
         Words.count(survey.tables(), "table") + " to record, and any that are added later.");
     say(terminal, "Fails once it is installed", survey.failing());
@@ -50,7 +87,7 @@ final class Coverage {
       throws SQLException, InterruptedException {
     String name = Attached.service(service).name();
     survey(sql, terminal);
-    Installation.install(sql, name, pools, excluded);
+    Installation.install(sql, name, pools(sql), excluded(sql));
     terminal.say("\nInstalled. Each transaction is recorded from now on.");
     return Installation.require(sql, name);
   }

@@ -34,9 +34,11 @@ final class DatabaseOption {
   }
 
   static <T> T run(String url, Task<T> task) throws InterruptedException {
-    try (Postgres database = open(url);
-        var connection = database.connect()) {
-      return task.run(Sessions.prepare(connection));
+    try (Postgres database = open(url)) {
+      database.requireOwnSessions();
+      try (var connection = database.connect()) {
+        return task.run(Sessions.prepare(connection));
+      }
     } catch (SQLException e) {
       throw new CommandFailure("PostgreSQL: " + e.getMessage(), e);
     }

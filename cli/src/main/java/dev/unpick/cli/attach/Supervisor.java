@@ -42,6 +42,8 @@ record Supervisor(
         var connection = cluster.call()) {
       Adapter.serve(service, postgres, sync -> sync(connection, service, sync), terminal);
       return "It has ended";
+    } catch (Adapter.Setback e) {
+      return (e.getCause() instanceof SQLException ? "PostgreSQL: " : "") + e.getMessage();
     } catch (SQLException e) {
       if (!Postgres.mayPass(e)) {
         throw new CommandFailure("PostgreSQL: " + e.getMessage(), e);

@@ -1,6 +1,7 @@
 package dev.unpick.cli.attach;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.unpick.attach.setup.Installation;
 import dev.unpick.model.api.Control;
@@ -14,6 +15,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
 
 /** A database that goes on while Unpick is restored, or while it or a table is not followed. */
 class LifecycleTest extends OnPostgres {
@@ -92,6 +94,48 @@ class LifecycleTest extends OnPostgres {
     assertThat(shop.rows("items")).contains("(1,2.50,100,a,fresh)");
     assertThat(shop.asked("wrong-row")).isEmpty();
     assertThat(shop.faults()).isEmpty();
+  }
+
+  @Test
+  void anUndoThatIsLostBeforeItIsReportedIsMissed() throws Exception {
+    attach(ITEMS);
+    shop.as("bot", BAD_PRICE);
+    shop.unpick.startRevoking("bot");
+    shop.feed();
+    shop.feed();
+    shop.undo();
+    assertThat(shop.rows("items")).contains("(1,2.50,100,tea)");
+    shop.admin.script("delete from unpick.inbox; delete from unpick.journal where last > 1");
+    assertThatThrownBy(shop::restartAdapter).hasMessageContaining("has lost transactions");
+  }
+
+  @Test
+  void aDroppedTableDoesNotShadowOneThatARestoreGaveItsOid() throws Exception {
+    attach(ITEMS);
+    shop.admin.script("create table retired (id int); drop table retired");
+    shop.settle();
+    shop.admin.script("update unpick.layouts set rel = 'items'");
+    shop.restartAdapter();
+    shop.as("bot", BAD_PRICE);
+    shop.revoke("bot");
+    assertThat(shop.rows("items")).contains("(1,2.50,100,tea)");
+  }
+
+  @Test
+  void installingAgainKeepsWhatIsNotTakenAwayByName() throws Exception {
+    String url = server.newDatabase();
+    shop = new Shop(url, ITEMS);
+    install("shop", "--db", url, "--exclude", "items");
+    install("shop", "--db", url);
+    assertThat(shop.admin.texts("select pools || excluded from unpick.installation"))
+        .containsExactly("{pool,items}");
+    install("shop", "--db", url, "--include", "items", "--no-pool", "pool", "--pool", "clerk");
+    assertThat(shop.admin.texts("select pools || excluded from unpick.installation"))
+        .containsExactly("{clerk}");
+  }
+
+  private static void install(String... arguments) {
+    assertThat(new CommandLine(new AttachCommand.Install()).execute(arguments)).isZero();
   }
 
   private List<Group.Point> backUp() throws SQLException {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.unpick.attach.feed.Blocker;
 import dev.unpick.attach.feed.Feeder;
 import dev.unpick.attach.journal.Packer;
 import dev.unpick.attach.setup.Installation;
@@ -62,6 +63,7 @@ final class Shop implements AutoCloseable {
   private final String url;
   private final List<Connection> connections = new ArrayList<>();
   private final Map<String, Sql> sessions = new HashMap<>();
+  private Blocker blocker;
   private Feeder feeder;
   private Undoer undoer;
 
@@ -73,6 +75,8 @@ final class Shop implements AutoCloseable {
     admin = connect("test");
     admin.script("alter default privileges grant all on tables to public;" + schema);
     Installation.install(own(), "shop", List.of("pool"), List.of());
+    // The schema may be a dump of another cluster's database.
+    Installation.setOwner(admin, null);
     restartAdapter();
     settle();
   }
@@ -95,12 +99,17 @@ final class Shop implements AutoCloseable {
 
   void restartAdapter() throws SQLException {
     long journal = Installation.require(admin, "shop").journal();
+    blocker = new Blocker(own(), "shop", this::answer, _ -> {});
     var packer = new Packer(ownInTransaction());
-    feeder = new Feeder(own(), packer, journal, this::sync, _ -> {});
+    feeder = new Feeder(own(), packer, journal, this::sync, blocker);
     undoer = new Undoer(ownInTransaction(), packer, journal, this::sync, Duration.ZERO);
   }
 
   Synced sync(Sync sync) {
+    return network.apply(answer(sync));
+  }
+
+  private Synced answer(Sync sync) {
     var cited = new TreeMap<Long, List<Receipt>>();
     for (Sync.Entry entry : sync.entries()) {
       cited.put(
@@ -115,7 +124,7 @@ final class Shop implements AutoCloseable {
             .cluster()
             .call(unpick.cluster().group(1), new Command.Report(Caller.of("adapter"), sent, cited));
     assertThat(reply).isInstanceOf(Reply.Reported.class);
-    return network.apply(((Reply.Reported) reply).state());
+    return ((Reply.Reported) reply).state();
   }
 
   /** Each statement is a transaction. */
@@ -132,6 +141,14 @@ final class Shop implements AutoCloseable {
   void feed() throws SQLException {
     for (int idle = 0; idle < 4; idle = feeder.work() ? 0 : idle + 1) {
       unpick.cluster().timeline().runFor(Duration.ofMillis(200));
+      blocker.work();
+    }
+  }
+
+  /** Carries out the steps that there are, and reports no transaction. */
+  void undo() throws SQLException {
+    for (int idle = 0; idle < 2; ) {
+      idle = undoer.work() ? 0 : idle + 1;
     }
   }
 

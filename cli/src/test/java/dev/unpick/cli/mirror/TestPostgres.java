@@ -64,8 +64,12 @@ public final class TestPostgres {
 
   /** Returns its URL. */
   public String newDatabase() throws SQLException {
+    return newDatabase("");
+  }
+
+  public String newDatabase(String options) throws SQLException {
     String name = "db" + ++databases;
-    run(url("postgres"), "create database " + name);
+    run(url("postgres"), "create database " + name + " " + options);
     return url(name);
   }
 

@@ -3,6 +3,7 @@ package dev.unpick.model.attach;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.math.BigDecimal;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param slot the column's number in its table, which a rename keeps
  * @param scale the decimal places of an exact number, {@link #ANY_SCALE}, or null for other types
+ * @param addition of an add, unless it is plainly the difference between the values
  */
 public record CellChange(
     String column,
@@ -17,11 +19,14 @@ public record CellChange(
     @Nullable Integer scale,
     How how,
     @Nullable String before,
-    @Nullable String after) {
+    @Nullable String after,
+    @Nullable Addition addition) {
   public static final int ANY_SCALE = -1;
 
-  /** Longer values are reported by their start and a digest, and are never added to. */
+  /** Longer values are reported by a digest, and a change of one is never an add. */
   public static final int MOST_CHARS = 100;
+
+  private static final Pattern FINITE = Pattern.compile("-?\\d++(\\.\\d++)?");
 
   /** What it did. */
   public enum How {
@@ -45,11 +50,15 @@ public record CellChange(
     }
   }
 
-  /** Null unless both are finite numbers. */
+  /** Null unless both are finite numbers, and short. */
   public static @Nullable BigDecimal difference(@Nullable String before, @Nullable String after) {
     BigDecimal from = number(before);
     BigDecimal to = number(after);
-    return from == null || to == null ? null : to.subtract(from);
+    return from == null || to == null || isLong(before) || isLong(after) ? null : to.subtract(from);
+  }
+
+  private static boolean isLong(@Nullable String value) {
+    return value != null && value.length() > MOST_CHARS;
   }
 
   /** As in SQL, an add leaves null, NaN and the infinities as they are. */
@@ -59,16 +68,13 @@ public record CellChange(
   }
 
   /** For the text of an exact number's column. */
-  static @Nullable BigDecimal number(@Nullable String text) {
-    return text == null
-            || text.length() > MOST_CHARS
-            || !Character.isDigit(text.charAt(text.length() - 1))
-        ? null
-        : new BigDecimal(text);
+  public static @Nullable BigDecimal number(@Nullable String text) {
+    return text != null && FINITE.matcher(text).matches() ? new BigDecimal(text) : null;
   }
 
   /** The cell as a later transaction finds it. */
   public CellChange left() {
-    return new CellChange(column, slot, scale, How.SAW, how == How.SAW ? before : after, null);
+    return new CellChange(
+        column, slot, scale, How.SAW, how == How.SAW ? before : after, null, null);
   }
 }

@@ -3,6 +3,7 @@ package dev.unpick.model.attach;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.unpick.model.Cells;
+import dev.unpick.model.Limits;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.Value;
 import dev.unpick.sdk.Context;
@@ -28,7 +29,7 @@ public final class CellTable {
   /** The cells that stand for nothing in the database. */
   public static final long OWN = Cells.EXISTENCE | Cells.bit(KNOWN);
 
-  /** Far enough below a counter's limit for any sum of the adds that stand. */
+  /** Far enough below a counter's limit that a sum of adds seldom has to move to the text. */
   private static final int COUNTED_DIGITS = 15;
 
   final Table table;
@@ -178,11 +179,25 @@ public final class CellTable {
 
     void add(BigDecimal amount) {
       Long units = scale < 0 ? null : units(amount);
-      if (units == null) {
+      if (units == null || !hasRoomFor(units)) {
         set(CellChange.plus(get(), amount));
       } else {
         page.add(counter, units);
       }
+    }
+
+    private boolean hasRoomFor(long units) {
+      if (Math.abs(units) <= Limits.UNCHECKED_ADD) {
+        return true;
+      }
+      return units > 0
+          ? !page.atLeast(counter, Limits.COUNTER - units + 1)
+          : page.atLeast(counter, -Limits.COUNTER - units);
+    }
+
+    /** It does not read the counter, so adds still commute. */
+    boolean isNull() {
+      return page.find(text).isEmpty() && (scale < 0 || page.has(text));
     }
 
     private @Nullable Long units(@Nullable BigDecimal number) {

@@ -2,6 +2,7 @@ package dev.unpick.model.attach;
 
 import dev.unpick.model.api.Outcome;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What an adapter tells its partition. All of it is safe to repeat.
@@ -17,6 +18,7 @@ import java.util.List;
  * @param anew the adapter has started, so the steps that were fetched before have no answer coming
  * @param detach the journal is being removed, so no repair is to wait for it until an adapter
  *     starts
+ * @param reached with outcomes: a journal that has this entry has their undos
  */
 public record Sync(
     long journal,
@@ -28,7 +30,14 @@ public record Sync(
     List<Ended> outcomes,
     int room,
     boolean anew,
-    boolean detach) {
+    boolean detach,
+    @Nullable Mark reached) {
+
+  /** Not 0, at which nobody is revoked: the database may have blocks that a restore has lost. */
+  public static final long NO_VERSION = -1;
+
+  /** An entry, with the time that tells it from one that took its number after a loss. */
+  public record Mark(long number, long micros) {}
 
   /**
    * A transaction, or one part of it.
@@ -36,6 +45,7 @@ public record Sync(
    * @param principal empty if the adapter itself made it, to undo others
    * @param parents the rows that its rows refer to
    * @param referenced the ids of those of its tables to which others refer
+   * @param beganMicros when the transaction began, if that is known
    */
   public record Entry(
       long number,
@@ -48,7 +58,8 @@ public record Sync(
       List<String> receipts,
       List<RowChange> rows,
       List<RowName> parents,
-      List<Long> referenced) {}
+      List<Long> referenced,
+      @Nullable Long beganMicros) {}
 
   /** What became of a {@link Synced.Step}. */
   public record Ended(String effect, int attempt, Outcome outcome) {}
@@ -56,16 +67,26 @@ public record Sync(
   public static Sync feeding(
       long journal, long enforced, List<Shape> tables, List<Entry> entries, boolean current) {
     return new Sync(
-        journal, enforced, tables, entries, current, List.of(), List.of(), 0, false, false);
+        journal, enforced, tables, entries, current, List.of(), List.of(), 0, false, false, null);
+  }
+
+  /** It reports nothing. */
+  public static Sync asking(long journal) {
+    return feeding(journal, NO_VERSION, List.of(), List.of(), false);
   }
 
   public static Sync undoing(
       long journal, List<Exposure> exposures, List<Ended> outcomes, int room, boolean anew) {
     return new Sync(
-        journal, 0, List.of(), List.of(), false, exposures, outcomes, room, anew, false);
+        journal, 0, List.of(), List.of(), false, exposures, outcomes, room, anew, false, null);
   }
 
   public static Sync detaching() {
-    return new Sync(0, 0, List.of(), List.of(), false, List.of(), List.of(), 0, false, true);
+    return new Sync(0, 0, List.of(), List.of(), false, List.of(), List.of(), 0, false, true, null);
+  }
+
+  public Sync reaching(Mark mark) {
+    return new Sync(
+        journal, enforced, tables, entries, current, exposures, outcomes, room, anew, detach, mark);
   }
 }

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param revocations a version of who is revoked
  * @param blocked the principals, unless that version is enforced already
  * @param oldest no repair can reach an entry before this one
+ * @param claim tells this cluster from any other that has been shown the same journal
+ * @param reached the last {@link Sync#reached}
  */
 public record Synced(
     long number,
@@ -18,7 +20,9 @@ public record Synced(
     long revocations,
     @Nullable List<String> blocked,
     long oldest,
-    List<Step> steps) {
+    List<Step> steps,
+    long claim,
+    Sync.@Nullable Mark reached) {
   /** To make something stand in the database, or to end that, once for each key. */
   public record Step(
       String effect, int attempt, long repair, String key, boolean ends, Attached.Stands what) {}

@@ -1,0 +1,48 @@
+package dev.unpick.attach.feed;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.unpick.attach.setup.Installation;
+import dev.unpick.model.attach.Sync;
+import dev.unpick.model.attach.Synced;
+import dev.unpick.postgres.Sql;
+import java.sql.SQLException;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Keeps the database's blocks as its own cluster has them. It never reads the journal. */
+public final class Blocker {
+  private final Installation installation;
+  private final Function<Sync, Synced> partition;
+  private final Blocks blocks;
+  private volatile long inForce = Sync.NO_VERSION;
+
+  /**
+   * Makes the cluster the database's owner, unless it has one. The connection is its own, and
+   * commits each statement.
+   */
+  public Blocker(
+      Sql sql, String service, Function<Sync, Synced> partition, Consumer<String> warnings)
+      throws SQLException {
+    this.partition = partition;
+    Installation found = Installation.require(sql, service);
+    if (found.owner() == null) {
+      Installation.setOwner(sql, partition.apply(Sync.asking(found.journal())).claim());
+    }
+    installation = Installation.require(sql, service);
+    blocks = new Blocks(sql, warnings);
+    work();
+  }
+
+  public void work() throws SQLException {
+    Synced state = partition.apply(Sync.asking(installation.journal()));
+    installation.requireOwner(state.claim());
+    inForce =
+        blocks.enforce(requireNonNull(state.blocked())) ? state.revocations() : Sync.NO_VERSION;
+  }
+
+  /** Whether nobody who is revoked in this version can commit a change any more. */
+  boolean enforces(long version) {
+    return inForce == version;
+  }
+}

@@ -1,0 +1,151 @@
+package dev.unpick.attach.journal;
+
+import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.joining;
+
+import dev.unpick.postgres.Sql;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the inbox's rows in order, whatever their size and encoding, within one snapshot. A
+ * transaction that changes a row after another has waited for that one's commit, so its last turn
+ * is later, and that order is right for every row.
+ */
+public final class Inbox {
+  /** A larger entry is fetched by itself, so that a page of entries has a bounded size. */
+  private static final int PAGED_BYTES = 16 << 10;
+
+  /** An entry is copied several times on its way into the journal. */
+  private static final long MOST_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 16, 400 << 20);
+
+  /**
+   * One row of the inbox.
+   *
+   * @param role empty for a mark
+   * @param abridged the slots that have digests, or null in an entry of format 1
+   */
+  record Entry(
+      String place,
+      long xid,
+      long boot,
+      long micros,
+      long beganMicros,
+      long rel,
+      String role,
+      String label,
+      @Nullable List<String> abridged,
+      Texts texts) {}
+
+  /** An image is empty if there is none. Unless they are readable, neither is to be used. */
+  record Texts(String receipts, String statement, String old, String now, boolean readable) {
+    private static Texts of(ResultSet row) throws SQLException {
+      return new Texts(text(row, 1), text(row, 2), text(row, 3), text(row, 4), row.getBoolean(5));
+    }
+  }
+
+  interface Taker {
+    void take(Entry entry) throws SQLException;
+  }
+
+  private final Sql sql;
+  private final String legible;
+
+  Inbox(Sql sql) throws SQLException {
+    this.sql = sql;
+    legible = legible(sql);
+  }
+
+  /** A template around a text's expression, so that the server can always send it. */
+  public static String legible(Sql sql) throws SQLException {
+    return sql.texts("show server_encoding").contains("UTF8") ? "%s" : "unpick.legible(%s)";
+  }
+
+  /**
+   * No transaction that waits has an xid below the floor. Turns start anew where a dump is
+   * restored. So boots go in the order in which their rows came into this server's table, and by
+   * the clock only if one restore brought several.
+   */
+  void read(String floor, Taker taker) throws SQLException {
+    String small = "size <= " + PAGED_BYTES;
+    sql.forEach(
+        """
+        select %s, ctid, size, xid::text::bigint, (extract(epoch from boot) * 1e6)::bigint,
+          (extract(epoch from max(at) over whole) * 1e6)::bigint, (extract(epoch from began) * 1e6)::bigint,
+          rel::oid, %s, %s, abridged
+        from unpick.inbox, lateral (select coalesce(octet_length(old), 0)::bigint + octet_length(new)
+          + coalesce(octet_length(statement), 0) + coalesce(octet_length(receipts), 0)) sized (size)
+        where xid >= ?::xid8 window era as (partition by boot), whole as (partition by boot, xid)
+        order by boot is not null, max(age(xmin)) over era desc, min(at) over era, max(turn) over whole, inbox.xid, turn, at
+        """
+            .formatted(
+                texts(small, small),
+                legible.formatted("role"),
+                legible.formatted("left(label, 1024)")),
+        row -> taker.take(entry(row)),
+        floor);
+  }
+
+  private Entry entry(ResultSet row) throws SQLException {
+    String place = row.getString(6);
+    long size = row.getLong(7);
+    String slots = row.getString(15);
+    return new Entry(
+        place,
+        row.getLong(8),
+        row.getLong(9),
+        row.getLong(10),
+        row.getLong(11),
+        row.getLong(12),
+        text(row, 13),
+        text(row, 14),
+        slots == null ? null : slots.isEmpty() ? List.of() : List.of(slots.split(" ")),
+        size <= PAGED_BYTES ? Texts.of(row) : fetch(place, size));
+  }
+
+  private Texts fetch(String place, long size) throws SQLException {
+    var found = new ArrayList<Texts>();
+    sql.forEach(
+        "select %s from unpick.inbox where ctid = ?::tid"
+            .formatted(texts("true", Boolean.toString(size <= MOST_BYTES))),
+        row -> found.add(Texts.of(row)),
+        place);
+    return found.getFirst();
+  }
+
+  /** The columns of {@link Texts}, given the conditions under which words and images are sent. */
+  private String texts(String words, String images) {
+    String both = "concat(old, new)";
+    return when(words, legible.formatted("receipts"), legible.formatted("statement"))
+        + ", "
+        + when(
+            images,
+            legible.formatted("old"),
+            legible.formatted("new"),
+            legible.formatted(both) + " = " + both);
+  }
+
+  private static String when(String condition, String... values) {
+    return Stream.of(values)
+        .map(value -> "case when %s then %s end".formatted(condition, value))
+        .collect(joining(", "));
+  }
+
+  private static String text(ResultSet row, int column) throws SQLException {
+    return requireNonNullElse(row.getString(column), "");
+  }
+
+  /** Deletes what has been read, and keeps the entries at some places in another table. */
+  void clear(String floor, List<String> unread) throws SQLException {
+    if (!unread.isEmpty()) {
+      sql.run(
+          "insert into unpick.unread select * from unpick.inbox where ctid = any (?::tid[])",
+          unread);
+    }
+    sql.run("delete from unpick.inbox where xid >= ?::xid8", floor);
+  }
+}

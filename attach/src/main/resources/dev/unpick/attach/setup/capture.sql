@@ -1,0 +1,124 @@
+-- What runs in the application's transactions. It leaves nothing in their sessions.
+create or replace function unpick.mark(what text, number bigint) returns void language sql set search_path = pg_catalog, pg_temp as $$
+  insert into unpick.inbox (turn, xid, at, statement, new, boot, began)
+    values (pg_current_wal_insert_lsn() - '0/0', pg_current_xact_id(), clock_timestamp(), what, number::text,
+      pg_postmaster_start_time(), now())
+$$;
+
+create or replace function unpick.refuse(who text) returns text language plpgsql stable set search_path = pg_catalog, pg_temp as $$
+begin
+  raise insufficient_privilege using message = who || ' is revoked in Unpick';
+end $$;
+
+create or replace function unpick.refuse_truncate() returns trigger language plpgsql set search_path = pg_catalog, pg_temp as $$
+begin
+  raise feature_not_supported using
+    message = format('Unpick could not undo a TRUNCATE of %I', tg_table_name), hint = 'Use DELETE.';
+end $$;
+
+-- For the tables that are not recorded.
+create or replace function unpick.guard() returns trigger language plpgsql security definer as $$
+declare
+  who pg_catalog.text := unpick.admitted();
+begin
+  return null;
+end $$;
+
+-- The text of an update that is long, prepared, or inside a function. The last kind starts with
+-- "do;". It is "?" if it cannot be told, and "=" if it is the transaction's last long one again.
+create or replace function unpick.statement() returns text
+language plpgsql set search_path = pg_catalog, pg_temp set lc_messages = 'C' as $$
+declare
+  said text := current_query();
+  caller text;
+  hash text;
+begin
+  get diagnostics caller = pg_context;
+  caller := substr(caller, nullif(strpos(caller, E'\nSQL '), 0) + 1);
+  if caller ^@ 'SQL statement "' then
+    said := 'do;' || split_part(split_part(substr(caller, 16) || E'\nPL/', E'"\nPL/', 1), E'"\nSQL ', 1);
+  elsif caller is not null then
+    select 'do;' || string_agg(coalesce(pg_get_function_sqlbody(oid), prosrc), E'\n;') into said
+      from pg_proc where proname = split_part(caller, '"', 2)::name;
+  elsif lower(left(said, 8)) = 'execute ' then
+    select 'do;' || string_agg(statement, E'\n;') into said from pg_prepared_statements
+      where lower(name) = lower(btrim(split_part(substr(said, 9), '(', 1), '"; '));
+  end if;
+  if said is null or octet_length(said) > 4 << 20 then
+    return '?';
+  elsif length(left(said, 4097)) > 4096 then
+    hash := hashtextextended(said, 0);
+    if hash = current_setting('unpick.said', true) then
+      return '=';
+    end if;
+    perform set_config('unpick.said', hash, true);
+  end if;
+  return said;
+end $$;
+
+-- The images of a large row's update, with a digest for each long value that stays, and those slots.
+create or replace function unpick.abridge(rel oid, old anyelement, new anyelement) returns text[]
+language plpgsql set search_path = pg_catalog, pg_temp as $$
+declare
+  keys int2[] := (select conkey from pg_constraint where conrelid = rel and contype = 'p');
+  same_key text;
+  olds text;
+  news text;
+  slots text;
+  images text[];
+begin
+  select string_agg(same, ' and ') filter (where attnum = any (keys)),
+      string_agg(format(cell, '$1', attname, long), ', ' order by attnum),
+      string_agg(format(cell, '$2', attname, long), ', ' order by attnum),
+      string_agg(format('case when %s then %s end', long, attnum - 1), ', ')
+    into same_key, olds, news, slots
+    from pg_attribute,
+      format('concat(($1).%1$I) = concat(($2).%1$I) collate "C"', attname) same,
+      format('%L and stays and length(concat(($1).%I)) > 1024 and %s', attnum <> all (keys), attname, same) long,
+      concat('case when num_nulls((%1$s).%2$I) = 1 then null when %3$s',
+        ' then ''sha256:'' || encode(sha256(convert_to(unpick.legible(concat((%1$s).%2$I) collate "C"), ''UTF8'')), ''hex'')',
+        ' else concat((%1$s).%2$I) end') cell
+    where attrelid = rel and attnum > 0 and not attisdropped;
+  execute format('select array[concat(row(%s)), concat(row(%s)), array_to_string(array[%s], '' '')] from (select %s) key (stays)',
+      olds, news, slots, coalesce(same_key, 'false'))
+    into images using old, new;
+  return images;
+end $$;
+
+-- Two triggers with one body. Settings cost time, so only tables whose text depends on them get
+-- them. The other runs under its caller's search_path, and so qualifies every name.
+do $do$
+declare
+  entry constant text := $$
+    insert into unpick.inbox values (
+      pg_catalog.pg_wal_lsn_diff(pg_catalog.pg_current_wal_insert_lsn(), '0/0'),
+      pg_catalog.pg_current_xact_id(), pg_catalog.clock_timestamp(), tg_relid, unpick.admitted(),
+      pg_catalog.current_setting('unpick.principal', true), pg_catalog.current_setting('unpick.receipts', true),
+      said, %s, pg_catalog.pg_postmaster_start_time(), pg_catalog.now());$$;
+  body constant text := format($$
+    declare
+      said pg_catalog.text;
+    begin
+      if tg_op operator(pg_catalog.=) 'UPDATE' then
+        get diagnostics said = pg_context;
+        if pg_catalog.strpos(said, E'\n') operator(pg_catalog.>) 0
+            or pg_catalog.octet_length(pg_catalog.current_query()) operator(pg_catalog.>) 4096
+            or pg_catalog.texticlike(pg_catalog.left(pg_catalog.current_query(), 8), 'execute ') then
+          said := unpick.statement();
+        else
+          said := pg_catalog.current_query();
+        end if;
+        if pg_catalog.pg_column_size(old) operator(pg_catalog.>) 4096 then
+          declare images pg_catalog.text[] := unpick.abridge(tg_relid, old, new); begin %s end;
+          return new;
+        end if;
+      end if;%s
+      return new;
+    end$$,
+    format(entry, 'images[1], images[2], images[3]'), format(entry, 'pg_catalog.concat(old), pg_catalog.concat(new), '''''));
+begin
+  execute format('create or replace function unpick.capture_plain() returns trigger language plpgsql security definer as %L', body);
+  execute format($$create or replace function unpick.capture() returns trigger language plpgsql security definer
+    set search_path = pg_catalog, pg_temp set timezone = 'UTC' set datestyle = 'ISO' set intervalstyle = 'postgres'
+    set extra_float_digits = 3 set bytea_output = 'hex' set lc_monetary = 'C' as %L$$, body);
+end $do$;

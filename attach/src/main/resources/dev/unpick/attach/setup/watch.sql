@@ -1,0 +1,144 @@
+-- What follows the tables through migrations.
+create or replace function unpick.is_watched(rel oid) returns boolean language sql stable set search_path = pg_catalog, pg_temp as $$
+select exists (
+  select from (${TABLES}) t, unpick.installation i
+  where t.oid = rel and t.unwatchable is null and not t.names && i.excluded)
+$$;
+
+create or replace function unpick.describe(rel oid) returns jsonb language sql stable set search_path = pg_catalog, pg_temp as $$
+  with family as (select rel as oid union select relid from pg_partition_ancestors(rel))
+  select jsonb_build_object(
+    'name', (select t.names[1] from (${TABLES}) t where t.oid = rel),
+    'aliases', array(select relname from pg_class join family using (oid) order by 1),
+    'columns', array(
+      select jsonb_build_object('slot', attnum - 1, 'name', attname, 'generated', attgenerated <> '', 'type', base::int8,
+        'scale', case when base in ('int2'::regtype, 'int4'::regtype, 'int8'::regtype) then 0
+          when base = 'numeric'::regtype then case when (modifier - 4) & 2047 <= 18 then (modifier - 4) & 2047 else -1 end end)
+        || case when t.typnamespace = 'pg_catalog'::regnamespace then '{}' else (
+          with recursive within (type) as (
+            select atttypid
+            union select unnest(array[w.typbasetype, w.typelem]
+                || array(select a.atttypid from pg_attribute a where a.attrelid = w.typrelid and a.attnum > 0)
+                || array(select rngsubtype from pg_range where w.oid in (rngtypid, rngmultitypid)))
+              from within join pg_type w on w.oid = type)
+          select jsonb_strip_nulls(jsonb_build_object(
+            'labels', (select jsonb_agg(enumlabel order by enumsortorder, enumlabel) from pg_enum where enumtypid in (table within)),
+            'attributes', (select jsonb_agg(a.attnum order by a.attnum) from within join pg_type w on w.oid = type
+              join pg_attribute a on a.attrelid = w.typrelid and a.attnum > 0 and not a.attisdropped)))) end
+      from pg_attribute join pg_type t on t.oid = atttypid,
+        lateral (select coalesce(nullif(typbasetype, 0), atttypid), greatest(atttypmod, typtypmod)) b (base, modifier)
+      where attrelid = rel and attnum > 0 and not attisdropped order by attnum),
+    'key', array(select unnest(conkey) - 1 from pg_constraint where conrelid = rel and contype = 'p'),
+    'parents', array(
+      select jsonb_build_object('name', (select t.names[1] from (${TABLES}) t where t.oid = f.confrelid),
+        'slots', array(select f.conkey[array_position(f.confkey, k)] - 1 from unnest(p.conkey) k))
+      from pg_constraint f join pg_constraint p on p.conrelid = f.confrelid and p.contype = 'p'
+      where f.conrelid = rel and f.contype = 'f' and f.confkey @> p.conkey
+        and (select relkind from pg_class where oid = f.confrelid) = 'r' order by f.conname),
+    'referenced', exists (select from pg_trigger join pg_constraint c on c.oid = tgconstraint where tgrelid = rel and confrelid = rel),
+    'reacts', exists (select from pg_rewrite where ev_class = rel) or exists (
+      select from pg_trigger where tgrelid = rel and not tgisinternal and tgtype & 16 <> 0 and tgname <> '!unpick'))
+$$;
+
+-- Gives a table its triggers, and notes its columns if they have changed. Its own statements call
+-- it again through the event trigger, so each step first looks whether it is still needed.
+create or replace function unpick.watch(target regclass, converted boolean) returns void
+language plpgsql set search_path = pg_catalog, pg_temp as $$
+declare
+  kind "char" := (select relkind from (${TABLES}) t join pg_class using (oid) where oid = target);
+  watched boolean := kind is not null and unpick.is_watched(target);
+  recorded boolean := exists (
+    select from pg_trigger where tgrelid = target and tgname = '!unpick' and tgfoid <> 'unpick.guard'::regproc);
+  on_write regproc := 'unpick.guard';
+  on_truncate regproc := 'unpick.guard';
+  disabled text;
+  described jsonb;
+  earlier unpick.layouts;
+  next_id bigint;
+begin
+  if kind is null then
+    return;
+  elsif watched then
+    on_truncate := 'unpick.refuse_truncate';
+    select case when bool_and(typtype = 'e' or atttypid = any ('{bool,int2,int4,int8,numeric,text,varchar,bpchar,uuid,json,jsonb}'::regtype[]))
+        then 'unpick.capture_plain' else 'unpick.capture' end
+      into on_write from pg_attribute join pg_type t on t.oid = atttypid where attrelid = target and attnum > 0;
+  end if;
+  if not converted then
+    if not exists (select from pg_trigger where tgrelid = target and tgname = '!unpick' and tgfoid = on_write) then
+      execute format('create or replace trigger "!unpick" %s insert or update or delete on %s for each %s execute function %s()',
+        case kind when 'f' then 'before' else 'after' end, target, case kind when 'f' then 'statement' else 'row' end, on_write);
+    end if;
+    if (kind = 'r' or current_setting('server_version_num')::int >= 160000)
+        and not exists (select from pg_trigger where tgrelid = target and tgname = '!unpick truncate' and tgfoid = on_truncate) then
+      execute format('create or replace trigger "!unpick truncate" before truncate on %s execute function %s()', target, on_truncate);
+    end if;
+    select string_agg(format('enable always trigger %I', tgname), ', ') into disabled
+      from pg_trigger where tgrelid = target and tgname in ('!unpick', '!unpick truncate') and tgenabled <> 'A';
+    if disabled is not null then
+      execute format('alter table %s %s', target, disabled);
+    end if;
+  end if;
+  if not watched then
+    if not recorded then
+      return;
+    end if;
+    -- Its rows will change unseen, so what is known of them ends here.
+    converted := true;
+  end if;
+  described := unpick.describe(target);
+  select * into earlier from unpick.layouts where rel = target and not dropped order by id desc limit 1;
+  -- Unpick's copy of a row that others refer to must not go stale while a foreign key is away.
+  described := described || jsonb_strip_nulls(jsonb_build_object('referenced', nullif(earlier.body -> 'referenced', 'false')));
+  if converted or described is distinct from earlier.body or earlier.oid <> target then
+    converted := converted or earlier.id is null or earlier.body -> 'key' <> described -> 'key'
+      or earlier.oid <> target and earlier.body -> 'columns' <> described -> 'columns'
+      or described -> 'key' = '[]' and jsonb_path_query_array(earlier.body, '$.columns.slot') <> jsonb_path_query_array(described, '$.columns.slot')
+      or exists (
+        select from jsonb_array_elements(earlier.body -> 'columns') a join jsonb_array_elements(described -> 'columns') b on a -> 'slot' = b -> 'slot'
+        where not b -> 'labels' @> (a -> 'labels')
+          or a -> 'attributes' <> b -> 'attributes'
+          or a - '{name,labels,attributes}'::text[] <> b - '{name,labels,attributes}'::text[]
+            and not array[(a ->> 'type')::oid, (b ->> 'type')::oid] <@ '{text,varchar}'::regtype[]::oid[]);
+    -- Ids follow the time, so that no later installation repeats one.
+    loop
+      select greatest(extract(epoch from clock_timestamp()) * 1e6, max(id) + 1) into next_id from unpick.layouts;
+      insert into unpick.layouts values (next_id, target, target, case when converted then next_id else earlier.generation end, described)
+        on conflict do nothing;
+      exit when found;
+    end loop;
+    perform unpick.mark('layout', next_id);
+  end if;
+end $$;
+
+create or replace function unpick.follow_ddl() returns event_trigger
+language plpgsql security definer set search_path = pg_catalog, pg_temp as $$
+begin
+  if tg_event = 'table_rewrite' then
+    if pg_event_trigger_table_rewrite_reason() & 4 <> 0 then
+      perform unpick.watch(pg_event_trigger_table_rewrite_oid(), true);
+    end if;
+  elsif tg_event = 'sql_drop' then
+    update unpick.layouts set dropped = true where rel = any (array(
+      select objid from pg_event_trigger_dropped_objects() where object_type = 'table' and not is_temporary));
+  elsif tg_tag like 'DROP %' or tg_tag = 'ALTER TYPE' then
+    -- A cascade names no tables, but it has locked those that it changed.
+    perform unpick.watch(relation, false) from (
+      select distinct relation from pg_locks
+      where pid = pg_backend_pid() and locktype = 'relation' and mode = 'AccessExclusiveLock'
+      -- A change to an enum or a composite type locks none.
+      union select rel from unpick.layouts where tg_tag = 'ALTER TYPE'
+        and (jsonb_path_exists(body, '$.columns.labels') or jsonb_path_exists(body, '$.columns.attributes'))) tables;
+  else
+    perform unpick.watch(rel, false) from (
+      with recursive changed (rel) as (
+        select coalesce(t.tgrelid, r.ev_class, c.oid, objid) from pg_event_trigger_ddl_commands()
+          left join pg_trigger t on classid = t.tableoid and objid = t.oid
+          left join pg_rewrite r on classid = r.tableoid and objid = r.oid
+          left join pg_class c on tg_tag = 'ALTER SCHEMA' and objid = c.relnamespace
+        union select inhrelid from pg_inherits join changed on inhparent = rel)
+      select rel from changed
+      union select confrelid from pg_constraint join changed on conrelid = rel where tg_tag like 'ALTER %'
+      union select tgconstrrelid from pg_trigger join changed on tgrelid = rel where tg_tag like 'ALTER %') tables;
+  end if;
+end $$;

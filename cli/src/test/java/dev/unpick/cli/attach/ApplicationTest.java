@@ -1,0 +1,119 @@
+package dev.unpick.cli.attach;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.unpick.attach.setup.Installation;
+import dev.unpick.model.Json;
+import dev.unpick.postgres.Sql;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The application's sessions, constraints and functions work as they would without Unpick. */
+class ApplicationTest extends OnPostgres {
+  @Test
+  void lastvalIsTheApplicationsOwn() throws Exception {
+    attach("create table orders (id int generated always as identity (start 100) primary key)");
+    shop.admin.script("insert into orders default values");
+    assertThat(shop.admin.number("select lastval()")).isEqualTo(100);
+    shop.admin.script("alter table orders add note text");
+    assertThat(shop.admin.number("select lastval()")).isEqualTo(100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"unique (note)", "exclude (note with =)"})
+  void aDeferrableConstraintHoldsAgainstAnOpenTransaction(String constraint) throws Exception {
+    attach(ITEMS + "alter table items add constraint one " + constraint + " deferrable");
+    shop.as(
+        "bot",
+        "update items set note = 'x' where id = 1",
+        "update items set note = 'y' where id = 2");
+    shop.as("clerk", "begin", "insert into items values (3, 1, 1, 'tea')");
+    shop.revoke("bot");
+    shop.as("clerk", "commit");
+    shop.settle();
+    shop.settle();
+    assertThat(shop.admin.texts("select note from items order by id"))
+        .containsExactly("x", "bun", "tea");
+    assertThat(shop.refusals()).singleElement().asString().contains("\"one\"");
+    assertThat(shop.admin.texts("select tgenabled from pg_trigger where tgisinternal"))
+        .containsExactly("O");
+  }
+
+  @Test
+  void rowsMayHandUniqueValuesToEachOther() throws Exception {
+    attach(
+        ITEMS
+            + "alter table items add unique (stock); create table lines (item int references items"
+            + " on delete cascade); insert into lines values (1)");
+    List<String> before = shop.rows("items");
+    shop.as("bot", "update items set stock = -stock; update items set stock = 150 + stock");
+    shop.revoke("bot");
+    assertThat(shop.rows("items")).isEqualTo(before);
+    assertThat(shop.rows("lines")).hasSize(1);
+    assertThat(shop.faults()).isEmpty();
+  }
+
+  @Test
+  void aTablesFunctionsFindWhatTheyNameAndNoStrangersIsRun() throws Exception {
+    attach(
+        ITEMS
+            + """
+            create schema tools; grant usage on schema tools to public; set search_path = public, tools;
+            create function tools.top() returns int language sql immutable return 1000;
+            create function sane(n numeric) returns boolean language sql immutable as 'select n < top()';
+            alter table items add check (sane(price)); create index on items (sane(price));
+            create function concat(items) returns text language sql return 'planted';
+            """);
+    shop.as("bot", "set search_path = public, tools", BAD_PRICE);
+    shop.revoke("bot");
+    assertThat(shop.rows("items")).contains("(1,2.50,100,tea)");
+    assertThat(shop.faults()).isEmpty();
+  }
+
+  @Test
+  void aPublicationForAllTablesStopsNothing() throws Exception {
+    attach(ITEMS);
+    shop.admin.script("create publication everything for all tables");
+    shop.as("bot", BAD_PRICE);
+    shop.revoke("bot");
+    Installation.install(shop.own(), "shop", List.of(), List.of());
+    assertThat(shop.rows("items")).contains("(1,2.50,100,tea)");
+  }
+
+  @Test
+  void aRevokedNameWritesToNoTable() throws Exception {
+    attach("create table outbox (n int); create unlogged table cache (n int)");
+    Installation.install(shop.own(), "shop", List.of("pool"), List.of("outbox"));
+    shop.revoke("bot");
+    shop.admin.script("create unlogged table later (n int)");
+    Sql pool = shop.connect("pool");
+    pool.script("set unpick.principal = 'bot'");
+    for (String table : List.of("outbox", "cache", "later")) {
+      shop.as("clerk", "truncate " + table, "insert into " + table + " values (1)");
+      for (String write :
+          List.of(
+              "insert into T values (2)", "update T set n = 2", "delete from T", "truncate T")) {
+        String statement = write.replace("T", table);
+        assertThatThrownBy(() -> shop.as("bot", statement)).hasMessageContaining("bot is revoked");
+        assertThatThrownBy(() -> pool.script(statement)).hasMessageContaining("bot is revoked");
+      }
+    }
+  }
+
+  @Test
+  void readersThroughViewsAndParentTablesAreListed() throws Exception {
+    attach(
+        """
+        create table sales (id int primary key) partition by range (id); create table rest partition of sales default;
+        create view shown as table sales; revoke all on sales, rest, shown from public;
+        grant insert on sales to bot; grant select on sales to clerk; grant select on shown to pool
+        """);
+    shop.as("bot", "insert into sales values (1)");
+    shop.revoke("bot");
+    assertThat(Json.write(shop.unpick.listed(shop.unpick.questions().getFirst())))
+        .contains("clerk, pool, test");
+  }
+}

@@ -1,0 +1,58 @@
+package dev.unpick.cli.attach;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.unpick.attach.feed.Blocker;
+import dev.unpick.attach.setup.Installation;
+import dev.unpick.model.attach.Synced;
+import java.io.InputStream;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** An installation outlasts other clusters and earlier releases. */
+class OwnershipTest extends OnPostgres {
+  @Test
+  void anotherClusterLiftsNoBlockUnlessItIsGivenTheDatabase() throws Exception {
+    attach(ITEMS);
+    shop.revoke("bot");
+    var trial = new Synced(0, 0, 0, List.of(), 0, List.of(), 42, null);
+    assertThatThrownBy(() -> new Blocker(shop.own(), "shop", _ -> trial, _ -> {}))
+        .hasMessageContaining("another cluster");
+    assertThatThrownBy(() -> shop.as("bot", BAD_PRICE)).hasMessageContaining("bot is revoked");
+    Installation.setOwner(shop.admin, null);
+    var _ = new Blocker(shop.own(), "shop", _ -> trial, _ -> {});
+    shop.as("bot", BAD_PRICE);
+  }
+
+  /** Half of its work is packed, and the same again waits in the inbox. Never make it anew. */
+  @Test
+  void aDatabaseOfRelease050IsBroughtUpToDateWithItsJournalWhole() throws Exception {
+    try (InputStream dump = getClass().getResourceAsStream("release-0.5.0.sql")) {
+      attach(
+          new String(dump.readAllBytes(), UTF_8)
+              + "reset search_path; create publication p for all tables; alter table log replica"
+              + " identity full");
+    }
+    assertThat(shop.faults()).isEmpty();
+    shop.as("clerk", "update items set stock = stock + 1 where id = 2");
+    shop.revoke("bot");
+    assertThat(shop.refusals()).isEmpty();
+    assertThat(
+            shop.admin.texts(
+                "select concat(tag, length(body), sum = 'sha256:' || encode(sha256(body::bytea),"
+                    + " 'hex')) from docs"))
+        .containsExactly("v14200t", "v14200t");
+    String rest = " 2.5 1580702706.000000 \"t\\ea\", \u00e9 \\x00ff";
+    assertThat(
+            shop.admin.texts(
+                "select concat_ws(' ', stock, price, extract(epoch from at), note, raw) from items"
+                    + " order by id"))
+        .containsExactly(
+            105 + rest, 106 + rest, 100 + rest, 100 + rest, "NaN", "1" + "0".repeat(120));
+    assertThat(shop.rows("log")).containsExactly("(a)");
+    assertThat(shop.asked("wrong-row")).hasSize(2);
+    assertThat(shop.faults()).isEmpty();
+  }
+}

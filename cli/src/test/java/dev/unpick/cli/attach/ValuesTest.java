@@ -1,0 +1,148 @@
+package dev.unpick.cli.attach;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Any legal value, written by any statement, is recorded and comes out right. */
+class ValuesTest extends OnPostgres {
+  @ParameterizedTest
+  @ValueSource(strings = {"tag = 'bad'", "body = sum", "sum = body"})
+  void aChecksumIsNotTakenForTheJournalsDigest(String damage) throws Exception {
+    attach(
+        """
+        create table docs (id int primary key, tag text, sum text, body text, n int);
+        insert into docs select 1, 'v1', 'sha256:' || encode(sha256(body::bytea), 'hex'), body, 0
+          from (select string_agg(md5(i::text), '') from generate_series(1, 200) i) made (body)
+        """);
+    List<String> before = shop.rows("docs");
+    shop.as("bot", "update docs set n = 1", "update docs set " + damage);
+    shop.revoke("bot");
+    assertThat(shop.rows("docs").equals(before)).isTrue();
+    assertThat(shop.faults()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          int           | null | 500     | coalesce(n, 0) + 1  | 3
+          int           | null | 500     | coalesce(n, -7) + 1 | -4
+          int           | 40   | null    | coalesce(n, 5) + 1  | 43
+          int           | 40   | null    | n - 1               | 37
+          numeric(8, 2) | null | 5       | coalesce(n, 9) - 2  | 3.00
+          numeric(8, 2) | 40   | ('NaN') | n - -0.5            | 41.50
+          numeric       | 16   | 1.0000  | n + 1               | 19
+          """)
+  void anAddIsAppliedToTheRightValue(
+      String type, String start, String wrong, String add, String right) throws Exception {
+    attach(
+        "create table t (id int primary key, n %s); insert into t values (1, %s)"
+            .formatted(type, start));
+    shop.as("bot", "update t set n = " + wrong);
+    String statement = "update t set n = " + add + " where id = 1";
+    shop.as("clerk", statement, statement, statement);
+    shop.revoke("bot");
+    assertThat(shop.rows("t")).containsExactly("(1," + right + ")");
+    shop.as("clerk", "delete from t");
+    shop.settle();
+    assertThat(shop.asked("wrong-row")).isEmpty();
+  }
+
+  @Test
+  void anAddWhoseParametersDecideIsAskedAbout() throws Exception {
+    attach("create table t (id int primary key, n int); insert into t values (1, null), (2, 40)");
+    shop.as("bot", "update t set n = case id when 1 then 500 end");
+    shop.connect("clerk").run("update t set n = coalesce(n, ?) + ? where id = 1", 0, 1);
+    shop.connect("clerk").run("update t set n = n - ? where id = 2", 1);
+    shop.revoke("bot");
+    assertThat(shop.rows("t")).containsExactly("(1,501)", "(2,40)");
+    assertThat(shop.asked("wrong-row")).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "insert into items values (1, 0, 7, 'x') on conflict (id) do update set stock ="
+            + " excluded.stock, note = 'x'",
+        "merge into items i using (values (1)) v (id) on i.id = v.id when matched then update set"
+            + " stock = 7, note = 'x'",
+        "with done as (update items set stock = 7, note = 'x' where id = 1 returning id) select *"
+            + " from done",
+        "do $$ begin update items set stock = 7, note = 'x' where id = 1; end $$",
+        "select restock(1)",
+        "update shelf set stock = 7, note = 'x' where id = 1",
+        "execute restock (1)",
+        "update items /* LONG */ set stock = 7, note = 'x' where id > 0"
+      })
+  void aKeptWriteKeepsJustTheColumnsThatItAssigned(String statement) throws Exception {
+    attach(
+        ITEMS
+            + """
+            create view shelf as table items;
+            create function restock(int) returns void language sql as $$ update items set stock = 7, note = 'x' where id = $1 $$
+            """);
+    shop.as("bot", "update items set price = 250, stock = 7 where id = 1");
+    shop.as(
+        "clerk",
+        "prepare restock as update items set stock = 7, note = 'x' where id = $1",
+        statement.replace("LONG", "x".repeat(5000)));
+    shop.revoke("bot");
+    shop.decide("keep", shop.asked("wrong-row").getFirst(), "");
+    assertThat(shop.rows("items")).contains("(1,2.50,7,x)");
+  }
+
+  @Test
+  void aSumMayOutgrowACounter() throws Exception {
+    attach("create table t (id int primary key, n numeric(38, 18)); insert into t values (1, 0)");
+    shop.as("bot", "update t set n = n + 0.0001 where id = 1");
+    for (int add = 0; add < 1200; add++) {
+      shop.as("clerk", "update t set n = n + 0.0009 where id = 1");
+    }
+    shop.revoke("bot");
+    shop.as("clerk", "update t set n = n * 1");
+    shop.settle();
+    assertThat(shop.rows("t")).containsExactly("(1,1.080000000000000000)");
+    assertThat(shop.asked("wrong-row")).isEmpty();
+  }
+
+  @Test
+  void aNumberMayBeOfAnyLength() throws Exception {
+    attach(
+        "create table t (id int primary key, n numeric, note text); insert into t select i, 1e120 +"
+            + " i from generate_series(0, 8) i");
+    shop.as("bot", "update t set n = n * id");
+    shop.as("clerk", "update t set n = n + 5 where id = 0", "update t set note = 'x' where id > 0");
+    shop.revoke("bot");
+    assertThat(shop.admin.number("select sum(n - 1e120 - id) from t")).isEqualTo(5);
+    assertThat(shop.asked("wrong-row")).hasSize(1);
+  }
+
+  @Test
+  void aCharacterThatUnicodeLacksStopsOnlyItsOwnTransaction() throws Exception {
+    shop = new Shop(server.newDatabase("encoding 'WIN1252' template template0"), ITEMS);
+    shop.as("bot", BAD_PRICE, "insert into items values (3, 1, 1, chr(157))");
+    shop.revoke("\u03b1lpha");
+    shop.revoke("bot");
+    assertThat(shop.admin.texts("select price from items order by id"))
+        .containsExactly("2.50", "3.20", "1.00");
+    assertThat(shop.refusals()).singleElement().asString().contains("Unicode");
+    assertThat(shop.admin.number("select count(*) from unpick.unread")).isOne();
+  }
+
+  @Test
+  void aTypesNewAttributeMakesNoRowWrong() throws Exception {
+    attach(ITEMS + "create type pair as (a int); alter table items add p pair[] default '{(1)}'");
+    shop.as("clerk", "update items set note = 'a'");
+    shop.admin.script("alter type pair add attribute b int");
+    shop.as("clerk", "update items set note = 'b'");
+    shop.settle();
+    assertThat(shop.asked("wrong-row")).isEmpty();
+    assertThat(shop.faults()).isEmpty();
+  }
+}
