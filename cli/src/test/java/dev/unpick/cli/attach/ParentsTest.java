@@ -58,4 +58,17 @@ class ParentsTest extends OnPostgres {
     shop.settle();
     assertThat(shop.asked("wrong-row")).hasSize(1);
   }
+
+  @Test
+  void theForeignKeyMayComeAfterTheWrongWrite() throws Exception {
+    attach(ITEMS);
+    shop.as("bot", BAD_PRICE);
+    shop.settle();
+    shop.admin.script(LINES);
+    shop.as("clerk", "insert into lines values (1, 1)");
+
+    shop.revoke("bot");
+
+    assertThat(shop.asked("wrong-row")).hasSize(1);
+  }
 }

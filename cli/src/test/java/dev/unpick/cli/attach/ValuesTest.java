@@ -145,4 +145,32 @@ class ValuesTest extends OnPostgres {
     assertThat(shop.asked("wrong-row")).isEmpty();
     assertThat(shop.faults()).isEmpty();
   }
+
+  @Test
+  void aStaleSaveOfAnyUndoneValueIsAskedAbout() throws Exception {
+    attach(ITEMS);
+    for (int price = 200; price < 300; price++) {
+      shop.as("bot", "update items set price = %d where id = 1".formatted(price));
+    }
+    shop.revoke("bot");
+
+    shop.as("clerk", "update items set price = 280 where id = 1");
+    shop.settle();
+
+    assertThat(shop.asked("wrong-row")).hasSize(1);
+  }
+
+  @Test
+  void keysMayShiftInOneStatement() throws Exception {
+    attach(
+        "create table slots (hour int primary key deferrable, free boolean); insert into slots"
+            + " select generate_series(1, 3), true");
+    shop.as("bot", "update slots set hour = hour + 1");
+    shop.settle();
+    assertThat(shop.faults()).isEmpty();
+
+    shop.revoke("bot");
+
+    assertThat(shop.rows("slots")).containsExactly("(1,t)", "(2,t)", "(3,t)");
+  }
 }

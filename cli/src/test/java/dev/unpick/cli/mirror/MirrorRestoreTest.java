@@ -106,4 +106,22 @@ class MirrorRestoreTest extends MirrorFixture {
     mirror();
     assertThat(keys("secret")).containsExactly("new");
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"unlogged", "logged"})
+  void aTableThatACrashEmptiedIsFilledAgain(String afterwards) throws Exception {
+    test.as("ann").insert(SECRET, "quiet", Map.of());
+    mirror();
+    sql("alter table \"Shop\".secret set unlogged");
+    mirror();
+
+    sql("checkpoint");
+    server.crash();
+    server.start();
+    assertThat(keys("secret")).isEmpty();
+    sql("alter table \"Shop\".secret set " + afterwards);
+    mirror();
+
+    assertThat(keys("secret")).containsExactly("quiet");
+  }
 }
