@@ -8,13 +8,19 @@ import java.util.List;
 
 /**
  * Which tables some names stood for, and their columns. A table that is dropped and restored has
- * the same name but another identity, and rows of which no cursor can be sure.
+ * the same name but another identity, and rows of which no cursor can be sure. A crash empties an
+ * unlogged table, so that has a new identity each time, and a new file once it is logged again.
  */
 record Shapes(List<String> names, List<String> identities, List<String> columns) {
   static final Shapes NONE = new Shapes(List.of(), List.of(), List.of());
 
   static Shapes of(Sql sql, List<String> names) throws SQLException {
-    String tables = "select '#' || to_regclass(name)::oid from unnest(?::text[]) name";
+    String tables =
+        """
+        select unnest(array['#' || oid, concat_ws(' ', '#file', relfilenode,
+          case when relpersistence <> 'p' then clock_timestamp() end)])
+        from unnest(?::text[]) name join pg_class on oid = to_regclass(name)
+        """;
     return new Shapes(names, withTriggers(sql, tables, names), columns(sql, names));
   }
 

@@ -1,5 +1,6 @@
 package dev.unpick.cli.transfer;
 
+import java.nio.charset.StandardCharsets;
 import dev.unpick.cli.data.FieldTypes;
 import dev.unpick.terminal.CommandFailure;
 import java.io.BufferedReader;
@@ -51,6 +52,11 @@ enum FileFormat {
           file + " must be an ordinary file, since it is checked first and then read again");
     }
     var bytes = BOMInputStream.builder().setInputStream(Files.newInputStream(file)).get();
+    if (bytes.hasBOM() && !encoding.equals(StandardCharsets.UTF_8)) {
+      bytes.close();
+      throw new CommandFailure(
+          file + " starts with the byte order mark of UTF-8. Leave out --encoding");
+    }
     return new BufferedReader(new InputStreamReader(bytes, encoding.newDecoder()));
   }
 
@@ -72,7 +78,8 @@ enum FileFormat {
     text.mark(start.length);
     int length = IOUtils.read(text, start);
     text.reset();
-    String header = new String(start, 0, length).strip().lines().findFirst().orElse("");
+    String unquoted = new String(start, 0, length).replaceAll("\"[^\"]*\"", "_");
+    String header = unquoted.strip().lines().findFirst().orElse("");
     return !delimiter.equals(" ")
         && (header.contains(delimiter + " ") || header.contains(" " + delimiter));
   }

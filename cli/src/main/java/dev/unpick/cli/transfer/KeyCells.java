@@ -9,13 +9,13 @@ import java.util.stream.Stream;
  */
 final class KeyCells {
   /** A spreadsheet rounds only numbers of twelve digits or more. */
-  private static final Pattern ROUNDED = Pattern.compile("\\d[.,]\\d+E\\+[1-9]\\d+");
+  private static final Pattern ROUNDED = Pattern.compile("\\d([.,]\\d+)?E\\+[1-9]\\d+");
 
   private static final Pattern TOTAL = Pattern.compile("(?i)((grand|sub) ?)?totals?:?");
   private static final Pattern EDGE_SPACE = Pattern.compile("(?s)[\\h\\v].*|.*[\\h\\v]");
 
-  /** With no other cell, or cells that name their columns, it would repeat the header. */
-  private static final Pattern HEADER = Pattern.compile("\\$?key");
+  /** Its row could be taken for the header of a second file. */
+  private static final Pattern HEADER = Pattern.compile("(?s)\\$?key|\uFEFF.*");
 
   private KeyCells() {}
 
