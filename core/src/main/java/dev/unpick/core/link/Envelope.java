@@ -104,7 +104,6 @@ public record Envelope(int from, @Nullable Stamps stamps, List<Frame> frames) {
               .number(f.received())
               .flag(f.skipped())
               .optional(f.lost(), HistoryLost.CODEC.writer());
-      case Frame.Resumed f -> out.number(19).number(f.clock());
       case Frame.Ping _ -> out.number(14);
       case Frame.Relayed f -> RelayMessage.write(out.number(30), f.message());
       case Frame.Callers f -> out.number(17).number(f.page()).list(f.clocks(), Encoder::number);
@@ -156,7 +155,6 @@ public record Envelope(int from, @Nullable Stamps stamps, List<Frame> frames) {
       case 14 -> new Frame.Ping();
       case 17 -> new Frame.Callers(in.number(), in.list(Decoder::number));
       case 18 -> new Frame.LostCallers(in.number(), in.list(Decoder::number));
-      case 19 -> new Frame.Resumed(in.number());
       case 30 -> new Frame.Relayed(RelayMessage.read(in));
       case 31 -> new Frame.Review(in.bytes());
       default -> throw Decoder.unknown("frame", tag);

@@ -36,11 +36,6 @@ public sealed interface Frame {
   /** Asks for a message in return, for the sake of its stamps. */
   record Ping() implements Frame {}
 
-  /**
-   * The calls in this message from up to a clock value may have been acknowledged, and that lost.
-   */
-  record Resumed(long clock) implements Frame {}
-
   record Relayed(RelayMessage message) implements Frame {}
 
   /** Asks which of some actions, by their clock values, the receiver has lost. */

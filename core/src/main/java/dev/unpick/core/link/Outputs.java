@@ -13,7 +13,6 @@ import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Collects everything that will leave a machine once the open batch is committed. */
@@ -45,15 +44,6 @@ public final class Outputs {
   /** Closes the messages so far. Call it last before a seal. */
   public void stamp(IntFunction<Envelope.Stamps> stamps) {
     outputs.addAll(take(frames, (to, list) -> new Envelope(group, stamps.apply(to), list)));
-  }
-
-  /** Puts a frame first in each message that has one of a kind. */
-  public void precede(Predicate<Frame> kind, Supplier<Frame> first) {
-    for (List<Frame> message : frames.values()) {
-      if (message.stream().anyMatch(kind)) {
-        message.addFirst(first.get());
-      }
-    }
   }
 
   /** Takes the frames of a kind out of the open message to a group. */

@@ -5,6 +5,7 @@ import dev.unpick.core.Machine;
 import dev.unpick.core.Output;
 import dev.unpick.core.Ready;
 import dev.unpick.core.control.ControlCodec;
+import dev.unpick.core.control.HistoryLost;
 import dev.unpick.core.control.Inquiry;
 import dev.unpick.core.control.Lineage;
 import dev.unpick.core.dependents.ReviewMessage;
@@ -102,7 +103,7 @@ final class Partition implements Machine, Outbox.Host, Repairs.Host {
     lookAhead = new LookAhead(parts);
     var runner = new Runner(parts, repairs, lookups, lookAhead, outbox);
     lostCalls = new CallRecovery(parts, () -> repairs.standing().horizon(), this::requestVerdict);
-    recovery = new Recovery(parts, lostCalls, outbox.links(), repairs, now);
+    recovery = new Recovery(parts, lostCalls, outbox.links(), repairs, this::doubtUnfinished, now);
     parts.clock().skipLost(now);
     reported =
         Attached.is(parts.service().service())
@@ -139,10 +140,12 @@ final class Partition implements Machine, Outbox.Host, Repairs.Host {
 
   @Override
   public void resumed(long lineage, long now) {
-    if (recovery.resumed(lineage, lastRestore.lineage(), now)) {
-      outbox.resumed();
-      inbox.resumed(now);
-    }
+    recovery.resumed(lineage, lastRestore.lineage(), now);
+  }
+
+  private void doubtUnfinished(HistoryLost loss, long now) {
+    outbox.resumed(loss.afterClock());
+    inbox.wentBack(now);
   }
 
   @Override
@@ -253,7 +256,6 @@ final class Partition implements Machine, Outbox.Host, Repairs.Host {
       switch (frame) {
         case Frame.Ping _ when from == Catalog.COORDINATOR -> coordinatorClient.reportAgain();
         case Frame.Ping _ -> parts.post().address(from);
-        case Frame.Resumed it -> inbox.callerResumed(from, it.clock());
         case Frame.Relayed it ->
             recovery.receive(it.message(), now).ifPresent(parcel -> receive(parcel, now));
         case Frame.Callers callers -> sentCalls.serve(from, callers);
@@ -378,7 +380,6 @@ final class Partition implements Machine, Outbox.Host, Repairs.Host {
     parts.calls().flush(now);
     coordinatorClient.flush(now);
     parts.clock().secure(now);
-    inbox.markCalls();
     recovery.stampMessages();
     return parts.post().drain(changes.record(parts.staging().seal(), now));
   }

@@ -99,6 +99,19 @@ record LostSteps(Kinds kinds, Reconciler reconciler, Operations operations) {
     }
   }
 
+  /**
+   * Whether a step must leave as a possible repeat, although its receiver lacks it. A service of
+   * this cluster may have lost a posting that it ran, and what that run sent outside stands.
+   */
+  boolean staysInDoubt(Entry carrier) {
+    return carrier.isUnsure()
+        && reconciler.isPosting(carrier)
+        && reconciler.groupOf(carrier).stream()
+            .allMatch(
+                it ->
+                    it.detours.isEmpty() && it.operation != null && !it.hasOutgrown(it.operation));
+  }
+
   /** If a step that was needed was not taken, none after it was. */
   void calledLost(Entry entry) {
     Run.Effect wanted = entry.wanted;

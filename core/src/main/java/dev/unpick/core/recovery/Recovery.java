@@ -22,6 +22,7 @@ import dev.unpick.model.store.Tables;
 import java.util.Collection;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -36,6 +37,7 @@ public final class Recovery implements HistoryCheck.Listener {
 
   private final Parts parts;
   private final Repairs repairs;
+  private final ObjLongConsumer<HistoryLost> doubtUnfinished;
   private final LeaderTerms tenures;
   private final HistoryCheck check;
   private final IdleLinkProbe idleLinkProbe;
@@ -46,8 +48,17 @@ public final class Recovery implements HistoryCheck.Listener {
   private final Register<Long> lineage;
   private long horizon;
 
+  /**
+   * @param doubtUnfinished takes each loss, however it was noticed, and the time
+   */
   public Recovery(
-      Parts parts, CallRecovery recovery, Links<?> outboxLinks, Repairs repairs, long now) {
+      Parts parts,
+      CallRecovery recovery,
+      Links<?> outboxLinks,
+      Repairs repairs,
+      ObjLongConsumer<HistoryLost> doubtUnfinished,
+      long now) {
+    this.doubtUnfinished = doubtUnfinished;
     this.parts = parts;
     this.repairs = repairs;
     horizon = repairs.standing().horizon();
@@ -86,19 +97,16 @@ public final class Recovery implements HistoryCheck.Listener {
     }
   }
 
-  /**
-   * Takes when the last resume and the last restore were. Returns whether no earlier leader knew of
-   * one, and there was anything to lose.
-   */
-  public boolean resumed(long resume, long restore, long now) {
+  /** Takes when the last resume and the last restore were. */
+  public void resumed(long resume, long restore, long now) {
     boolean isResumed = resume > lineage.get();
     if (!isResumed && restore <= lineage.get()) {
-      return false;
+      return;
     }
     lineage.set(Math.max(resume, restore));
     // A resume also founds groups. If one that is empty has lost anything, a peer says so.
     if (tenures.lostBefore(now).startedEmpty()) {
-      return false;
+      return;
     }
     // A clock that was a little ahead has only counted, from where this one would go on.
     parts.clock().skipPast(now + UNSTAMPED_MICROS);
@@ -107,7 +115,6 @@ public final class Recovery implements HistoryCheck.Listener {
     if (isResumed) {
       idleLinkProbe.pingEverybody();
     }
-    return true;
   }
 
   @Override
@@ -137,6 +144,7 @@ public final class Recovery implements HistoryCheck.Listener {
     long batch = parts.staging().openBatch();
     parts.post().dropHintsWhile(() -> parts.staging().committedBatch() < batch);
     repairs.wentBack();
+    doubtUnfinished.accept(found, now);
   }
 
   private void realign(int peer, HistoryLost loss) {

@@ -99,7 +99,7 @@ class RandomBouncesTest {
           case 4 -> {
             if (trouble == Trouble.RESUMES) {
               trail.add("resumed");
-              rig.outbox.resumed();
+              rig.outbox.resumed(Long.MAX_VALUE);
               rig.commit();
             }
             wakeSender();

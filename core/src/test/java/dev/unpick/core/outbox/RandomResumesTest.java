@@ -70,7 +70,7 @@ class RandomResumesTest {
       trail.add("resumed");
       rig.now = lost.rig.now;
       rig.restart();
-      rig.outbox.resumed();
+      rig.outbox.resumed(Long.MAX_VALUE);
       rig.commit();
       for (int step = 0; step < 10; step++) {
         step(true);

@@ -28,7 +28,7 @@ class ResumedOutboxTest {
 
   private void resume() {
     rig.restart();
-    rig.outbox.resumed();
+    rig.outbox.resumed(Long.MAX_VALUE);
     rig.commit();
     rig.restart();
   }
