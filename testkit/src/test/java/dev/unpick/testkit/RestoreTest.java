@@ -8,6 +8,7 @@ import dev.unpick.core.inspect.Inspection;
 import dev.unpick.core.inspect.Viewer;
 import dev.unpick.core.link.Envelope;
 import dev.unpick.core.link.Frame;
+import dev.unpick.core.recovery.OrderedRevocations;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Caller;
@@ -18,6 +19,8 @@ import dev.unpick.model.api.Outcome;
 import dev.unpick.model.api.Question;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.api.RestoreCommand;
+import dev.unpick.model.history.Ruling;
+import dev.unpick.model.history.Selector;
 import dev.unpick.model.view.Decision;
 import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.DecisionOrder;
@@ -284,6 +287,37 @@ final class RestoreTest {
     assertThat(offered.get()).containsExactly(lost);
     unpick.revoke("bot");
     assertThat(offered.get()).isEmpty();
+  }
+
+  @Test
+  void anUnfinishedRevocationIsOfferedAsItWasGiven() {
+    Group coordinator = unpick.cluster().coordinator();
+    var cut = new OrderedRevocations(coordinator.store());
+    var only = new Selector(null, null, "bad");
+    var order = new Ruling.Revoke("bot", 5, 9, null, null, null, null, only, null);
+    unpick
+        .cluster()
+        .call(
+            coordinator,
+            new Control.Revoke(new Control.Author("olga", "r", ""), List.of(order), false));
+
+    assertThat(new OrderedRevocations(coordinator.store()).since(cut))
+        .containsExactly(new RestoreStatus.LaterRevocation("bot", false, 5L, 9L, only, 0));
+  }
+
+  @Test
+  void aPlanThatSurvivedCountsOnceItIsAppliedAgain() {
+    unpick.plan("bot");
+    Group coordinator = unpick.cluster().coordinator();
+    coordinator.stop(0);
+    coordinator.markRestored(
+        coordinator.commitTime(),
+        new RestoreStatus.LaterRevocation("bot", true, null, null, null, 1));
+    coordinator.start();
+    unpick.revoke("bot");
+
+    assertThat(((Reply.Restored) unpick.cluster().call(coordinator, SHOW)).status().revocations())
+        .isEmpty();
   }
 
   @Test

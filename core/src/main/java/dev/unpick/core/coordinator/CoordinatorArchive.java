@@ -41,6 +41,13 @@ public final class CoordinatorArchive {
     return repairs.coordinatorState().horizon;
   }
 
+  /** Those of the repairs that have not ended, as they were ordered. */
+  public List<Ruling.Revoke> openRevocations() {
+    return repairs.open().stream()
+        .flatMap(it -> it.rulingsOf(Ruling.Revoke.class).stream())
+        .toList();
+  }
+
   /** Whether a repair also does again what a resume or a restore may have lost. */
   public boolean redoes(long repair) {
     return repairs.findOrThrow(repair).redo != null;

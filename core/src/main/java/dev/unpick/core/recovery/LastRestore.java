@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.core.revocation.PrincipalState;
-import dev.unpick.core.revocation.RevocationLog;
 import dev.unpick.core.revocation.Revocations;
 import dev.unpick.core.state.Clock;
 import dev.unpick.core.state.Register;
@@ -15,14 +14,12 @@ import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.api.RestoreCommand;
 import dev.unpick.model.codec.Codec;
-import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
 import dev.unpick.model.store.Tables;
 import dev.unpick.model.view.Page;
 import dev.unpick.model.view.RestoreStatus;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -79,43 +76,6 @@ public final class LastRestore {
     return status.get().restoredMicros() / 1000;
   }
 
-  /**
-   * What a later log of the coordinator has revoked beyond its log at the cut. That may be another
-   * incarnation's, whose repairs have numbers of their own.
-   */
-  public static List<RestoreStatus.LaterRevocation> revokedSince(
-      RevocationLog cut, RevocationLog later) {
-    var lost = new ArrayList<RestoreStatus.LaterRevocation>();
-    for (String principal : later.principals()) {
-      PrincipalState before = cut.current().of(principal);
-      PrincipalState after = later.current().of(principal);
-      long earlier = before.lastRevokedBy();
-      for (Ruling.Revoke it : after.revocations()) {
-        if (before.revocations().stream().noneMatch(had -> hasBecome(had, it))) {
-          lost.add(
-              new RestoreStatus.LaterRevocation(
-                  principal,
-                  true,
-                  it.sinceMicros() <= 0 ? null : it.sinceMicros(),
-                  it.untilMicros() == Long.MAX_VALUE ? null : it.untilMicros(),
-                  it.only(),
-                  earlier));
-        }
-      }
-      if (after.isBlocked()
-          && (after.blockedBy() != before.blockedBy()
-              || after.blockedMicros() != before.blockedMicros())
-          && after.inForce().stream().noneMatch(it -> it.repair() == after.blockedBy())) {
-        lost.add(new RestoreStatus.LaterRevocation(principal, false, null, null, null, earlier));
-      }
-    }
-    return lost;
-  }
-
-  private static boolean hasBecome(Ruling.Revoke earlier, Ruling.Revoke later) {
-    return later.equals(later.lastClock() == null ? earlier : earlier.endedAt(later.lastClock()));
-  }
-
   public boolean holdsEffects() {
     return status.get().held();
   }
@@ -148,7 +108,7 @@ public final class LastRestore {
       return state.lastRevokedBy() > lost.earlierRepair();
     }
     return state.inForce().stream()
-        .filter(it -> it.repair() > lost.earlierRepair())
+        .filter(it -> it.repair() > lost.earlierRepair() || it.revocation().lastClock() == null)
         .map(PrincipalState.InForce::revocation)
         .anyMatch(
             it ->

@@ -19,8 +19,7 @@ public record RestoreStatus(
   /**
    * A revocation that the restore has lost. The bounds are null where it had none.
    *
-   * @param applied false if its repair was not done. The principal was blocked, and the range is
-   *     unknown
+   * @param applied false if its repair was not done, so that the principal was only blocked
    * @param earlierRepair the last that had revoked the principal by the cut, or 0
    */
   public record LaterRevocation(
