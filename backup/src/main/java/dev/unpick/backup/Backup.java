@@ -5,12 +5,15 @@ import dev.unpick.backup.objects.ObjectStore;
 import dev.unpick.storage.RocksLibrary;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,12 +39,28 @@ public final class Backup implements AutoCloseable {
     return new Incarnation(store, name);
   }
 
-  /** What can be restored, by incarnation and oldest first. */
+  /** The commit times that can be restored, by incarnation and oldest first. */
   public SortedMap<String, List<Window>> windows() {
     var windows = new TreeMap<String, List<Window>>();
     incarnations().forEach(it -> windows.put(it.name(), it.windows()));
     windows.values().removeIf(List::isEmpty);
     return windows;
+  }
+
+  /** The same by the nodes' clocks, as people need it. */
+  public SortedMap<String, List<Window>> wallWindows() {
+    SortedMap<String, List<Window>> all = windows();
+    all.replaceAll(
+        (name, windows) -> {
+          var times = new WallTimes(incarnation(name));
+          return windows.stream().map(times::wallOf).toList();
+        });
+    return all;
+  }
+
+  /** See {@link Ownership#claim}. */
+  boolean claim(long origin) {
+    return new Ownership(store, this).claim(origin);
   }
 
   public Cut latestCut() {
@@ -56,45 +75,93 @@ public final class Backup implements AutoCloseable {
    * Plans a restore. It reads none of the data yet.
    *
    * @param incarnation may be null unless two were running side by side
-   * @param time null for the latest
+   * @param time a commit time, or null for the latest
    */
   public Cut cut(@Nullable String incarnation, @Nullable Instant time) {
-    SortedMap<String, List<Window>> all = windows();
-    all.keySet().removeIf(name -> incarnation != null && !name.equals(incarnation));
+    if (time != null) {
+      return planAt(only(incarnation, windows()), time, _ -> microsOf(time));
+    }
+    SortedMap<String, List<Window>> all = only(incarnation, wallWindows());
+    // A drill may well have uploaded last, and so may an older incarnation with a wrong clock.
+    List<Window> last =
+        Collections.max(all.values(), Comparator.comparingLong(it -> it.getLast().latestMicros()));
+    long since =
+        Math.max(
+            last.getFirst().earliestMicros(),
+            last.getLast().latestMicros() - TimeUnit.DAYS.toMicros(1));
+    Incarnation newest = incarnation(all.lastKey());
+    all.headMap(newest.name())
+        .values()
+        .removeIf(it -> it.getLast().latestMicros() < Math.min(since, newest.restoredMicros()));
+    Incarnation source = sole(all);
+    return plan(source, source.windows().getLast().latestMicros());
+  }
+
+  /** The same for a time that the nodes' clocks showed. */
+  public Cut cutByWall(@Nullable String incarnation, @Nullable Instant time) {
+    return time == null
+        ? cut(incarnation, null)
+        : planAt(only(incarnation, wallWindows()), time, it -> commitOf(it, microsOf(time)));
+  }
+
+  /** The translation is rough, and must not lead out of a window that is listed. */
+  private static long commitOf(Incarnation source, long wall) {
+    var times = new WallTimes(source);
+    long commit = times.commitOf(wall);
+    return source.windows().stream()
+        .filter(it -> times.wallOf(it).contains(wall))
+        .map(it -> Math.clamp(commit, it.earliestMicros(), it.latestMicros()))
+        .min(Comparator.comparingLong(it -> Math.abs(it - commit)))
+        .orElse(commit);
+  }
+
+  /** A gap says only that its times may be lost. An unbroken chain proves that one is not. */
+  private Cut planAt(
+      SortedMap<String, List<Window>> all, Instant time, ToLongFunction<Incarnation> commit) {
+    List<Window> windows = all.values().stream().flatMap(List::stream).toList();
+    var uncovered =
+        new BackupException("The backup cannot restore %s. It covers %s".formatted(time, windows));
+    long micros = microsOf(time);
+    all.values()
+        .removeIf(
+            it -> it.getLast().latestMicros() < micros || it.getFirst().earliestMicros() > micros);
+    if (all.isEmpty()) {
+      throw uncovered;
+    }
+    Incarnation source = sole(all);
+    try {
+      return plan(source, commit.applyAsLong(source));
+    } catch (BackupException e) {
+      throw e.isPassing() || windows.stream().anyMatch(it -> it.contains(micros)) ? e : uncovered;
+    }
+  }
+
+  private static Cut plan(Incarnation source, long micros) {
+    return new CutPlanner(source, micros, CutPlanner.Purpose.CLUSTER).plan();
+  }
+
+  private static long microsOf(Instant time) {
+    return TimeUnit.MICROSECONDS.convert(Duration.between(Instant.EPOCH, time));
+  }
+
+  private static SortedMap<String, List<Window>> only(
+      @Nullable String named, SortedMap<String, List<Window>> all) {
+    all.keySet().removeIf(name -> named != null && !name.equals(named));
     if (all.isEmpty()) {
       throw new BackupException(
           "The backup holds nothing%s that can be restored"
-              .formatted(incarnation == null ? "" : " of " + incarnation));
+              .formatted(named == null ? "" : " of " + named));
     }
-    List<Window> windows = all.values().stream().flatMap(List::stream).toList();
-    long micros =
-        time != null
-            ? TimeUnit.MICROSECONDS.convert(Duration.between(Instant.EPOCH, time))
-            : windows.stream().mapToLong(Window::latestMicros).max().orElseThrow();
-    var chosen =
-        all.entrySet().stream()
-            .filter(it -> it.getValue().stream().anyMatch(window -> window.contains(micros)))
-            .findFirst()
-            .orElseThrow(
-                () ->
-                    new BackupException(
-                        "The backup cannot restore %s. It covers %s".formatted(time, windows)));
-    // A copy that was started for a drill may well have uploaded last.
-    long since =
-        time != null
-            ? micros
-            : Math.max(
-                chosen.getValue().getFirst().earliestMicros(), micros - TimeUnit.DAYS.toMicros(1));
-    String name = chosen.getKey();
-    all.values()
-        .removeIf(
-            it -> it.getLast().latestMicros() < since || it.getFirst().earliestMicros() > micros);
-    if (all.size() > 1) {
+    return all;
+  }
+
+  private Incarnation sole(SortedMap<String, List<Window>> candidates) {
+    if (candidates.size() > 1) {
       throw new BackupException(
           "These incarnations were running side by side: %s. Name one with --incarnation"
-              .formatted(all.keySet()));
+              .formatted(candidates.keySet()));
     }
-    return new CutPlanner(incarnation(name), micros, CutPlanner.Purpose.CLUSTER).plan();
+    return incarnation(candidates.firstKey());
   }
 
   /** Oldest first. */
@@ -113,7 +180,8 @@ public final class Backup implements AutoCloseable {
     if (windows.isEmpty()) {
       return;
     }
-    long horizon = windows.getLast().latestMicros() - TimeUnit.MICROSECONDS.convert(keep);
+    long horizon =
+        own.runningSince(windows.getLast().latestMicros(), TimeUnit.MICROSECONDS.convert(keep));
     // In a gap, the time just before it stays.
     OptionalLong oldest =
         windows.stream()
@@ -123,7 +191,7 @@ public final class Backup implements AutoCloseable {
     if (oldest.isEmpty()) {
       return;
     }
-    Cut kept = new CutPlanner(own, oldest.getAsLong(), CutPlanner.Purpose.PRUNING).plan();
+    Cut kept = new CutPlanner(own, oldest.getAsLong(), CutPlanner.Purpose.UPKEEP).plan();
     own.addGap(0, kept.micros());
     Concurrently.forEach(
         kept.groups.stream().map(Cut.Group::base).filter(Objects::nonNull).toList(),
@@ -131,8 +199,19 @@ public final class Backup implements AutoCloseable {
         own::deleteBasesBefore);
     own.deleteLogsBefore(kept.oldestLog);
     incarnations()
-        .filter(other -> other.latest().filter(it -> it.micros() < horizon).isPresent())
+        .filter(
+            other ->
+                other
+                    .latest()
+                    .filter(it -> it.micros() < horizon && !outlived(other, it.micros(), own))
+                    .isPresent())
         .forEach(Incarnation::deleteAll);
+  }
+
+  /** One that ran on after another was restored may be the real cluster, and that one a drill. */
+  private static boolean outlived(Incarnation older, long latest, Incarnation restored) {
+    return older.restoredMicros() < restored.restoredMicros()
+        && new WallTimes(older).wallOf(latest) > restored.restoredMicros();
   }
 
   @Override

@@ -76,7 +76,9 @@ final class BaseUpload implements Runnable {
       keys.put(file.name(), known != null ? known : target.putStoreFile(id, local));
     }
     if (beginsChain) {
-      target.addGap(before.through(), time);
+      // The store may have been another, or have answered falsely, when this upload began.
+      Progress stored = Incarnation.merge(target.heads()).getOrDefault(group.number(), before);
+      target.addGap(before.through() > 0 ? before.through() : stored.through(), time);
     }
     var base = new Base(id, increment, keys);
     target.putBase(base);

@@ -14,11 +14,13 @@ import java.io.BufferedOutputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -72,6 +74,18 @@ public final class Cut {
     return Window.instant(micros);
   }
 
+  /** What the nodes' clocks showed. {@link #time} is a commit time, which may be ahead of that. */
+  public Instant wallTime() {
+    return Window.instant(new WallTimes(source).wallOf(micros));
+  }
+
+  /** How much later the furthest group was backed up. */
+  public Duration shortfall() {
+    long furthest =
+        source.heads().stream().mapToLong(Incarnation.Head::time).reduce(micros, Math::max);
+    return Duration.between(time(), Window.instant(furthest));
+  }
+
   public long micros() {
     return micros;
   }
@@ -103,6 +117,15 @@ public final class Cut {
           chunksOf(group, chunk -> chunk.length).forEachOrdered(bytes::add);
         });
     return bytes.sum();
+  }
+
+  /** Throws unless the store lists the files of all bases and releases. */
+  void checkPresence() {
+    var _ = files();
+    Concurrently.forEach(
+        groups.stream().map(Group::base).filter(Objects::nonNull).toList(),
+        Incarnation.REQUESTS,
+        base -> new Scrub(source, micros, micros).check(source.base(base)));
   }
 
   /** Fills an empty folder with every group's store, exactly as it was. */

@@ -28,7 +28,7 @@ final class CutPlanner {
     CLUSTER,
     COORDINATOR,
     /** It needs to know only how far back the chunks go, and a node has no room to list them. */
-    PRUNING
+    UPKEEP
   }
 
   private final Incarnation source;
@@ -60,6 +60,14 @@ final class CutPlanner {
     require(Search::isWhole);
     return new Cut(
         source, time, requireNonNull(deployed), needed().map(Search::result).toList(), oldestLog);
+  }
+
+  /** Once something was missed: a time up to which that is not needed. */
+  long soundThrough() {
+    List<Search> broken = needed().filter(it -> it.end == null || !it.isWhole()).toList();
+    return broken.isEmpty()
+        ? Math.max(0, needed().mapToLong(Search::baseTime).min().orElse(0) - 1)
+        : broken.stream().mapToLong(Search::beforeBreak).min().orElseThrow();
   }
 
   /** The coordinator says how many groups there were. */
@@ -174,7 +182,7 @@ final class CutPlanner {
             && next.chunk().after() < linkedAfter) {
           linkedAfter = next.chunk().after();
           oldestLog = Math.min(oldestLog, next.file().time());
-          if (purpose != Purpose.PRUNING) {
+          if (purpose != Purpose.UPKEEP) {
             linked.addFirst(next);
           }
         }
@@ -183,6 +191,13 @@ final class CutPlanner {
 
     long baseTime() {
       return base == null ? 0 : base.time();
+    }
+
+    long beforeBreak() {
+      return Stream.concat(
+              loose.stream().map(it -> it.chunk().last()), bases.stream().map(Base.Id::time))
+          .filter(it -> it < time)
+          .reduce(0L, Math::max);
     }
 
     boolean isWhole() {

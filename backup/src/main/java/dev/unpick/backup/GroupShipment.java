@@ -34,7 +34,7 @@ final class GroupShipment {
     shipped = fits ? found.inLineage(group.lineage()) : null;
   }
 
-  /** Whether what the backup holds under this group's number is another cluster's. */
+  /** Whether the group was founded anew with no operator's word, so the backup has the real one. */
   boolean isTaken(LedGroup.End end) {
     long origin = end.last().time().origin();
     long known = restorable.last().time().origin();
@@ -43,14 +43,17 @@ final class GroupShipment {
 
   /**
    * Adds the next batches to a file. Once that is uploaded, pass the result to {@link #shipped}.
+   *
+   * @param baseFrom see {@link ChainAudit#basesNeededFrom}
    */
-  Optional<Progress> write(LogWriter file, LedGroup.End end) throws IOException {
+  Optional<Progress> write(LogWriter file, LedGroup.End end, long baseFrom) throws IOException {
     if (end.last().time().origin() == 0) {
       return Optional.empty();
     }
     followUpload();
     Optional<Progress> next = shipped == null ? Optional.empty() : add(file, shipped, end);
-    if (upload == null && (shipped == null || shipped.needsBase())) {
+    if (upload == null
+        && (shipped == null || shipped.needsBase() || shipped.checked() < baseFrom)) {
       upload = bases.start(group, restorable, shipped == null);
     }
     return next;

@@ -31,13 +31,16 @@ import java.util.zip.CheckedOutputStream;
  *
  * <pre>
  * heads/NODE                        the latest progress of the groups that it has led
- * nodes/NODE                        empty; by its absence a node notices a wiped store
+ * nodes/NODE                        empty; it shows that a head is missing
+ * clocks/TIME-LEAD-NODE             empty; a {@link WallTimes.Note}
  * log/HOUR/TIME-OFFSET-BYTES-NODE   a {@link LogFile}
  * bases/GROUP/TIME-CHAIN            a {@link Base}
  * stores/GROUP/TIME-NAME            a file of a store, first needed by the base of that time
  * gaps/AFTER-BEFORE                 empty; the times between cannot be restored
  * files/CHECKSUM-NAME               a layout or a release
  * </pre>
+ *
+ * <p>Names of other forms are strangers, and are neither read nor deleted.
  */
 public final class Incarnation {
   /** That of a cluster which was never restored. */
@@ -51,6 +54,20 @@ public final class Incarnation {
 
   private static final long HOUR_MICROS = TimeUnit.HOURS.toMicros(1);
 
+  private static final String NODE = "[A-Za-z][A-Za-z0-9_-]*";
+
+  /** The names in each folder, and in the folders within it. */
+  private static final Map<String, List<Pattern>> FORMS =
+      Map.of(
+          "heads", forms(NODE),
+          "nodes", forms(NODE),
+          "clocks", forms("#-#-" + NODE),
+          "log", forms("#", "#-#-#-" + NODE),
+          "bases", forms("#", "#-#"),
+          "stores", forms("#", "#-.+"),
+          "gaps", forms("#-#"),
+          "files", forms("#-[\\w-]+\\.(zip|json)"));
+
   /** The time is that of the node's last log file. */
   record Head(String node, long time, List<Progress> groups) {}
 
@@ -63,6 +80,21 @@ public final class Incarnation {
   Incarnation(ObjectStore store, String name) {
     this.store = store;
     this.name = name;
+  }
+
+  private static List<Pattern> forms(String... forms) {
+    return Stream.of(forms).map(it -> Pattern.compile(it.replace("#", "\\d{1,19}"))).toList();
+  }
+
+  private List<String> list(String folder) {
+    String[] path = folder.split("/", -1);
+    Pattern form = requireNonNull(FORMS.get(path[1])).get(path.length - 2);
+    return store.list(folder).stream().filter(form.asMatchPredicate()).toList();
+  }
+
+  /** When its restore began, or 0. */
+  long restoredMicros() {
+    return name.equals(FIRST) ? 0 : number(name, 1) * 1000;
   }
 
   public static String restoredAt(long millis) {
@@ -96,7 +128,7 @@ public final class Incarnation {
 
   public List<Window> windowsUpTo(Latest latest) {
     List<Window> windows = List.of(new Window(1, latest.micros()));
-    for (String gap : store.list(key("gaps"))) {
+    for (String gap : list(key("gaps"))) {
       windows = windows.stream().flatMap(it -> it.without(number(gap, 0), number(gap, 1))).toList();
     }
     return windows;
@@ -108,18 +140,42 @@ public final class Incarnation {
     }
   }
 
-  /** Returns false, having dropped its head, if the store had no trace of the node. */
-  boolean enrol(String node) {
-    if (store.exists(key("nodes", node))) {
-      return true;
-    }
-    store.delete(key("heads", node));
+  /** After its first head. */
+  void enrol(String node) {
     store.put(key("nodes", node), new byte[0]);
-    return false;
+  }
+
+  void putClockNote(WallTimes.Note note) {
+    store.put(keyOf(note), new byte[0]);
+  }
+
+  /** Oldest first. */
+  List<WallTimes.Note> clockNotes() {
+    return list(key("clocks")).stream()
+        .map(it -> new WallTimes.Note(number(it, 0), number(it, 1), rest(it, 2)))
+        .toList();
+  }
+
+  /**
+   * The time since which it has uploaded for so long, or 0. Hours without a log do not count, since
+   * a clock that has jumped cannot be told from a pause.
+   */
+  long runningSince(long latest, long micros) {
+    long left = micros;
+    for (String hour : list(key("log")).reversed()) {
+      long start = number(hour, 0) * HOUR_MICROS;
+      long ran = Math.clamp(latest - start, 0, HOUR_MICROS);
+      if (start <= latest && ran >= left) {
+        return start + ran - left;
+      }
+      left -= ran;
+    }
+    return 0;
   }
 
   List<Head> heads() {
-    return store.list(key("heads")).stream()
+    return Stream.concat(list(key("heads")).stream(), list(key("nodes")).stream())
+        .distinct()
         .gather(Gatherers.mapConcurrent(REQUESTS, this::head))
         .toList();
   }
@@ -132,12 +188,20 @@ public final class Incarnation {
       if (e.isPassing()) {
         throw e;
       }
-      return logsBefore(Long.MAX_VALUE)
-          .filter(log -> log.node().equals(node))
-          .findFirst()
-          .map(log -> new Head(node, log.time(), indexOf(log).groups()))
-          .orElse(new Head(node, 0, List.of()));
+      return headFromLog(node);
     }
+  }
+
+  Head headFromLog(String node) {
+    return logsBefore(Long.MAX_VALUE)
+        .filter(log -> log.node().equals(node))
+        .findFirst()
+        .map(log -> new Head(node, log.time(), indexOf(log).groups()))
+        .orElse(new Head(node, 0, List.of()));
+  }
+
+  boolean has(LogFile log) {
+    return store.exists(keyOf(log));
   }
 
   static Map<Integer, Progress> merge(List<Head> heads) {
@@ -156,7 +220,7 @@ public final class Incarnation {
 
   /** Those from a time on, oldest first. Each hour is listed only when the stream reaches it. */
   Stream<LogFile> logsFrom(long time) {
-    return store.list(key("log")).stream()
+    return list(key("log")).stream()
         .filter(hour -> number(hour, 0) >= time / HOUR_MICROS)
         .flatMap(hour -> logsIn(hour).stream())
         .filter(log -> log.time() >= time);
@@ -164,14 +228,14 @@ public final class Incarnation {
 
   /** The others, newest first. */
   Stream<LogFile> logsBefore(long time) {
-    return store.list(key("log")).reversed().stream()
+    return list(key("log")).reversed().stream()
         .filter(hour -> number(hour, 0) <= time / HOUR_MICROS)
         .flatMap(hour -> logsIn(hour).reversed().stream())
         .filter(log -> log.time() < time);
   }
 
   private List<LogFile> logsIn(String hour) {
-    return store.list(key("log", hour)).stream()
+    return list(key("log", hour)).stream()
         .map(log -> new LogFile(number(log, 0), number(log, 1), (int) number(log, 2), rest(log, 3)))
         .toList();
   }
@@ -190,7 +254,7 @@ public final class Incarnation {
 
   /** Oldest first. */
   List<Base.Id> bases(int group) {
-    return store.list(key("bases", group)).stream()
+    return list(key("bases", group)).stream()
         .map(base -> new Base.Id(group, number(base, 0), number(base, 1)))
         .toList();
   }
@@ -212,7 +276,7 @@ public final class Incarnation {
   }
 
   List<String> storeFiles(int group) {
-    return store.list(key("stores", group));
+    return list(key("stores", group));
   }
 
   void copyStoreFile(Base base, Checkpoint.File file, OutputStream target) {
@@ -223,7 +287,7 @@ public final class Incarnation {
   /** The checksums of the layouts and releases, by name. */
   Map<String, Long> files() {
     var files = new TreeMap<String, Long>();
-    store.list(key("files")).forEach(file -> files.put(rest(file, 1), number(file, 0)));
+    list(key("files")).forEach(file -> files.put(rest(file, 1), number(file, 0)));
     return files;
   }
 
@@ -267,19 +331,25 @@ public final class Incarnation {
   }
 
   void deleteLogsBefore(long time) {
-    for (String hour : store.list(key("log"))) {
+    for (String hour : list(key("log"))) {
       if (number(hour, 0) <= time / HOUR_MICROS) {
         deleteIn(key("log", hour), log -> number(log, 0) < time);
       }
     }
     deleteIn(key("log"), hour -> number(hour, 0) < time / HOUR_MICROS);
     deleteIn(key("gaps"), gap -> number(gap, 1) < time);
+    var superseded = new HashSet<String>();
+    for (WallTimes.Note note : clockNotes().reversed()) {
+      if (note.commitMicros() < time && !superseded.add(note.node())) {
+        store.delete(keyOf(note));
+      }
+    }
   }
 
   /** The heads go last, so that it is found again if this is cut short. */
   void deleteAll() {
     addGap(0, Long.MAX_VALUE);
-    Stream.of("log", "bases", "stores", "files", "nodes", "heads", "gaps")
+    Stream.of("log", "bases", "stores", "files", "clocks", "nodes", "heads", "gaps")
         .forEach(
             folder -> deleteTree(key(folder), List.of("log", "bases", "stores").contains(folder)));
     store.delete(name);
@@ -287,7 +357,7 @@ public final class Incarnation {
 
   private void deleteTree(String folder, boolean hasFolders) {
     if (hasFolders) {
-      store.list(folder).forEach(inner -> deleteIn(folder + "/" + inner, _ -> true));
+      list(folder).forEach(inner -> deleteIn(folder + "/" + inner, _ -> true));
     }
     deleteIn(folder, _ -> true);
     store.delete(folder);
@@ -295,7 +365,7 @@ public final class Incarnation {
 
   private void deleteIn(String folder, Predicate<String> unwanted) {
     Concurrently.forEach(
-        store.list(folder).stream().filter(unwanted).toList(),
+        list(folder).stream().filter(unwanted).toList(),
         REQUESTS,
         it -> store.delete(folder + "/" + it));
   }
@@ -319,6 +389,11 @@ public final class Incarnation {
         sortable(log.time()) + "-" + log.indexOffset() + "-" + log.indexBytes() + "-" + log.node());
   }
 
+  private String keyOf(WallTimes.Note note) {
+    return key(
+        "clocks", sortable(note.commitMicros()) + "-" + note.leadMicros() + "-" + note.node());
+  }
+
   private String keyOf(Base.Id base) {
     return key("bases", base.group(), sortable(base.time()) + "-" + base.chain());
   }
@@ -332,12 +407,7 @@ public final class Incarnation {
   }
 
   private static long number(String object, int field) {
-    try {
-      return Long.parseLong(rest(object, field).split("-", 2)[0]);
-    } catch (NumberFormatException e) {
-      throw new BackupException(
-          "The backup holds " + object + ", which is not its own. Remove that", e);
-    }
+    return Long.parseLong(rest(object, field).split("-", 2)[0]);
   }
 
   private static String rest(String object, int fromField) {

@@ -21,6 +21,9 @@ public interface LedGroup {
   /** The last batch, and a commit time up to which no leader will ever add another. */
   record End(Point last, long through) {}
 
+  /** A node's commit clock, and how far its wall clock is behind that. */
+  record Clocks(long commitMicros, long leadMicros) {}
+
   /** The store as of a batch. */
   record Snapshot(Point last, Checkpoint checkpoint) {}
 
@@ -31,6 +34,9 @@ public interface LedGroup {
   }
 
   int number();
+
+  /** Reads those of this node. */
+  Clocks clocks();
 
   /** Zero, or when the group was last resumed. Only logs of one lineage fit together. */
   long lineage();

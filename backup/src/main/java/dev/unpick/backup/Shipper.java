@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Backs up the groups that one node leads. It reads their logs and holds nothing of its own, so a
@@ -26,6 +27,17 @@ import java.util.stream.IntStream;
  * meanwhile, a new base follows a gap. One thread runs it, and is never interrupted.
  */
 public final class Shipper {
+  /**
+   * What the coordinator's node tells the others.
+   *
+   * @param origin the coordinator's first commit time, or 0 if that is unknown
+   * @param basesNeededFrom see {@link ChainAudit#basesNeededFrom}
+   */
+  public record Brief(long origin, long basesNeededFrom) {
+    public static final Brief NONE = new Brief(0, 0);
+  }
+
+  private final Backup backup;
   private final Incarnation target;
   private final String node;
   private final Path scratch;
@@ -46,12 +58,20 @@ public final class Shipper {
 
   private boolean placeIsTaken;
 
+  /** While the store has this node's last file, it is the store that the rest here describes. */
+  private @Nullable LogFile lastLog;
+
+  private boolean isEnrolled;
+  private WallTimes.@Nullable Note lastNote;
+  private long basesNeededFrom;
+
   /**
    * @param scratch an empty folder on the stores' file system
    * @param uploads runs the uploads of bases, which may take hours
    */
-  public Shipper(Incarnation target, String node, Path scratch, Executor uploads) {
-    this.target = target;
+  public Shipper(Backup backup, String incarnation, String node, Path scratch, Executor uploads) {
+    this.backup = backup;
+    target = backup.incarnation(incarnation);
     this.node = node;
     this.scratch = scratch;
     this.uploads = uploads;
@@ -63,40 +83,58 @@ public final class Shipper {
    * @param files where each of the deployed files is
    */
   public boolean round(
-      List<? extends LedGroup> led, Deployed deployed, Function<String, Path> files)
+      List<? extends LedGroup> led, Brief brief, Deployed deployed, Function<String, Path> files)
       throws IOException {
     retain(Set.copyOf(led));
     placeIsTaken = false;
-    if (led.isEmpty()) {
+    if (led.isEmpty() || brief.origin == 0) {
       return false;
     }
-    if (!target.enrol(node)) {
-      retain(Set.of());
+    placeIsTaken = !backup.claim(brief.origin);
+    if (placeIsTaken) {
+      forget();
+      return false;
+    }
+    if (lastLog != null && !target.has(lastLog)) {
+      goBackWithStore(lastLog);
+    }
+    if (basesNeededFrom != brief.basesNeededFrom) {
+      basesNeededFrom = brief.basesNeededFrom;
       soundFiles.clear();
     }
     if (!shipments.keySet().containsAll(led)) {
       takeOver(led, deployed.groups());
     }
+    LedGroup.Clocks clocks = led.getFirst().clocks();
     var ends = new LinkedHashMap<LedGroup, CompletableFuture<LedGroup.End>>();
     led.forEach(group -> ends.put(group, group.end()));
     if (!ownsPlace(ends)) {
       retain(Set.of());
       return false;
     }
+    noteClocks(clocks);
     uploadFiles(deployed, files);
     Path path = scratch.resolve("log");
     try (var file = new LogWriter(path)) {
       var written = new LinkedHashMap<GroupShipment, Progress>();
       for (var end : ends.entrySet()) {
         GroupShipment shipment = requireNonNull(shipments.get(end.getKey()));
-        shipment.write(file, end.getValue().join()).ifPresent(it -> written.put(shipment, it));
+        shipment
+            .write(file, end.getValue().join(), basesNeededFrom)
+            .ifPresent(it -> written.put(shipment, it));
       }
       if (!written.isEmpty()) {
         lastTime =
             written.values().stream().mapToLong(Progress::through).reduce(lastTime + 1, Math::max);
-        target.putLog(file.finish(lastTime, node, deployed, List.copyOf(written.values())), path);
+        LogFile log = file.finish(lastTime, node, deployed, List.copyOf(written.values()));
+        target.putLog(log, path);
+        lastLog = log;
         written.forEach(this::advance);
         target.putHead(new Incarnation.Head(node, lastTime, List.copyOf(head.values())));
+        if (!isEnrolled) {
+          target.enrol(node);
+          isEnrolled = true;
+        }
       }
       return file.hasLeftSome();
     } finally {
@@ -104,10 +142,37 @@ public final class Shipper {
     }
   }
 
-  /**
-   * Only a group that the backup knows can tell whose it is. One more from another cluster would
-   * hold the latest time back for good.
-   */
+  /** The store has lost a file, gone back, or been replaced, as when a share is mounted. */
+  private void goBackWithStore(LogFile missed) {
+    Incarnation.Head stored = target.headFromLog(node);
+    if (stored.time() == missed.time()) {
+      return; // That answer was false.
+    }
+    if (target.heads().stream()
+        .anyMatch(it -> it.node().equals(node) && it.time() > stored.time())) {
+      target.putHead(stored);
+    }
+    forget();
+  }
+
+  private void forget() {
+    retain(Set.of());
+    soundFiles.clear();
+    lastLog = null;
+    lastNote = null;
+    isEnrolled = false;
+  }
+
+  private void noteClocks(LedGroup.Clocks clocks) {
+    long lead = clocks.leadMicros() < WallTimes.TOLERANCE_MICROS ? 0 : clocks.leadMicros();
+    if (lastNote == null || Math.abs(lead - lastNote.leadMicros()) >= WallTimes.TOLERANCE_MICROS) {
+      var note = new WallTimes.Note(clocks.commitMicros(), lead, node);
+      target.putClockNote(note);
+      lastNote = note;
+    }
+  }
+
+  /** A group that the backup's coordinator has not announced would hold the latest time back. */
   private boolean ownsPlace(Map<LedGroup, CompletableFuture<LedGroup.End>> ends) {
     boolean canTell = false;
     for (var each : ends.entrySet()) {

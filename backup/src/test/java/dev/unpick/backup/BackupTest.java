@@ -163,7 +163,7 @@ class BackupTest {
     List<Path> needed =
         store.files().stream()
             .filter(it -> !onlyMarks.contains(it) && Folders.size(it) > 0)
-            .filter(it -> !it.toString().contains("/heads/"))
+            .filter(it -> !it.toString().contains("/heads/") && !it.endsWith("owner"))
             .toList();
 
     assertThat(needed).hasSizeGreaterThan(15);
@@ -232,7 +232,7 @@ class BackupTest {
   void pruningBoundsTheObjects_andKeepsTheWholeTime() throws IOException {
     var counts = new ArrayList<Integer>();
     for (int day = 0; day < 6; day++) {
-      cluster.pass(Duration.ofHours(25));
+      cluster.runForHours(25);
       writeAndShip(cluster);
       cluster.backup.prune(cluster.incarnation, Duration.ofDays(1));
       counts.add(
@@ -275,13 +275,12 @@ class BackupTest {
             folder.resolve("drill"), store, Incarnation.restoredAt(cluster.now / 1000))) {
       writeAndShip(drill);
     }
-    cluster.pass(HOURS);
-    cluster.shipAll();
+    cluster.runForHours(2);
 
     assertThatThrownBy(cluster.backup::latestCut).hasMessageContaining("side by side");
     cluster.assertRestores(cluster.backup.cut(Incarnation.FIRST, null));
     cluster.backup.prune(cluster.incarnation, Duration.ofHours(1));
-    assertThat(store.list("")).containsExactly(Incarnation.FIRST);
+    assertThat(store.list("")).containsExactly(Incarnation.FIRST, "owner");
   }
 
   private Cut cutAt(long micros) {

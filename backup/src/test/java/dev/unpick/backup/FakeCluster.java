@@ -34,6 +34,12 @@ final class FakeCluster implements AutoCloseable {
   final List<Group> groups = new ArrayList<>();
   final Backup backup;
   final Incarnation incarnation;
+  final ChainAudit audit;
+
+  /** By node, how far its clock is ahead. */
+  final long[] ahead = new long[NODES.size()];
+
+  long lineage;
   long now = Instant.parse("2027-01-01T00:00:00Z").toEpochMilli() * 1000;
   private final Path folder;
   private final CommitClock clock = new CommitClock();
@@ -45,6 +51,7 @@ final class FakeCluster implements AutoCloseable {
     this.folder = Folders.create(folder);
     backup = new Backup(store);
     incarnation = backup.incarnation(name);
+    audit = new ChainAudit(incarnation);
     restart(0);
     restart(1);
     addGroup();
@@ -61,11 +68,21 @@ final class FakeCluster implements AutoCloseable {
     if (shippers[node] != null) {
       shippers[node].stop();
     }
-    shippers[node] = new Shipper(incarnation, NODES.get(node), newFolder(), uploads::add);
+    shippers[node] =
+        new Shipper(backup, incarnation.name(), NODES.get(node), newFolder(), uploads::add);
   }
 
   void pass(Duration time) {
     now += TimeUnit.MICROSECONDS.convert(time);
+  }
+
+  /** Unlike a pause, this time counts for pruning. */
+  void runForHours(int hours) throws IOException {
+    for (int hour = 0; hour < hours; hour++) {
+      pass(Duration.ofHours(1));
+      ship(0);
+      ship(1);
+    }
   }
 
   /** Returns what holds one of its groups up. */
@@ -75,7 +92,8 @@ final class FakeCluster implements AutoCloseable {
     Path file = Files.writeString(folder.resolve("file"), "of " + groups.size());
     List<Group.Leader> led =
         groups.stream().map(it -> it.leader).filter(it -> it.node == node).toList();
-    while (shippers[node].round(led, deployed, _ -> file)) {
+    var brief = new Shipper.Brief(groups.getFirst().last.time().origin(), audit.basesNeededFrom());
+    while (shippers[node].round(led, brief, deployed, _ -> file)) {
       now++;
     }
     return shippers[node].problem();
@@ -160,7 +178,8 @@ final class FakeCluster implements AutoCloseable {
 
     /** Commits a record that does not compress, and returns its time. History lasts for a day. */
     long write(int bytes) {
-      CommitTime time = last.time().next(clock, now += 1000);
+      now += 1000;
+      CommitTime time = last.time().next(clock, now + ahead[leader.node]);
       var record = new byte[bytes];
       random.nextBytes(record);
       var put = new Batch.Put(Spaces.ROWS, new byte[] {record[0]}, Arrays.copyOf(record, 8));
@@ -205,12 +224,19 @@ final class FakeCluster implements AutoCloseable {
 
       @Override
       public long lineage() {
-        return 0;
+        return lineage;
+      }
+
+      @Override
+      public LedGroup.Clocks clocks() {
+        long commit = Math.max(clock.latest(), now + ahead[node]);
+        return new LedGroup.Clocks(commit, commit - now - ahead[node]);
       }
 
       @Override
       public CompletableFuture<LedGroup.End> end() {
-        return CompletableFuture.completedFuture(new LedGroup.End(last, clock.next(now)));
+        return CompletableFuture.completedFuture(
+            new LedGroup.End(last, clock.next(now + ahead[node])));
       }
 
       @Override

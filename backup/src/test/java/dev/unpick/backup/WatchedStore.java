@@ -21,6 +21,9 @@ final class WatchedStore implements ObjectStore {
   /** Asked before and after each change, so that one may fail although it was made. */
   BooleanSupplier fails = () -> false;
 
+  /** Whether to say of the next object that there is none. */
+  volatile BooleanSupplier denies = () -> false;
+
   private final ObjectStore folder;
 
   WatchedStore(Path root) {
@@ -54,17 +57,25 @@ final class WatchedStore implements ObjectStore {
   }
 
   @Override
+  public void putIfAbsent(String key, byte[] bytes) {
+    change(key, bytes.length, () -> folder.putIfAbsent(key, bytes));
+  }
+
+  @Override
   public void delete(String key) {
     change(key, 0, () -> folder.delete(key));
   }
 
   @Override
   public boolean exists(String key) {
-    return folder.exists(key);
+    return !denies.getAsBoolean() && folder.exists(key);
   }
 
   @Override
   public void copyTo(String key, OutputStream target) {
+    if (denies.getAsBoolean()) {
+      throw BackupException.missing(key);
+    }
     folder.copyTo(key, target);
   }
 

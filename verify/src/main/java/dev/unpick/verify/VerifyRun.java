@@ -80,7 +80,7 @@ public final class VerifyRun implements AutoCloseable {
       throws IOException {
     Cut chosen =
         time != null
-            ? backup.cut(incarnation, time)
+            ? backup.cutByWall(incarnation, time)
             : new BackupCuts(backup, incarnation, repair).after(folder.resolve("coordinator"));
     progress.accept("Restoring " + chosen.time());
     try (LocalCut cut = LocalCut.restore(chosen, folder.resolve("after"))) {

@@ -8,10 +8,13 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryNotEmptyException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -35,6 +38,22 @@ record FolderStore(Path root) implements ObjectStore {
     publish(key, draft, () -> Files.copy(file, draft));
   }
 
+  /** Not every shared file system has links, and a rename replaces. */
+  @Override
+  public void putIfAbsent(String key, byte[] bytes) {
+    attempt(
+        key,
+        () -> {
+          try {
+            Folders.sync(Files.write(root.resolve(key), bytes, StandardOpenOption.CREATE_NEW));
+            Folders.sync(root);
+            return true;
+          } catch (FileAlreadyExistsException _) {
+            return false;
+          }
+        });
+  }
+
   private Path newDraft() {
     return root.resolve(DRAFTS).resolve(Folders.uniqueName(""));
   }
@@ -47,9 +66,9 @@ record FolderStore(Path root) implements ObjectStore {
           Path folder = requireNonNull(target.getParent());
           create(root.resolve(DRAFTS));
           create(folder);
-          deleteAbandonedDrafts();
           try {
             write.run();
+            deleteAbandonedDrafts(Files.getLastModifiedTime(draft).toInstant());
             Folders.sync(draft);
             Files.move(draft, target, StandardCopyOption.ATOMIC_MOVE);
           } finally {
@@ -60,10 +79,11 @@ record FolderStore(Path root) implements ObjectStore {
         });
   }
 
-  private void deleteAbandonedDrafts() throws IOException {
-    long oldest = Instant.now().minus(ABANDONED_AFTER).toEpochMilli();
+  /** The time is the file server's, since a node's clock may be ahead of that. */
+  private void deleteAbandonedDrafts(Instant now) throws IOException {
+    long oldest = now.minus(ABANDONED_AFTER).toEpochMilli();
     for (Path draft : Folders.list(root.resolve(DRAFTS))) {
-      if (draft.toFile().lastModified() < oldest) {
+      if (Files.isRegularFile(draft) && draft.toFile().lastModified() < oldest) {
         Files.deleteIfExists(draft);
       }
     }
@@ -115,7 +135,15 @@ record FolderStore(Path root) implements ObjectStore {
 
   @Override
   public void delete(String key) {
-    attempt(key, () -> Files.deleteIfExists(root.resolve(key)));
+    attempt(
+        key,
+        () -> {
+          try {
+            return Files.deleteIfExists(root.resolve(key));
+          } catch (DirectoryNotEmptyException _) {
+            return false; // As in a bucket, a folder stays for a stranger's file.
+          }
+        });
   }
 
   private <T> T attempt(String key, Folders.Query<T> query) {

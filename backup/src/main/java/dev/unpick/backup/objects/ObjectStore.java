@@ -27,6 +27,9 @@ public interface ObjectStore extends AutoCloseable {
 
   void put(String key, Path file);
 
+  /** Leaves an object that exists as it is. A reader may find a new one still empty. */
+  void putIfAbsent(String key, byte[] bytes);
+
   boolean exists(String key);
 
   void copyTo(String key, OutputStream target);

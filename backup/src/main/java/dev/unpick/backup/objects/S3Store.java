@@ -12,6 +12,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
@@ -44,13 +48,21 @@ final class S3Store implements ObjectStore {
   /** A socket has no time limit for writes. */
   private static final Duration ATTEMPT_LIMIT = Duration.ofMinutes(2);
 
+  private static final int PRECONDITION_FAILED = 412;
+  private static final int NOT_IMPLEMENTED = 501;
   private static final int RANGE_NOT_SATISFIABLE = 416;
 
   private final BucketUrl url;
   private final String bucket;
+  private final Duration attemptLimit;
   final S3Client client;
 
   S3Store(BucketUrl url, Map<String, String> environment) {
+    this(url, environment, ATTEMPT_LIMIT);
+  }
+
+  S3Store(BucketUrl url, Map<String, String> environment, Duration attemptLimit) {
+    this.attemptLimit = attemptLimit;
     this.url = url;
     bucket = url.bucket();
     String access = environment.getOrDefault(ACCESS_KEY, "");
@@ -71,7 +83,7 @@ final class S3Store implements ObjectStore {
             .overrideConfiguration(
                 it ->
                     it.defaultProfileFile(ProfileFile.aggregator().build())
-                        .apiCallAttemptTimeout(ATTEMPT_LIMIT))
+                        .apiCallAttemptTimeout(attemptLimit))
             // Not every store takes these, and each object has a checksum of its own.
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
@@ -94,7 +106,47 @@ final class S3Store implements ObjectStore {
   }
 
   private void put(String key, RequestBody body) {
-    attempt(key, () -> client.putObject(it -> it.bucket(bucket).key(url.prefix() + key), body));
+    attempt(
+        key,
+        () ->
+            bounded(() -> client.putObject(it -> it.bucket(bucket).key(url.prefix() + key), body)));
+  }
+
+  @Override
+  public void putIfAbsent(String key, byte[] bytes) {
+    attempt(
+        key,
+        () -> {
+          try {
+            client.putObject(
+                it -> it.bucket(bucket).key(url.prefix() + key).ifNoneMatch("*"),
+                RequestBody.fromBytes(bytes));
+          } catch (S3Exception e) {
+            if (e.statusCode() == NOT_IMPLEMENTED) {
+              put(key, bytes);
+            } else if (e.statusCode() != PRECONDITION_FAILED) {
+              throw e;
+            }
+          }
+          return key;
+        });
+  }
+
+  /**
+   * The client cannot end an upload that has stalled over TLS: closing the socket waits for the
+   * write. So that is left behind on its own thread, until its connection dies.
+   */
+  private <T> T bounded(Supplier<T> upload) {
+    try {
+      return CompletableFuture.supplyAsync(
+              upload, Thread.ofPlatform().name("backup-put").daemon()::start)
+          .orTimeout(attemptLimit.toMillis(), TimeUnit.MILLISECONDS)
+          .join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException failure
+          ? failure
+          : SdkException.create("An upload has stalled", e);
+    }
   }
 
   private Object putInParts(String key, Path file) {
@@ -103,11 +155,13 @@ final class S3Store implements ObjectStore {
       var parts = new ArrayList<CompletedPart>();
       for (long offset = 0; offset < Folders.size(file); offset += PART_BYTES) {
         int number = parts.size() + 1;
+        RequestBody part = part(file, offset);
         String tag =
-            client
-                .uploadPart(
-                    it -> it.bucket(bucket).key(key).uploadId(upload).partNumber(number),
-                    part(file, offset))
+            bounded(
+                    () ->
+                        client.uploadPart(
+                            it -> it.bucket(bucket).key(key).uploadId(upload).partNumber(number),
+                            part))
                 .eTag();
         parts.add(CompletedPart.builder().partNumber(number).eTag(tag).build());
       }

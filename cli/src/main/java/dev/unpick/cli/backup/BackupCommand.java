@@ -14,6 +14,7 @@ import dev.unpick.terminal.TerminalCommand;
 import dev.unpick.terminal.TextTable;
 import dev.unpick.terminal.Words;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;
@@ -77,7 +78,7 @@ public final class BackupCommand {
     @Override
     protected Listing run(Terminal terminal) throws IOException {
       try (Backup backup = source.open()) {
-        var listing = new Listing(backup.windows());
+        var listing = new Listing(backup.wallWindows());
         var table = new TextTable("Incarnation", "from", "to");
         listing
             .incarnations()
@@ -100,14 +101,15 @@ public final class BackupCommand {
     @Override
     protected Checked run(Terminal terminal) throws IOException {
       try (Backup backup = source.open()) {
-        Cut cut = moment.of(backup);
-        terminal.progress("Reading what " + cut.time() + " needs");
+        Cut cut = moment.of(backup, terminal);
+        Instant time = cut.wallTime();
+        terminal.progress("Reading what " + time + " needs");
         var checked =
             new Checked(cut.incarnation(), cut.micros(), cut.deployed().groups(), cut.check());
         terminal.say(
             "%s can be restored. The %s of its %s are sound."
                 .formatted(
-                    cut.time(),
+                    time,
                     Words.count(checked.bytes(), "byte"),
                     Words.count(checked.groups(), "group")));
         return checked;

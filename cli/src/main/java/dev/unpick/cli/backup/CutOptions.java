@@ -2,12 +2,15 @@ package dev.unpick.cli.backup;
 
 import dev.unpick.backup.Backup;
 import dev.unpick.backup.Cut;
+import dev.unpick.terminal.Terminal;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** Chooses one moment of a backup. */
 final class CutOptions {
+  private static final long USUAL_LAG_SECONDS = 15;
+
   @Option(
       names = "--at",
       paramLabel = "TIME",
@@ -24,7 +27,14 @@ final class CutOptions {
     return at != null || incarnation != null;
   }
 
-  Cut of(Backup backup) {
-    return backup.cut(incarnation, at);
+  Cut of(Backup backup, Terminal terminal) {
+    Cut cut = backup.cutByWall(incarnation, at);
+    long seconds = at == null ? cut.shortfall().toSeconds() : 0;
+    if (seconds >= USUAL_LAG_SECONDS) {
+      terminal.warn(
+          "Some groups were backed up for %d s after %s, the last time that all were. A restore loses that work"
+              .formatted(seconds, cut.wallTime()));
+    }
+    return cut;
   }
 }

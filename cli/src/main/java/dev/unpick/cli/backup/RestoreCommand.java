@@ -78,7 +78,9 @@ public final class RestoreCommand extends TerminalCommand {
           "A ticket says what to restore, so --at and --incarnation cannot go with one");
     }
     try (Backup backup = source.open()) {
-      Cut cut = given == null ? moment.of(backup) : backup.cut(given.source(), given.cut());
+      Cut cut =
+          given == null ? moment.of(backup, terminal) : backup.cut(given.source(), given.cut());
+      Instant time = cut.wallTime();
       var restore =
           new ClusterRestore(
               cluster,
@@ -86,14 +88,14 @@ public final class RestoreCommand extends TerminalCommand {
               backup,
               cut,
               given == null ? Instant.now().toEpochMilli() : given.restoredMillis());
-      terminal.progress("Restoring " + cut.time());
+      terminal.progress("Restoring " + time);
       var restored =
           new Restored(
               cut.micros(),
               nodes.stream().map(NodeSpec::name).toList(),
               restore.ticket().toString(),
               restore.run(otherRelease, terminal::warn));
-      terminal.say("Restored %s to %s.".formatted(Words.some(restored.nodes()), cut.time()));
+      terminal.say("Restored %s to %s.".formatted(Words.some(restored.nodes()), time));
       if (given == null && nodes.size() < cluster.nodes().size()) {
         terminal.say("Restore the other nodes with --ticket " + restored.ticket());
       }

@@ -2,10 +2,12 @@ package dev.unpick.node.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.Objects.requireNonNullElseGet;
 
 import dev.unpick.backup.Backup;
 import dev.unpick.backup.Incarnation;
+import dev.unpick.backup.LedGroup;
 import dev.unpick.backup.Shipper;
 import dev.unpick.backup.objects.BackupException;
 import dev.unpick.client.wire.Backups;
@@ -56,9 +58,14 @@ public final class BackupAgent implements AutoCloseable {
   /** Many groups have small stores, whose uploads mostly wait. */
   private static final int REPLICAS_PER_UPLOAD = 32;
 
-  /** What one node tells another. The lag is null unless it leads the coordinator. */
+  /**
+   * What one node tells another. The lag and the brief are null unless it leads the coordinator.
+   */
   record Report(
-      List<Backups.Span> windows, @Nullable Double lagSeconds, @Nullable String trouble) {}
+      List<Backups.Span> windows,
+      @Nullable Double lagSeconds,
+      @Nullable String trouble,
+      Shipper.@Nullable Brief brief) {}
 
   private final Supplier<Cluster> layout;
   private final NodeSpec self;
@@ -69,13 +76,14 @@ public final class BackupAgent implements AutoCloseable {
   private final ScheduledExecutorService rounds =
       Executors.newSingleThreadScheduledExecutor(threads("backup"));
   private final ScheduledExecutorService upkeep =
-      Executors.newScheduledThreadPool(2, threads("backup-upkeep"));
+      Executors.newScheduledThreadPool(3, threads("backup-upkeep"));
   private final ExecutorService bases;
   private Runnable lastRound = () -> {};
   private volatile @Nullable String failure;
   private volatile @Nullable String pruningFailure;
   private volatile @Nullable LagMeter meter;
   private volatile @Nullable RestoreStatus restore;
+  private volatile Shipper.Brief brief = Shipper.Brief.NONE;
   private long pruneAtNanos = System.nanoTime();
 
   /** It closes the backup, which is null if the cluster file has none. */
@@ -113,10 +121,13 @@ public final class BackupAgent implements AutoCloseable {
     Incarnation own = backup.incarnation(incarnation);
     Path scratch = self.data().resolve("uploading");
     Folders.delete(scratch);
-    var shipper = new Shipper(own, self.name(), Folders.createPrivate(scratch), bases);
+    var shipper =
+        new Shipper(backup, incarnation, self.name(), Folders.createPrivate(scratch), bases);
     var files = new DeployedFiles(self.data(), catalog);
     PeriodicTasks.repeat(rounds, Duration.ZERO, ROUND, () -> ship(shipper, files));
     PeriodicTasks.repeat(upkeep, Duration.ZERO, ROUND, () -> measure(own));
+    PeriodicTasks.repeat(
+        upkeep, ROUND, ROUND, () -> Optional.ofNullable(meter).ifPresent(LagMeter::auditIfDue));
     PeriodicTasks.repeat(upkeep, PRUNE_LOOK, PRUNE_LOOK, () -> prune(own));
     lastRound =
         () -> {
@@ -130,7 +141,7 @@ public final class BackupAgent implements AutoCloseable {
     try {
       boolean isBehind;
       do {
-        isBehind = shipper.round(groups.led(), files.list(), files::pathOf);
+        isBehind = shipper.round(groups.led(), askForBrief(), files.list(), files::pathOf);
       } while (isBehind && !rounds.isShutdown());
       problem = shipper.problem().orElse(null);
     } catch (IOException | UncheckedIOException | StoreException | BackupException e) {
@@ -142,15 +153,35 @@ public final class BackupAgent implements AutoCloseable {
     failure = problem;
   }
 
+  /** The last one holds while the coordinator is away. */
+  private Shipper.Brief askForBrief() {
+    Optional<LedGroup> own = coordinator();
+    String leader = groups.leader(Catalog.COORDINATOR);
+    if (own.isPresent()) {
+      LagMeter running = meter;
+      brief =
+          new Shipper.Brief(
+              own.get().end().join().last().time().origin(),
+              running == null ? 0 : running.audit.basesNeededFrom());
+    } else if (leader != null && groups.hearsLeader(Catalog.COORDINATOR)) {
+      brief = requireNonNullElse(ask(leader).join().brief(), brief);
+    }
+    return brief;
+  }
+
+  private Optional<LedGroup> coordinator() {
+    return groups.led().stream().filter(it -> it.number() == Catalog.COORDINATOR).findFirst();
+  }
+
   private boolean leadsCoordinator() {
     return self.name().equals(groups.leader(Catalog.COORDINATOR));
   }
 
   private void measure(Incarnation own) {
     if (leadsCoordinator()) {
-      LagMeter running = requireNonNullElseGet(meter, () -> new LagMeter(groups.clock()));
+      LagMeter running = requireNonNullElseGet(meter, () -> new LagMeter(groups.clock(), own));
       meter = running;
-      running.read(own);
+      running.read(coordinator().map(it -> it.clocks().leadMicros()).orElse(0L));
     } else {
       meter = null;
     }
@@ -213,6 +244,9 @@ public final class BackupAgent implements AutoCloseable {
                       .map(group -> ", furthest in " + catalog.groupName(group))
                       .orElse("")));
     }
+    Optional.ofNullable(running)
+        .flatMap(it -> it.audit.problem())
+        .ifPresent(why -> troubles.add(why + ". New snapshots are being uploaded"));
     Optional.ofNullable(failure)
         .ifPresent(why -> troubles.add("Its uploads to the backup fail: " + why));
     Optional.ofNullable(running == null ? null : pruningFailure)
@@ -220,7 +254,8 @@ public final class BackupAgent implements AutoCloseable {
     return new Report(
         running == null ? List.of() : running.windows(),
         running == null ? null : running.seconds(),
-        troubles.isEmpty() ? null : String.join(". ", troubles));
+        troubles.isEmpty() ? null : String.join(". ", troubles),
+        !leadsCoordinator() || brief.origin() == 0 ? null : brief);
   }
 
   /** Asks every node. It blocks. */
@@ -252,7 +287,7 @@ public final class BackupAgent implements AutoCloseable {
         : groups
             .request(node, Lane.BACKUP, new byte[0], PATIENCE)
             .thenApply(bytes -> Json.read(new String(bytes, UTF_8), Report.class))
-            .exceptionally(_ -> new Report(List.of(), null, null));
+            .exceptionally(_ -> new Report(List.of(), null, null, null));
   }
 
   /** Gives one last round a moment. Call it while the node still leads. */

@@ -1,29 +1,64 @@
 package dev.unpick.node.backup;
 
+import dev.unpick.backup.ChainAudit;
 import dev.unpick.backup.Incarnation;
 import dev.unpick.backup.objects.BackupException;
 import dev.unpick.client.wire.Backups;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 
 /** How far the latest restorable time is behind. One thread reads, and any may ask. */
 final class LagMeter {
+  private static final Duration AUDIT_EVERY = Duration.ofMinutes(5);
+  private static final Duration AUDIT_SOON = Duration.ofSeconds(10);
+
   private final InstantSource clock;
+  private final Incarnation own;
   private volatile List<Backups.Span> windows = List.of();
   private volatile Optional<Incarnation.Latest> latest = Optional.empty();
   private volatile long advancedNanos = System.nanoTime();
 
-  LagMeter(InstantSource clock) {
+  final ChainAudit audit;
+  private long auditedNanos = System.nanoTime();
+  private boolean isKnownSound;
+
+  /** The latest restorable time, by the clock. */
+  private long endMicros;
+
+  LagMeter(InstantSource clock, Incarnation own) {
+    this.own = own;
+    audit = new ChainAudit(own);
     this.clock = clock;
   }
 
-  void read(Incarnation own) {
+  /** It may take a while, so it has a thread of its own. */
+  void auditIfDue() {
+    if (System.nanoTime() - auditedNanos >= (isKnownSound ? AUDIT_EVERY : AUDIT_SOON).toNanos()) {
+      try {
+        audit.run();
+        isKnownSound = audit.problem().isEmpty();
+      } catch (BackupException _) {
+        isKnownSound = false;
+      }
+      auditedNanos = System.nanoTime();
+    }
+  }
+
+  /** Takes how far commit times are ahead of the clock. */
+  void read(long leadMicros) {
     try {
       Optional<Incarnation.Latest> found = own.latest();
+      long end =
+          found.equals(latest) ? endMicros : found.map(it -> it.micros() - leadMicros).orElse(0L);
+      endMicros = end;
       windows =
-          found.map(own::windowsUpTo).orElse(List.of()).stream()
-              .map(it -> new Backups.Span(it.earliestMicros(), it.latestMicros()))
+          audit.sound(found.map(own::windowsUpTo).orElse(List.of())).stream()
+              .map(
+                  it ->
+                      new Backups.Span(
+                          Math.min(it.earliestMicros(), end), Math.min(it.latestMicros(), end)))
               .toList();
       if (!found.equals(latest)) {
         advancedNanos = System.nanoTime();

@@ -83,6 +83,13 @@ final class CommitTimes {
     }
 
     @Override
+    public Clocks clocks() {
+      long heard = clock.latest();
+      long now = wall.micros();
+      return new Clocks(Math.max(heard, now), Math.max(0, heard - now));
+    }
+
+    @Override
     public long lineage() {
       return lineage;
     }

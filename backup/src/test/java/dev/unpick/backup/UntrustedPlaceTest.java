@@ -1,0 +1,203 @@
+package dev.unpick.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.unpick.storage.file.Folders;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The store goes back, lies, loses objects and has other users, and clocks are wrong. */
+class UntrustedPlaceTest {
+  @TempDir Path folder;
+  private WatchedStore store;
+  private FakeCluster cluster;
+  private long early;
+
+  @BeforeEach
+  void start() throws IOException {
+    store = new WatchedStore(folder.resolve("backup"));
+    cluster = new FakeCluster(folder.resolve("cluster"), store, Incarnation.FIRST);
+    early = work(cluster);
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {Incarnation.FIRST, "restored-1800000000000"})
+  void aStrangerUploadsNothing_thoughResumedOrOfAnotherIncarnation(String name) throws IOException {
+    try (var other = new FakeCluster(folder.resolve("other"), store, name)) {
+      other.pass(Duration.ofHours(1));
+      other.lineage = 1;
+      for (int withoutClaim = 0; withoutClaim < 2; withoutClaim++) {
+        List<Path> before = store.files();
+        work(other);
+
+        assertThat(store.files()).isEqualTo(before);
+        assertThat(other.ship(1)).get().asString().contains("another cluster");
+        store.delete("owner");
+      }
+    }
+    assertLatestHas(work(cluster));
+  }
+
+  @Test
+  void aClaimKeepsOthersOutBeforeAnythingIsUploaded() {
+    try (var empty = new Backup(new WatchedStore(folder.resolve("empty")))) {
+      assertThat(Stream.of(1L, 2L, 1L).map(empty::claim)).containsExactly(true, false, true);
+    }
+  }
+
+  @Test
+  void whatWentToAnEmptyMountPointIsUploadedAgain() throws IOException {
+    Path share = Files.move(store.root, folder.resolve("share"));
+    Folders.create(store.root);
+    long unmounted = work(cluster);
+    Folders.delete(store.root);
+    Files.move(share, store.root);
+
+    assertLatestHas(work(cluster));
+    assertRestores(unmounted);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void oneFalseAnswerLosesNoTime(int request) throws IOException {
+    work(cluster);
+    cluster.groups.forEach(FakeCluster.Group::dropLog);
+    var asked = new AtomicInteger();
+    store.denies = () -> asked.incrementAndGet() == request;
+
+    assertLatestHas(work(cluster));
+    assertRestores(early);
+  }
+
+  @Test
+  void aLostLogIsNoticed_unlisted_andMended() throws IOException {
+    List<Path> before = store.files();
+    long lost = work(cluster);
+    List<Path> holes = store.files().stream().filter(it -> !before.contains(it)).toList();
+    work(cluster);
+    holes.forEach(Folders::delete);
+
+    cluster.audit.run();
+    assertThat(cluster.audit.problem()).get().asString().contains("incomplete");
+    assertThat(cluster.audit.sound(cluster.incarnation.windows()))
+        .noneMatch(it -> it.contains(lost));
+    long last = work(cluster);
+    cluster.audit.run();
+
+    assertThat(cluster.audit.problem()).isEmpty();
+    assertLatestHas(last);
+    assertThat(cluster.incarnation.windows()).hasSize(2).noneMatch(it -> it.contains(lost));
+    assertRestores(cluster.incarnation.windows().getFirst().latestMicros());
+    assertRestores(early);
+  }
+
+  @Test
+  void aMissingHeadCostsNoTime() throws IOException {
+    cluster.groups.forEach(group -> group.elect(1));
+    work(cluster);
+    cluster.groups.forEach(group -> group.elect(0));
+    long last = work(cluster);
+    store.delete("first/heads/a");
+
+    assertLatestHas(last);
+  }
+
+  @Test
+  void strangersFilesAreLeftAlone() throws IOException {
+    cluster.runForHours(2);
+    work(cluster);
+    try (Stream<Path> all = Files.walk(store.root)) {
+      for (Path each : all.filter(Files::isDirectory).toList()) {
+        Files.writeString(each.resolve(".DS_Store"), "x");
+        Files.writeString(Folders.create(each.resolve("@eaDir")).resolve("Thumbs.db"), "x");
+      }
+    }
+    cluster.restart(0);
+    cluster.runForHours(2);
+    long last = work(cluster);
+    cluster.backup.prune(cluster.incarnation, Duration.ZERO);
+
+    assertLatestHas(last);
+  }
+
+  @Test
+  void aClockThatJumpsPrunesNothing_andLaterTimesKeepTheirMeaning() throws IOException {
+    cluster.ahead[0] = TimeUnit.DAYS.toMicros(29);
+    work(cluster);
+    cluster.backup.prune(cluster.incarnation, Duration.ofDays(7));
+    assertRestores(early);
+
+    cluster.ahead[0] = 0;
+    work(cluster);
+    assertWallTimePartsTwoWrites();
+  }
+
+  @Test
+  void oneFastClockMovesNoRestoreIntoThePast() throws IOException {
+    cluster.ahead[0] = TimeUnit.MINUTES.toMicros(2);
+    work(cluster);
+
+    assertWallTimePartsTwoWrites();
+  }
+
+  @Test
+  void aDrillNeverPrunesTheClusterThatRanOn() throws IOException {
+    String name = Incarnation.restoredAt(cluster.now / 1000);
+    work(cluster);
+    try (var drill = new FakeCluster(folder.resolve("drill"), store, name)) {
+      work(drill);
+      drill.runForHours(3);
+      drill.backup.prune(drill.incarnation, Duration.ofHours(1));
+    }
+
+    cluster.assertRestores(cluster.backup.cut(Incarnation.FIRST, null));
+    assertThatThrownBy(cluster.backup::latestCut).hasMessageContaining("side by side");
+  }
+
+  private void assertWallTimePartsTwoWrites() throws IOException {
+    long wanted = work(cluster);
+    long wall = cluster.now + 1_000_000;
+    cluster.pass(Duration.ofSeconds(2));
+    cluster.shipAll();
+    long unwanted = work(cluster);
+
+    assertThat(cluster.backup.cutByWall(null, Window.instant(wall)).micros())
+        .isBetween(wanted, unwanted - 2);
+  }
+
+  private void assertLatestHas(long write) {
+    Cut latest = cluster.backup.latestCut();
+    assertThat(latest.micros()).isGreaterThanOrEqualTo(write);
+    cluster.assertRestores(latest);
+  }
+
+  private void assertRestores(long micros) {
+    cluster.assertRestores(cluster.backup.cutAt(Window.instant(micros)));
+  }
+
+  /** Returns the commit time of the last write. */
+  private static long work(FakeCluster any) throws IOException {
+    any.pass(Duration.ofSeconds(2));
+    long last = any.groups.stream().mapToLong(group -> group.write(10)).max().orElseThrow();
+    any.shipAll();
+    return last;
+  }
+}
