@@ -8,7 +8,7 @@ import dev.unpick.core.inspect.Inspection;
 import dev.unpick.core.inspect.Viewer;
 import dev.unpick.core.link.Envelope;
 import dev.unpick.core.link.Frame;
-import dev.unpick.core.recovery.OrderedRevocations;
+import dev.unpick.core.coordinator.OrderedRevocations;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Caller;

@@ -1,6 +1,5 @@
-package dev.unpick.core.recovery;
+package dev.unpick.core.coordinator;
 
-import dev.unpick.core.coordinator.CoordinatorArchive;
 import dev.unpick.core.revocation.PrincipalState;
 import dev.unpick.core.revocation.RevocationCopy;
 import dev.unpick.core.revocation.RevocationLog;
