@@ -347,7 +347,7 @@ final class LostWorkTest {
   }
 
   @Test
-  void callsThatPiledUpMeanwhileAreNotAllAskedAbout() {
+  void callsThatPiledUpMeanwhileAreAllAskedAbout() {
     bank.resumeFrom(bank.point());
     for (int index = 0; index < 10; index++) {
       unpick.as("clerk").call(CLAIM, new Sum("ann", index));
@@ -357,8 +357,11 @@ final class LostWorkTest {
     bank.start();
     call("clerk", CLAIM, 10);
 
-    assertThat(causes()).hasSize(1);
-    assertThat(unpick.receivers().log()).hasSize(10);
+    assertThat(causes()).hasSize(11);
+    assertThat(unpick.receivers().log()).isEmpty();
+    unpick.cluster().timeline().runFor(Duration.ofSeconds(2));
+    call("clerk", CLAIM, 11);
+    assertThat(unpick.receivers().log()).hasSize(1);
   }
 
   @Test
