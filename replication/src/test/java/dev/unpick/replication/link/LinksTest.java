@@ -123,7 +123,7 @@ class LinksTest {
       socket
           .getOutputStream()
           .write(ByteBuffer.allocate(Frame.HEADER_BYTES).putInt(1 << 20).array());
-      assertThat(socket.getInputStream().readAllBytes()).asString(UTF_8).contains("unpick-link-4");
+      assertThat(socket.getInputStream().readAllBytes()).asString(UTF_8).contains("unpick-link-5");
       assertThat(callers).isEmpty();
     }
   }
