@@ -30,13 +30,14 @@ public final class Postgres implements AutoCloseable {
   private static final List<String> ROW_STATES = List.of("22", "23", "54", "P0");
 
   /**
-   * A lost connection, a rollback, a lack of room, a shutdown or an I/O error, a standby, the timeout
-   * of a transaction or a lock, and a database, table, key or column that somebody has dropped.
+   * A lost connection, a rollback, a lack of room, a shutdown or an I/O error, a standby, the
+   * timeout of a transaction or a lock, and a database, table, key or column that somebody has
+   * dropped.
    */
   private static final List<String> PASSING_STATES =
       List.of(
-          "08", "40", "53", "57", "58", "25006", "25P03", "25P04", "55P03", NO_TABLE, NO_KEY, "42703", "3F000",
-          "3D000");
+          "08", "40", "53", "57", "58", "25006", "25P03", "25P04", "55P03", NO_TABLE, NO_KEY,
+          "42703", "3F000", "3D000");
 
   private final Driver driver;
   private final String url;

@@ -1,12 +1,12 @@
 package dev.unpick.cli.transfer;
 
-import java.nio.charset.StandardCharsets;
 import dev.unpick.cli.data.FieldTypes;
 import dev.unpick.terminal.CommandFailure;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;

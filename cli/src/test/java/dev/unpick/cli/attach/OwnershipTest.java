@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.unpick.attach.feed.Blocker;
 import dev.unpick.attach.setup.Installation;
 import dev.unpick.model.attach.Synced;
+import dev.unpick.postgres.Sql;
 import java.io.InputStream;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -54,5 +55,45 @@ class OwnershipTest extends OnPostgres {
     assertThat(shop.rows("log")).containsExactly("(a)");
     assertThat(shop.asked("wrong-row")).hasSize(2);
     assertThat(shop.faults()).isEmpty();
+  }
+
+  @Test
+  void aRemovalThatFailsLeavesEveryBlock() throws Exception {
+    attach(ITEMS + "create table notes (id int primary key)");
+    shop.revoke("bot");
+
+    for (String held : List.of("items", "notes")) {
+      shop.as("clerk", "begin", "select from " + held);
+      Sql impatient = shop.own();
+      impatient.script("set statement_timeout = '150ms'");
+      assertThatThrownBy(() -> Installation.remove(impatient)).hasMessageContaining("timeout");
+      shop.as("clerk", "commit");
+    }
+
+    for (String table : List.of("items", "notes")) {
+      assertThatThrownBy(() -> shop.as("bot", "insert into " + table + " values (9)"))
+          .hasMessageContaining("is revoked");
+    }
+  }
+
+  @Test
+  void aBlockCoversAForeignPartition() throws Exception {
+    attach(
+        """
+        create table events (id int) partition by range (id);
+        create unlogged table sink (id int);
+        create extension postgres_fdw;
+        do $$ begin execute format(
+          'create server far foreign data wrapper postgres_fdw options (host %L, port %L, dbname %L)',
+          '127.0.0.1', inet_server_port(), current_database()); end $$;
+        create user mapping for public server far options (user 'clerk', password_required 'false');
+        create foreign table rest partition of events default server far
+          options (table_name 'sink')
+        """);
+    shop.revoke("bot");
+
+    assertThat(shop.connect("clerk").run("insert into events values (1)")).isOne();
+    assertThatThrownBy(() -> shop.as("bot", "insert into events values (1)"))
+        .hasMessageContaining("is revoked");
   }
 }

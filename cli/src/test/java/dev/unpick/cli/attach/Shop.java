@@ -137,6 +137,15 @@ final class Shop implements AutoCloseable {
     }
   }
 
+  /** As {@code psql -c} does, where the driver would send each statement by itself. */
+  void inOneQuery(String role, String statements) throws SQLException {
+    try (var connection =
+        DriverManager.getConnection(
+            url.replace("user=test", "sslmode=disable&preferQueryMode=simple"), role, "")) {
+      new Sql(connection).script(statements);
+    }
+  }
+
   /** Reports all that there is, and undoes nothing. */
   void feed() throws SQLException {
     for (int idle = 0; idle < 4; idle = feeder.work() ? 0 : idle + 1) {

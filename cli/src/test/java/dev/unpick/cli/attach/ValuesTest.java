@@ -2,6 +2,9 @@ package dev.unpick.cli.attach;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.unpick.model.api.Control;
+import dev.unpick.model.history.Ruling;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -172,5 +175,48 @@ class ValuesTest extends OnPostgres {
     shop.revoke("bot");
 
     assertThat(shop.rows("slots")).containsExactly("(1,t)", "(2,t)", "(3,t)");
+  }
+
+  @Test
+  void aStaleSaveIsAskedAboutDaysLater() throws Exception {
+    attach(ITEMS);
+    shop.as("bot", BAD_PRICE);
+    shop.revoke("bot");
+
+    shop.as("clerk", BAD_PRICE);
+    shop.admin.script("update unpick.inbox set at = at + interval '3 days'");
+    shop.settle();
+
+    assertThat(shop.asked("wrong-row")).hasSize(1);
+  }
+
+  @Test
+  void eachOfSeveralPreparedStatementsAssignsItsOwnColumns() throws Exception {
+    attach(ITEMS);
+    shop.as("bot", BAD_PRICE);
+    shop.as(
+        "clerk",
+        "prepare a as update items set price = 4 where id = 2",
+        "prepare b as update items set note = 'x' where id = 1");
+    shop.inOneQuery("clerk", "execute a; execute b");
+
+    shop.revoke("bot");
+
+    assertThat(shop.rows("items")).containsExactly("(1,2.50,100,x)", "(2,4.00,50,bun)");
+  }
+
+  @Test
+  void aDatabaseWhoseClockIsAheadKeepsItsTimes() throws Exception {
+    attach(ITEMS);
+    shop.as("bot", BAD_PRICE);
+    long since = shop.unpick.now().plusSeconds(19).getEpochSecond();
+    shop.admin.run("update unpick.inbox set at = to_timestamp(?)", since + 1);
+    shop.feed();
+    shop.unpick.advance(Duration.ofSeconds(30));
+
+    var range = new Ruling.Revoke("bot", since * 1_000_000, Long.MAX_VALUE);
+    shop.order(new Control.Revoke(shop.unpick.author(), List.of(range), true));
+
+    assertThat(shop.rows("items")).contains("(1,2.50,100,tea)");
   }
 }
