@@ -17,7 +17,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Puts commits and layouts into the engine's terms. */
@@ -29,16 +28,12 @@ final class Entries {
 
   static Sync.Entry of(Commit commit, Layouts layouts) {
     var parents = new LinkedHashSet<RowName>();
-    var referenced = new TreeSet<Long>();
     var rows = new ArrayList<RowChange>();
     for (Edit edit : commit.edits()) {
       Layout table = edit.layout();
       boolean reads = !commit.isUndo() && !edit.onlyAdds();
       if (table.hasKey() || !commit.isUndo()) {
         rows.add(table.hasKey() ? change(edit, reads) : copy(edit));
-      }
-      if (table.hasKey() && table.body().referenced()) {
-        referenced.add(table.generation());
       }
       if (reads) {
         parents.addAll(layouts.parentsOf(edit).keySet());
@@ -56,7 +51,6 @@ final class Entries {
         receipts(commit),
         rows,
         List.copyOf(parents),
-        List.copyOf(referenced),
         commit.beganMicros() == 0 ? null : commit.beganMicros());
   }
 

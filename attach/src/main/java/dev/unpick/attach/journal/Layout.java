@@ -19,16 +19,15 @@ public record Layout(long id, long rel, long generation, Body body) {
    *
    * @param aliases the names by which a statement reaches its rows
    * @param key slots. Empty if it has no primary key
-   * @param referenced whether a foreign key has ever pointed at it
    * @param reacts whether a rule or a trigger of the application's sees its updates
    */
+  @JsonIgnoreProperties("referenced")
   public record Body(
       String name,
       List<String> aliases,
       List<Column> columns,
       List<Integer> key,
       List<Parent> parents,
-      boolean referenced,
       boolean reacts) {}
 
   /** See {@link CellChange} for the scale. Only the database needs what is inside a type. */

@@ -140,18 +140,29 @@ public record Installation(
     yielding(sql, script(sql, service, pools, excluded));
   }
 
-  /** A table at a time, since one transaction can hold only so many locks. */
+  /** All or nothing, but for the tables that are more than one transaction can lock. */
   public static void remove(Sql sql) throws SQLException, InterruptedException {
-    yielding(sql, "drop event trigger if exists unpick_ddl, unpick_rewrite, unpick_drop");
-    for (String drops :
-        sql.texts(
-            """
-            select string_agg(format('drop trigger if exists %I on %s', tgname, tgrelid::regclass), ';')
-            from pg_trigger where tgname in ('!unpick', '!unpick truncate') group by tgrelid
-            """)) {
-      yielding(sql, drops);
+    String unwatch = "drop event trigger if exists unpick_ddl, unpick_rewrite, unpick_drop;";
+    List<String> steps =
+        new ArrayList<>(
+            sql.texts(
+                """
+                select string_agg(format('drop trigger if exists %I on %s', tgname, tgrelid::regclass), ';')
+                from pg_trigger where tgname in ('!unpick', '!unpick truncate') group by tgrelid
+                offset current_setting('max_locks_per_transaction')::int * current_setting('max_connections')::int / 4
+                """));
+    steps.add("drop schema unpick cascade");
+    for (int done = 0; done < steps.size(); done++) {
+      try {
+        yielding(sql, unwatch + steps.get(done));
+      } catch (SQLException | CommandFailure e) {
+        if (done == 0) {
+          throw e;
+        }
+        throw new CommandFailure(
+            done + " tables are no longer recorded or blocked. " + e.getMessage(), e);
+      }
     }
-    yielding(sql, "drop schema unpick cascade");
   }
 
   /** Writers queue behind a wait for a table's lock, so each wait is short. */

@@ -21,7 +21,7 @@ create or replace function unpick.guard() returns trigger language plpgsql secur
 declare
   who pg_catalog.text := unpick.admitted();
 begin
-  return null;
+  return coalesce(new, old);
 end $$;
 
 -- The text of an update that is long, prepared, or inside a function. The last kind starts with
@@ -29,9 +29,9 @@ end $$;
 create or replace function unpick.statement() returns text
 language plpgsql set search_path = pg_catalog, pg_temp set lc_messages = 'C' as $$
 declare
-  said text := current_query();
+  said text;
   caller text;
-  hash text;
+  stamp text := extract(epoch from statement_timestamp());
 begin
   get diagnostics caller = pg_context;
   caller := substr(caller, nullif(strpos(caller, E'\nSQL '), 0) + 1);
@@ -40,18 +40,24 @@ begin
   elsif caller is not null then
     select 'do;' || string_agg(coalesce(pg_get_function_sqlbody(oid), prosrc), E'\n;') into said
       from pg_proc where proname = split_part(caller, '"', 2)::name;
-  elsif lower(left(said, 8)) = 'execute ' then
-    select 'do;' || string_agg(statement, E'\n;') into said from pg_prepared_statements
-      where lower(name) = lower(btrim(split_part(substr(said, 9), '(', 1), '"; '));
+  elsif stamp = current_setting('unpick.said', true) then
+    return '=';
+  else
+    said := current_query();
+    if left(said, 4096) ilike '%execute%' then
+      select coalesce('do;' || string_agg(statement || E'\n;', ''), '') || said into said
+        from pg_prepared_statements where lower(name) in (
+          select lower(btrim(word[1], '"')) from regexp_matches(said, $r$\mexecute\s+("[^"]+"|[^\s(;]+)$r$, 'gi') word);
+    end if;
   end if;
   if said is null or octet_length(said) > 4 << 20 then
     return '?';
   elsif length(left(said, 4097)) > 4096 then
-    hash := hashtextextended(said, 0);
-    if hash = current_setting('unpick.said', true) then
+    stamp := case when caller is null then stamp else hashtextextended(said, 0)::text end;
+    if stamp = current_setting('unpick.said', true) then
       return '=';
     end if;
-    perform set_config('unpick.said', hash, true);
+    perform set_config('unpick.said', stamp, true);
   end if;
   return said;
 end $$;
@@ -103,7 +109,7 @@ declare
         get diagnostics said = pg_context;
         if pg_catalog.strpos(said, E'\n') operator(pg_catalog.>) 0
             or pg_catalog.octet_length(pg_catalog.current_query()) operator(pg_catalog.>) 4096
-            or pg_catalog.texticlike(pg_catalog.left(pg_catalog.current_query(), 8), 'execute ') then
+            or pg_catalog.texticlike(pg_catalog.current_query(), '%%execute%%') then
           said := unpick.statement();
         else
           said := pg_catalog.current_query();

@@ -35,7 +35,6 @@ create or replace function unpick.describe(rel oid) returns jsonb language sql s
       from pg_constraint f join pg_constraint p on p.conrelid = f.confrelid and p.contype = 'p'
       where f.conrelid = rel and f.contype = 'f' and f.confkey @> p.conkey
         and (select relkind from pg_class where oid = f.confrelid) = 'r' order by f.conname),
-    'referenced', exists (select from pg_trigger join pg_constraint c on c.oid = tgconstraint where tgrelid = rel and confrelid = rel),
     'reacts', exists (select from pg_rewrite where ev_class = rel) or exists (
       select from pg_trigger where tgrelid = rel and not tgisinternal and tgtype & 16 <> 0 and tgname <> '!unpick'))
 $$;
@@ -66,8 +65,8 @@ begin
   end if;
   if not converted then
     if not exists (select from pg_trigger where tgrelid = target and tgname = '!unpick' and tgfoid = on_write) then
-      execute format('create or replace trigger "!unpick" %s insert or update or delete on %s for each %s execute function %s()',
-        case kind when 'f' then 'before' else 'after' end, target, case kind when 'f' then 'statement' else 'row' end, on_write);
+      execute format('create or replace trigger "!unpick" %s insert or update or delete on %s for each row execute function %s()',
+        case kind when 'f' then 'before' else 'after' end, target, on_write);
     end if;
     if (kind = 'r' or current_setting('server_version_num')::int >= 160000)
         and not exists (select from pg_trigger where tgrelid = target and tgname = '!unpick truncate' and tgfoid = on_truncate) then
@@ -86,20 +85,27 @@ begin
     -- Its rows will change unseen, so what is known of them ends here.
     converted := true;
   end if;
-  described := unpick.describe(target);
-  select * into earlier from unpick.layouts where rel = target and not dropped order by id desc limit 1;
-  -- Unpick's copy of a row that others refer to must not go stale while a foreign key is away.
-  described := described || jsonb_strip_nulls(jsonb_build_object('referenced', nullif(earlier.body -> 'referenced', 'false')));
+  for locked in 0..1 loop
+    described := unpick.describe(target);
+    select * into earlier from unpick.layouts where rel = target and not dropped order by id desc limit 1;
+    exit when locked = 1 or described = earlier.body;
+    -- A change to one of its types must not pass a migration of the table that is yet to commit.
+    execute format('lock table only %s in access share mode', target);
+  end loop;
   if converted or described is distinct from earlier.body or earlier.oid <> target then
     converted := converted or earlier.id is null or earlier.body -> 'key' <> described -> 'key'
-      or earlier.oid <> target and earlier.body -> 'columns' <> described -> 'columns'
+      or earlier.oid <> target and exists (
+        select from unnest('{$.columns.slot,$.columns.name}'::jsonpath[]) path
+        where jsonb_path_query_array(earlier.body, path) <> jsonb_path_query_array(described, path))
       or described -> 'key' = '[]' and jsonb_path_query_array(earlier.body, '$.columns.slot') <> jsonb_path_query_array(described, '$.columns.slot')
       or exists (
         select from jsonb_array_elements(earlier.body -> 'columns') a join jsonb_array_elements(described -> 'columns') b on a -> 'slot' = b -> 'slot'
         where not b -> 'labels' @> (a -> 'labels')
           or a -> 'attributes' <> b -> 'attributes'
           or a - '{name,labels,attributes}'::text[] <> b - '{name,labels,attributes}'::text[]
-            and not array[(a ->> 'type')::oid, (b ->> 'type')::oid] <@ '{text,varchar}'::regtype[]::oid[]);
+            and not array[(a ->> 'type')::oid, (b ->> 'type')::oid] <@ '{text,varchar}'::regtype[]::oid[]
+            -- A restore gives the table and the users' own types new oids.
+            and not (earlier.oid <> target and least((a ->> 'type')::bigint, (b ->> 'type')::bigint) >= 16384));
     -- Ids follow the time, so that no later installation repeats one.
     loop
       select greatest(extract(epoch from clock_timestamp()) * 1e6, max(id) + 1) into next_id from unpick.layouts;
@@ -138,7 +144,7 @@ begin
           left join pg_class c on tg_tag = 'ALTER SCHEMA' and objid = c.relnamespace
         union select inhrelid from pg_inherits join changed on inhparent = rel)
       select rel from changed
-      union select confrelid from pg_constraint join changed on conrelid = rel where tg_tag like 'ALTER %'
+      union select rel from unpick.layouts where tg_tag like any ('{ALTER%TABLE,%VIEW}') and jsonb_path_exists(body, '$.columns.attributes')
       union select tgconstrrelid from pg_trigger join changed on tgrelid = rel where tg_tag like 'ALTER %') tables;
   end if;
 end $$;

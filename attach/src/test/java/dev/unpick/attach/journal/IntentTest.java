@@ -21,7 +21,6 @@ class IntentTest {
                   new Layout.Column(2, "Note", false, 0, null)),
               List.of(0),
               List.of(),
-              false,
               false));
 
   @ParameterizedTest

@@ -45,6 +45,9 @@ final class Target implements AutoCloseable {
   private static final String SECONDS =
       "select extract(epoch from clock_timestamp() - '2025-01-01Z')::integer";
 
+  /** Begins a layout's entry for a partition, which its number and its origin follow. */
+  private static final String ORIGIN = "#origin ";
+
   private static final int DELETED_AT_ONCE = 1024;
 
   private final Connection connection;
@@ -53,6 +56,7 @@ final class Target implements AutoCloseable {
   private final Map<String, MirroredTable> tables = new LinkedHashMap<>();
   private final Map<String, Set<String>> metFields = new HashMap<>();
   private final RefusedRows refused;
+  private final Set<String> origins = new HashSet<>();
   private Shapes shapes = Shapes.NONE;
   private @Nullable String cursor;
   private boolean copying;
@@ -107,7 +111,8 @@ final class Target implements AutoCloseable {
     var intrusions = new Intrusions(sql, service);
     boolean whole = !recopy;
     int lastCopy = Math.max(copy, Integer.parseInt(sql.texts(SECONDS).getFirst()));
-    var layout = new ArrayList<String>();
+    kept.stream().filter(entry -> entry.startsWith(ORIGIN)).forEach(origins::add);
+    var layout = new ArrayList<>(origins);
     var names = new ArrayList<>(List.of(RefusedRows.TABLE));
     tables.clear();
     for (Schema.Table table : withThoseKept(schema, kept)) {
@@ -157,14 +162,34 @@ final class Target implements AutoCloseable {
         ResultSet state = query.executeQuery()) {
       state.next();
       if (!state.getString("cluster").equals(cluster)) {
-        throw new CommandFailure(
-            "This database mirrors %s of the cluster %s, not of %s. To replace that, delete its row in unpick_mirror.services and drop its schema"
-                .formatted(service, state.getString("cluster"), cluster));
+        throw otherCluster("the cluster %s, not of %s".formatted(state.getString("cluster"), cluster));
       }
       cursor = state.getString("cursor");
       copying = state.getBoolean("copying");
       copy = state.getInt("copy");
       return new HashSet<>(List.of((String[]) state.getArray("layout").getArray()));
+    }
+  }
+
+  private CommandFailure otherCluster(String which) {
+    return new CommandFailure(
+        "This database mirrors %s of %s. To replace that, delete its row in unpick_mirror.services and drop its schema"
+            .formatted(service, which));
+  }
+
+  private void requireSameOrigins(FeedPage page) throws SQLException {
+    for (var origin : page.origins().entrySet()) {
+      String partition = ORIGIN + origin.getKey() + " ";
+      String entry = partition + origin.getValue();
+      if (origins.contains(entry)) {
+        continue;
+      }
+      if (origins.stream().anyMatch(known -> known.startsWith(partition))) {
+        throw otherCluster("another cluster with this name, or of this one before it was emptied");
+      }
+      origins.add(entry);
+      sql.run(
+          "update unpick_mirror.services set layout = layout || ?::text where service = ?", entry, service);
     }
   }
 
@@ -209,6 +234,7 @@ final class Target implements AutoCloseable {
   @Nullable String write(FeedPage page, List<FeedPage.Row> rows, Instant asked)
       throws SQLException {
     shapes.requireUnchanged(sql);
+    requireSameOrigins(page);
     if (page.reset()) {
       // The tables may be older or newer than the count, as after a restore of them alone.
       for (MirroredTable table : tables.values()) {

@@ -138,11 +138,13 @@ final class Shop implements AutoCloseable {
   }
 
   /** As {@code psql -c} does, where the driver would send each statement by itself. */
-  void inOneQuery(String role, String statements) throws SQLException {
+  void inWholeQueries(String role, String... queries) throws SQLException {
     try (var connection =
         DriverManager.getConnection(
             url.replace("user=test", "sslmode=disable&preferQueryMode=simple"), role, "")) {
-      new Sql(connection).script(statements);
+      for (String query : queries) {
+        new Sql(connection).script(query);
+      }
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.unpick.cli.mirror;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import static dev.unpick.cli.mirror.TestPostgres.ask;
 
 import dev.unpick.client.wire.Schema;
@@ -49,6 +50,7 @@ abstract class MirrorFixture {
           Service.named("later").tables(EXCLUDED).build());
   volatile Supplier<List<Schema.Service>> schema = () -> List.of(described("Shop"));
   String cluster = "test";
+  long origin = 1;
   String database;
   final StringWriter said = new StringWriter();
 
@@ -83,7 +85,9 @@ abstract class MirrorFixture {
         @Override
         public synchronized FeedPage feed(String service, @Nullable String cursor) {
           FeedPage page = test.cluster().inspector(Viewer.operator("olga")).feed(service, cursor);
-          return Json.read(Json.escapeSurrogates(Json.write(page)), FeedPage.class);
+          ObjectNode json = Json.MAPPER.valueToTree(page);
+          json.putObject("origins").put("1", origin); // Only real nodes stamp their stores.
+          return Json.read(Json.escapeSurrogates(Json.write(json)), FeedPage.class);
         }
       };
 

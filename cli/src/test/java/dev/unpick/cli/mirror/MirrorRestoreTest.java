@@ -124,4 +124,17 @@ class MirrorRestoreTest extends MirrorFixture {
 
     assertThat(keys("secret")).containsExactly("quiet");
   }
+
+  @Test
+  void aClusterOfTheSameNameTakesNoTableOver() throws Exception {
+    test.as("ann").insert(SECRET, "ours", Map.of());
+    mirror();
+    mirror();
+
+    origin++;
+    test.as("ann").insert(SECRET, "theirs", Map.of());
+
+    assertThatThrownBy(this::mirror).hasMessageContaining("another cluster with this name");
+    assertThat(keys("secret")).containsExactly("ours");
+  }
 }

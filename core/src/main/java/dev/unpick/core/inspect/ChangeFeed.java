@@ -93,6 +93,7 @@ final class ChangeFeed {
     var rows = new LinkedHashMap<RowRef, byte @Nullable []>();
     var repairs = new HashMap<RowRef, Long>();
     var unavailable = new ArrayList<String>();
+    var origins = new TreeMap<Integer, Long>();
     boolean more = false;
     int asked = 0;
     for (long bytes = 0; asked < order.size() && bytes < PAGE_BYTES / 2; ) {
@@ -109,6 +110,7 @@ final class ChangeFeed {
         }
         var under = (Query.ChangesUnder) reply;
         isActive &= under.release() == release;
+        if (under.origin() != 0) {origins.put(partition, under.origin());}
         Query.Changes changes = under.changes();
         if (changes.next() == null) {
           return page(null);
@@ -159,7 +161,7 @@ final class ChangeFeed {
             || places.values().stream()
                 .anyMatch(place -> place == null || place.copyFrom() != null),
         more || asked < order.size(),
-        unavailable);
+        unavailable, origins);
   }
 
   private String absence(int partition, Reply.Refused refused) {

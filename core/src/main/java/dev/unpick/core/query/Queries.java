@@ -1,5 +1,6 @@
 package dev.unpick.core.query;
 
+import dev.unpick.model.store.CommitTime;
 import dev.unpick.core.feed.ChangeLog;
 import dev.unpick.core.history.History;
 import dev.unpick.core.outbox.Outbox;
@@ -62,6 +63,7 @@ public final class Queries {
       case Query.ReadChanges read ->
           new Query.ChangesUnder(
               parts.code().releases().active().fingerprint(),
+              CommitTime.of(parts.staging().store()).origin(),
               changes.read(read.from(), read.bytes(), now));
       case Query.ShowQueues _ -> Queues.measure(evidence);
       case Query.ListItems list -> new QuestionItems(evidence, list).page();

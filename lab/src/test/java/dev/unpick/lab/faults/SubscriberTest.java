@@ -1,5 +1,6 @@
 package dev.unpick.lab.faults;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.model.Json;
@@ -32,7 +33,7 @@ final class SubscriberTest {
   }
 
   private static FeedPage page(boolean reset, FeedPage.Row... rows) {
-    return new FeedPage(List.of(rows), "cursor", reset, false, false, List.of());
+    return new FeedPage(List.of(rows), "cursor", reset, false, false, List.of(), Map.of());
   }
 
   private long wrongAfter(FeedPage page) {

@@ -220,7 +220,7 @@ public sealed interface Query extends Command {
   record Changes(byte[] rows, @Nullable FeedPlace next, boolean more) implements Answer {}
 
   /** The same, with the fingerprint of the release that is active in their partition. */
-  record ChangesUnder(long release, Changes changes) implements Answer {}
+  record ChangesUnder(long release, long origin, Changes changes) implements Answer {}
 
   record Queues(
       Waiting outbox,

@@ -44,7 +44,6 @@ public record Sync(
    *
    * @param principal empty if the adapter itself made it, to undo others
    * @param parents the rows that its rows refer to
-   * @param referenced the ids of those of its tables to which others refer
    * @param beganMicros when the transaction began, if that is known
    */
   public record Entry(
@@ -58,7 +57,6 @@ public record Sync(
       List<String> receipts,
       List<RowChange> rows,
       List<RowName> parents,
-      List<Long> referenced,
       @Nullable Long beganMicros) {}
 
   /** What became of a {@link Synced.Step}. */
