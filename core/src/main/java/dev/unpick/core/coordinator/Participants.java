@@ -13,8 +13,8 @@ import java.util.TreeSet;
  * to whoever reads a wrong cell, so no other can have joined unseen.
  */
 final class Participants {
-  /** With more, it is not worth reading them to find out. */
-  private static final int MAX_RULINGS = 8;
+  /** So many are read in one step. Until all have been, every partition is waited for. */
+  private static final int RULINGS_PER_STEP = 8;
 
   private final Repair repair;
   private final Verdicts verdicts;
@@ -33,15 +33,17 @@ final class Participants {
     // One with no rulings tells all of them of a lapse.
     if (repair.redo != null
         || repair.rulings.isEmpty()
-        || repair.rulings.size() > MAX_RULINGS
         || repair.rulings.stream()
             .anyMatch(it -> it instanceof Ruling.OnPrincipal || it instanceof Ruling.OnHandler)) {
       return Set.of();
     }
-    while (rulingsRead < repair.rulings.size()) {
+    for (int left = RULINGS_PER_STEP; left > 0 && rulingsRead < repair.rulings.size(); left--) {
       verdicts.at(repair, rulingsRead++).forEach(it -> named.add(it.action().partition()));
     }
-    // An overtaker leaves it work wherever that has published.
+    if (rulingsRead < repair.rulings.size()) {
+      return Set.of();
+    }
+    // An overtaker of release 0.5.0 leaves it work wherever that has published.
     named.addAll(repair.overtakenIn.keySet());
     var rest = new HashSet<>(reports.partitions());
     for (var reached = new ArrayDeque<>(named); !reached.isEmpty(); ) {
