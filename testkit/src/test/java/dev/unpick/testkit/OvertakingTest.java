@@ -85,14 +85,14 @@ class OvertakingTest extends SlowRepair {
   }
 
   @Test
-  void itWaitsIfTheLargeOneHasPublishedAnActionThatBothChange() {
+  void itWaitsIfTheLargeOnesFrontierHasPassedAnActionThatBothChange() {
     spoilOnePurchase();
     frontierStopsHere();
     RepairView large = startLarge();
 
     assertWaits(unpick.startRevoking("small"), large, Turn.Reason.SHARED_VALUE);
 
-    assertThat(unpick.get(OWED, "tea")).isEqualTo(10);
+    assertThat(unpick.get(OWED, "tea")).isEqualTo(500);
     finishAll();
     assertThat(unpick.get(OWED, "tea")).isEqualTo(6);
   }
@@ -100,7 +100,7 @@ class OvertakingTest extends SlowRepair {
   /** A partition gets a new leader on the way, unless its number is -1. */
   @ParameterizedTest
   @CsvSource({"-1, 0", "1, 6", "1, 12", "1, 18", "1, 24", "2, 9", "2, 15", "2, 21", "2, 27"})
-  void otherwiseItGoesFirst_andTheLargeOneDraftsThatAgain(int restarted, int millis) {
+  void andIfTheLargeOneHasOnlyDraftedIt(int restarted, int millis) {
     frontierStopsHere();
     spoilOnePurchase();
     RepairView large = startLarge();
@@ -111,15 +111,15 @@ class OvertakingTest extends SlowRepair {
       cluster.group(restarted).restart();
     }
 
-    assertOvertakes(small, large);
-    assertThat(unpick.get(OWED, "tea")).isEqualTo(300);
+    assertWaits(small, large, Turn.Reason.SHARED_VALUE);
+    assertThat(unpick.get(OWED, "tea")).isEqualTo(500);
     finishAll();
     assertThat(unpick.get(TOTAL, "tea")).isEqualTo(6);
     assertThat(unpick.get(OWED, "tea")).isEqualTo(6);
   }
 
   @Test
-  void alsoACallThatOnlyTheSmallOneHadChanged() {
+  void orForACallThatOnlyTheSmallOneHadChanged() {
     unpick.as("ann").set(PRICE, "tea", 0L);
     frontierStopsHere();
     unpick.as("large").set(PRICE, "tea", 100L);
@@ -127,21 +127,21 @@ class OvertakingTest extends SlowRepair {
     unpick.as("ann").call(BUY, new In("tea", 0));
     RepairView large = startLarge();
 
-    assertOvertakes(unpick.startRevoking("small"), large);
+    assertWaits(unpick.startRevoking("small"), large, Turn.Reason.SHARED_VALUE);
 
-    assertThat(unpick.get(OWED, "tea")).isEqualTo(300);
+    assertThat(unpick.get(OWED, "tea")).isZero();
     finishAll();
     assertThat(unpick.get(OWED, "tea")).isZero();
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void andALookUpThatOnlyTheSmallOneMakes(boolean settled) {
+  void orALookUpThatOnlyTheSmallOneMakes(boolean settled) {
     if (!settled) {
       frontierStopsHere();
     }
     unpick.as("large").set(PRICE, "tea", 100L);
-    unpick.as("large").call(MOVE, new In("tea", 1)); // A key with a counter switches last.
+    unpick.as("large").call(MOVE, new In("tea", 1));
     ActionId copy = unpick.as("ann").call(COPY, new In("tea", 0)).action();
     frontierStopsHere();
     RepairView large = startLarge();
@@ -149,14 +149,14 @@ class OvertakingTest extends SlowRepair {
     RepairView small =
         startAmending(Amendment.replace(copy, Json.MAPPER.createObjectNode().put("number", 1)));
 
-    assertOvertakesUnless(settled, small, large);
+    assertWaits(small, large, Turn.Reason.SHARED_VALUE);
     finishAll();
     assertThat(unpick.get(OWED, "tea")).isEqualTo(2);
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void andACallThatOnlyTheLargeOneMakes(boolean settled) {
+  void orACallThatOnlyTheLargeOneMakes(boolean settled) {
     if (!settled) {
       frontierStopsHere();
     }
@@ -167,14 +167,14 @@ class OvertakingTest extends SlowRepair {
     frontierStopsHere();
     RepairView large = startLarge();
 
-    assertOvertakesUnless(settled, unpick.startRevoking("small"), large);
+    assertWaits(unpick.startRevoking("small"), large, Turn.Reason.SHARED_VALUE);
 
     finishAll();
     assertThat(unpick.get(OWED, "jam")).isEqualTo(2);
   }
 
   @Test
-  void andAnAnswerThatOnlyTheLargeOneCites() {
+  void orAnAnswerThatOnlyTheLargeOneCites() {
     frontierStopsHere();
     Reply.Done quote = unpick.as("small").call(QUOTE, new In("tea", 0));
     unpick.as("large").cite(requireNonNull(quote.receipt())).call(BILL, new In("tea", 2));
@@ -182,7 +182,7 @@ class OvertakingTest extends SlowRepair {
     holdUpTheSlowService();
     RepairView large = after(unpick.order(new Control.Reinstate(unpick.author(), "large", true)));
 
-    assertOvertakes(unpick.startRevoking("small"), large);
+    assertWaits(unpick.startRevoking("small"), large, Turn.Reason.SHARED_VALUE);
 
     finishAll();
     assertThat(unpick.decisions()).hasSize(1);
@@ -194,11 +194,7 @@ class OvertakingTest extends SlowRepair {
     unpick.as("ann").call(OFFER, new In("tea", 1));
     frontierStopsHere();
     RepairView large = startLarge();
-    ActionId call =
-        unpick.revised().keySet().stream()
-            .filter(it -> it.partition() == BANK)
-            .findFirst()
-            .orElseThrow();
+    ActionId call = draftedCall(large);
 
     assertWaits(startAmending(Amendment.undo(call)), large, Turn.Reason.SHARED_VALUE);
 
@@ -264,14 +260,14 @@ class OvertakingTest extends SlowRepair {
     unpick.as("ann").call(BUY, new In("tea", 0));
     RepairView large = startLarge();
 
-    assertOvertakes(unpick.startRevoking("small"), large);
+    assertWaits(unpick.startRevoking("small"), large, Turn.Reason.SHARED_VALUE);
 
     finishAll();
     assertThat(unpick.get(OWED, "tea")).isEqualTo(6);
   }
 
   @Test
-  void aNewCoordinatorTakesAllOfTheLargeOneForSettled() {
+  void itWaitsUnderANewCoordinatorToo() {
     frontierStopsHere();
     spoilOnePurchase();
     RepairView large = startLarge();
@@ -308,9 +304,11 @@ class OvertakingTest extends SlowRepair {
   }
 
   @Test
-  void theLargeOnesFrontierStandsStillUntilItHasTakenTheSmallOneIn() {
+  void theLargeOneEndsLast_thoughItsWorkEndsDuringTheVote() {
     frontierStopsHere();
-    spoilOnePurchase();
+    unpick.as("large").set(PRICE, "jam", 100L);
+    unpick.as("small").set(COUNT, "tea", 5L);
+    unpick.as("ann").call(BUY, new In("tea", 0));
     endTheBacklogDuringAVote(startLarge());
   }
 

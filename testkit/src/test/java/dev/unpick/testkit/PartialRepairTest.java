@@ -423,7 +423,11 @@ final class PartialRepairTest {
     bot.set(LIMIT, "a", 500L);
     delayJobs(group -> group == bank.number() ? 1_000_000 : 0);
     RepairView repair = unpick.startRevoking("bot");
-    run(1800);
+    while (Long.valueOf(9).equals(unpick.get(RATE, "a"))) {
+      run(100);
+    }
+    run(100);
+    assertThat(unpick.show(repair).state()).isEqualTo(RepairView.State.APPLYING);
     Group post = unpick.cluster().group(3);
     keepCalling(post, INSURE, 1);
 

@@ -128,7 +128,7 @@ abstract class SlowRepair {
     }
   }
 
-  /** The large repair will publish nothing from here on. */
+  /** The large repair's frontier will not get past this. */
   void frontierStopsHere() {
     unpick.as("large").upsert(NOTES, "a", Map.of(NOTE.name(), 1));
   }
@@ -169,14 +169,6 @@ abstract class SlowRepair {
   void assertWaits(RepairView small, RepairView ahead, Turn.Reason reason) {
     assertThat(after(small).turn()).isEqualTo(Turn.of(ahead.id(), reason));
     assertThat(unpick.show(small).state()).isEqualTo(RepairView.State.WAITING);
-  }
-
-  void assertOvertakesUnless(boolean settled, RepairView small, RepairView large) {
-    if (settled) {
-      assertWaits(small, large, Turn.Reason.SHARED_VALUE);
-    } else {
-      assertOvertakes(small, large);
-    }
   }
 
   void finishAll() {

@@ -11,8 +11,8 @@ import java.util.List;
  * all. See journal/side-by-side.md.
  *
  * @param ahead the epoch of the other
- * @param settled the other may have published what is before this, so none of that can be drafted
- *     again. It is the start for a plan
+ * @param settled the start, unless release 0.5.0 stored it: then the other cannot draft anything
+ *     before this again
  */
 public record Overtaking(long ahead, Position settled) {
   /** The low mark of a partition that is ready to publish, and the only frontier that is issued. */

@@ -21,6 +21,9 @@ final class CoordinatorState {
   /** See {@link Epochs}. Earlier releases stored none. */
   @Nullable Long lastOddEpoch;
 
+  /** See {@link Directive#patchesDone}. Null while that is {@link #lastDone}. */
+  @Nullable Long patchesDone;
+
   long lastDone;
   long released;
   long settled;
@@ -58,6 +61,15 @@ final class CoordinatorState {
 
   long lastOddEpoch() {
     return Objects.requireNonNullElse(lastOddEpoch, lastEpoch);
+  }
+
+  long patchesDone() {
+    return Objects.requireNonNullElse(patchesDone, lastDone);
+  }
+
+  void done(long epoch, boolean mayHavePatched) {
+    patchesDone = mayHavePatched ? null : patchesDone();
+    lastDone = epoch;
   }
 
   /** Notes that epochs have begun up to these. */

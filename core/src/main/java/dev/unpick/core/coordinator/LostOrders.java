@@ -76,7 +76,9 @@ final class LostOrders {
     }
     CoordinatorState coordinatorState = repairStore.amend();
     coordinatorState.begun(theirs.lastEpoch(), theirs.lastOddEpoch());
-    coordinatorState.lastDone = Math.max(coordinatorState.lastDone, theirs.lastDone());
+    if (theirs.lastDone() > coordinatorState.lastDone) {
+      coordinatorState.done(theirs.lastDone(), true);
+    }
     coordinatorState.released = Math.max(coordinatorState.released, theirs.released());
     coordinatorState.horizon = Math.max(coordinatorState.horizon, theirs.horizon());
 

@@ -2,8 +2,10 @@ package dev.unpick.core.reach;
 
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Cells;
+import dev.unpick.model.Json;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.history.Action;
+import dev.unpick.model.history.EditInput;
 import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Write;
@@ -48,6 +50,8 @@ public final class LearnedReads {
     if (!action.handler().equals(Action.EDIT)) {
       add(action.handler(), reads, true);
     } else if (!reads.remotes().isEmpty()) {
+      // One that writes nothing can wait for an answer too.
+      add(Action.EDIT + " of nothing", reads, true);
       // An edit itself reads only whether its row exists, and that field stands for all the others.
       forEachEdited(action, replay, (row, cells) -> addEdit(row.table(), cells, reads));
     }
@@ -55,9 +59,13 @@ public final class LearnedReads {
 
   /** The cells that a direct edit may write in any of its runs. */
   static void forEachEdited(Action edit, Run replay, ObjLongConsumer<RowRef> visitor) {
+    boolean mayCreate =
+        !replay.isDone()
+            && Json.read(edit.input(), EditInput.class).kind() == EditInput.Kind.UPSERT;
     for (Run run : List.of(edit.run(), replay)) {
       for (Write write : run.writes()) {
-        visitor.accept(write.row(), write.dormant() ? Cells.ALL : write.setMask() | write.adds());
+        visitor.accept(
+            write.row(), mayCreate || write.dormant() ? Cells.ALL : write.setMask() | write.adds());
       }
     }
   }

@@ -153,7 +153,7 @@ final class Simulation {
             rollout,
             replay,
             effects,
-            new CellsSwitchWhole(cluster, replicas, repairs, outages),
+            new CellsSwitchWhole(cluster, replicas, repairs),
             promptness,
             new StatusesOnlyMoveForward(cluster, repairs),
             waits,

@@ -1,0 +1,268 @@
+package dev.unpick.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import dev.unpick.core.Settings;
+import dev.unpick.model.ActionId;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.api.Control;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.sdk.Context;
+import dev.unpick.sdk.Endpoint;
+import dev.unpick.sdk.Field;
+import dev.unpick.sdk.Handler;
+import dev.unpick.sdk.Rejection;
+import dev.unpick.sdk.Row;
+import dev.unpick.sdk.Service;
+import dev.unpick.sdk.Table;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** During a repair, a client sees the recorded value or the repaired one, and no third. */
+final class FinalValuesTest {
+  record In(String key, long number) {}
+
+  private static final Table CUSTOMERS = Table.of("crm", "customers");
+  private static final Field<Long> PHONE = CUSTOMERS.integer("phone");
+  private static final Field<Long> CREDIT = CUSTOMERS.integer("credit");
+  private static final Field<Long> CASH = CUSTOMERS.counter("cash");
+  private static final Table CARDS = Table.of("crm", "cards");
+  private static final Field<Long> NUMBER = CARDS.integer("number");
+  private static final Table TERMS = Table.of("sales", "terms");
+  private static final Field<Long> DAYS = TERMS.integer("days");
+  private static final Endpoint<In> CREATE = new Endpoint<>("crm", "create", In.class, "key");
+  private static final Endpoint<In> WITHDRAW = new Endpoint<>("crm", "withdraw", In.class, "key");
+  private static final Endpoint<In> SET_PHONE = new Endpoint<>("crm", "setPhone", In.class, "key");
+  private static final Endpoint<In> SELL = new Endpoint<>("sales", "sell", In.class, "key");
+  private static final Endpoint<In> COLLECT = new Endpoint<>("sales", "collect", In.class, "key");
+  private static final int SALES = 2;
+
+  private final TestCluster unpick =
+      TestCluster.of(new Catalog().add(crm(), 1).add(sales(), 1), Settings.defaults("test"));
+  private final MemoryCluster cluster = unpick.cluster();
+
+  private static Service crm() {
+    return Service.named("crm")
+        .tables(CUSTOMERS, CARDS)
+        .handler(
+            Handler.of(CREATE, 1, (it, _) -> customer(it).insert().set(CREDIT, 30L))
+                .writes(CUSTOMERS))
+        .handler(Handler.of(WITHDRAW, 1, FinalValuesTest::withdraw).writes(CASH))
+        .handler(Handler.of(SET_PHONE, 1, FinalValuesTest::setPhone).writes(CUSTOMERS))
+        .build();
+  }
+
+  private static Service sales() {
+    return Service.named("sales")
+        .tables(TERMS)
+        .handler(Handler.of(SELL, 1, FinalValuesTest::sell).calls(CREATE))
+        .handler(Handler.of(COLLECT, 1, FinalValuesTest::collect).calls(WITHDRAW))
+        .build();
+  }
+
+  private static Row customer(Context context) {
+    return context.row(CUSTOMERS, context.key());
+  }
+
+  private static void withdraw(Context context, In in) {
+    if (!customer(context).atLeast(CASH, in.number)) {
+      throw new Rejection("Not enough cash");
+    }
+    customer(context).add(CASH, -in.number);
+  }
+
+  private static void setPhone(Context context, In in) {
+    if (!customer(context).exists()) {
+      customer(context).insert().set(CREDIT, context.lookUp(TERMS, "usual").get(DAYS));
+    }
+    customer(context).set(PHONE, in.number);
+  }
+
+  private static void sell(Context context, In in) {
+    if (!context.lookUp(CUSTOMERS, in.key).exists()) {
+      context.call("create", CREATE, in);
+    }
+  }
+
+  private static void collect(Context context, In in) {
+    if (context.lookUp(CUSTOMERS, in.key).get(CASH) >= in.number) {
+      context.call("debit", WITHDRAW, in);
+    }
+  }
+
+  @BeforeEach
+  void setTerms() {
+    unpick.as("ann").insert(TERMS, "usual", Map.of("days", 30));
+  }
+
+  private void frontierStopsHere() {
+    unpick.as("bot").insert(TERMS, "odd", Map.of("days", 1));
+  }
+
+  private RepairView revokeWhileSalesAreSlow() {
+    cluster.setConditions(
+        new Conditions() {
+          @Override
+          public long backlogDelay(int group) {
+            return group == SALES ? 20_000_000 : 0;
+          }
+        });
+    unpick.settleAfterEachWrite(false);
+    RepairView repair = unpick.startRevoking("bot");
+    run(1000);
+    return repair;
+  }
+
+  private void run(long millis) {
+    cluster.timeline().runFor(Duration.ofMillis(millis));
+  }
+
+  private void finish(RepairView repair) {
+    cluster.setConditions(Conditions.CALM);
+    run(20_000);
+    unpick.finish(repair);
+  }
+
+  private static void assertWaits(Runnable request) {
+    assertThatExceptionOfType(RefusedException.class)
+        .isThrownBy(request::run)
+        .withMessageContaining("UNDER_REPAIR");
+  }
+
+  @Test
+  void aRowThatAReplayElsewhereCreatesAgainNeverVanishes() {
+    unpick.as("bot").insert(CUSTOMERS, "c", Map.of("credit", 30));
+    frontierStopsHere();
+    unpick.as("ann").call(SELL, new In("c", 0));
+
+    RepairView repair = revokeWhileSalesAreSlow();
+
+    assertThat(unpick.get(CREDIT, "c")).isEqualTo(30);
+    finish(repair);
+    assertThat(unpick.get(CREDIT, "c")).isEqualTo(30);
+  }
+
+  @Test
+  void aWaitingRequestCannotSpendWhatAReplayElsewhereCollects() {
+    unpick.as("ann").insert(CUSTOMERS, "c", Map.of("cash", 100));
+    unpick.as("bot").call(WITHDRAW, new In("c", 100));
+    frontierStopsHere();
+    unpick.as("ann").call(COLLECT, new In("c", 80));
+    RepairView repair = revokeWhileSalesAreSlow();
+
+    for (int attempt = 0; attempt < 3; attempt++) {
+      assertWaits(() -> unpick.as("owner").call(WITHDRAW, new In("c", 90)));
+      run(300);
+    }
+
+    finish(repair);
+    assertThat(unpick.get(CASH, "c")).isEqualTo(20);
+  }
+
+  @Test
+  void aWaitingRequestSwitchesNoRowThatAWaitingReplayHasRead() {
+    unpick.as("bot").insert(CUSTOMERS, "c", Map.of("credit", 30));
+    unpick.as("bot").insert(CARDS, "c", Map.of(NUMBER.name(), 1));
+    frontierStopsHere();
+    unpick.as("ann").call(SET_PHONE, new In("c", 555));
+    RepairView repair = revokeWhileSalesAreSlow();
+
+    assertWaits(() -> unpick.as("till").insert(CARDS, "c", Map.of(NUMBER.name(), 2)));
+    run(300);
+
+    assertThat(unpick.get(PHONE, "c")).isEqualTo(555);
+    finish(repair);
+    assertThat(unpick.get(PHONE, "c")).isEqualTo(555);
+  }
+
+  /** Sales then cannot call, so their outage holds only what has read them. */
+  private static TestCluster withoutCalls() {
+    Service sales = Service.named("sales").tables(TERMS).build();
+    var quiet =
+        TestCluster.of(new Catalog().add(crm(), 1).add(sales, 1), Settings.defaults("test"));
+    quiet.as("ann").insert(TERMS, "usual", Map.of("days", 30));
+    return quiet;
+  }
+
+  private static RepairView reinstateInAnOutage(TestCluster quiet) {
+    quiet.cluster().group(SALES).stop(0);
+    RepairView repair = quiet.order(new Control.Reinstate(quiet.author(), "clerk", true));
+    quiet.cluster().timeline().runFor(Duration.ofSeconds(4));
+    return repair;
+  }
+
+  @Test
+  void aRowThatIsSavedAfterTheOrderStaysThroughAnOutage() {
+    TestCluster quiet = withoutCalls();
+    quiet.as("bot").insert(CUSTOMERS, "c", Map.of("credit", 30));
+    quiet.as("bot").insert(CARDS, "c", Map.of(NUMBER.name(), 1));
+    quiet.cluster().group(SALES).stop(0);
+    quiet.settleAfterEachWrite(false);
+    quiet
+        .cluster()
+        .setConditions(
+            new Conditions() {
+              @Override
+              public long backlogDelay(int group) {
+                return 3_000_000;
+              }
+            });
+    RepairView repair = quiet.startRevoking("bot");
+    quiet.cluster().timeline().runFor(Duration.ofMillis(2500));
+
+    quiet.as("ann").call(SET_PHONE, new In("c", 555));
+    quiet.cluster().setConditions(Conditions.CALM);
+    quiet.cluster().timeline().runFor(Duration.ofSeconds(5));
+
+    assertThat(quiet.exists(CARDS, "c")).isFalse();
+    assertThat(quiet.get(PHONE, "c")).isEqualTo(555);
+    quiet.cluster().group(SALES).start();
+    quiet.finish(repair);
+    assertThat(quiet.get(PHONE, "c")).isEqualTo(555);
+  }
+
+  @Test
+  void aSaveThatChangedNothingWaitsForTheServiceThatItCited() {
+    TestCluster quiet = withoutCalls();
+    quiet.as("ann").insert(CARDS, "c", Map.of(NUMBER.name(), 1));
+    Actor clerk = quiet.as("clerk");
+    clerk.insert(CARDS, "d", Map.of(NUMBER.name(), 2));
+    clerk
+        .cite(clerk.readRow(CARDS, "c").receipt())
+        .cite(clerk.readRow(TERMS, "usual").receipt())
+        .save(CARDS, "c", Map.of(NUMBER.name(), 1));
+    quiet.revoke("clerk");
+
+    RepairView repair = reinstateInAnOutage(quiet);
+
+    assertThat(quiet.get(NUMBER, "d")).isEqualTo(2);
+    quiet.cluster().group(SALES).start();
+    quiet.finish(repair);
+  }
+
+  @Test
+  void anUpsertThatWaitsHoldsTheRowThatItMayCreate() {
+    TestCluster quiet = withoutCalls();
+    quiet.as("bot").insert(CUSTOMERS, "c", Map.of("credit", 1));
+    Actor clerk = quiet.as("clerk");
+    clerk
+        .cite(clerk.readRow(TERMS, "usual").receipt())
+        .upsert(CUSTOMERS, "c", Map.of("credit", 30));
+    ActionId set = quiet.as("clerk").set(PHONE, "c", 555L).action();
+    quiet.revoke("clerk");
+    quiet.revoke("bot");
+
+    RepairView repair = reinstateInAnOutage(quiet);
+    quiet.cluster().group(SALES).start();
+    quiet.finish(repair);
+
+    assertThat(Objects.requireNonNull(quiet.revised().get(set)).revisions())
+        .filteredOn(it -> it.repair() == repair.id())
+        .hasSize(1);
+    assertThat(quiet.get(PHONE, "c")).isEqualTo(555);
+  }
+}
