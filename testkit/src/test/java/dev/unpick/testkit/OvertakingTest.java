@@ -15,6 +15,8 @@ import dev.unpick.model.api.Reply;
 import dev.unpick.model.api.Turn;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.view.Amendment;
+import dev.unpick.model.view.EffectFilter;
+import dev.unpick.model.view.Paging;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -194,7 +196,16 @@ class OvertakingTest extends SlowRepair {
     unpick.as("ann").call(OFFER, new In("tea", 1));
     frontierStopsHere();
     RepairView large = startLarge();
-    ActionId call = draftedCall(large);
+    ActionId call =
+        cluster
+            .inspector(Viewer.operator("operator"))
+            .effects(large.id(), EffectFilter.ALL, Paging.first(100))
+            .items()
+            .stream()
+            .map(it -> it.action().id())
+            .filter(it -> it.partition() == BANK)
+            .findFirst()
+            .orElseThrow();
 
     assertWaits(startAmending(Amendment.undo(call)), large, Turn.Reason.SHARED_VALUE);
 

@@ -60,7 +60,8 @@ public final class LearnedReads {
   /** The cells that a direct edit may write in any of its runs. */
   static void forEachEdited(Action edit, Run replay, ObjLongConsumer<RowRef> visitor) {
     boolean mayCreate =
-        !replay.isDone()
+        edit.run().isDone()
+            && !replay.isDone()
             && Json.read(edit.input(), EditInput.class).kind() == EditInput.Kind.UPSERT;
     for (Run run : List.of(edit.run(), replay)) {
       for (Write write : run.writes()) {
