@@ -62,7 +62,7 @@ public final class LearnedReads {
     boolean mayCreate =
         edit.run().isDone()
             && !replay.isDone()
-            && Json.read(edit.input(), EditInput.class).kind() == EditInput.Kind.UPSERT;
+            && Json.read(edit.run().input(), EditInput.class).kind() == EditInput.Kind.UPSERT;
     for (Run run : List.of(edit.run(), replay)) {
       for (Write write : run.writes()) {
         visitor.accept(
