@@ -200,7 +200,7 @@ class OvertakingTest extends SlowRepair {
     ActionId call =
         cluster
             .inspector(Viewer.operator("operator"))
-            .effects(large.id(), EffectFilter.ALL, Paging.first(100))
+            .effects(large.id(), new EffectFilter(null, null, null, true, false), Paging.first(100))
             .items()
             .stream()
             .map(it -> it.action().id())
