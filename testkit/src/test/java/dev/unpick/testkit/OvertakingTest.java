@@ -208,7 +208,11 @@ class OvertakingTest extends SlowRepair {
             .findFirst()
             .orElseThrow();
 
-    assertWaits(startAmending(Amendment.undo(call)), large, Turn.Reason.SHARED_VALUE);
+    var undo = List.of(new Ruling.Verdict(call, Ruling.Choice.UNDO, "", 0));
+    assertWaits(
+        unpick.order(new Control.Decide(unpick.author(), null, undo)),
+        large,
+        Turn.Reason.SHARED_VALUE);
 
     finishAll();
     assertThat(unpick.exists(BILLS, "jam")).isFalse();
