@@ -39,6 +39,7 @@ import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Replays that make their calls in another order, or with others in between. */
 final class CallOrderTest {
@@ -336,6 +337,48 @@ final class CallOrderTest {
     unpick.settle();
     assertThat(unpick.get(claims, "vase")).isEqualTo("ab");
     assertThat(stamps("b")).doesNotContain("null");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 15, 25, 35, 45, 55, 65, 75, 85, 95})
+  void alsoIfTheOrderComesWhileAJobGivesItThatPlace(int millis) {
+    closeWith("", "", "b", "");
+    ActionId slot = firstRequestOf("bot0");
+    RepairView plan = unpick.plan("bot1");
+    Inspection operator = unpick.cluster().inspector(Viewer.operator("operator"));
+    var all = new EffectFilter(null, null, null, null, false);
+    List<Ruling.Verdict> undo =
+        Page.all(paging -> operator.effects(plan.id(), all, paging)).stream()
+            .map(AffectedAction::action)
+            .filter(each -> each.handler().equals("claim"))
+            .map(each -> new Ruling.Verdict(each.id(), Ruling.Choice.UNDO, "", 0))
+            .toList();
+    unpick
+        .cluster()
+        .setConditions(
+            new Conditions() {
+              @Override
+              public long jobDelay(int group) {
+                return 15_000;
+              }
+            });
+
+    ObjectNode ahead = Json.MAPPER.valueToTree(Map.of("fields", Map.of("bidders", "a")));
+    var moves = List.of(Amendment.replace(slot, ahead));
+    operator.amend(unpick.author(), new AmendmentOrder(moves, "a test", plan.id(), null));
+    unpick.cluster().timeline().runFor(Duration.ofMillis(millis));
+    unpick.order(new Control.Decide(unpick.author(), plan.id(), undo));
+    unpick.apply(unpick.await(plan, RepairView.State.PLANNED));
+
+    assertThat(unpick.get(claims, "vase")).isEqualTo("a");
+  }
+
+  private ActionId firstRequestOf(String principal) {
+    Inspection operator = unpick.cluster().inspector(Viewer.operator("operator"));
+    return Page.all(paging -> operator.requests(principal, TimeRange.ALL, paging))
+        .getFirst()
+        .action()
+        .id();
   }
 
   @Test

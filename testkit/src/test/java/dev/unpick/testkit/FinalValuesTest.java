@@ -225,8 +225,7 @@ final class FinalValuesTest {
     assertThat(quiet.get(PHONE, "c")).isEqualTo(555);
   }
 
-  @Test
-  void aSaveThatChangedNothingWaitsForTheServiceThatItCited() {
+  private static TestCluster withARevokedSaveOfNothing() {
     TestCluster quiet = withoutCalls();
     quiet.as("ann").insert(CARDS, "c", Map.of(NUMBER.name(), 1));
     Actor clerk = quiet.as("clerk");
@@ -236,6 +235,12 @@ final class FinalValuesTest {
         .cite(clerk.readRow(TERMS, "usual").receipt())
         .save(CARDS, "c", Map.of(NUMBER.name(), 1));
     quiet.revoke("clerk");
+    return quiet;
+  }
+
+  @Test
+  void aSaveThatChangedNothingWaitsForTheServiceThatItCited() {
+    TestCluster quiet = withARevokedSaveOfNothing();
 
     RepairView repair = reinstateInAnOutage(quiet);
 
@@ -264,5 +269,31 @@ final class FinalValuesTest {
         .filteredOn(it -> it.repair() == repair.id())
         .hasSize(1);
     assertThat(quiet.get(PHONE, "c")).isEqualTo(555);
+  }
+
+  @Test
+  void aPartitionThatSuchASaveHadHaltedServesAgain() {
+    TestCluster quiet = withARevokedSaveOfNothing();
+    RepairView repair = reinstateInAnOutage(quiet);
+
+    HaltedStores.withNoReadsLearned(quiet.cluster().group(1));
+    quiet.cluster().timeline().runFor(Duration.ofSeconds(4));
+
+    assertThat(quiet.get(NUMBER, "c")).isEqualTo(1);
+    quiet.cluster().group(SALES).start();
+    quiet.finish(repair);
+    assertThat(quiet.get(NUMBER, "d")).isEqualTo(2);
+  }
+
+  @Test
+  void soDoesOneThatAnOvertakerHadLeftAVisitBelowTheFrontier() {
+    frontierStopsHere();
+    RepairView repair = revokeWhileSalesAreSlow();
+
+    cluster.setConditions(Conditions.CALM);
+    HaltedStores.withVisitsBelowTheFrontier(cluster.group(SALES));
+
+    finish(repair);
+    assertThat(unpick.exists(TERMS, "odd")).isFalse();
   }
 }

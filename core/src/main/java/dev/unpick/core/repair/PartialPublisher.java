@@ -77,7 +77,8 @@ final class PartialPublisher {
   /** The floor is the frontier of all partitions. */
   Jobs.@Nullable Job next(long through, Position floor) {
     Outage.Clearance clearance = outage == null ? null : outage.clearance();
-    if (outage == null || clearance == null || !contexts.trustsReads()) {
+    // Release 0.5.0 did not learn all that its drafts wait for.
+    if (outage == null || clearance == null || !contexts.trustsReads() || !queue.used().isWhole()) {
       return null;
     }
     if (due == null) {
