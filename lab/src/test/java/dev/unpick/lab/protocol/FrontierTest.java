@@ -46,14 +46,15 @@ final class FrontierTest extends ThreeDepots {
   void aMessageInFlightHoldsTheFrontierAtItsPosition() {
     bot.set(north.value, "b", 9L);
     bot.set(north.value, "a", 9L);
-    ann.call(north.forward, via(south));
+    long sent = ann.call(north.forward, via(south)).action().position().clock();
     bot.set(east.value, "a", 9L);
     Network.Hold amendments = cut(group(north), group(south));
 
     RepairView repair = unpick.startRevoking("bot");
     pass(2000);
 
-    assertThat(unpick.get(north.value, "b")).as("before the message").isEqualTo(1);
+    assertThat(unpick.show(repair).frontierMicros()).isEqualTo(sent);
+    assertThat(unpick.get(north.value, "b")).as("before the message").isEqualTo(9);
     assertThat(unpick.get(north.value, "a")).as("the key of the message").isEqualTo(9);
     assertThat(unpick.get(east.value, "a")).as("after the message").isEqualTo(9);
     amendments.release();

@@ -177,17 +177,23 @@ final class ReceiptTest extends ThreeDepots {
   void aStaleReceiptIsRefusedWhileItsKeyIsDraftedASecondTime() {
     bot.set(north.value, "a", 9L);
     Receipt stale = unpick.as("reader").readRow(north.bin, "a", "value").receipt();
-    bot.set(east.value, "a", 9L);
+    bot.set(east.value, "b", 9L);
+    RepairView repair = unpick.plan("bot");
+    unpick.settleAfterEachWrite(false);
+    cluster.partitions().forEach(each -> each.holdRepair(true));
+    unpick.order(new Control.Apply(unpick.author(), repair.id(), null));
+    pass(50);
+    ann.call(east.leapfrog, A);
     ann.call(north.fetch, via(east));
     ann.set(north.value, "a", 4L);
     Network.Hold notice = cut(group(east), group(north));
-    RepairView repair = unpick.startRevoking("bot");
+    cluster.partitions().forEach(each -> each.holdRepair(false));
     pass(300);
     assertThat(unpick.revised().keySet()).anyMatch(id -> id.partition() == group(north).number());
     Network.Hold frontier = cut(cluster.coordinator(), group(north));
     notice.release();
     pass(100);
-    assertThat(unpick.get(north.copy, "a")).as("the row has yet to switch again").isEqualTo(9);
+    assertThat(unpick.get(north.copy, "a")).as("the row has yet to switch again").isEqualTo(10);
 
     assertRefused(Problem.STALE_RECEIPT, () -> ann.cite(stale).set(south.value, "a", 2L));
 
