@@ -162,7 +162,8 @@ final class Target implements AutoCloseable {
         ResultSet state = query.executeQuery()) {
       state.next();
       if (!state.getString("cluster").equals(cluster)) {
-        throw otherCluster("the cluster %s, not of %s".formatted(state.getString("cluster"), cluster));
+        throw otherCluster(
+            "the cluster %s, not of %s".formatted(state.getString("cluster"), cluster));
       }
       cursor = state.getString("cursor");
       copying = state.getBoolean("copying");
@@ -189,7 +190,9 @@ final class Target implements AutoCloseable {
       }
       origins.add(entry);
       sql.run(
-          "update unpick_mirror.services set layout = layout || ?::text where service = ?", entry, service);
+          "update unpick_mirror.services set layout = layout || ?::text where service = ?",
+          entry,
+          service);
     }
   }
 

@@ -1,8 +1,8 @@
 package dev.unpick.cli.mirror;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import static dev.unpick.cli.mirror.TestPostgres.ask;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.client.wire.Schema;
 import dev.unpick.core.inspect.Viewer;
 import dev.unpick.model.Json;

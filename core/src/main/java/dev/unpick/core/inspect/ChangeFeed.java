@@ -110,7 +110,9 @@ final class ChangeFeed {
         }
         var under = (Query.ChangesUnder) reply;
         isActive &= under.release() == release;
-        if (under.origin() != 0) {origins.put(partition, under.origin());}
+        if (under.origin() != 0) {
+          origins.put(partition, under.origin());
+        }
         Query.Changes changes = under.changes();
         if (changes.next() == null) {
           return page(null);
@@ -161,7 +163,8 @@ final class ChangeFeed {
             || places.values().stream()
                 .anyMatch(place -> place == null || place.copyFrom() != null),
         more || asked < order.size(),
-        unavailable, origins);
+        unavailable,
+        origins);
   }
 
   private String absence(int partition, Reply.Refused refused) {

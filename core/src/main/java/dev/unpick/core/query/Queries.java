@@ -1,6 +1,5 @@
 package dev.unpick.core.query;
 
-import dev.unpick.model.store.CommitTime;
 import dev.unpick.core.feed.ChangeLog;
 import dev.unpick.core.history.History;
 import dev.unpick.core.outbox.Outbox;
@@ -12,6 +11,7 @@ import dev.unpick.model.api.Query;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Revised;
+import dev.unpick.model.store.CommitTime;
 import java.util.ArrayList;
 import java.util.function.Function;
 import java.util.function.Predicate;

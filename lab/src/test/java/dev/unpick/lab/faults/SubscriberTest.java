@@ -1,6 +1,5 @@
 package dev.unpick.lab.faults;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.model.Json;
@@ -10,6 +9,7 @@ import dev.unpick.sdk.Table;
 import java.io.Writer;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import org.junit.jupiter.api.Test;

@@ -1,8 +1,8 @@
 package dev.unpick.model.view;
 
-import java.util.Map;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param copying the copy is not complete. Once it is, a row that it has not named does not exist
  * @param more whether changes are waiting
  * @param unavailable why each partition that did not answer is missing from this page
- * @param origins by partition that answered, a number that no other cluster's has. A restore keeps it
+ * @param origins by partition that answered, a number that no other cluster's has. A restore keeps
+ *     it
  */
 public record FeedPage(
     List<Row> changes,
@@ -22,7 +23,8 @@ public record FeedPage(
     boolean reset,
     boolean copying,
     boolean more,
-    List<String> unavailable, Map<Integer, Long> origins) {
+    List<String> unavailable,
+    Map<Integer, Long> origins) {
 
   /**
    * A whole row.
