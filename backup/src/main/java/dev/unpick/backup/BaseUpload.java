@@ -1,5 +1,8 @@
 package dev.unpick.backup;
 
+import java.util.OptionalLong;
+import static java.util.Objects.requireNonNull;
+import java.io.OutputStream;
 import dev.unpick.backup.objects.BackupException;
 import dev.unpick.storage.Checkpoint;
 import dev.unpick.storage.CheckpointIncrement;
@@ -55,7 +58,8 @@ final class BaseUpload implements Runnable {
 
   private Base upload() {
     throwIfCancelled();
-    Base earlier = fetchEarlier(folder.resolve("earlier"));
+    List<Base.Id> bases = target.bases(group.number());
+    Base earlier = bases.isEmpty() ? null : fetchEarlier(bases.getLast(), folder.resolve("earlier"));
     if (earlier != null && isCurrent(earlier.id())) {
       return earlier;
     }
@@ -80,6 +84,9 @@ final class BaseUpload implements Runnable {
       Progress stored = Incarnation.merge(target.heads()).getOrDefault(group.number(), before);
       target.addGap(before.through() > 0 ? before.through() : stored.through(), time);
     }
+    if (earlier == null && !bases.isEmpty()) {
+      damagedSince(bases.getLast()).ifPresent(since -> target.addGap(since - 1, time));
+    }
     var base = new Base(id, increment, keys);
     target.putBase(base);
     return base;
@@ -92,13 +99,9 @@ final class BaseUpload implements Runnable {
   }
 
   /** One that is damaged is done without, or it would spoil every later one. */
-  private @Nullable Base fetchEarlier(Path manifestFolder) {
-    List<Base.Id> bases = target.bases(group.number());
-    if (bases.isEmpty()) {
-      return null;
-    }
-    try {
-      Base base = target.base(bases.getLast());
+  private @Nullable Base fetchEarlier(Base.Id last, Path manifestFolder) {
+ try {
+ Base base = target.base(last);
       Checkpoint.File manifest = base.checkpoint().manifest();
       Cut.download(
           Folders.create(manifestFolder).resolve(manifest.name()),
@@ -111,6 +114,26 @@ final class BaseUpload implements Runnable {
       }
       LOG.warn("{}. Its group is uploaded anew, but earlier times may be lost", e.getMessage());
       return null;
+    }
+  }
+
+  /** When a base's oldest bad file was first needed. It reads again, since one answer may be false. */
+  private OptionalLong damagedSince(Base.Id id) {
+    long since = id.time();
+    try {
+      Base base = target.base(id);
+      var oldestFirst = new TreeMap<String, Checkpoint.File>();
+      base.checkpoint().files().forEach(it -> oldestFirst.put(requireNonNull(base.keys().get(it.name())), it));
+      for (var file : oldestFirst.entrySet()) {
+        since = Incarnation.firstNeeded(file.getKey());
+        target.copyStoreFile(base, file.getValue(), OutputStream.nullOutputStream());
+      }
+      return OptionalLong.empty();
+    } catch (BackupException e) {
+      if (e.isPassing()) {
+        throw e;
+      }
+      return OptionalLong.of(since);
     }
   }
 

@@ -1,18 +1,22 @@
 package dev.unpick.backup;
 
+import java.util.concurrent.TimeUnit;
 import dev.unpick.backup.objects.BackupException;
 import java.util.List;
 import java.util.Optional;
 
 /**
- * Looks in the store for all that the latest time needs, since heads only say what was once put
+ * Looks in the store for all that the latest time needs, and each earlier hour in turn, since heads only say what was once put
  * there. One thread runs it, and any may ask.
  */
 public final class ChainAudit {
   /** The times after one may not be restorable, and another was seen not to be. */
   private record Flaw(long afterMicros, long seenMicros, String why) {}
 
-  private final Incarnation source;
+  private static final long HOUR_MICROS = TimeUnit.HOURS.toMicros(1);
+
+private final Incarnation source;
+ private long sweptThrough;
   private volatile Optional<Flaw> flaw = Optional.empty();
 
   public ChainAudit(Incarnation source) {
@@ -37,17 +41,36 @@ public final class ChainAudit {
     }
     // The bases that were asked for may take hours, and must not be outdated meanwhile.
     if (!found.map(Flaw::afterMicros).equals(flaw.map(Flaw::afterMicros))) {
-      flaw = found;
+      flaw = found; }
+    if (found.isEmpty()) {
+      sweepNextHour();
     }
+  }
+
+  /** Nothing can bring an earlier object back, so its hour is no longer listed. */
+  private void sweepNextHour() {
+    List<Window> windows = source.windows();
+    Optional<Window> next =
+        windows.stream().flatMap(it -> it.without(-1, sweptThrough + 1)).findFirst();
+    long from = next.map(Window::earliestMicros).orElse(0L);
+    long to = Math.min(next.map(Window::latestMicros).orElse(0L), (from / HOUR_MICROS + 1) * HOUR_MICROS - 1);
+    boolean isPast = next.isPresent() && to < windows.getLast().latestMicros();
+    if (isPast
+        && flawIn(from, to).flatMap(_ -> flawIn(from, to)).isPresent()
+        // It may have been pruned meanwhile.
+        && source.windows().stream().anyMatch(it -> it.contains(from))) {
+      source.addGap(from - 1, to + 1);
+    }
+    sweptThrough = isPast ? to : 0;
   }
 
   /** One answer of a store may be false. */
   private Optional<Flaw> confirmedFlawAt(long time) {
-    return flawAt(time).flatMap(_ -> flawAt(time));
+    return flawIn(time, time).flatMap(_ -> flawIn(time, time));
   }
 
-  private Optional<Flaw> flawAt(long time) {
-    var planner = new CutPlanner(source, time, CutPlanner.Purpose.UPKEEP);
+  private Optional<Flaw> flawIn(long since, long time) {
+ var planner = new CutPlanner(source, since, time, CutPlanner.Purpose.UPKEEP);
     try {
       planner.plan().checkPresence();
       return Optional.empty();

@@ -119,13 +119,14 @@ public final class Cut {
     return bytes.sum();
   }
 
-  /** Throws unless the store lists the files of all bases and releases. */
+  /** Throws unless the store lists the files of all releases, and of all bases from its own to its time. */
   void checkPresence() {
     var _ = files();
     Concurrently.forEach(
-        groups.stream().map(Group::base).filter(Objects::nonNull).toList(),
-        Incarnation.REQUESTS,
-        base -> new Scrub(source, micros, micros).check(source.base(base)));
+        groups, Incarnation.REQUESTS,
+        group -> source.bases(group.number()).stream()
+            .filter(it -> it.time() <= micros && (group.base() == null || it.time() >= group.base().time()))
+            .forEach(base -> new Scrub(source, micros, micros).check(source.base(base))));
   }
 
   /** Fills an empty folder with every group's store, exactly as it was. */

@@ -33,7 +33,11 @@ final class CutPlanner {
 
   private final Incarnation source;
   private final long time;
-  private final Purpose purpose;
+  
+  /** No base is later than this. */
+  private final long since;
+
+private final Purpose purpose;
   private final Map<Integer, Search> searches = new ConcurrentHashMap<>();
   private @Nullable Deployed deployed;
   private long oldestLog;
@@ -42,6 +46,12 @@ final class CutPlanner {
   private volatile @Nullable BackupException unreadable;
 
   CutPlanner(Incarnation source, long time, Purpose purpose) {
+    this(source, time, time, purpose);
+  }
+
+  /** The chains then pass through every time from the first to the second. */
+  CutPlanner(Incarnation source, long since, long time, Purpose purpose) {
+    this.since = since;
     this.source = source;
     this.time = time;
     this.purpose = purpose;
@@ -162,7 +172,7 @@ final class CutPlanner {
       }
       base =
           bases.reversed().stream()
-              .filter(it -> it.chain() == progress.chain() && it.time() <= time)
+              .filter(it -> it.chain() == progress.chain() && it.time() <= Math.min(time, Math.max(since, it.chain())))
               .findFirst()
               .orElse(null);
       if (base != null || progress.chain() == 0) {

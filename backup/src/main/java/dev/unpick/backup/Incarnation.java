@@ -275,6 +275,11 @@ public final class Incarnation {
     return object;
   }
 
+  /** The time of the base for which that was put. */
+  static long firstNeeded(String storeFile) {
+    return number(storeFile, 0);
+  }
+
   List<String> storeFiles(int group) {
     return list(key("stores", group));
   }

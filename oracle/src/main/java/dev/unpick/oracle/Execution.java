@@ -67,6 +67,7 @@ final class Execution implements Context {
   private final Set<Run.Serial> serials = new LinkedHashSet<>();
   private int operations;
   private long readBytes;
+ private long outputChars;
 
   Execution(View view, Subject subject, boolean byNumber, Predicate<String> declaresKind) {
     this.declaresKind = declaresKind;
@@ -91,7 +92,7 @@ final class Execution implements Context {
       } else {
         answer = invoke(handler, input);
       }
-      String answered = answer == null ? "" : Json.write(answer);
+      String answered = answer == null ? "" : output(Json.admit(Json.write(answer)));
       if (standing == null) {
         requireRoom(input, answered);
       } else {
@@ -114,7 +115,9 @@ final class Execution implements Context {
       return run;
     } catch (Rejection e) {
       return refused(Run.Status.REJECTED, input, e);
-    } catch (RuntimeException | StackOverflowError | AssertionError e) {
+    } catch (OutOfMemoryError e) {
+ throw e; // That says nothing about the action.
+} catch (Throwable e) {
       return refused(Run.Status.FAILED, input, e);
     }
   }
@@ -234,6 +237,43 @@ final class Execution implements Context {
     require(++operations <= Limits.CONTEXT_OPERATIONS, "too many operations");
   }
 
+  private String output(String text) {
+    outputChars += text.length();
+    require(outputChars <= Limits.OUTPUT_CHARS, "too much output");
+    return text;
+  }
+
+  private void countName(String name) {
+    count();
+    require(output(name).length() <= Limits.KEY_CHARS, "a name that is too long");
+  }
+
+  private static void requireRowKey(String key) {
+    require(!key.isEmpty() && !key.startsWith("/"), "a key without its first part");
+    require(key.length() <= Limits.KEY_CHARS, "a key that is too long");
+  }
+
+  private static String keyIn(String input, Endpoint<?> endpoint) {
+    String key = Json.read(input, JsonNode.class).path(endpoint.keyField()).asText("");
+    requireRowKey(key);
+    require(!key.contains("/"), "a partition key with a slash");
+    return key;
+  }
+
+  /** A record's other methods are left out if its receiver has no place for them. */
+  private <I extends Record> String inputFor(Endpoint<I> endpoint, I input) {
+    Deployment receiver = catalog.serviceOrThrow(endpoint.service());
+    String whole = Json.admit(Json.write(input));
+    if (receiver.takes(endpoint.name(), whole)) {
+      return output(whole);
+    }
+    String components = Json.writeComponents(input);
+    require(
+        receiver.takes(endpoint.name(), components) || Json.fits(components, endpoint.input()),
+        "an input that nobody could read");
+    return output(components);
+  }
+
   private void countRead(int bytes) {
     readBytes += bytes;
     require(readBytes <= Limits.READ_BYTES, "too much read");
@@ -257,8 +297,8 @@ final class Execution implements Context {
   public ReplayRow row(Table table, String key) {
     count();
     require(RowRef.partitionKey(key).equals(key()), "a row outside the action's key");
-    require(key.length() <= Limits.KEY_CHARS, "a key that is too long");
-    return rows.computeIfAbsent(
+    requireRowKey(key);
+ return rows.computeIfAbsent(
         new RowRef(ownTable(table), key),
         ref ->
             new ReplayRow(
@@ -320,7 +360,8 @@ final class Execution implements Context {
   @Override
   public RowView lookUp(Table table, String key) {
     count();
-    Deployment owner = catalog.serviceOrThrow(table.service());
+ requireRowKey(key);
+ Deployment owner = catalog.serviceOrThrow(table.service());
     int partition = owner.partitionOf(key);
     var row = new RowRef(owner.tableNumberOrThrow(table.name()), key);
     Position point = action.position();
@@ -347,11 +388,11 @@ final class Execution implements Context {
 
   @Override
   public <I extends Record> void call(String name, Endpoint<I> endpoint, I input) {
-    count();
-    require(catalog.find(endpoint.service()).isPresent(), "a call to an unknown service");
+    countName(name);
+ require(catalog.find(endpoint.service()).isPresent(), "a call to an unknown service");
     require(byNumber || hasItsKeyField(endpoint), "a call by another key than its handler's");
-    String json = Json.write(input);
-    String key = Json.read(json, JsonNode.class).path(endpoint.keyField()).asText();
+    String json = inputFor(endpoint, input);
+ String key = keyIn(json, endpoint);
     var call = new Call(name, endpoint.service(), endpoint.name(), key, json, calls.size());
     require(calls.putIfAbsent(Calls.identity(call), call) == null, "the same call twice");
     require(calls.size() <= Limits.CALLS, "too many calls");
@@ -369,9 +410,18 @@ final class Execution implements Context {
   @Override
   public <P extends Record> void effect(
       String name, EffectKind<P> kind, String reference, P payload) {
-    count();
+    countName(name);
+    countName(reference);
     require(declaresKind.test(kind.name()), "an undeclared kind of effect");
-    var effect = new Run.Effect(name, kind.name(), reference, Json.write(payload));
+    String json;
+    if (kind.route() instanceof EffectKind.Inside<P>(var endpoint)) {
+      json = inputFor(endpoint, payload);
+      var _ = keyIn(json, endpoint);
+      require(json.length() <= Limits.INPUT_CHARS, "a posting that is too large");
+    } else {
+      json = output(Json.admit(Json.write(payload)));
+    }
+    var effect = new Run.Effect(name, kind.name(), reference, json);
     require(effects.putIfAbsent(name, effect) == null, "two effects with one name");
   }
 
@@ -393,8 +443,9 @@ final class Execution implements Context {
   /** Any number will do for a new name, so the engine's is taken, and checked to be unique. */
   @Override
   public long serial(String sequence, String name) {
-    count();
-    Run.Serial serial =
+    countName(sequence);
+ countName(name);
+ Run.Serial serial =
         subject.serials().stream()
             .filter(issued -> issued.sequence().equals(sequence) && issued.name().equals(name))
             .findFirst()

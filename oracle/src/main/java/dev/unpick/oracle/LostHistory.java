@@ -15,4 +15,7 @@ public interface LostHistory {
 
   /** The live calls that are left, and whose callers are lost. */
   List<Action> orphans();
+
+  /** Whether a repair has redone others, or may share its number with one that is lost. */
+  boolean mayRepeatWork(long repair);
 }

@@ -232,7 +232,7 @@ public final class Oracle {
   }
 
   /**
-   * Checks revisions that later repairs have replaced, by one more replay for each repair.
+   * Checks revisions that later repairs have replaced, by one more replay for each repair. The report counts the actions that it could judge.
    *
    * @param lastPositions how far to check, by the repair's id
    */

@@ -36,7 +36,8 @@ final class Rulings {
   /** The repairs that are stopped and taken back. They count as never ordered. */
   private final Set<Long> stopped = new HashSet<>();
 
-  private final List<RepairView> repairs;
+  private final Set<Long> earlierTakeBacks = new HashSet<>();
+private final List<RepairView> repairs;
   private final long lastOfEarlierRelease;
 
   private final Catalog catalog;
@@ -91,7 +92,8 @@ final class Rulings {
                     Long.MAX_VALUE,
                     Objects.requireNonNullElse(revoke.lastClock(), Long.MAX_VALUE)));
 
-        case Ruling.OnHandler patch -> patches.add(repair, patch);
+        case Ruling.TakeBack _ when isOfEarlierRelease(repair.id()) -> earlierTakeBacks.add(repair.id());
+case Ruling.OnHandler patch -> patches.add(repair, patch);
         case Ruling.Unblock unblock -> unblock(unblock);
         case Ruling.Reinstate(String principal) -> end(principal, _ -> true, horizon);
         case Ruling.Retract(String principal, long made) ->
@@ -199,6 +201,11 @@ final class Rulings {
 
   boolean isOfEarlierRelease(long repair) {
     return repair <= lastOfEarlierRelease;
+  }
+
+  /** Those of release 0.4.0 also revised the actions that no longer had an order to take back. */
+  boolean isEarlierTakeBack(long repair) {
+    return earlierTakeBacks.contains(repair);
   }
 
   /** The same rulings as they were after one of the repairs. */

@@ -1,5 +1,6 @@
 package dev.unpick.testkit;
 
+import dev.unpick.core.recovery.LaterOrders;
 import dev.unpick.core.Machine;
 import dev.unpick.core.Ready;
 import dev.unpick.core.machine.Machines;
@@ -191,7 +192,12 @@ public final class Group {
 
   /** Leaves in the store of a group that is down what {@code unpick restore} does. */
   public void markRestored(long cutMicros, RestoreStatus.LaterRevocation... lost) {
-    commit(LastRestore.mark(number, store, cutMicros, cluster.timeline().now(), List.of(lost)));
+    markRestored(cutMicros, new LaterOrders(List.of(lost), List.of(), List.of()));
+  }
+
+  public void markRestored(long cutMicros, LaterOrders lost) {
+    long origin = cluster.coordinator().commitTimes.stream().findFirst().orElse(cutMicros);
+    commit(LastRestore.mark(number, store, origin, cutMicros, cluster.timeline().now(), lost));
   }
 
   /**

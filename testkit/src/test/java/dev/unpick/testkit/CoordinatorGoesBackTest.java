@@ -1,5 +1,7 @@
 package dev.unpick.testkit;
 
+import dev.unpick.model.Position;
+import dev.unpick.model.view.Amendment;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
@@ -361,6 +363,61 @@ final class CoordinatorGoesBackTest {
     unpick.advance(Duration.ofSeconds(2));
     assertBothHold("a2b");
   }
+
+
+  @Test
+  void aRevocationWhoseStopWasLostIsStopped_andCanBeOrderedAgain() {
+    RepairView repair = withholdARevocation();
+    unpick.await(unpick.order(new Control.Stop(unpick.author(), repair.id())), RepairView.State.STOPPED);
+    unpick.settle();
+    resume();
+    unpick.advance(Duration.ofSeconds(2));
+
+    assertThat(unpick.show(repair).state()).isEqualTo(RepairView.State.STOPPED);
+    assertThat(unpick.show(repair).orders().getLast().command()).isEqualTo("lost");
+    assertBothHold("a12bP");
+    unpick.revoke("first");
+    assertBothHold("a2b");
+  }
+
+  @Test
+  void oneWhoseLastApprovalWasLostIsNot() {
+    RepairView repair = withholdARevocation();
+    unpick.apply(repair);
+    unpick.revoke("second");
+    resume();
+    unpick.advance(Duration.ofSeconds(2));
+
+    assertThat(unpick.apply(repair).state()).isEqualTo(RepairView.State.DONE);
+    assertThat(unpick.receivers().standing(TillAndLedger.PAYMENT)).isEmpty();
+    assertBothHold("ab");
+  }
+
+  private RepairView withholdARevocation() {
+    shop.sell("first", "P");
+    shop.ledger.holdRepair(true);
+    var all = List.of(new Ruling.Revoke("first", 0, Long.MAX_VALUE));
+    RepairView repair = unpick.order(new Control.Revoke(unpick.author(), all, false));
+    unpick.order(new Control.Apply(unpick.author(), repair.id(), 0L));
+    shop.ledger.holdRepair(false);
+    unpick.await(repair, RepairView.State.NEEDS_APPROVAL);
+    unpick.settle();
+    point = shop.coordinator.point();
+    return repair;
+  }
+
+  @Test
+  void aRevocationAsksAboutTheRepairsWhoseAuthorsAreLost() {
+    Position sale = new Archive(shop.till.store()).actions(0, 1).getFirst().position();
+    unpick.amend(Amendment.undo(new ActionId(shop.till.number(), sale)));
+    resume();
+    unpick.advance(Duration.ofSeconds(2));
+
+    assertThat(unpick.revoke("deputy").questions())
+        .map(it -> it.kind() + " " + it.count())
+        .containsExactly("unknown-author 1");
+  }
+
 
   private void resume() {
     shop.coordinator.goBackTo(point);

@@ -1,5 +1,10 @@
 package dev.unpick.testkit;
 
+import dev.unpick.core.recovery.LaterOrders;
+import dev.unpick.model.ActionId;
+import dev.unpick.model.api.Problem;
+import dev.unpick.model.view.Amendment;
+import dev.unpick.model.Limits;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -137,13 +142,26 @@ final class RestoreTest {
   }
 
   @Test
-  void onceTheLossIsClosedNobodyIsAsked() {
+  void closingTheLossLetsNoRepeatPayAgain() {
+    request("pay", "day-1");
+    restore();
+
+    closeTheLoss();
+    request("pay", "day-1");
+
+    assertThat(unpick.receivers().log()).hasSize(1);
+    assertThat(open()).map(Decision::group).containsExactly("outcome-unknown:bank:wire");
+  }
+
+  @Test
+  void onceTheLossIsClosedAndItsKeysHaveExpiredNobodyIsAsked() {
     request("pay", "day-1");
     backUp();
     restore();
 
     closeTheLoss();
-    request("pay", "day-2");
+    unpick.advance(Limits.IDEMPOTENCY_LIFETIME);
+request("pay", "day-2");
     assertThat(unpick.receivers().standing(WIRE)).hasSize(2);
 
     unpick.revoke("clerk");
@@ -301,7 +319,7 @@ final class RestoreTest {
             coordinator,
             new Control.Revoke(new Control.Author("olga", "r", ""), List.of(order), false));
 
-    assertThat(new OrderedRevocations(coordinator.store()).since(cut))
+    assertThat(cut.lostOf(coordinator.store()).revocations())
         .containsExactly(new RestoreStatus.LaterRevocation("bot", false, 5L, 9L, only, 0));
   }
 
@@ -332,6 +350,63 @@ final class RestoreTest {
 
     assertThat(bill()).isBetween(lost + 1, 10_000_000_000L);
   }
+
+
+  @Test
+  void aSecondRestoreToALaterTimeGoesPastTheNumbersOfTheFirst() {
+    bill();
+    long early = unpick.cluster().timeline().now();
+    unpick.advance(Duration.ofMinutes(10));
+    bill();
+    long late = unpick.cluster().timeline().now();
+    // The same history in a second cluster, since going back forgets a log.
+    var twin = new RestoreTest();
+    twin.beginWithABackup();
+    twin.bill();
+    twin.unpick.advance(Duration.ofMinutes(10));
+
+    twin.restoreTo(early);
+    long issued = twin.bill();
+    unpick.advance(Duration.ofMinutes(1));
+    restoreTo(late);
+
+    assertThat(bill()).isGreaterThan(issued);
+  }
+
+  @Test
+  void whoWasRevokedAfterTheCutIsNeverServed_andOtherOrdersAreListed() {
+    ActionId raised = unpick.as("clerk").call(RAISE, new Sum("ann", 1)).action();
+    unpick.as("bot").call(RAISE, new Sum("bob", 2));
+    Group coordinator = unpick.cluster().coordinator();
+    long cut = unpick.cluster().timeline().now();
+    var then = new OrderedRevocations(coordinator.store());
+    unpick.advance(Duration.ofSeconds(1));
+    unpick.plan("bot");
+    unpick.amend(Amendment.undo(raised));
+    LaterOrders lost = then.lostOf(coordinator.store());
+    unpick.cluster().network().dropAll();
+    for (Group group : unpick.cluster().groups()) {
+      group.goBackTo(group.pointAt(cut));
+      group.markRestored(cut, lost);
+    }
+    var write = new Command.Invoke(Caller.of("bot"), "", "raise", Json.write(new Sum("bob", 3)), List.of());
+    Supplier<Reply> answer = () -> unpick.cluster().call(unpick.cluster().partitionOf("bank", "bob"), write);
+
+    unpick.cluster().partitions().forEach(Group::start);
+    unpick.cluster().timeline().runFor(Duration.ofSeconds(30));
+    assertThat(answer.get()).isInstanceOf(Reply.Refused.class);
+    coordinator.start();
+    unpick.advance(Duration.ofSeconds(3));
+    assertThat(((Reply.Refused) answer.get()).problem()).isEqualTo(Problem.REVOKED);
+
+    assertThat(lost.others()).first().asString().contains("ordered amend");
+    assertThat(unpick.questions().getFirst().count()).isEqualTo(lost.others().size());
+    assertThat(((Reply.Restored) unpick.cluster().call(coordinator, SHOW)).status().revocations()).hasSize(1);
+    unpick.revoke("bot");
+    assertThat(unpick.exists(ACCOUNTS, "bob")).isFalse();
+    assertThat(((Reply.Restored) unpick.cluster().call(coordinator, SHOW)).status().revocations()).isEmpty();
+  }
+
 
   private static void payAtLevel(Context context, Sum level) {
     if (context.row(ACCOUNTS, level.account).get(LEVEL) == level.amount) {

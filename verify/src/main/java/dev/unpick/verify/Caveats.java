@@ -17,7 +17,7 @@ record Caveats(ClusterCopy copy, RepairView repair, RevisionScan own, Report rep
           "Unpick's own code decodes the stores, the orders and the effects' statuses");
 
   /** What could hide an error of this very repair. */
-  List<String> gaps(boolean startIsSure, boolean replacedAreChecked) {
+  List<String> gaps(boolean startIsSure, long replacedUnchecked) {
     var gaps = new ArrayList<String>();
     add(
         gaps,
@@ -36,7 +36,7 @@ record Caveats(ClusterCopy copy, RepairView repair, RevisionScan own, Report rep
         "Actions of this repair that could not be replayed");
     add(
         gaps,
-        replacedAreChecked ? 0 : own.replaced,
+        replacedUnchecked,
         "Actions that were checked only as later repairs left them");
     if (!startIsSure) {
       gaps.add(
@@ -64,8 +64,7 @@ record Caveats(ClusterCopy copy, RepairView repair, RevisionScan own, Report rep
         "Repairs of earlier releases, whose questions stand as they asked them");
     if (copy.hasLostHistory()) {
       trusted.add(
-          "A resume or a restore accounts for missing callers, and for actions that were revised"
-              + " twice or to no effect");
+          "A resume or a restore accounts for missing callers, and for actions that its redo" + " revised twice or to no effect");
     }
     return trusted;
   }

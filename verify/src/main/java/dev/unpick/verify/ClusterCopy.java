@@ -178,6 +178,10 @@ public final class ClusterCopy {
     return archive.wentBackMicros() > firstClock();
   }
 
+  synchronized boolean mayRepeatWork(long repair) {
+    return archive.mayRepeatWork(repair);
+  }
+
   /** Whether what a resume has lost is still being made good. */
   boolean isRedoing() {
     return publishing().stream().anyMatch(archive::redoes);

@@ -15,12 +15,14 @@ import java.util.stream.Stream;
 final class RecordedLosses implements LostHistory {
   private static final int PAGE = 4096;
 
-  private final List<Store> stores;
+  private final ClusterCopy copy;
+private final List<Store> stores;
   private final long firstClock;
   private final List<Action> orphans = new ArrayList<>();
 
   RecordedLosses(ClusterCopy copy) {
-    stores = copy.partitions();
+    this.copy = copy;
+stores = copy.partitions();
     firstClock = copy.firstClock();
     for (Store store : stores) {
       var archive = new Archive(store);
@@ -51,5 +53,10 @@ final class RecordedLosses implements LostHistory {
   @Override
   public List<Action> orphans() {
     return orphans;
+  }
+
+  @Override
+  public boolean mayRepeatWork(long repair) {
+    return copy.mayRepeatWork(repair);
   }
 }

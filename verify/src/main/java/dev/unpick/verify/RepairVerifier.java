@@ -1,5 +1,6 @@
 package dev.unpick.verify;
 
+import java.util.ArrayList;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.oracle.Oracle;
 import dev.unpick.oracle.Report;
@@ -66,10 +67,16 @@ public final class RepairVerifier {
     boolean isWhole =
         losses == null
             || (losses.orphans().isEmpty() && copy.lastLossMicros() < repair.createdMicros());
-    List<Report> reports =
-        own.replaced > 0 && startIsSure && isWhole && !repair.overtakes()
-            ? List.of(now, oracle.checkEarlier(Map.of(repair.id(), own.lastReplaced)))
-            : List.of(now);
+    var reports = new ArrayList<>(List.of(now));
+    long unchecked = own.replaced;
+    if (own.replaced > 0 && startIsSure) {
+      Report then = oracle.checkEarlier(Map.of(repair.id(), own.last));
+      // It may rest on work that was lost since. Then a match is proof, and a difference is none.
+      if (isWhole || then.isClean()) {
+        reports.add(then);
+        unchecked = Math.min(own.replaced, own.actionCount() - then.actions());
+      }
+    }
     List<Verification.Check> checks = checks(reports, own);
     boolean isClean = checks.stream().allMatch(check -> check.errors() == 0);
     if (!isClean && !copy.missingReleases().isEmpty()) {
@@ -81,7 +88,7 @@ public final class RepairVerifier {
           "The replay differs, but a resume of the coordinator may have lost orders that it needs");
     }
     var caveats = new Caveats(copy, repair, own, now);
-    List<String> gaps = caveats.gaps(startIsSure, reports.size() > 1);
+    List<String> gaps = caveats.gaps(startIsSure, unchecked);
     Verification.Result ifClean =
         gaps.isEmpty() ? Verification.Result.VERIFIED : Verification.Result.INCOMPLETE;
     return new Verification(

@@ -33,10 +33,11 @@ final class RevisionScan {
   long expiredEffects;
   long withoutCode;
 
-  /** How many of its revisions later repairs have replaced, and where the last of those is. */
+  /** How many of its revisions later repairs have replaced. */
   long replaced;
 
-  Position lastReplaced = Position.START;
+  /** That of the last action which it has revised. */
+ Position last = Position.START;
 
   RevisionScan(ClusterCopy copy, long repair) {
     this.copy = copy;
@@ -84,8 +85,8 @@ final class RevisionScan {
     withoutCode += revision.awaitsCode() ? 1 : 0;
     if (entry.revisions().getLast().repair() != repair) {
       replaced++;
-      lastReplaced = Position.max(lastReplaced, entry.action().position());
-    }
+      }
+ last = Position.max(last, entry.action().position());
   }
 
   private synchronized void countEffect(EffectId effect, @Nullable EffectView listed) {

@@ -294,4 +294,22 @@ final class RepairVerifierTest {
       assertThat(disk.lastBatch()).isGreaterThan(60);
     }
   }
+
+
+  @Test
+  void aRepairThatWasReplacedBeforeARestoreIsVerified() {
+    repair();
+    unpick.reinstate("bot");
+    long cut = unpick.cluster().timeline().now();
+    unpick.cluster().network().dropAll();
+    for (Group group : unpick.cluster().groups()) {
+      group.goBackTo(group.pointAt(cut));
+      group.markRestored(cut);
+    }
+    unpick.cluster().groups().forEach(Group::start);
+    unpick.advance(Duration.ofSeconds(5));
+
+    assertThat(verify(shop.copy(), null).result()).isEqualTo(Result.VERIFIED);
+  }
+
 }

@@ -41,16 +41,18 @@ public final class CoordinatorArchive {
     return repairs.coordinatorState().horizon;
   }
 
-  /** Those of the repairs that have not ended, as they were ordered. */
-  public List<Ruling.Revoke> openRevocations() {
-    return repairs.open().stream()
-        .flatMap(it -> it.rulingsOf(Ruling.Revoke.class).stream())
-        .toList();
-  }
+  
 
   /** Whether a repair also does again what a resume or a restore may have lost. */
   public boolean redoes(long repair) {
     return repairs.findOrThrow(repair).redo != null;
+  }
+
+  /** Whether it redoes others, or a lost history may have published under its number. */
+  public boolean mayRepeatWork(long id) {
+    Repair repair = repairs.find(id);
+    return repair == null || repair.redo != null || repair.mayHaveRunBefore || repair.kind == Repair.Kind.LOST
+        || repair.createdMicros <= repairs.coordinatorState().wentBackMicros;
   }
 
   /** When the coordinator was last found to have lost some of its history, or 0. */

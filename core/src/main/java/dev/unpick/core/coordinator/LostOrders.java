@@ -1,5 +1,8 @@
 package dev.unpick.core.coordinator;
 
+import java.util.Set;
+import dev.unpick.model.history.Ruling;
+import java.util.stream.LongStream;
 import dev.unpick.core.control.Directive;
 import dev.unpick.core.control.Lineage;
 import dev.unpick.core.control.Report;
@@ -31,6 +34,9 @@ final class LostOrders {
   private final List<Long> noted = new ArrayList<>();
   private boolean recorded;
 
+  /** Withheld here, and approved or taken back in the lost history. */
+  private List<Repair> letGo = List.of();
+
   LostOrders(RepairStore repairStore, Report report, Lineage.Footing footing, long now) {
     this.repairStore = repairStore;
     this.report = report;
@@ -50,6 +56,12 @@ final class LostOrders {
         .forEach(draft -> publishing.add(draft.epoch()));
     boolean published = theirs.lastDone() > repairStore.coordinatorState().lastDone;
     report.withheld().forEach(this::keepWithheld);
+    letGo = repairStore.active(
+            it -> it.phase() == Phase.WITHHELD
+                && it.attempt != null
+                && it.epoch() <= common.lastEpoch()
+                && it.epoch() < theirs.lastDone()
+                && !report.withheld().contains(it.id));
     for (Repair repair : repairStore.open()) {
       if (repair.id <= footing.obeyed().mark()) {
         repair.mayHaveRunBefore = true;
@@ -154,8 +166,31 @@ final class LostOrders {
     }
   }
 
+  /** The revocation log shows whether a revocation still stands. Nothing shows it of a verdict. */
+  private void noteLetGo(Repair repair) {
+    if (!repair.orders.getLast().command().equals("lost")) {
+      repair.record("lost", AUTHOR, now);
+      noted.add(repair.id);
+    }
+    Set<String> revoked = repair.principalsOf(Ruling.Revoke.class);
+    Set<String> reinstated = repair.principalsOf(Ruling.Reinstate.class);
+    if ((!revoked.isEmpty() && revokersOf(revoked).noneMatch(id -> id == repair.id))
+        || revokersOf(reinstated).anyMatch(id -> id < repair.id)) {
+      repair.moveTo(Phase.TAKING_BACK);
+      repair.moveTo(Phase.STOPPED);
+    }
+    repairStore.save(repair);
+  }
+
+  private LongStream revokersOf(Set<String> principals) {
+    return principals.stream()
+        .flatMap(name -> repairStore.stateOf(name).inForce().stream())
+        .mapToLong(PrincipalState.InForce::repair);
+  }
+
   /** Call it last. */
   void ask() {
+    letGo.forEach(this::noteLetGo);
     for (long id : noted) {
       String note = "The coordinator has lost the orders of repair " + id;
       repairStore.questions().add(LossQuestions.of(noted.getLast()), null, note, now);

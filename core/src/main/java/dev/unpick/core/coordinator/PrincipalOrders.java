@@ -75,7 +75,7 @@ final class PrincipalOrders {
       stamped.stream()
           .map(each -> repairStore.stateOf(each.principal()))
           .filter(PrincipalState::isBlocked)
-          .forEach(state -> blockedSince.put(state.principal(), firstBlock(state)));
+          .forEach(state -> blockedSince.put(state.principal(), repairStore.firstBlock(state)));
       repair = repairStore.create(stamped, "revoke", command.author(), now);
       repair.moment = moment;
       repair.blockedSince = blockedSince;
@@ -96,18 +96,20 @@ final class PrincipalOrders {
 
   /** The moment of the first order since a principal was last unblocked. */
   private Ruling.Moment blockedAt(PrincipalState state) {
-    Repair first = repairStore.findOrThrow(firstBlock(state));
-    // An earlier release, or a lost record, leaves only its time. What is near that is asked about.
+    Repair first = repairStore.findOrThrow(repairStore.firstBlock(state));
+    if (first.moment != null) {
+      return first.moment;
+    }
+    // A lost record leaves only its time. What is near that is asked about.
     long earliest = Math.max(0, state.blockedMicros() - Timestamps.MAX_SKEW_MICROS);
-    return Objects.requireNonNullElse(first.moment, new Ruling.Moment(null, null, earliest));
+    return first.rulingsOf(Ruling.Revoke.class).stream()
+        .filter(it -> it.principal().equals(state.principal()))
+        .map(it -> new Ruling.Moment(it.cuts(), it.priorClocks(), it.unsureMicros()))
+        .findFirst()
+        .orElse(new Ruling.Moment(null, null, earliest));
   }
 
-  private long firstBlock(PrincipalState state) {
-    return repairStore
-        .findOrThrow(state.blockedBy())
-        .blockedSince
-        .getOrDefault(state.principal(), state.blockedBy());
-  }
+  
 
   private @Nullable Repair twin(String content) {
     Long id = known.get(content);

@@ -48,6 +48,9 @@ public final class Serials {
   /** How many numbers every sequence has left out, since lost histories may have issued them. */
   private final Register<Long> lost;
 
+  /** Each sequence counts as having issued at least so many, besides those. */
+  private final Register<Long> least;
+
   private final int shard;
   private final int shards;
   private final Staging staging;
@@ -86,7 +89,8 @@ public final class Serials {
     issued = staging.table(Spaces.SERIALS, Tables.Serials.ISSUED, Serials::key, Codec.NUMBER);
     replayed = staging.table(Spaces.SERIALS, Tables.Serials.CLAIMS, Claim::key, GRANTED);
     lost = staging.register(Spaces.SERIALS, Tables.Serials.LOST, Codec.NUMBER, 0L);
-    shard = partition - service.firstPartition();
+    least = staging.register(Spaces.SERIALS, Tables.Serials.LEAST, Codec.NUMBER, 0L);
+shard = partition - service.firstPartition();
     shards = service.partitions();
   }
 
@@ -112,6 +116,15 @@ public final class Serials {
   public void skipLost(long micros) {
     stopSharing();
     lost.set(lost.get() + micros / MICROS_PER_NUMBER);
+  }
+
+  /**
+   * Goes past every number that any history can have issued in a cluster of this age. Earlier
+   * restores may have begun histories of which this one knows nothing.
+   */
+  public void skipAllHistories(long ageMicros) {
+    stopSharing();
+    least.set(Math.max(least.get(), ageMicros / MICROS_PER_NUMBER - lost.get()));
   }
 
   public synchronized long issue(String sequence) {
@@ -245,6 +258,6 @@ public final class Serials {
   }
 
   private long count(String sequence) {
-    return Objects.requireNonNullElse(issued.get(sequence), 0L);
+    return Math.max(least.get(), Objects.requireNonNullElse(issued.get(sequence), 0L));
   }
 }

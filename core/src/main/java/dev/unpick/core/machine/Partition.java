@@ -109,7 +109,7 @@ final class Partition implements Machine, Outbox.Host, Repairs.Host {
         Attached.is(parts.service().service())
             ? new Reported(parts, repairs, lookups, runner, outbox, this::requestVerdict)
             : null;
-    coordinatorClient = new CoordinatorClient(parts, reported, repairs, outbox, recovery);
+    coordinatorClient = new CoordinatorClient(parts, reported, repairs, outbox, recovery, lastRestore);
     inbox = new Inbox(parts, repairs, lookups, runner, outbox, lostCalls);
     sentCalls = new SentCalls(parts);
     requests = new Requests(parts, repairs, lookups, runner, coordinatorClient::isBlocked);
@@ -140,7 +140,7 @@ final class Partition implements Machine, Outbox.Host, Repairs.Host {
 
   @Override
   public void resumed(long lineage, long now) {
-    recovery.resumed(lineage, lastRestore.lineage(), now);
+    recovery.resumed(lineage, lastRestore, now);
   }
 
   private void doubtUnfinished(HistoryLost loss, long now) {

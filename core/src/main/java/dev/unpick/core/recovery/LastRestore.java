@@ -33,6 +33,12 @@ public final class LastRestore {
 
   private final Register<RestoreStatus> status;
 
+  /** A time before the cluster's first action, which is the same in all its histories. Or 0. */
+  private final Register<Long> birth;
+
+  /** Those that the group has yet to act on. */
+  private final Register<LaterOrders> later;
+
   public LastRestore(Staging staging) {
     status =
         staging.register(
@@ -40,15 +46,16 @@ public final class LastRestore {
             Tables.Backup.LAST_RESTORE,
             Codec.json(RestoreStatus.class),
             RestoreStatus.NONE);
+    birth = staging.register(Spaces.BACKUP, Tables.Backup.BIRTH, Codec.NUMBER, 0L);
+    later = staging.register(Spaces.BACKUP, Tables.Backup.LATER_ORDERS, Codec.json(LaterOrders.class), LaterOrders.NONE);
   }
 
-  /** The batch that turns a group's store at the cut into the first state of a new cluster. */
-  public static Batch mark(
-      int group,
-      Store store,
-      long cutMicros,
-      long now,
-      List<RestoreStatus.LaterRevocation> revocations) {
+  /**
+   * The batch that turns a group's store at the cut into the first state of a new cluster.
+   *
+   * @param originMicros the coordinator's first commit time
+   */
+  public static Batch mark(int group, Store store, long originMicros, long cutMicros, long now, LaterOrders lost) {
     var staging = new Staging(store, 0, 1);
 
     var last = new LastRestore(staging);
@@ -59,9 +66,9 @@ public final class LastRestore {
             cutMicros,
             restored,
             true,
-            Stream.concat(last.status.get().revocations().stream(), revocations.stream())
-                .distinct()
-                .toList()));
+            group == Catalog.COORDINATOR ? LaterOrders.union(last.status.get().revocations(), lost.revocations()) : List.of()));
+    last.birth.set(originMicros - CLOCKS_APART_MICROS);
+    last.later.set(last.later.get().plus(new LaterOrders(List.of(), lost.blocked(), group == Catalog.COORDINATOR ? lost.others() : List.of())));
     if (group == Catalog.COORDINATOR) {
       TopologyStore.forget(staging);
     } else if (store.lastBatch() == 0) {
@@ -74,6 +81,33 @@ public final class LastRestore {
   /** As that of a resume: when it was, in milliseconds, or 0. */
   public long lineage() {
     return status.get().restoredMicros() / 1000;
+  }
+
+  long birthMicros() {
+    return birth.get();
+  }
+
+  /** Whether a partition may serve nobody until the coordinator has told it who is blocked. */
+  public boolean awaitsBlocks() {
+    return !later.get().blocked().isEmpty();
+  }
+
+  /** Returns them once. */
+  public LaterOrders takeLaterOrders() {
+    LaterOrders taken = later.get();
+    if (!taken.equals(LaterOrders.NONE)) {
+      later.set(LaterOrders.NONE);
+    }
+    return taken;
+  }
+
+  /** The restore's own blocks do not count as orders that were given again. */
+  public void blockedBy(long repair) {
+    RestoreStatus last = status.get();
+    status.set(new RestoreStatus(last.cutMicros(), last.restoredMicros(), last.held(),
+        last.revocations().stream()
+            .map(it -> it.applied() ? it : new RestoreStatus.LaterRevocation(it.principal(), false, it.sinceMicros(), it.untilMicros(), it.only(), repair))
+            .toList()));
   }
 
   public boolean holdsEffects() {

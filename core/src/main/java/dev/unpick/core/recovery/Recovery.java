@@ -97,10 +97,12 @@ public final class Recovery implements HistoryCheck.Listener {
     }
   }
 
-  /** Takes when the last resume and the last restore were. */
-  public void resumed(long resume, long restore, long now) {
+  /** Takes when the last resume was. */
+  public void resumed(long resume, LastRestore lastRestore, long now) {
+    long restore = lastRestore.lineage();
+    boolean isRestored = restore > lineage.get();
     boolean isResumed = resume > lineage.get();
-    if (!isResumed && restore <= lineage.get()) {
+    if (!isResumed && !isRestored) {
       return;
     }
     lineage.set(Math.max(resume, restore));
@@ -111,6 +113,9 @@ public final class Recovery implements HistoryCheck.Listener {
     // A clock that was a little ahead has only counted, from where this one would go on.
     parts.clock().skipPast(now + UNSTAMPED_MICROS);
     raise(tenures.lostBefore(now), now);
+    if (isRestored && lastRestore.birthMicros() != 0) {
+      parts.serials().skipAllHistories(parts.clock().read() - lastRestore.birthMicros());
+    }
     // A restore's cut is consistent, so no peer has heard more.
     if (isResumed) {
       idleLinkProbe.pingEverybody();

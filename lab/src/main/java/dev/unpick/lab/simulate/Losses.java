@@ -1,5 +1,9 @@
 package dev.unpick.lab.simulate;
 
+import dev.unpick.core.coordinator.CoordinatorArchive;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.store.Store;
+import java.util.function.Supplier;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.EffectId;
@@ -32,7 +36,12 @@ final class Losses implements Checker, LostHistory {
   private final Map<EffectId, Set<Run.Effect>> everRight = new LinkedHashMap<>();
   private final Set<Integer> resumed = new HashSet<>();
   final LostRevisions revisions = new LostRevisions();
-  private boolean restored;
+  private final Supplier<Store> coordinator;
+private boolean restored;
+
+  Losses(Supplier<Store> coordinator) {
+    this.coordinator = coordinator;
+  }
 
   @Override
   public void committed(int partition, Batch batch) {
@@ -108,6 +117,11 @@ final class Losses implements Checker, LostHistory {
                     && it.origin() instanceof Origin.Called call
                     && has(call.parent()))
         .toList();
+  }
+
+  @Override
+  public boolean mayRepeatWork(long repair) {
+    return (include(Catalog.COORDINATOR) && !restored) || new CoordinatorArchive(coordinator.get()).mayRepeatWork(repair);
   }
 
   boolean hasActions() {

@@ -79,7 +79,7 @@ final class Simulation {
   private final EffectsHappenOnce effects;
   private final StateEqualsSerialReplay replay;
   private final CompensationsWait waits;
-  private final Losses losses = new Losses();
+  private final Losses losses;
   private final Setbacks setbacks;
   private final Outages outages;
   private final OutagesHoldUpLittle promptness;
@@ -102,6 +102,7 @@ final class Simulation {
     rollout = new Rollout(new Dice(seed, "rollout"), application, cluster);
     lateService = new LateService(new Dice(seed, "late service"), cluster);
     repairs = new Repairs(cluster);
+ losses = new Losses(() -> cluster.coordinator().store());
     replicas = new Replicas(application.catalog());
     effects = new EffectsHappenOnce(application, cluster, replicas, repairs, rollout, losses);
     setbacks = new Setbacks(new Dice(seed, "setbacks"), features, cluster, this::wentBack);

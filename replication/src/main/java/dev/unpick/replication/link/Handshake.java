@@ -1,5 +1,6 @@
 package dev.unpick.replication.link;
 
+import java.util.function.Consumer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.security.GeneralSecurityException;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * history and idempotency keys for good.
  *
  * <pre>
- * listener: version, challenge, its times
+ * listener: version, challenge, its times, its secret's suffix
  * dialer:   its name, the listener's name, lane, challenge, HMAC of all of the above
  * listener: HMAC of all of the above
  * </pre>
@@ -30,6 +31,9 @@ final class Handshake {
   private static final String OTHER_RELEASE =
       "it runs another release of Unpick. This upgrade takes one full stop: stop every node, and"
           + " then start them all on the new release";
+  private static final String OTHER_RESTORE =
+      "it is of another restore. Empty the data folder of the node that was not restored, and"
+          + " start it while a restored one runs";
   private static final String ALGORITHM = "HmacSHA256";
   private static final int MAX_CLOCK_GAP_MINUTES = 10;
 
@@ -45,18 +49,22 @@ final class Handshake {
 
   private final SecureRandom random = new SecureRandom();
   private final String self;
-  private final SecretKeySpec key;
+  private final String secret;
+ private final String suffix;
+private final SecretKeySpec key;
   private final InstantSource clock;
 
-  Handshake(String self, String secret, InstantSource clock) {
+  Handshake(String self, String secret, String suffix, InstantSource clock) {
+ this.secret = secret;
+ this.suffix = suffix;
     this.clock = clock;
     this.self = self;
-    this.key = new SecretKeySpec(secret.getBytes(UTF_8), ALGORITHM);
+    this.key = new SecretKeySpec((secret + suffix).getBytes(UTF_8), ALGORITHM);
   }
 
   void listen(Connection connection, BiConsumer<String, Lane> proved) {
     Times own = times();
-    String greeting = VERSION + " " + challenge() + " " + own.node() + " " + own.system();
+    String greeting = VERSION + " " + challenge() + " " + own.node() + " " + own.system() + " " + suffix;
     connection.expectHandshake(
         frame -> {
           String hello = new String(frame.body(), UTF_8);
@@ -75,30 +83,52 @@ final class Handshake {
   }
 
   void dial(Connection connection, String peer, Lane lane, Runnable proved) {
+    expectGreeting(connection, (greeting, theirs) -> {
+      if (theirs.equals(suffix)) {
+        answer(connection, greeting, peer, lane, proved);
+      } else {
+        connection.close(OTHER_RESTORE);
+      }
+    });
+  }
+
+  /** Gives the listener's suffix, once that has proved the secret. Nothing may be sent then. */
+  void probe(Connection connection, String peer, Consumer<String> proved) {
+    expectGreeting(connection, (greeting, theirs) ->
+        new Handshake(self, secret, theirs, clock).answer(connection, greeting, peer, Lane.BACKUP, () -> proved.accept(theirs)));
+  }
+
+  /** Gives it with its suffix. */
+  private static void expectGreeting(Connection connection, BiConsumer<String, String> next) {
     connection.expectHandshake(
         first -> {
           String greeting = new String(first.body(), UTF_8);
-          if (!greeting.startsWith(VERSION + " ")) {
+          if (greeting.startsWith(VERSION + " ")) {
+            String[] words = greeting.split(" ", -1);
+            next.accept(greeting, words.length > 4 ? words[4] : "");
+          } else {
             connection.close(
                 greeting.startsWith(PROTOCOL) ? OTHER_RELEASE : "it is not a node of Unpick");
-            return;
           }
-          String claim = String.join(" ", self, peer, lane.name(), challenge());
-          String hello = claim + " " + sign(greeting, claim);
-          connection.expectHandshake(
-              second -> {
-                String objection =
-                    same(new String(second.body(), UTF_8), sign(greeting, hello))
-                        ? judgeClock(greeting)
-                        : "it does not know the cluster secret";
-                if (objection == null) {
-                  proved.run();
-                } else {
-                  connection.close(objection);
-                }
-              });
-          write(connection, hello);
         });
+  }
+
+  private void answer(Connection connection, String greeting, String peer, Lane lane, Runnable proved) {
+    String claim = String.join(" ", self, peer, lane.name(), challenge());
+    String hello = claim + " " + sign(greeting, claim);
+    connection.expectHandshake(
+        second -> {
+          String objection =
+              same(new String(second.body(), UTF_8), sign(greeting, hello))
+                  ? judgeClock(greeting)
+                  : "it does not know the cluster secret";
+          if (objection == null) {
+            proved.run();
+          } else {
+            connection.close(objection);
+          }
+        });
+    write(connection, hello);
   }
 
   private @Nullable String judgeClock(String greeting) {

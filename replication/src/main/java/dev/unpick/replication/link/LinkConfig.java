@@ -11,15 +11,24 @@ import org.jspecify.annotations.Nullable;
  * @param peers where to dial each node, which may be a proxy in front of it
  * @param secret what both ends of every connection prove that they know, with or without TLS
  * @param tls null for connections that are authenticated but not encrypted
+ * @param suffix a public end of the secret, which keeps the nodes of different restores apart
  */
 public record LinkConfig(
-    String self, Address listen, Map<String, Address> peers, String secret, @Nullable Tls tls) {
+    String self, Address listen, Map<String, Address> peers, String secret, @Nullable Tls tls, String suffix) {
 
   public LinkConfig {
     peers = Map.copyOf(peers);
     if (secret.isEmpty()) {
       throw new IllegalArgumentException("The cluster secret is empty");
     }
+  }
+
+  public LinkConfig(String self, Address listen, Map<String, Address> peers, String secret, @Nullable Tls tls) {
+    this(self, listen, peers, secret, tls, "");
+  }
+
+  public LinkConfig withSuffix(String other) {
+    return new LinkConfig(self, listen, peers, secret, tls, other);
   }
 
   /** PEM files for mutual TLS. A peer needs a certificate that the authority has signed. */
