@@ -1,14 +1,15 @@
 package dev.unpick.backup;
 
-import java.util.OptionalLong;
 import static java.util.Objects.requireNonNull;
-import java.io.OutputStream;
+
 import dev.unpick.backup.objects.BackupException;
 import dev.unpick.storage.Checkpoint;
 import dev.unpick.storage.CheckpointIncrement;
 import dev.unpick.storage.file.Folders;
+import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -59,7 +60,8 @@ final class BaseUpload implements Runnable {
   private Base upload() {
     throwIfCancelled();
     List<Base.Id> bases = target.bases(group.number());
-    Base earlier = bases.isEmpty() ? null : fetchEarlier(bases.getLast(), folder.resolve("earlier"));
+    Base earlier =
+        bases.isEmpty() ? null : fetchEarlier(bases.getLast(), folder.resolve("earlier"));
     if (earlier != null && isCurrent(earlier.id())) {
       return earlier;
     }
@@ -100,8 +102,8 @@ final class BaseUpload implements Runnable {
 
   /** One that is damaged is done without, or it would spoil every later one. */
   private @Nullable Base fetchEarlier(Base.Id last, Path manifestFolder) {
- try {
- Base base = target.base(last);
+    try {
+      Base base = target.base(last);
       Checkpoint.File manifest = base.checkpoint().manifest();
       Cut.download(
           Folders.create(manifestFolder).resolve(manifest.name()),
@@ -117,13 +119,17 @@ final class BaseUpload implements Runnable {
     }
   }
 
-  /** When a base's oldest bad file was first needed. It reads again, since one answer may be false. */
+  /**
+   * When a base's oldest bad file was first needed. It reads again, since one answer may be false.
+   */
   private OptionalLong damagedSince(Base.Id id) {
     long since = id.time();
     try {
       Base base = target.base(id);
       var oldestFirst = new TreeMap<String, Checkpoint.File>();
-      base.checkpoint().files().forEach(it -> oldestFirst.put(requireNonNull(base.keys().get(it.name())), it));
+      base.checkpoint()
+          .files()
+          .forEach(it -> oldestFirst.put(requireNonNull(base.keys().get(it.name())), it));
       for (var file : oldestFirst.entrySet()) {
         since = Incarnation.firstNeeded(file.getKey());
         target.copyStoreFile(base, file.getValue(), OutputStream.nullOutputStream());

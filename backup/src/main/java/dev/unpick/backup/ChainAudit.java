@@ -1,13 +1,13 @@
 package dev.unpick.backup;
 
-import java.util.concurrent.TimeUnit;
 import dev.unpick.backup.objects.BackupException;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 
 /**
- * Looks in the store for all that the latest time needs, and each earlier hour in turn, since heads only say what was once put
- * there. One thread runs it, and any may ask.
+ * Looks in the store for all that the latest time needs, and each earlier hour in turn, since heads
+ * only say what was once put there. One thread runs it, and any may ask.
  */
 public final class ChainAudit {
   /** The times after one may not be restorable, and another was seen not to be. */
@@ -15,8 +15,8 @@ public final class ChainAudit {
 
   private static final long HOUR_MICROS = TimeUnit.HOURS.toMicros(1);
 
-private final Incarnation source;
- private long sweptThrough;
+  private final Incarnation source;
+  private long sweptThrough;
   private volatile Optional<Flaw> flaw = Optional.empty();
 
   public ChainAudit(Incarnation source) {
@@ -41,7 +41,8 @@ private final Incarnation source;
     }
     // The bases that were asked for may take hours, and must not be outdated meanwhile.
     if (!found.map(Flaw::afterMicros).equals(flaw.map(Flaw::afterMicros))) {
-      flaw = found; }
+      flaw = found;
+    }
     if (found.isEmpty()) {
       sweepNextHour();
     }
@@ -53,7 +54,9 @@ private final Incarnation source;
     Optional<Window> next =
         windows.stream().flatMap(it -> it.without(-1, sweptThrough + 1)).findFirst();
     long from = next.map(Window::earliestMicros).orElse(0L);
-    long to = Math.min(next.map(Window::latestMicros).orElse(0L), (from / HOUR_MICROS + 1) * HOUR_MICROS - 1);
+    long to =
+        Math.min(
+            next.map(Window::latestMicros).orElse(0L), (from / HOUR_MICROS + 1) * HOUR_MICROS - 1);
     boolean isPast = next.isPresent() && to < windows.getLast().latestMicros();
     if (isPast
         && flawIn(from, to).flatMap(_ -> flawIn(from, to)).isPresent()
@@ -70,7 +73,7 @@ private final Incarnation source;
   }
 
   private Optional<Flaw> flawIn(long since, long time) {
- var planner = new CutPlanner(source, since, time, CutPlanner.Purpose.UPKEEP);
+    var planner = new CutPlanner(source, since, time, CutPlanner.Purpose.UPKEEP);
     try {
       planner.plan().checkPresence();
       return Optional.empty();

@@ -20,7 +20,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -119,14 +118,22 @@ public final class Cut {
     return bytes.sum();
   }
 
-  /** Throws unless the store lists the files of all releases, and of all bases from its own to its time. */
+  /**
+   * Throws unless the store lists the files of all releases, and of all bases from its own to its
+   * time.
+   */
   void checkPresence() {
     var _ = files();
     Concurrently.forEach(
-        groups, Incarnation.REQUESTS,
-        group -> source.bases(group.number()).stream()
-            .filter(it -> it.time() <= micros && (group.base() == null || it.time() >= group.base().time()))
-            .forEach(base -> new Scrub(source, micros, micros).check(source.base(base))));
+        groups,
+        Incarnation.REQUESTS,
+        group ->
+            source.bases(group.number()).stream()
+                .filter(
+                    it ->
+                        it.time() <= micros
+                            && (group.base() == null || it.time() >= group.base().time()))
+                .forEach(base -> new Scrub(source, micros, micros).check(source.base(base))));
   }
 
   /** Fills an empty folder with every group's store, exactly as it was. */

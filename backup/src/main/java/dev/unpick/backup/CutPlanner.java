@@ -33,11 +33,11 @@ final class CutPlanner {
 
   private final Incarnation source;
   private final long time;
-  
+
   /** No base is later than this. */
   private final long since;
 
-private final Purpose purpose;
+  private final Purpose purpose;
   private final Map<Integer, Search> searches = new ConcurrentHashMap<>();
   private @Nullable Deployed deployed;
   private long oldestLog;
@@ -172,7 +172,10 @@ private final Purpose purpose;
       }
       base =
           bases.reversed().stream()
-              .filter(it -> it.chain() == progress.chain() && it.time() <= Math.min(time, Math.max(since, it.chain())))
+              .filter(
+                  it ->
+                      it.chain() == progress.chain()
+                          && it.time() <= Math.min(time, Math.max(since, it.chain())))
               .findFirst()
               .orElse(null);
       if (base != null || progress.chain() == 0) {

@@ -1,23 +1,24 @@
 package dev.unpick.backup;
 
-import java.nio.file.Path;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.Random;
-import java.nio.file.Files;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.unpick.backup.objects.BackupException;
 import dev.unpick.storage.file.Folders;
-import java.util.function.BooleanSupplier;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import java.time.Duration;
-import java.util.List;
-import java.io.IOException;
-import dev.unpick.backup.objects.BackupException;
-import static org.assertj.core.api.Assertions.assertThat;
-import java.util.TreeSet;
-import java.util.concurrent.TimeUnit;
 
 /** The store and the clocks misbehave at random. Each time that is then listed restores exactly. */
 class RandomPlaceFaultsTest {
@@ -101,7 +102,9 @@ class RandomPlaceFaultsTest {
         store.fails = () -> false;
       }
       case 5 -> Files.writeString(any.resolveSibling("Thumbs.db"), "x");
-      case 6 -> cluster.ahead[random.nextInt(2)] = TimeUnit.MINUTES.toMicros(List.of(0, 2, 40_000).get(random.nextInt(3)));
+      case 6 ->
+          cluster.ahead[random.nextInt(2)] =
+              TimeUnit.MINUTES.toMicros(List.of(0, 2, 40_000).get(random.nextInt(3)));
       default -> {
         try (var other = new FakeCluster(cluster.newFolder(), store, Incarnation.FIRST)) {
           other.now = cluster.now;

@@ -67,7 +67,7 @@ final class Execution implements Context {
   private final Set<Run.Serial> serials = new LinkedHashSet<>();
   private int operations;
   private long readBytes;
- private long outputChars;
+  private long outputChars;
 
   Execution(View view, Subject subject, boolean byNumber, Predicate<String> declaresKind) {
     this.declaresKind = declaresKind;
@@ -116,8 +116,8 @@ final class Execution implements Context {
     } catch (Rejection e) {
       return refused(Run.Status.REJECTED, input, e);
     } catch (OutOfMemoryError e) {
- throw e; // That says nothing about the action.
-} catch (Throwable e) {
+      throw e; // That says nothing about the action.
+    } catch (Throwable e) {
       return refused(Run.Status.FAILED, input, e);
     }
   }
@@ -298,7 +298,7 @@ final class Execution implements Context {
     count();
     require(RowRef.partitionKey(key).equals(key()), "a row outside the action's key");
     requireRowKey(key);
- return rows.computeIfAbsent(
+    return rows.computeIfAbsent(
         new RowRef(ownTable(table), key),
         ref ->
             new ReplayRow(
@@ -360,8 +360,8 @@ final class Execution implements Context {
   @Override
   public RowView lookUp(Table table, String key) {
     count();
- requireRowKey(key);
- Deployment owner = catalog.serviceOrThrow(table.service());
+    requireRowKey(key);
+    Deployment owner = catalog.serviceOrThrow(table.service());
     int partition = owner.partitionOf(key);
     var row = new RowRef(owner.tableNumberOrThrow(table.name()), key);
     Position point = action.position();
@@ -389,10 +389,10 @@ final class Execution implements Context {
   @Override
   public <I extends Record> void call(String name, Endpoint<I> endpoint, I input) {
     countName(name);
- require(catalog.find(endpoint.service()).isPresent(), "a call to an unknown service");
+    require(catalog.find(endpoint.service()).isPresent(), "a call to an unknown service");
     require(byNumber || hasItsKeyField(endpoint), "a call by another key than its handler's");
     String json = inputFor(endpoint, input);
- String key = keyIn(json, endpoint);
+    String key = keyIn(json, endpoint);
     var call = new Call(name, endpoint.service(), endpoint.name(), key, json, calls.size());
     require(calls.putIfAbsent(Calls.identity(call), call) == null, "the same call twice");
     require(calls.size() <= Limits.CALLS, "too many calls");
@@ -444,8 +444,8 @@ final class Execution implements Context {
   @Override
   public long serial(String sequence, String name) {
     countName(sequence);
- countName(name);
- Run.Serial serial =
+    countName(name);
+    Run.Serial serial =
         subject.serials().stream()
             .filter(issued -> issued.sequence().equals(sequence) && issued.name().equals(name))
             .findFirst()

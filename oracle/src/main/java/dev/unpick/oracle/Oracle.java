@@ -232,7 +232,8 @@ public final class Oracle {
   }
 
   /**
-   * Checks revisions that later repairs have replaced, by one more replay for each repair. The report counts the actions that it could judge.
+   * Checks revisions that later repairs have replaced, by one more replay for each repair. The
+   * report counts the actions that it could judge.
    *
    * @param lastPositions how far to check, by the repair's id
    */

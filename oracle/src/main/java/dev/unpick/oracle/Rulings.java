@@ -37,7 +37,7 @@ final class Rulings {
   private final Set<Long> stopped = new HashSet<>();
 
   private final Set<Long> earlierTakeBacks = new HashSet<>();
-private final List<RepairView> repairs;
+  private final List<RepairView> repairs;
   private final long lastOfEarlierRelease;
 
   private final Catalog catalog;
@@ -92,8 +92,9 @@ private final List<RepairView> repairs;
                     Long.MAX_VALUE,
                     Objects.requireNonNullElse(revoke.lastClock(), Long.MAX_VALUE)));
 
-        case Ruling.TakeBack _ when isOfEarlierRelease(repair.id()) -> earlierTakeBacks.add(repair.id());
-case Ruling.OnHandler patch -> patches.add(repair, patch);
+        case Ruling.TakeBack _ when isOfEarlierRelease(repair.id()) ->
+            earlierTakeBacks.add(repair.id());
+        case Ruling.OnHandler patch -> patches.add(repair, patch);
         case Ruling.Unblock unblock -> unblock(unblock);
         case Ruling.Reinstate(String principal) -> end(principal, _ -> true, horizon);
         case Ruling.Retract(String principal, long made) ->

@@ -1,10 +1,10 @@
 package dev.unpick.testkit;
 
-import dev.unpick.core.recovery.LaterOrders;
 import dev.unpick.core.Machine;
 import dev.unpick.core.Ready;
 import dev.unpick.core.machine.Machines;
 import dev.unpick.core.recovery.LastRestore;
+import dev.unpick.core.recovery.LaterOrders;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Command;

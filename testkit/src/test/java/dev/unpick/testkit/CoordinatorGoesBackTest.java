@@ -1,19 +1,19 @@
 package dev.unpick.testkit;
 
-import dev.unpick.model.Position;
-import dev.unpick.model.view.Amendment;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import dev.unpick.core.Settings;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
+import dev.unpick.model.Position;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Archive;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.view.Amendment;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Service;
@@ -364,11 +364,15 @@ final class CoordinatorGoesBackTest {
     assertBothHold("a2b");
   }
 
-
-  @Test
-  void aRevocationWhoseStopWasLostIsStopped_andCanBeOrderedAgain() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRevocationWhoseStopWasLostIsStopped_andCanBeOrderedAgain(boolean byANewLeader) {
     RepairView repair = withholdARevocation();
-    unpick.await(unpick.order(new Control.Stop(unpick.author(), repair.id())), RepairView.State.STOPPED);
+    if (byANewLeader) {
+      shop.coordinator.restart();
+    }
+    unpick.await(
+        unpick.order(new Control.Stop(unpick.author(), repair.id())), RepairView.State.STOPPED);
     unpick.settle();
     resume();
     unpick.advance(Duration.ofSeconds(2));
@@ -417,7 +421,6 @@ final class CoordinatorGoesBackTest {
         .map(it -> it.kind() + " " + it.count())
         .containsExactly("unknown-author 1");
   }
-
 
   private void resume() {
     shop.coordinator.goBackTo(point);

@@ -11,12 +11,14 @@ import dev.unpick.model.api.Control;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Ruling;
+import dev.unpick.model.history.Selector;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.view.Amendment;
 import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -62,18 +64,42 @@ final class EarlierRevocationTest {
         new Control.Revoke(chief, List.of(new Ruling.Revoke("operator", 0, Long.MAX_VALUE)), true);
     long earlier = unpick.finish(unpick.order(order)).id();
     assertThat(unpick.order(order).id()).isEqualTo(earlier);
+
+    forget(earlier, "earliestClock");
+
+    assertThat(unpick.order(order).id()).isGreaterThan(earlier);
+  }
+
+  /** Release 0.3.0 did not note where the partitions were at an order. */
+  @Test
+  void wideningOneDoubtsNoSoundWork() {
+    List.of("bad", "worse", "sound").forEach(it -> unpick.as("bot").insert(item, it, Map.of()));
+    unpick.advance(Duration.ofSeconds(5));
+    forget(revokeUnder("bad"), "moment");
+
+    revokeUnder("worse");
+
+    assertThat(unpick.decisions()).isEmpty();
+  }
+
+  private long revokeUnder(String prefix) {
+    var only = new Selector(null, null, prefix);
+    var order = new Ruling.Revoke("bot", 0, Long.MAX_VALUE, null, null, null, null, only, null);
+    return unpick
+        .finish(unpick.order(new Control.Revoke(unpick.author(), List.of(order), true)))
+        .id();
+  }
+
+  private void forget(long repair, String member) {
     Group coordinator = unpick.cluster().coordinator();
     coordinator.stop(0);
     Codec<ObjectNode> json = Codec.json(ObjectNode.class);
     ObjectNode stored =
-        json.decode(requireNonNull(coordinator.store().get(Spaces.REPAIRS, Keys.of(earlier))));
+        json.decode(requireNonNull(coordinator.store().get(Spaces.REPAIRS, Keys.of(repair))));
     var put =
-        new Batch.Put(
-            Spaces.REPAIRS, Keys.of(earlier), json.encode(stored.remove(List.of("earliestClock"))));
+        new Batch.Put(Spaces.REPAIRS, Keys.of(repair), json.encode(stored.remove(List.of(member))));
     long last = coordinator.store().lastBatch();
     coordinator.commit(new Batch(last + 1, last, List.of(put), List.of(), List.of(), 0));
     coordinator.start();
-
-    assertThat(unpick.order(order).id()).isGreaterThan(earlier);
   }
 }

@@ -27,7 +27,6 @@ import dev.unpick.model.view.Page;
 import dev.unpick.model.view.QuestionItem;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.testkit.BillingServices.Sum;
-import dev.unpick.testsupport.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -224,9 +223,8 @@ final class LostWorkTest {
 
     unpick.reinstate("bot");
 
-    assertThat(balance()).isGreaterThan(100);
-    KnownBug.stillBreaks(
-        () -> assertThat(causes()).anyMatch(cause -> cause.startsWith("read-lost")));
+    assertThat(balance()).isEqualTo(107);
+    assertThat(causes()).singleElement().asString().startsWith("read-lost");
   }
 
   @Test

@@ -1,10 +1,5 @@
 package dev.unpick.testkit;
 
-import dev.unpick.core.recovery.LaterOrders;
-import dev.unpick.model.ActionId;
-import dev.unpick.model.api.Problem;
-import dev.unpick.model.view.Amendment;
-import dev.unpick.model.Limits;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -14,18 +9,23 @@ import dev.unpick.core.inspect.Inspection;
 import dev.unpick.core.inspect.Viewer;
 import dev.unpick.core.link.Envelope;
 import dev.unpick.core.link.Frame;
+import dev.unpick.core.recovery.LaterOrders;
+import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Json;
+import dev.unpick.model.Limits;
 import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.DatedKeys;
 import dev.unpick.model.api.Outcome;
+import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Question;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.api.RestoreCommand;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.Selector;
+import dev.unpick.model.view.Amendment;
 import dev.unpick.model.view.Decision;
 import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.DecisionOrder;
@@ -161,7 +161,7 @@ final class RestoreTest {
 
     closeTheLoss();
     unpick.advance(Limits.IDEMPOTENCY_LIFETIME);
-request("pay", "day-2");
+    request("pay", "day-2");
     assertThat(unpick.receivers().standing(WIRE)).hasSize(2);
 
     unpick.revoke("clerk");
@@ -351,7 +351,6 @@ request("pay", "day-2");
     assertThat(bill()).isBetween(lost + 1, 10_000_000_000L);
   }
 
-
   @Test
   void aSecondRestoreToALaterTimeGoesPastTheNumbersOfTheFirst() {
     bill();
@@ -389,8 +388,10 @@ request("pay", "day-2");
       group.goBackTo(group.pointAt(cut));
       group.markRestored(cut, lost);
     }
-    var write = new Command.Invoke(Caller.of("bot"), "", "raise", Json.write(new Sum("bob", 3)), List.of());
-    Supplier<Reply> answer = () -> unpick.cluster().call(unpick.cluster().partitionOf("bank", "bob"), write);
+    var write =
+        new Command.Invoke(Caller.of("bot"), "", "raise", Json.write(new Sum("bob", 3)), List.of());
+    Supplier<Reply> answer =
+        () -> unpick.cluster().call(unpick.cluster().partitionOf("bank", "bob"), write);
 
     unpick.cluster().partitions().forEach(Group::start);
     unpick.cluster().timeline().runFor(Duration.ofSeconds(30));
@@ -401,12 +402,13 @@ request("pay", "day-2");
 
     assertThat(lost.others()).first().asString().contains("ordered amend");
     assertThat(unpick.questions().getFirst().count()).isEqualTo(lost.others().size());
-    assertThat(((Reply.Restored) unpick.cluster().call(coordinator, SHOW)).status().revocations()).hasSize(1);
+    assertThat(((Reply.Restored) unpick.cluster().call(coordinator, SHOW)).status().revocations())
+        .hasSize(1);
     unpick.revoke("bot");
     assertThat(unpick.exists(ACCOUNTS, "bob")).isFalse();
-    assertThat(((Reply.Restored) unpick.cluster().call(coordinator, SHOW)).status().revocations()).isEmpty();
+    assertThat(((Reply.Restored) unpick.cluster().call(coordinator, SHOW)).status().revocations())
+        .isEmpty();
   }
-
 
   private static void payAtLevel(Context context, Sum level) {
     if (context.row(ACCOUNTS, level.account).get(LEVEL) == level.amount) {

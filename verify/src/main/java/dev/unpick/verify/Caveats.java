@@ -34,10 +34,7 @@ record Caveats(ClusterCopy copy, RepairView repair, RevisionScan own, Report rep
         gaps,
         replay.exemptByRepair().getOrDefault(repair.id(), 0L),
         "Actions of this repair that could not be replayed");
-    add(
-        gaps,
-        replacedUnchecked,
-        "Actions that were checked only as later repairs left them");
+    add(gaps, replacedUnchecked, "Actions that were checked only as later repairs left them");
     if (!startIsSure) {
       gaps.add(
           "History has expired, and there is no copy from shortly before the repair. A wrong cell"
@@ -64,7 +61,8 @@ record Caveats(ClusterCopy copy, RepairView repair, RevisionScan own, Report rep
         "Repairs of earlier releases, whose questions stand as they asked them");
     if (copy.hasLostHistory()) {
       trusted.add(
-          "A resume or a restore accounts for missing callers, and for actions that its redo" + " revised twice or to no effect");
+          "A resume or a restore accounts for missing callers, and for actions that its redo"
+              + " revised twice or to no effect");
     }
     return trusted;
   }

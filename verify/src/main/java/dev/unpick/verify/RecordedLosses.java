@@ -16,13 +16,13 @@ final class RecordedLosses implements LostHistory {
   private static final int PAGE = 4096;
 
   private final ClusterCopy copy;
-private final List<Store> stores;
+  private final List<Store> stores;
   private final long firstClock;
   private final List<Action> orphans = new ArrayList<>();
 
   RecordedLosses(ClusterCopy copy) {
     this.copy = copy;
-stores = copy.partitions();
+    stores = copy.partitions();
     firstClock = copy.firstClock();
     for (Store store : stores) {
       var archive = new Archive(store);

@@ -1,11 +1,11 @@
 package dev.unpick.verify;
 
-import java.util.ArrayList;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.oracle.Oracle;
 import dev.unpick.oracle.Report;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;

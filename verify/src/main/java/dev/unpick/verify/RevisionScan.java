@@ -37,7 +37,7 @@ final class RevisionScan {
   long replaced;
 
   /** That of the last action which it has revised. */
- Position last = Position.START;
+  Position last = Position.START;
 
   RevisionScan(ClusterCopy copy, long repair) {
     this.copy = copy;
@@ -85,8 +85,8 @@ final class RevisionScan {
     withoutCode += revision.awaitsCode() ? 1 : 0;
     if (entry.revisions().getLast().repair() != repair) {
       replaced++;
-      }
- last = Position.max(last, entry.action().position());
+    }
+    last = Position.max(last, entry.action().position());
   }
 
   private synchronized void countEffect(EffectId effect, @Nullable EffectView listed) {

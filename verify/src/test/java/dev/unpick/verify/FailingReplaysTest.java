@@ -1,25 +1,26 @@
 package dev.unpick.verify;
 
-import org.junit.jupiter.api.Named;
-import dev.unpick.testkit.TestCluster;
-import dev.unpick.sdk.Context;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.function.Consumer;
-import dev.unpick.sdk.Endpoint;
-import org.junit.jupiter.params.provider.MethodSource;
-import java.util.stream.Stream;
-import dev.unpick.sdk.Service;
-import java.util.Map;
-import dev.unpick.sdk.Table;
-import dev.unpick.testkit.Group;
-import dev.unpick.sdk.EffectKind;
-import dev.unpick.sdk.Field;
-import dev.unpick.core.Settings;
 import static org.assertj.core.api.Assertions.assertThat;
-import dev.unpick.model.history.Status;
+
+import dev.unpick.core.Settings;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Limits;
+import dev.unpick.model.history.Status;
+import dev.unpick.sdk.Context;
+import dev.unpick.sdk.EffectKind;
+import dev.unpick.sdk.Endpoint;
+import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Handler;
+import dev.unpick.sdk.Service;
+import dev.unpick.sdk.Table;
+import dev.unpick.testkit.Group;
+import dev.unpick.testkit.TestCluster;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Named;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** A handler that fails only on a repaired value is asked about, and that repair is right. */
 final class FailingReplaysTest {
@@ -32,7 +33,8 @@ final class FailingReplaysTest {
   private static final Endpoint<Keyed> SELL = new Endpoint<>("shop", "sell", Keyed.class, "key");
   private static final Endpoint<Keyed> TELL = new Endpoint<>("shop", "tell", Keyed.class, "key");
   private static final Endpoint<Noted> NOTE = new Endpoint<>("shop", "note", Noted.class, "key");
-  private static final EffectKind<Keyed> POSTING = EffectKind.into(TELL, "posting").reversedBy(it -> it);
+  private static final EffectKind<Keyed> POSTING =
+      EffectKind.into(TELL, "posting").reversedBy(it -> it);
   private static final String LONG = "x".repeat(Limits.KEY_CHARS + 1);
   private static final Keyed SOUND = new Keyed("a");
 
@@ -47,8 +49,14 @@ final class FailingReplaysTest {
         Named.of("a posting's empty key", it -> it.effect("e", POSTING, "r", new Keyed(""))),
         Named.of("a long reference", it -> it.effect("e", POSTING, LONG, SOUND)),
         Named.of("a long sequence", it -> it.serial(LONG, "n")),
-        Named.of("too much output", it -> it.call("c", NOTE, new Noted("a", "x".repeat(Limits.OUTPUT_CHARS)))),
-        Named.of("an error", _ -> { throw new NoClassDefFoundError("gone"); }));
+        Named.of(
+            "too much output",
+            it -> it.call("c", NOTE, new Noted("a", "x".repeat(Limits.OUTPUT_CHARS)))),
+        Named.of(
+            "an error",
+            _ -> {
+              throw new NoClassDefFoundError("gone");
+            }));
   }
 
   @ParameterizedTest
@@ -60,11 +68,15 @@ final class FailingReplaysTest {
             .effect(POSTING)
             .handler(Handler.of(TELL, 1, (_, _) -> {}))
             .handler(Handler.of(NOTE, 1, (_, _) -> {}))
-            .handler(Handler.of(SELL, 1, (context, sale) -> {
-              if (context.row(ITEMS, sale.key).get(PRICE) == 5) {
-                mistake.accept(context);
-              }
-            }))
+            .handler(
+                Handler.of(
+                    SELL,
+                    1,
+                    (context, sale) -> {
+                      if (context.row(ITEMS, sale.key).get(PRICE) == 5) {
+                        mistake.accept(context);
+                      }
+                    }))
             .build();
     var unpick = TestCluster.of(new Catalog().add(shop, 1), Settings.defaults("test"));
     unpick.as("ann").insert(ITEMS, "tea", Map.of("price", 5));
@@ -73,7 +85,9 @@ final class FailingReplaysTest {
     unpick.revoke("bot");
 
     var stores = unpick.cluster().groups().stream().map(Group::store).toList();
-    var verifier = new RepairVerifier(new ClusterCopy(unpick.now(), unpick.cluster().catalog(), stores), 1, null);
+    var verifier =
+        new RepairVerifier(
+            new ClusterCopy(unpick.now(), unpick.cluster().catalog(), stores), 1, null);
     Verification found = verifier.verify(verifier.oracle());
 
     assertThat(found.actions()).containsEntry(Status.AWAITING_DECISION, 1L);

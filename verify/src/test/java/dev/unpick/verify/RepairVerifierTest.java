@@ -295,7 +295,6 @@ final class RepairVerifierTest {
     }
   }
 
-
   @Test
   void aRepairThatWasReplacedBeforeARestoreIsVerified() {
     repair();
@@ -311,5 +310,4 @@ final class RepairVerifierTest {
 
     assertThat(verify(shop.copy(), null).result()).isEqualTo(Result.VERIFIED);
   }
-
 }

@@ -1,27 +1,28 @@
 package dev.unpick.verify;
 
-import dev.unpick.model.history.Ruling;
-import dev.unpick.model.api.Control;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.unpick.core.Settings;
 import dev.unpick.model.ActionId;
-import dev.unpick.testkit.TestCluster;
-import dev.unpick.sdk.Context;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
+import dev.unpick.model.history.Ruling;
+import dev.unpick.sdk.Context;
 import dev.unpick.sdk.Endpoint;
-import org.junit.jupiter.api.BeforeEach;
+import dev.unpick.sdk.Field;
+import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Row;
 import dev.unpick.sdk.Service;
-import java.time.Duration;
-import java.util.Map;
-import org.junit.jupiter.api.Test;
 import dev.unpick.sdk.Table;
-import dev.unpick.testkit.Group;
-import dev.unpick.sdk.Field;
 import dev.unpick.testkit.Actor;
-import dev.unpick.core.Settings;
-import static org.assertj.core.api.Assertions.assertThat;
+import dev.unpick.testkit.Group;
+import dev.unpick.testkit.TestCluster;
+import java.time.Duration;
 import java.util.List;
-import dev.unpick.model.Catalog;
-import dev.unpick.sdk.Handler;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 /** Repairs that were published in an outage, and whose revisions a later one has replaced. */
 final class ReplacedRepairsTest {
@@ -33,20 +34,24 @@ final class ReplacedRepairsTest {
   private static final Field<Long> PRICE = ITEMS.integer("price");
   private static final Field<Long> SHELF = ITEMS.integer("shelf");
   private static final Field<Long> SIGN = ITEMS.integer("sign");
-  private static final Endpoint<Item> REPRICE = new Endpoint<>("shop", "reprice", Item.class, "key");
+  private static final Endpoint<Item> REPRICE =
+      new Endpoint<>("shop", "reprice", Item.class, "key");
   private static final Endpoint<Item> OFFER = new Endpoint<>("shop", "offer", Item.class, "key");
 
   private final Catalog catalog =
       new Catalog()
           .add(Service.named("depot").tables(SUPPLIES).build(), 1)
-          .add(Service.named("shop").tables(ITEMS)
-              .handler(Handler.of(REPRICE, 1, ReplacedRepairsTest::reprice).writes(PRICE))
-              .handler(Handler.of(OFFER, 1, ReplacedRepairsTest::offer).writes(PRICE, SIGN))
-              .build(), 1);
+          .add(
+              Service.named("shop")
+                  .tables(ITEMS)
+                  .handler(Handler.of(REPRICE, 1, ReplacedRepairsTest::reprice).writes(PRICE))
+                  .handler(Handler.of(OFFER, 1, ReplacedRepairsTest::offer).writes(PRICE, SIGN))
+                  .build(),
+              1);
   private final TestCluster unpick = TestCluster.of(catalog, Settings.defaults("test"));
   private final Group depot = unpick.cluster().group(1);
   private RepairView first;
- private ActionId moved;
+  private ActionId moved;
 
   private static void reprice(Context context, Item item) {
     context.row(ITEMS, item.key).set(PRICE, 2 * context.lookUp(SUPPLIES, item.key).get(COST));
@@ -84,8 +89,13 @@ final class ReplacedRepairsTest {
 
   @Test
   void soIsOneThatOvertookIt() {
-    RepairView second = unpick.order(new Control.Amend(unpick.author(), null, List.of(Ruling.Verdict.cancel(moved)), false));
- second = unpick.await(unpick.order(new Control.Apply(unpick.author(), second.id(), null)), RepairView.State.DONE);
+    RepairView second =
+        unpick.order(
+            new Control.Amend(unpick.author(), null, List.of(Ruling.Verdict.cancel(moved)), false));
+    second =
+        unpick.await(
+            unpick.order(new Control.Apply(unpick.author(), second.id(), null)),
+            RepairView.State.DONE);
     assertThat(second.overtakes()).isTrue();
     depot.start();
     unpick.finish(first);
@@ -96,8 +106,11 @@ final class ReplacedRepairsTest {
 
   private void assertVerified(RepairView repair) {
     var stores = unpick.cluster().groups().stream().map(Group::store).toList();
-    var verifier = new RepairVerifier(new ClusterCopy(unpick.now(), catalog, stores), repair.id(), null);
+    var verifier =
+        new RepairVerifier(new ClusterCopy(unpick.now(), catalog, stores), repair.id(), null);
     Verification found = verifier.verify(verifier.oracle());
-    assertThat(found.result()).as("%s %s", found.gaps(), found.examples()).isEqualTo(Verification.Result.VERIFIED);
+    assertThat(found.result())
+        .as("%s %s", found.gaps(), found.examples())
+        .isEqualTo(Verification.Result.VERIFIED);
   }
 }

@@ -1,24 +1,25 @@
 package dev.unpick.backup.objects;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.io.IOException;
-import org.junit.jupiter.api.io.TempDir;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
-import org.junit.jupiter.api.Timeout;
-import java.net.InetAddress;
-import javax.net.ssl.SSLContext;
-import java.time.Duration;
-import org.junit.jupiter.api.Test;
-import javax.net.ssl.KeyManagerFactory;
-import java.util.ArrayList;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.net.ServerSocket;
-import static org.assertj.core.api.Assertions.assertThat;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import org.junit.jupiter.api.AfterEach;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.security.KeyStore;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A store stops reading one upload over TLS, and keeps the connection. */
 @Timeout(value = 90, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -40,8 +41,15 @@ class StalledUploadTest {
 
   @Test
   void theUploadIsGivenUp() throws Exception {
-    try (ServerSocket server = trustedTls().getServerSocketFactory().createServerSocket(0, 9, InetAddress.getLoopbackAddress());
-        var store = new S3Store(BucketUrl.parse("https://127.0.0.1:" + server.getLocalPort() + "/bucket"), SeaweedServer.KEYS, Duration.ofSeconds(10))) {
+    try (ServerSocket server =
+            trustedTls()
+                .getServerSocketFactory()
+                .createServerSocket(0, 9, InetAddress.getLoopbackAddress());
+        var store =
+            new S3Store(
+                BucketUrl.parse("https://127.0.0.1:" + server.getLocalPort() + "/bucket"),
+                SeaweedServer.KEYS,
+                Duration.ofSeconds(10))) {
       Thread.ofPlatform().daemon().start(() -> stall(server));
 
       assertThatThrownBy(() -> store.put("log", new byte[(int) S3Store.PART_BYTES]))

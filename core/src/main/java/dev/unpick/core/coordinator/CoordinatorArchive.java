@@ -41,8 +41,6 @@ public final class CoordinatorArchive {
     return repairs.coordinatorState().horizon;
   }
 
-  
-
   /** Whether a repair also does again what a resume or a restore may have lost. */
   public boolean redoes(long repair) {
     return repairs.findOrThrow(repair).redo != null;
@@ -51,7 +49,10 @@ public final class CoordinatorArchive {
   /** Whether it redoes others, or a lost history may have published under its number. */
   public boolean mayRepeatWork(long id) {
     Repair repair = repairs.find(id);
-    return repair == null || repair.redo != null || repair.mayHaveRunBefore || repair.kind == Repair.Kind.LOST
+    return repair == null
+        || repair.redo != null
+        || repair.mayHaveRunBefore
+        || repair.kind == Repair.Kind.LOST
         || repair.createdMicros <= repairs.coordinatorState().wentBackMicros;
   }
 

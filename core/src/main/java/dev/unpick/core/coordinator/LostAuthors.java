@@ -1,11 +1,13 @@
 package dev.unpick.core.coordinator;
 
+import dev.unpick.model.api.Question;
 import dev.unpick.model.history.Ruling;
 import java.util.List;
 import java.util.stream.LongStream;
-import dev.unpick.model.api.Question;
 
-/** Nobody knows who gave the orders that the coordinator has lost, so each revocation lists them. */
+/**
+ * Nobody knows who gave the orders that the coordinator has lost, so each revocation lists them.
+ */
 final class LostAuthors {
   private final RepairStore repairStore;
   private List<Long> lost = List.of();
@@ -20,7 +22,8 @@ final class LostAuthors {
   void ask(Repair repair, long now) {
     CoordinatorState state = repairStore.coordinatorState();
     if (state.wentBackMicros <= state.horizon
-        || repair.rulingsOf(Ruling.Revoke.class).stream().allMatch(it -> it.sinceMicros() > state.wentBackMicros)) {
+        || repair.rulingsOf(Ruling.Revoke.class).stream()
+            .allMatch(it -> it.sinceMicros() > state.wentBackMicros)) {
       return;
     }
     if (foundAfter != state.wentBackMicros) {
@@ -30,7 +33,8 @@ final class LostAuthors {
     var question = new Question.Key(repair.id, Question.Kind.UNKNOWN_AUTHOR, "");
     for (long id : lost) {
       Repair other = repairStore.findOrThrow(id);
-      if (other.phase() != Phase.DISCARDED && (other.doneMicros == 0 || other.doneMicros >= state.horizon)) {
+      if (other.phase() != Phase.DISCARDED
+          && (other.doneMicros == 0 || other.doneMicros >= state.horizon)) {
         repairStore.questions().add(question, null, "Repair " + id, now);
       }
     }

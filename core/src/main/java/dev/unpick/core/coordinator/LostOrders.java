@@ -1,18 +1,18 @@
 package dev.unpick.core.coordinator;
 
-import java.util.Set;
-import dev.unpick.model.history.Ruling;
-import java.util.stream.LongStream;
 import dev.unpick.core.control.Directive;
 import dev.unpick.core.control.Lineage;
 import dev.unpick.core.control.Report;
 import dev.unpick.core.recovery.LeaderTerms;
 import dev.unpick.core.revocation.PrincipalState;
 import dev.unpick.model.api.Control;
+import dev.unpick.model.history.Ruling;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.LongStream;
 
 /**
  * Brings the coordinator's books up to what one partition has from a history that is lost. Each
@@ -56,12 +56,14 @@ final class LostOrders {
         .forEach(draft -> publishing.add(draft.epoch()));
     boolean published = theirs.lastDone() > repairStore.coordinatorState().lastDone;
     report.withheld().forEach(this::keepWithheld);
-    letGo = repairStore.active(
-            it -> it.phase() == Phase.WITHHELD
-                && it.attempt != null
-                && it.epoch() <= common.lastEpoch()
-                && it.epoch() < theirs.lastDone()
-                && !report.withheld().contains(it.id));
+    letGo =
+        repairStore.active(
+            it ->
+                it.phase() == Phase.WITHHELD
+                    && it.attempt != null
+                    && it.id <= footing.obeyed().mark()
+                    && it.epoch() < theirs.lastDone()
+                    && !report.withheld().contains(it.id));
     for (Repair repair : repairStore.open()) {
       if (repair.id <= footing.obeyed().mark()) {
         repair.mayHaveRunBefore = true;

@@ -1,22 +1,22 @@
 package dev.unpick.core.coordinator;
 
-import dev.unpick.model.api.RepairView;
-import dev.unpick.core.state.Staging;
-import java.util.stream.Stream;
-import java.time.temporal.ChronoUnit;
 import dev.unpick.core.recovery.LaterOrders;
-import java.time.Instant;
-import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.Map;
 import dev.unpick.core.revocation.PrincipalState;
 import dev.unpick.core.revocation.RevocationCopy;
 import dev.unpick.core.revocation.RevocationLog;
+import dev.unpick.core.state.Staging;
+import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Store;
 import dev.unpick.model.view.RestoreStatus.LaterRevocation;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** What has been ordered in a coordinator's store, done or not. It outlives the store. */
 public final class OrderedRevocations {
@@ -33,7 +33,8 @@ public final class OrderedRevocations {
   public OrderedRevocations(Store coordinator) {
     var repairs = new RepairStore(new Staging(coordinator, 0, 1));
     log = new RevocationCopy(coordinator).open();
-    open = repairs.open().stream().flatMap(it -> it.rulingsOf(Ruling.Revoke.class).stream()).toList();
+    open =
+        repairs.open().stream().flatMap(it -> it.rulingsOf(Ruling.Revoke.class).stream()).toList();
     repairs.active(_ -> true).forEach(it -> active.put(it.id, it.orders));
     Repair last = repairs.find(repairs.coordinatorState().lastRepair);
     lastCreatedMicros = last == null ? 0 : last.createdMicros;
@@ -46,7 +47,8 @@ public final class OrderedRevocations {
         all.log.blocked().stream()
             .filter(name -> !blockOf(name).equals(all.blockOf(name)))
             .toList();
-    return new LaterOrders(all.since(this), blocked, othersIn(new RepairStore(new Staging(later, 0, 1))));
+    return new LaterOrders(
+        all.since(this), blocked, othersIn(new RepairStore(new Staging(later, 0, 1))));
   }
 
   private PrincipalState blockOf(String principal) {
@@ -67,12 +69,23 @@ public final class OrderedRevocations {
           .filter(it -> repair.kind == Repair.Kind.ORDERED && !it.principal().startsWith("$"))
           .filter(it -> !active.getOrDefault(id, List.of()).contains(it))
           .filter(it -> !revokes || !List.of("revoke", "apply").contains(it.command()))
-          .map(it -> "At %s, %s ordered %s in what was repair %d: %s".formatted(
-              Instant.EPOCH.plus(it.atMicros(), ChronoUnit.MICROS), it.principal(), it.command(), id, it.reason()))
+          .map(
+              it ->
+                  "At %s, %s ordered %s in what was repair %d: %s"
+                      .formatted(
+                          Instant.EPOCH.plus(it.atMicros(), ChronoUnit.MICROS),
+                          it.principal(),
+                          it.command(),
+                          id,
+                          it.reason()))
           .forEach(lines::add);
     }
-    return lines.size() <= MOST_LISTED ? lines
-        : Stream.concat(lines.stream().limit(MOST_LISTED), Stream.of("There were %d more orders".formatted(lines.size() - MOST_LISTED))).toList();
+    return lines.size() <= MOST_LISTED
+        ? lines
+        : Stream.concat(
+                lines.stream().limit(MOST_LISTED),
+                Stream.of("There were %d more orders".formatted(lines.size() - MOST_LISTED)))
+            .toList();
   }
 
   private List<LaterRevocation> since(OrderedRevocations cut) {

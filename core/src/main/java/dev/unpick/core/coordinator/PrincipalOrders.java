@@ -109,8 +109,6 @@ final class PrincipalOrders {
         .orElse(new Ruling.Moment(null, null, earliest));
   }
 
-  
-
   private @Nullable Repair twin(String content) {
     Long id = known.get(content);
     Repair repair = id == null ? null : repairStore.findOrThrow(id);

@@ -1,16 +1,17 @@
 package dev.unpick.core.coordinator;
 
-import dev.unpick.model.api.Control;
-import dev.unpick.core.recovery.LaterOrders;
-import dev.unpick.model.history.Ruling;
-import java.util.List;
-import dev.unpick.core.revocation.PrincipalState;
 import dev.unpick.core.recovery.LastRestore;
+import dev.unpick.core.recovery.LaterOrders;
+import dev.unpick.core.revocation.PrincipalState;
+import dev.unpick.model.api.Control;
+import dev.unpick.model.history.Ruling;
 import java.util.ArrayList;
+import java.util.List;
 
 /**
- * Acts on what a restore knows of later orders, before the coordinator answers anybody. One repair's
- * record stands for them all: it blocks whom they had blocked, and its question lists the rest.
+ * Acts on what a restore knows of later orders, before the coordinator answers anybody. One
+ * repair's record stands for them all: it blocks whom they had blocked, and its question lists the
+ * rest.
  */
 final class RestoredOrders {
   private static final Control.Author AUTHOR =
@@ -42,6 +43,7 @@ final class RestoredOrders {
     repairStore.revocations().append(blocked);
     repairStore.discard(record);
     restore.blockedBy(record.id);
-    lost.others().forEach(it -> repairStore.questions().add(LossQuestions.of(record.id), null, it, now));
+    lost.others()
+        .forEach(it -> repairStore.questions().add(LossQuestions.of(record.id), null, it, now));
   }
 }

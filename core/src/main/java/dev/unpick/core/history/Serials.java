@@ -90,7 +90,7 @@ public final class Serials {
     replayed = staging.table(Spaces.SERIALS, Tables.Serials.CLAIMS, Claim::key, GRANTED);
     lost = staging.register(Spaces.SERIALS, Tables.Serials.LOST, Codec.NUMBER, 0L);
     least = staging.register(Spaces.SERIALS, Tables.Serials.LEAST, Codec.NUMBER, 0L);
-shard = partition - service.firstPartition();
+    shard = partition - service.firstPartition();
     shards = service.partitions();
   }
 

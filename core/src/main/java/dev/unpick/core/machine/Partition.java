@@ -109,7 +109,8 @@ final class Partition implements Machine, Outbox.Host, Repairs.Host {
         Attached.is(parts.service().service())
             ? new Reported(parts, repairs, lookups, runner, outbox, this::requestVerdict)
             : null;
-    coordinatorClient = new CoordinatorClient(parts, reported, repairs, outbox, recovery, lastRestore);
+    coordinatorClient =
+        new CoordinatorClient(parts, reported, repairs, outbox, recovery, lastRestore);
     inbox = new Inbox(parts, repairs, lookups, runner, outbox, lostCalls);
     sentCalls = new SentCalls(parts);
     requests = new Requests(parts, repairs, lookups, runner, coordinatorClient::isBlocked);

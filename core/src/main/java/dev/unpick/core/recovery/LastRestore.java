@@ -22,7 +22,6 @@ import dev.unpick.model.view.Page;
 import dev.unpick.model.view.RestoreStatus;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 
 /**
  * What a restore leaves in each group's store. The first leader takes it for a resume, and outside
@@ -47,7 +46,12 @@ public final class LastRestore {
             Codec.json(RestoreStatus.class),
             RestoreStatus.NONE);
     birth = staging.register(Spaces.BACKUP, Tables.Backup.BIRTH, Codec.NUMBER, 0L);
-    later = staging.register(Spaces.BACKUP, Tables.Backup.LATER_ORDERS, Codec.json(LaterOrders.class), LaterOrders.NONE);
+    later =
+        staging.register(
+            Spaces.BACKUP,
+            Tables.Backup.LATER_ORDERS,
+            Codec.json(LaterOrders.class),
+            LaterOrders.NONE);
   }
 
   /**
@@ -55,7 +59,8 @@ public final class LastRestore {
    *
    * @param originMicros the coordinator's first commit time
    */
-  public static Batch mark(int group, Store store, long originMicros, long cutMicros, long now, LaterOrders lost) {
+  public static Batch mark(
+      int group, Store store, long originMicros, long cutMicros, long now, LaterOrders lost) {
     var staging = new Staging(store, 0, 1);
 
     var last = new LastRestore(staging);
@@ -66,9 +71,18 @@ public final class LastRestore {
             cutMicros,
             restored,
             true,
-            group == Catalog.COORDINATOR ? LaterOrders.union(last.status.get().revocations(), lost.revocations()) : List.of()));
+            group == Catalog.COORDINATOR
+                ? LaterOrders.union(last.status.get().revocations(), lost.revocations())
+                : List.of()));
     last.birth.set(originMicros - CLOCKS_APART_MICROS);
-    last.later.set(last.later.get().plus(new LaterOrders(List.of(), lost.blocked(), group == Catalog.COORDINATOR ? lost.others() : List.of())));
+    last.later.set(
+        last.later
+            .get()
+            .plus(
+                new LaterOrders(
+                    List.of(),
+                    lost.blocked(),
+                    group == Catalog.COORDINATOR ? lost.others() : List.of())));
     if (group == Catalog.COORDINATOR) {
       TopologyStore.forget(staging);
     } else if (store.lastBatch() == 0) {
@@ -104,10 +118,24 @@ public final class LastRestore {
   /** The restore's own blocks do not count as orders that were given again. */
   public void blockedBy(long repair) {
     RestoreStatus last = status.get();
-    status.set(new RestoreStatus(last.cutMicros(), last.restoredMicros(), last.held(),
-        last.revocations().stream()
-            .map(it -> it.applied() ? it : new RestoreStatus.LaterRevocation(it.principal(), false, it.sinceMicros(), it.untilMicros(), it.only(), repair))
-            .toList()));
+    status.set(
+        new RestoreStatus(
+            last.cutMicros(),
+            last.restoredMicros(),
+            last.held(),
+            last.revocations().stream()
+                .map(
+                    it ->
+                        it.applied()
+                            ? it
+                            : new RestoreStatus.LaterRevocation(
+                                it.principal(),
+                                false,
+                                it.sinceMicros(),
+                                it.untilMicros(),
+                                it.only(),
+                                repair))
+                .toList()));
   }
 
   public boolean holdsEffects() {

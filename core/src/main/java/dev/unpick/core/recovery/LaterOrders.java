@@ -1,8 +1,8 @@
 package dev.unpick.core.recovery;
 
-import java.util.stream.Stream;
-import java.util.List;
 import dev.unpick.model.view.RestoreStatus;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * What operators had ordered after the time that is restored.
@@ -10,11 +10,15 @@ import dev.unpick.model.view.RestoreStatus;
  * @param blocked the principals that were blocked since, and not let in again
  * @param others a line for each order but those revocations
  */
-public record LaterOrders(List<RestoreStatus.LaterRevocation> revocations, List<String> blocked, List<String> others) {
+public record LaterOrders(
+    List<RestoreStatus.LaterRevocation> revocations, List<String> blocked, List<String> others) {
   public static final LaterOrders NONE = new LaterOrders(List.of(), List.of(), List.of());
 
   public LaterOrders plus(LaterOrders more) {
-    return new LaterOrders(union(revocations, more.revocations), union(blocked, more.blocked), union(others, more.others));
+    return new LaterOrders(
+        union(revocations, more.revocations),
+        union(blocked, more.blocked),
+        union(others, more.others));
   }
 
   static <T> List<T> union(List<T> first, List<T> second) {

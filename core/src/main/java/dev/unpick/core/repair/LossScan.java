@@ -73,6 +73,7 @@ final class LossScan {
   /** Call it when the rulings have come. */
   void begin(long horizon) {
     if (!rulings.losses().isEmpty()) {
+      parts.loss().redoing(rulings.repair(), rulings.losses(), horizon);
       HistoryLost all = rulings.losses().values().stream().reduce(HistoryLost::plus).orElseThrow();
       actions.set(Position.before(Math.max(horizon, all.afterClock())));
       postings.set(actions.get());

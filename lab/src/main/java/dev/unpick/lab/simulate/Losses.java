@@ -1,10 +1,8 @@
 package dev.unpick.lab.simulate;
 
 import dev.unpick.core.coordinator.CoordinatorArchive;
-import dev.unpick.model.Catalog;
-import dev.unpick.model.store.Store;
-import java.util.function.Supplier;
 import dev.unpick.model.ActionId;
+import dev.unpick.model.Catalog;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.codec.HistoryCodec;
@@ -16,6 +14,7 @@ import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Write;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Store;
 import dev.unpick.oracle.LostHistory;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -27,6 +26,7 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 
 /** What resumes and restores have really lost, which no machine knows. */
 final class Losses implements Checker, LostHistory {
@@ -37,7 +37,7 @@ final class Losses implements Checker, LostHistory {
   private final Set<Integer> resumed = new HashSet<>();
   final LostRevisions revisions = new LostRevisions();
   private final Supplier<Store> coordinator;
-private boolean restored;
+  private boolean restored;
 
   Losses(Supplier<Store> coordinator) {
     this.coordinator = coordinator;
@@ -121,7 +121,8 @@ private boolean restored;
 
   @Override
   public boolean mayRepeatWork(long repair) {
-    return (include(Catalog.COORDINATOR) && !restored) || new CoordinatorArchive(coordinator.get()).mayRepeatWork(repair);
+    return (include(Catalog.COORDINATOR) && !restored)
+        || new CoordinatorArchive(coordinator.get()).mayRepeatWork(repair);
   }
 
   boolean hasActions() {

@@ -102,7 +102,7 @@ final class Simulation {
     rollout = new Rollout(new Dice(seed, "rollout"), application, cluster);
     lateService = new LateService(new Dice(seed, "late service"), cluster);
     repairs = new Repairs(cluster);
- losses = new Losses(() -> cluster.coordinator().store());
+    losses = new Losses(() -> cluster.coordinator().store());
     replicas = new Replicas(application.catalog());
     effects = new EffectsHappenOnce(application, cluster, replicas, repairs, rollout, losses);
     setbacks = new Setbacks(new Dice(seed, "setbacks"), features, cluster, this::wentBack);

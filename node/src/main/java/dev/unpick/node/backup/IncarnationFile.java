@@ -1,27 +1,27 @@
 package dev.unpick.node.backup;
 
-import java.util.stream.Stream;
-import java.util.Comparator;
-import java.util.Optional;
-import java.util.Collections;
-import java.util.ArrayList;
-import java.util.List;
-import dev.unpick.storage.file.Folders;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.unpick.backup.Incarnation;
-import dev.unpick.node.auth.KeyRing;
 import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.LayoutRecord;
 import dev.unpick.node.config.NodeSpec;
 import dev.unpick.replication.disk.Durable;
+import dev.unpick.storage.file.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Says which restore a node belongs to. Only nodes of the same one can link. A data folder keeps
- * the one that it began with, and an empty one takes the latest that its peers or the secrets know. There each line has a restore and its nodes' addresses, so that a drill can share the secrets.
+ * the one that it began with, and an empty one takes the latest that its peers or the secrets know.
+ * There each line has a restore and its nodes' addresses, so that a drill can share the secrets.
  */
 public final class IncarnationFile {
   static final String FILE = "incarnation";
@@ -36,14 +36,13 @@ public final class IncarnationFile {
    *
    * @param ofPeers asks the other nodes for their {@link #linkSuffix}
    */
-  public static String adopt(Cluster cluster, NodeSpec node, Folders.Query<List<String>> ofPeers) throws IOException {
+  public static String adopt(Cluster cluster, NodeSpec node, Folders.Query<List<String>> ofPeers)
+      throws IOException {
     if (Files.exists(node.data().resolve(RESTORING))) {
       throw new IllegalArgumentException(
           "The restore of " + node.data() + " has not ended. Run it again");
     }
-    if (!LayoutRecord.exists(node)
-        && !Files.exists(node.data().resolve(FILE))
-        ) {
+    if (!LayoutRecord.exists(node) && !Files.exists(node.data().resolve(FILE))) {
       Optional<String> latest =
           Stream.concat(notedInSecrets(cluster).stream(), ofPeers.run().stream())
               .filter(name -> !name.isEmpty())

@@ -1,6 +1,5 @@
 package dev.unpick.replication.link;
 
-import java.util.function.Consumer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.security.GeneralSecurityException;
@@ -10,6 +9,7 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.HexFormat;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
@@ -50,13 +50,13 @@ final class Handshake {
   private final SecureRandom random = new SecureRandom();
   private final String self;
   private final String secret;
- private final String suffix;
-private final SecretKeySpec key;
+  private final String suffix;
+  private final SecretKeySpec key;
   private final InstantSource clock;
 
   Handshake(String self, String secret, String suffix, InstantSource clock) {
- this.secret = secret;
- this.suffix = suffix;
+    this.secret = secret;
+    this.suffix = suffix;
     this.clock = clock;
     this.self = self;
     this.key = new SecretKeySpec((secret + suffix).getBytes(UTF_8), ALGORITHM);
@@ -64,7 +64,8 @@ private final SecretKeySpec key;
 
   void listen(Connection connection, BiConsumer<String, Lane> proved) {
     Times own = times();
-    String greeting = VERSION + " " + challenge() + " " + own.node() + " " + own.system() + " " + suffix;
+    String greeting =
+        VERSION + " " + challenge() + " " + own.node() + " " + own.system() + " " + suffix;
     connection.expectHandshake(
         frame -> {
           String hello = new String(frame.body(), UTF_8);
@@ -83,19 +84,24 @@ private final SecretKeySpec key;
   }
 
   void dial(Connection connection, String peer, Lane lane, Runnable proved) {
-    expectGreeting(connection, (greeting, theirs) -> {
-      if (theirs.equals(suffix)) {
-        answer(connection, greeting, peer, lane, proved);
-      } else {
-        connection.close(OTHER_RESTORE);
-      }
-    });
+    expectGreeting(
+        connection,
+        (greeting, theirs) -> {
+          if (theirs.equals(suffix)) {
+            answer(connection, greeting, peer, lane, proved);
+          } else {
+            connection.close(OTHER_RESTORE);
+          }
+        });
   }
 
   /** Gives the listener's suffix, once that has proved the secret. Nothing may be sent then. */
   void probe(Connection connection, String peer, Consumer<String> proved) {
-    expectGreeting(connection, (greeting, theirs) ->
-        new Handshake(self, secret, theirs, clock).answer(connection, greeting, peer, Lane.BACKUP, () -> proved.accept(theirs)));
+    expectGreeting(
+        connection,
+        (greeting, theirs) ->
+            new Handshake(self, secret, theirs, clock)
+                .answer(connection, greeting, peer, Lane.BACKUP, () -> proved.accept(theirs)));
   }
 
   /** Gives it with its suffix. */
@@ -113,7 +119,8 @@ private final SecretKeySpec key;
         });
   }
 
-  private void answer(Connection connection, String greeting, String peer, Lane lane, Runnable proved) {
+  private void answer(
+      Connection connection, String greeting, String peer, Lane lane, Runnable proved) {
     String claim = String.join(" ", self, peer, lane.name(), challenge());
     String hello = claim + " " + sign(greeting, claim);
     connection.expectHandshake(

@@ -14,7 +14,12 @@ import org.jspecify.annotations.Nullable;
  * @param suffix a public end of the secret, which keeps the nodes of different restores apart
  */
 public record LinkConfig(
-    String self, Address listen, Map<String, Address> peers, String secret, @Nullable Tls tls, String suffix) {
+    String self,
+    Address listen,
+    Map<String, Address> peers,
+    String secret,
+    @Nullable Tls tls,
+    String suffix) {
 
   public LinkConfig {
     peers = Map.copyOf(peers);
@@ -23,7 +28,8 @@ public record LinkConfig(
     }
   }
 
-  public LinkConfig(String self, Address listen, Map<String, Address> peers, String secret, @Nullable Tls tls) {
+  public LinkConfig(
+      String self, Address listen, Map<String, Address> peers, String secret, @Nullable Tls tls) {
     this(self, listen, peers, secret, tls, "");
   }
 

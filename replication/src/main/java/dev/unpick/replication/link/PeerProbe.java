@@ -1,13 +1,13 @@
 package dev.unpick.replication.link;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.List;
-import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 import java.io.IOException;
 import java.time.InstantSource;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 
 /** Lets a node with an empty folder find out which restore its peers belong to, before it links. */
 public final class PeerProbe {

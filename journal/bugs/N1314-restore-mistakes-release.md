@@ -1,0 +1,7 @@
+# N1314: a restore mistook the release of a time that was uploaded late
+
+- **Found by** an outside check of the backup and of losses, by a model.
+- **How it showed:** It refused the jars of that time, and took later ones.
+- **Cause:** The release was that of the upload.
+- **Fix:** The coordinator's leader notes its release in its store (`RunningRelease`). Backups of 0.5.0 still go by the upload.
+- **Test:** `RestoreTest.aTimeThatWasUploadedAfterADeploymentKeepsItsRelease`, on real nodes.
