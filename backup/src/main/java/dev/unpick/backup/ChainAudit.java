@@ -54,9 +54,14 @@ public final class ChainAudit {
     Optional<Window> next =
         windows.stream().flatMap(it -> it.without(-1, sweptThrough + 1)).findFirst();
     long from = next.map(Window::earliestMicros).orElse(0L);
-    long to =
-        Math.min(
-            next.map(Window::latestMicros).orElse(0L), (from / HOUR_MICROS + 1) * HOUR_MICROS - 1);
+    // Times without a log, as after a clock's jump, go with the hour before them.
+    long following =
+        source
+            .logsFrom((from / HOUR_MICROS + 1) * HOUR_MICROS)
+            .mapToLong(LogFile::time)
+            .findFirst()
+            .orElse(Long.MAX_VALUE);
+    long to = Math.min(next.map(Window::latestMicros).orElse(0L), following - 1);
     boolean isPast = next.isPresent() && to < windows.getLast().latestMicros();
     if (isPast
         && flawIn(from, to).flatMap(_ -> flawIn(from, to)).isPresent()

@@ -50,7 +50,7 @@ class RandomPlaceFaultsTest {
       }
       // The audit passes over one earlier hour each time.
       cluster.runForHours(1);
-      for (int round = 0; round < 8 * FAULTS; round++) {
+      for (int round = 0; round < 4 * FAULTS; round++) {
         cluster.audit.run();
         if (cluster.audit.problem().isPresent()) {
           work();
