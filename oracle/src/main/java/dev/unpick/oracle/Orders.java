@@ -356,6 +356,16 @@ final class Orders {
     // In 0.3.0 a void's follow-up gave a plain undo, and a rebooking ended every order.
     boolean answered = all.stream().anyMatch(order -> order.is(Choice.ANSWERED));
     int ended = answered ? 1 + new Standing(all).last(order -> isWhole(order, subject)) : 0;
+    // It also took an amendment back with an order to run, which stood in for all before it.
+    ended =
+        Math.max(
+            ended,
+            new Standing(all)
+                .last(
+                    order ->
+                        order.is(Choice.REPLACE)
+                            && !order.givesInput()
+                            && isWhole(order, subject)));
     return new Standing(all.stream().skip(ended).filter(this::stands).toList());
   }
 
