@@ -36,7 +36,7 @@ final class StoredCluster implements AutoCloseable {
   final UnpickClient client;
   final Operator operator;
 
-  private final ShopCluster setUp;
+  final ShopCluster setUp;
   private final List<Node> nodes = new ArrayList<>();
   private final HttpServer carrier =
       HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);

@@ -20,8 +20,8 @@ import java.util.zip.ZipOutputStream;
 
 /**
  * Writes a data folder for {@link StoredDataTest} into a new zip file. The nodes stop once, which
- * checkpoints everything, and then crash, which leaves later work in the Raft log alone. With a
- * second argument it plays {@link StoredOrders}.
+ * checkpoints everything, and then crash, which leaves later work in the Raft log alone. A second
+ * argument names the class of another story: {@link StoredOrders} or {@link StoredSite}.
  */
 final class StoredDataWriter {
   private StoredDataWriter() {}
@@ -34,7 +34,7 @@ final class StoredDataWriter {
                 "--enable-native-access=ALL-UNNAMED",
                 "-cp",
                 System.getProperty("java.class.path"),
-                (arguments.length > 1 ? StoredOrders.class : Story.class).getName(),
+                arguments.length > 1 ? arguments[1] : Story.class.getName(),
                 folder.toString())
             .inheritIO()
             .start()
@@ -49,10 +49,10 @@ final class StoredDataWriter {
   /** Leaves out the keys, and the working files that a start deletes unread. */
   private static void pack(Path folder, Path archive) throws IOException {
     try (var zip = new ZipOutputStream(Files.newOutputStream(archive, CREATE_NEW));
-        Stream<Path> paths = Files.walk(folder.resolve("data"))) {
+        Stream<Path> paths = Files.walk(folder)) {
       for (Path file : paths.filter(Files::isRegularFile).sorted().toList()) {
         String name = folder.relativize(file).toString();
-        if (!name.contains(".scratch/")) {
+        if (name.matches("(data|backup)/.*") && !name.contains(".scratch/")) {
           zip.putNextEntry(new ZipEntry(name));
           Files.copy(file, zip);
         }

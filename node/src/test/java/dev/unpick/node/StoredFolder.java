@@ -99,7 +99,9 @@ final class StoredFolder {
       for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
         Path file = folder.resolve(entry.getName());
         Files.createDirectories(file.getParent());
-        Files.copy(zip, file);
+        if (!file.endsWith("original")) { // It would show that these are copies of the disks.
+          Files.copy(zip, file);
+        }
       }
     }
   }

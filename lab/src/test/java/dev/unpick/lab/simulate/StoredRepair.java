@@ -103,7 +103,7 @@ record StoredRepair(long stoppedAt, List<List<Batch>> logs, List<Attempt> receiv
     }
   }
 
-  private static MemoryCluster start(Dice dice) {
+  static MemoryCluster start(Dice dice) {
     Settings usual = Settings.defaults("market");
     var settings =
         new Settings(

@@ -35,7 +35,17 @@ class StoredRepairTest {
         "draft-about-to-change"
       })
   void theThirdReleasesRepairIsFinished(String name) throws IOException {
-    try (var file = getClass().getResourceAsStream("/stored/0.3.0/" + name + ".gz")) {
+    finish("0.3.0/" + name);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"overtaker", "outage", "loss"})
+  void soAreTheFifthReleasesTroubledOnes(String name) throws IOException {
+    finish("63cfa9c3/" + name);
+  }
+
+  private void finish(String name) throws IOException {
+    try (var file = getClass().getResourceAsStream("/stored/" + name + ".gz")) {
       StoredRepair stored = StoredRepair.read(Objects.requireNonNull(file));
       for (int seed = 0; seed < SEEDS; seed++) {
         finish(stored, seed);
@@ -64,8 +74,9 @@ class StoredRepairTest {
     }
     cluster.settle();
 
-    List<RepairView> repairs = List.of(repair(cluster, 1));
-    assertThat(repairs.getFirst().state()).isEqualTo(RepairView.State.DONE);
+    var all = new Control.ListRepairs(Long.MAX_VALUE, 100);
+    List<RepairView> repairs = ((Reply.Repairs) cluster.call(cluster.coordinator(), all)).repairs();
+    assertThat(repairs).map(RepairView::state).containsOnly(RepairView.State.DONE);
     var stores = cluster.partitions().stream().map(Group::store).toList();
     var audit = new OutsideAudit();
     Report report =
@@ -78,7 +89,7 @@ class StoredRepairTest {
     assertThat(outside.decisions()).isEmpty();
   }
 
-  private static RepairView repair(MemoryCluster cluster, long id) {
+  static RepairView repair(MemoryCluster cluster, long id) {
     var reply = (Reply.Repairs) cluster.call(cluster.coordinator(), new Control.Show(id));
     return reply.repairs().getFirst();
   }

@@ -1,0 +1,55 @@
+package dev.unpick.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.unpick.backup.Backup;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.node.backup.ClusterRestore;
+import dev.unpick.storage.file.Folders;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** If this fails, mend the code: what {@link StoredSite} wrote stands for users' disks. */
+@Timeout(240)
+class StoredSiteTest {
+  @TempDir Path folder;
+
+  @BeforeEach
+  void unpack() throws IOException {
+    new StoredFolder("63cfa9c3/site", Long.MAX_VALUE).unpack(folder);
+  }
+
+  @Test
+  void aJoinedNodeStaysAMember_andTheBackupGoesOn() throws Exception {
+    try (StoredCluster cluster = StoredSite.open(folder)) {
+      assertThat(cluster.operator.nodes().join().node("j")).isPresent();
+      repairsFurther(cluster);
+      var _ = RestoreTest.backedUp(cluster.operator);
+    }
+  }
+
+  @Test
+  void theBackupIsRestored() throws Exception {
+    Folders.delete(folder.resolve("data"));
+    try (var site = new ShopCluster(folder, 3, "", StoredSite.LAYOUT);
+        Backup backup = Backup.open(site.cluster.backup().url())) {
+      long now = System.currentTimeMillis();
+      var _ =
+          new ClusterRestore(site.cluster, site.cluster.nodes(), backup, backup.latestCut(), now)
+              .run(false, _ -> {});
+    }
+    try (StoredCluster cluster = StoredSite.open(folder)) {
+      repairsFurther(cluster);
+    }
+  }
+
+  private static void repairsFurther(StoredCluster cluster) {
+    assertThat(cluster.read("shop", "accounts", "ann", "owed").asLong()).isEqualTo(250 + 2500);
+    cluster.awaitState(cluster.revoke("cake-bot", true), RepairView.State.DONE);
+    assertThat(cluster.read("shop", "accounts", "ann", "owed").asLong()).isEqualTo(250 + 400);
+  }
+}
