@@ -49,6 +49,7 @@ final class AuditTrail {
         switch (command) {
           case AuditCommand.Note note -> List.of(add(note, now));
           case AuditCommand.NoteVerification note -> List.of(addVerification(note, now));
+          case AuditCommand.NameAccount naming -> List.of(name(naming, now));
           case AuditCommand.ListVerifications(long repair) ->
               verificationsOf(repair).map(this::entry).toList();
           case AuditCommand.ListEntries(long before, int limit) ->
@@ -60,8 +61,17 @@ final class AuditTrail {
   }
 
   private AuditEntry add(AuditCommand.Note note, long now) {
+    return add(note, Hashes.of(0, Json.write(note)), now);
+  }
+
+  private AuditEntry name(AuditCommand.NameAccount naming, long now) {
+    var author = new Control.Author(naming.name(), "Its first sign-on", naming.account());
+    var note = new AuditCommand.Note(author, "account", naming.account());
+    return add(note, Hashes.of(1, naming.account()), now);
+  }
+
+  private AuditEntry add(AuditCommand.Note note, long order, long now) {
     Control.Author author = note.author();
-    long order = Hashes.of(0, Json.write(note));
     Long earlier = author.idempotencyKey().isEmpty() ? null : numbersByOrder.get(order);
     if (earlier != null) {
       return entry(earlier);

@@ -9,6 +9,9 @@ public sealed interface AuditCommand extends Command {
   record NoteVerification(Control.Author author, long repair, String detail)
       implements AuditCommand {}
 
+  /** Names a provider's account, unless it has a name. Answered with the entry that named it. */
+  record NameAccount(String account, String name) implements AuditCommand {}
+
   /** A repair's latest, newest first. */
   record ListVerifications(long repair) implements AuditCommand {}
 

@@ -115,6 +115,10 @@ public record Identity(Caller caller, Role role, Scope scope, Instant expires) {
     return new Identity(new Caller(principal(), via), role, scope, expires);
   }
 
+  public Identity named(String other) {
+    return new Identity(new Caller(other, caller.via()), role, scope, expires);
+  }
+
   public Identity until(Instant other) {
     return new Identity(caller, role, scope, other);
   }

@@ -66,6 +66,13 @@ final class AuditRoutes {
     }
   }
 
+  /** The name under which an account first signed on, which is this one if it never has. */
+  String nameOf(String account, String name) {
+    var naming = new AuditCommand.NameAccount(account, name);
+    Reply reply = groups.execute(Catalog.COORDINATOR, List.of(naming)).join().getFirst();
+    return entriesOrThrow(reply).getFirst().principal();
+  }
+
   /** It does not wait for the coordinator, which this person may have come to bring back. */
   void noteSignOn(Identity person, String issuer) {
     if (person.may(Permission.INSPECT)) {

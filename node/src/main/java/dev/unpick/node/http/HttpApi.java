@@ -84,7 +84,7 @@ public final class HttpApi implements AutoCloseable {
     oidc = OidcClient.of(layout.oidc());
     oidc.map(OidcClient::start).ifPresent(credentials::trust);
     metrics.watchOidc(() -> oidc.flatMap(OidcClient::trouble).isPresent());
-    new SignOnRoutes(oidc, credentials, audit, groups.clock()).mount(routes);
+    new SignOnRoutes(oidc, credentials, audit).mount(routes);
     new WebhookRoutes(groups).mount(routes);
     new AdminRoutes(cluster, groups, audit).mount(routes);
     new StatusRoutes(

@@ -55,7 +55,7 @@ final class ClaimMapping {
                             .formatted(groupsClaim, held.isMissingNode() ? "missing" : held)));
     String name = requireNonNullElse(group.principalClaim(), "sub");
     String principal = text(claims, name);
-    if (name.equals("email") && !claims.path("email_verified").asBoolean(true)) {
+    if (name.matches("/?email") && !claims.path("email_verified").asBoolean(true)) {
       throw forbid("The provider has not verified the token's email address");
     }
     List<String> labels = labels(group, label -> text(claims, label));

@@ -33,6 +33,7 @@ import dev.unpick.client.RefusedException;
 import dev.unpick.client.wire.SignOn;
 import dev.unpick.model.api.Problem;
 import dev.unpick.node.auth.ExternalTokens;
+import dev.unpick.node.auth.Identity;
 import dev.unpick.node.config.OidcConfig;
 import java.io.IOException;
 import java.net.URI;
@@ -49,7 +50,7 @@ public final class OidcClient implements AutoCloseable {
   /** What the provider says of a sign-on. */
   public sealed interface Progress {}
 
-  public record SignedOn(String idToken) implements Progress {}
+  public record SignedOn(Identity claimed, String subject) implements Progress {}
 
   public record Pending(boolean slowDown) implements Progress {}
 
@@ -143,7 +144,7 @@ public final class OidcClient implements AutoCloseable {
     TokenResponse response = send(request.build(), OIDCTokenResponseParser::parse);
     if (response.indicatesSuccess()) {
       String token = response.toSuccessResponse().getTokens().toOIDCTokens().getIDTokenString();
-      return new SignedOn(offered(token, "ID tokens"));
+      return tokens.signOn(offered(token, "ID tokens"));
     }
     ErrorObject error = response.toErrorResponse().getErrorObject();
     boolean slowDown = DeviceAuthorizationGrantError.SLOW_DOWN.equals(error);

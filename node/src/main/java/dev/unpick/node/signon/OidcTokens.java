@@ -1,5 +1,6 @@
 package dev.unpick.node.signon;
 
+import dev.unpick.node.auth.Identity;
 import static java.util.Objects.requireNonNullElse;
 
 import com.nimbusds.jose.JOSEException;
@@ -45,14 +46,18 @@ final class OidcTokens implements ExternalTokens {
 
   private record Checked(JWKSet keys, Claims claims) {}
 
+  private record Opened(Checked checked, JWTClaimsSet all) {}
+
   private final OidcProvider provider;
   private final ClaimMapping mapping;
+  private final BearerRule bearers;
   private final DefaultJWTProcessor<JWKSecurityContext> processor = new DefaultJWTProcessor<>();
   private final Map<ByteBuffer, Checked> byDigest = new ConcurrentHashMap<>();
 
   OidcTokens(OidcConfig config, OidcProvider provider) {
     this.provider = provider;
     mapping = new ClaimMapping(config);
+    bearers = new BearerRule(config);
     processor.setJWSTypeVerifier(
         new DefaultJOSEObjectTypeVerifier<>(
             JOSEObjectType.JWT,
@@ -82,7 +87,9 @@ final class OidcTokens implements ExternalTokens {
     ByteBuffer digest = digest(token);
     Checked known = byDigest.get(digest);
     if (known == null || !known.keys.equals(provider.keys(null))) {
-      known = check(token);
+      Opened opened = open(token);
+      known = opened.checked;
+      bearers.require(opened.all, known.claims.identity());
       if (byDigest.size() >= MAX_REMEMBERED) {
         byDigest.clear();
       }
@@ -91,19 +98,33 @@ final class OidcTokens implements ExternalTokens {
     return known.claims;
   }
 
-  private Checked check(String token) {
+  /** For an ID token that this node has just had from the provider. */
+  OidcClient.SignedOn signOn(String idToken) {
+    Opened opened = open(idToken);
+    String subject = opened.all.getSubject();
+    Identity claimed = opened.checked.claims.identity();
+    if (subject == null || claimed.expires().isBefore(Instant.now())) {
+      throw new RefusedException(
+          Problem.UNAUTHENTICATED, "The provider's ID token has expired, or has no sub");
+    }
+    return new OidcClient.SignedOn(claimed, subject);
+  }
+
+  private Opened open(String token) {
     try {
       SignedJWT signed = SignedJWT.parse(token);
       JWKSet keys = provider.keys(signed.getHeader().getKeyID());
       JWTClaimsSet claims = processor.process(signed, new JWKSecurityContext(keys.getKeys()));
       Date notBefore = claims.getNotBeforeTime();
-      return new Checked(
-          keys,
-          new Claims(
-              mapping.identify(
-                  Json.MAPPER.valueToTree(claims.toJSONObject()),
-                  claims.getExpirationTime().toInstant()),
-              notBefore == null ? Instant.MIN : notBefore.toInstant().minus(SKEW)));
+      var checked =
+          new Checked(
+              keys,
+              new Claims(
+                  mapping.identify(
+                      Json.MAPPER.valueToTree(claims.toJSONObject()),
+                      claims.getExpirationTime().toInstant()),
+                  notBefore == null ? Instant.MIN : notBefore.toInstant().minus(SKEW)));
+      return new Opened(checked, claims);
     } catch (RefusedException e) {
       throw e;
     } catch (ParseException | BadJOSEException | JOSEException | RuntimeException e) {

@@ -1,0 +1,11 @@
+# N1504: Another application's token was an operator's
+
+**Found** by an outside check of sign-on, by a model. A wiki's access token ordered and applied a revocation.
+
+**Cause.** Any token with the client's id among its audiences counted.
+
+**Fix.** `BearerRule`: it must be addressed to `audience`, or issued to the cluster's own client. With no `audience` set, an agent's token cannot be told from another application's token of that agent, so that role alone is still taken.
+
+**Test.** `WhoIsWhoTest.anotherApplicationsTokenIsNoOperators`.
+
+**Cost.** A program with another role than `agent` needs `audience`.

@@ -1,0 +1,47 @@
+package dev.unpick.node.signon;
+
+import com.nimbusds.jwt.JWTClaimsSet;
+import dev.unpick.client.RefusedException;
+import dev.unpick.model.api.Problem;
+import dev.unpick.node.auth.Identity;
+import dev.unpick.node.auth.Role;
+import dev.unpick.node.config.OidcConfig;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which of the provider's valid tokens may be sent as they are. A provider may address every
+ * application's tokens to each client in which a person has a role, so the client's id among the
+ * audiences does not show that a token was issued for this cluster.
+ */
+record BearerRule(OidcConfig config) {
+  void require(JWTClaimsSet claims, Identity holder) {
+    boolean isAgent = holder.role() == Role.AGENT;
+    Object party = partyOf(claims);
+    String audience = config.audience();
+    boolean isForUs =
+        audience == null || audience.equals(config.clientId())
+            ? isAgent
+            : claims.getAudience().contains(audience);
+    if (!isForUs && !config.clientId().equals(party)) {
+      throw new RefusedException(
+          Problem.UNAUTHENTICATED,
+          "The token was issued to another application. A person signs on, and a program needs a"
+              + " token for oidc.audience");
+    }
+    String name = holder.principal();
+    if (!isAgent && !name.equals(claims.getSubject()) && !name.equals(party)) {
+      throw new RefusedException(
+          Problem.UNAUTHENTICATED,
+          "The token names its holder by a claim that can change. Sign on with unpick login"
+              + " instead");
+    }
+  }
+
+  /** The client to which it was issued, if it says. */
+  private static @Nullable Object partyOf(JWTClaimsSet claims) {
+    Object sole = claims.getAudience().size() == 1 ? claims.getAudience().getFirst() : null;
+    return claims
+        .getClaims()
+        .getOrDefault("azp", claims.getClaims().getOrDefault("client_id", sole));
+  }
+}
