@@ -118,9 +118,11 @@ export function post(path, body, key) {
   return send(path, { method: "POST", headers, body: JSON.stringify(body) });
 }
 
+const PLAN_STATES = ["waiting", "drafting", "planned"];
+
 /**
  * Posts for one form. An order that has had no answer is repeated under its key and with its first
- * reason, also after a reload.
+ * reason, also after a reload. If that one has since ceased to be a plan, this is another order.
  */
 export function keyedPost(path) {
   const name = `unpick-unanswered ${path} of ${session.identity.principal}`;
@@ -129,9 +131,10 @@ export function keyedPost(path) {
     last = null;
     sessionStorage.removeItem(name);
   };
-  return async ({ reason, ...order }) => {
+  return async function draft({ reason, ...order }) {
     const text = JSON.stringify(order);
-    if (last?.text === text) doubted.add(last.key);
+    const repeats = last?.text === text;
+    if (repeats) doubted.add(last.key);
     else last = { text, reason, key: newKey() };
     try {
       sessionStorage.setItem(name, JSON.stringify(last));
@@ -141,7 +144,7 @@ export function keyedPost(path) {
     try {
       const answer = await post(path, { ...order, reason: last.reason }, last.key);
       answered();
-      return answer;
+      return repeats && !PLAN_STATES.includes(answer.state) ? draft({ reason, ...order }) : answer;
     } catch (error) {
       if (!error.inDoubt) answered();
       throw error;

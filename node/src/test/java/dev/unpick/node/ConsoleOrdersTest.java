@@ -366,6 +366,27 @@ class ConsoleOrdersTest {
     assertThat(await(colleague.list(Long.MAX_VALUE, 10))).hasSize(1);
   }
 
+  @Test
+  void aRevocationIsNoRepeatOfOneThatHasBeenAppliedSince() throws Exception {
+    start(Shop.SERVICES);
+    insert("bot", "tea");
+    visit("agent?name=bot");
+    browser.type("reason", "wrong");
+    browser.run(HOLDING_AN_ANSWER);
+    browser.click("Block it and draft a plan");
+    browser.run("return window.saved");
+    await(colleague.apply(1, "Looks right", null));
+    StoredCluster.await("the repair", () -> await(colleague.show(1)).settled());
+    long reinstatement = await(colleague.reinstate("bot", "Mended", true)).id();
+    StoredCluster.await("its end", () -> await(colleague.show(reinstatement)).settled());
+
+    browser.reload();
+    browser.type("reason", "wrong again");
+    browser.click("Block it and draft a plan");
+
+    browser.sees("The plan is ready");
+  }
+
   private static void draftWithoutAnAnswer(ActionId action) {
     visit("amend");
     browser.type("amendments", undo(action));
