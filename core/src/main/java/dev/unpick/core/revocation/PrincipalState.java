@@ -5,11 +5,8 @@ import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.Selector;
-import java.lang.ref.WeakReference;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.WeakHashMap;
 
 /**
  * What has been ordered about one principal or grant.
@@ -23,14 +20,19 @@ public record PrincipalState(
   private static final int HAS_PRIOR = 1;
   private static final int HAS_UNSURE = 2;
   private static final int HAS_CUTS = 4;
+  private static final int NUMBERS_CLOCKS = 8;
   private static final Codec<Selector> SELECTOR = Codec.json(Selector.class);
 
-  /** Every leader keeps each revocation's clock values, one for each partition. They share them. */
-  private static final Map<Map<Integer, Long>, WeakReference<Map<Integer, Long>>> CLOCKS =
-      Collections.synchronizedMap(new WeakHashMap<>());
-
-  static final Codec<PrincipalState> CODEC =
-      new Codec<>(PrincipalState::write, PrincipalState::read);
+  static final Codec<List<PrincipalState>> LIST =
+      new Codec<>(
+          (out, states) -> {
+            var clocks = new SharedClocks();
+            out.list(states, (o, state) -> write(o, state, clocks));
+          },
+          in -> {
+            var clocks = new SharedClocks();
+            return in.list(i -> read(i, clocks));
+          });
 
   /** A revocation, and the repair that made it. */
   public record InForce(long repair, Ruling.Revoke revocation) {
@@ -64,14 +66,14 @@ public record PrincipalState(
     return inForce.stream().map(InForce::revocation).toList();
   }
 
-  private static void write(Encoder out, PrincipalState state) {
+  private static void write(Encoder out, PrincipalState state, SharedClocks clocks) {
     out.text(state.principal)
         .number(state.blockedBy)
         .number(state.blockedMicros)
-        .list(state.inForce, PrincipalState::write);
+        .list(state.inForce, (o, each) -> write(o, each, clocks));
   }
 
-  private static void write(Encoder out, InForce each) {
+  private static void write(Encoder out, InForce each, SharedClocks clocks) {
     Ruling.Revoke revocation = each.revocation;
     Map<Integer, Long> prior = revocation.priorClocks();
     Long unsure = revocation.unsureMicros();
@@ -81,14 +83,15 @@ public record PrincipalState(
         .signed(revocation.untilMicros())
         .optional(revocation.orderedMicros(), Encoder::number)
         .number(
-            (prior == null ? 0 : HAS_PRIOR)
+            NUMBERS_CLOCKS
+                | (prior == null ? 0 : HAS_PRIOR)
                 | (unsure == null ? 0 : HAS_UNSURE)
                 | (cuts == null ? 0 : HAS_CUTS));
     if (cuts != null) {
-      out.map(cuts, Encoder::count, Encoder::number);
+      clocks.write(out, cuts);
     }
     if (prior != null) {
-      out.map(prior, Encoder::count, Encoder::number);
+      clocks.write(out, prior);
     }
     if (unsure != null) {
       out.number(unsure);
@@ -97,32 +100,30 @@ public record PrincipalState(
         .optional(revocation.lastClock(), Encoder::number);
   }
 
-  private static PrincipalState read(Decoder in) {
+  private static PrincipalState read(Decoder in, SharedClocks clocks) {
     String name = in.text();
     return new PrincipalState(
-        name, in.number(), in.number(), in.list(i -> new InForce(i.number(), read(i, name))));
+        name,
+        in.number(),
+        in.number(),
+        in.list(i -> new InForce(i.number(), read(i, name, clocks))));
   }
 
-  private static Ruling.Revoke read(Decoder in, String name) {
+  private static Ruling.Revoke read(Decoder in, String name, SharedClocks clocks) {
     long since = in.signed();
     long until = in.signed();
     Long ordered = in.optional(Decoder::number);
     int parts = in.count();
+    boolean numbered = (parts & NUMBERS_CLOCKS) != 0;
     return new Ruling.Revoke(
         name,
         since,
         until,
         ordered,
-        (parts & HAS_CUTS) == 0 ? null : readClocks(in),
-        (parts & HAS_PRIOR) == 0 ? null : readClocks(in),
+        (parts & HAS_CUTS) == 0 ? null : clocks.read(in, numbered),
+        (parts & HAS_PRIOR) == 0 ? null : clocks.read(in, numbered),
         (parts & HAS_UNSURE) == 0 ? null : in.number(),
         in.optional(SELECTOR.reader()),
         in.optional(Decoder::number));
-  }
-
-  private static Map<Integer, Long> readClocks(Decoder in) {
-    Map<Integer, Long> read = Collections.unmodifiableMap(in.map(Decoder::count, Decoder::number));
-    Map<Integer, Long> known = CLOCKS.computeIfAbsent(read, WeakReference::new).get();
-    return known == null ? read : known;
   }
 }

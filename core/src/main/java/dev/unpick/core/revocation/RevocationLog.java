@@ -32,10 +32,10 @@ public final class RevocationLog {
     public static final Codec<Change> CODEC =
         new Codec<>(
             (out, change) ->
-                out.number(change.version)
-                    .flag(change.whole)
-                    .list(change.states, PrincipalState.CODEC.writer()),
-            in -> new Change(in.number(), in.flag(), in.list(PrincipalState.CODEC.reader())));
+                PrincipalState.LIST
+                    .writer()
+                    .accept(out.number(change.version).flag(change.whole), change.states),
+            in -> new Change(in.number(), in.flag(), PrincipalState.LIST.reader().apply(in)));
 
     /** The same in every copy and every release. */
     public long hash() {

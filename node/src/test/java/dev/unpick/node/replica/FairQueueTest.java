@@ -28,6 +28,19 @@ final class FairQueueTest {
   }
 
   @Test
+  void aThrottledPrincipalsOrderIsNotPartedFromItsCheck() {
+    node.flood();
+    add("b");
+    List<Command> vouched = List.of(new Command.Vouch(Caller.of("b")), new Control.Show(1));
+    queue.add(new Request(vouched, ReplySink.NONE, node.now), node.now);
+    for (int slot = 0; slot < vouched.size(); slot++) {
+      FairQueue.Taken taken = Objects.requireNonNull(queue.poll(node.now));
+      assertThat(taken.slot()).isEqualTo(slot);
+      assertThat(taken.refusal()).isNull();
+    }
+  }
+
+  @Test
   void requestsThatMixPrincipalsKeepTheirOrder() {
     add("bbbbcb");
     add("dcb");

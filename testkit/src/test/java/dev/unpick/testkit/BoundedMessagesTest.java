@@ -1,0 +1,109 @@
+package dev.unpick.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.unpick.core.revocation.PrincipalState;
+import dev.unpick.core.revocation.RevocationLog;
+import dev.unpick.model.Json;
+import dev.unpick.model.Quota;
+import dev.unpick.model.api.Outcome;
+import dev.unpick.model.history.Ruling;
+import dev.unpick.sdk.EffectKind;
+import dev.unpick.sdk.Endpoint;
+import dev.unpick.sdk.Field;
+import dev.unpick.sdk.Handler;
+import dev.unpick.sdk.Service;
+import dev.unpick.sdk.Table;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class BoundedMessagesTest {
+  private static final Table PARCEL = Table.of("shop", "parcel");
+  private static final Field<String> MARK = PARCEL.text("mark");
+  private static final Field<String> PRINTED = PARCEL.text("printed");
+
+  record Label(String key, String text) {}
+
+  private static final Endpoint<Label> SHIP = new Endpoint<>("shop", "ship", Label.class, "key");
+  private static final Endpoint<Label> BOOKED =
+      new Endpoint<>("shop", "booked", Label.class, "key");
+  private static final EffectKind<Label> LABEL =
+      EffectKind.through("carrier", "label", Label.class).voidable().onResult(BOOKED);
+
+  @Test
+  void aRevocationGrowsWithItsNamesPlusThePartitions_notTimes() {
+    Map<Integer, Long> cuts =
+        IntStream.range(0, 2000).boxed().collect(Collectors.toMap(it -> it, _ -> 1L << 50));
+    List<PrincipalState> states =
+        IntStream.range(0, 1000)
+            .mapToObj(
+                it -> new Ruling.Revoke("bot" + it, 1, 2, null, cuts, Map.of(), null, null, null))
+            .map(
+                it ->
+                    new PrincipalState(
+                        it.principal(), 1, 1, List.of(new PrincipalState.InForce(1, it))))
+            .toList();
+    var change = new RevocationLog.Change(1, false, states);
+
+    byte[] bytes = RevocationLog.Change.CODEC.encode(change);
+
+    assertThat(bytes.length).isLessThan(100_000);
+    assertThat(RevocationLog.Change.CODEC.decode(bytes)).isEqualTo(change);
+  }
+
+  @Test
+  void largeAnswersAreFollowedUpAPageAtATime_alsoBesideAPlan() {
+    int parcels = 60;
+    int chars = 100_000;
+    TestCluster test =
+        TestCluster.of(
+            Service.named("shop")
+                .tables(PARCEL)
+                .effect(LABEL)
+                .handler(
+                    Handler.of(
+                        SHIP,
+                        1,
+                        (context, in) ->
+                            context.effect(
+                                "label",
+                                LABEL,
+                                in.key,
+                                new Label(in.key, context.lookUp(PARCEL, "tariff").get(MARK)))))
+                .handler(
+                    Handler.of(
+                            BOOKED,
+                            1,
+                            (context, in) ->
+                                context.row(PARCEL, in.key).upsert().set(PRINTED, in.text))
+                        .internal())
+                .build());
+    test.receivers()
+        .behave(
+            LABEL,
+            attempt ->
+                Outcome.done(
+                    Json.write(
+                        new Label(
+                            "", Json.read(attempt.payload(), Label.class).text.repeat(chars)))));
+    test.as("ann").insert(PARCEL, "tariff", Map.of("mark", "R"));
+    test.as("bot").set(MARK, "tariff", "W");
+    for (int parcel = 0; parcel < parcels; parcel++) {
+      test.as("till").call(SHIP, new Label("p" + parcel, ""));
+    }
+    test.plan("idle");
+
+    test.revoke("bot");
+    test.advance(Duration.ofMinutes(2));
+
+    assertThat(test.repairs())
+        .map(repair -> repair.rulings().stream().mapToLong(Ruling::verdicts).sum())
+        .allMatch(verdicts -> verdicts * chars < 2 * Quota.PAGE_BYTES);
+    assertThat(IntStream.range(0, parcels))
+        .allMatch(parcel -> "R".repeat(chars).equals(test.get(PRINTED, "p" + parcel)));
+  }
+}
