@@ -232,6 +232,8 @@ class Session:
         except Refused as refused:
             if refused.problem == "stale-receipt":
                 self._citations.refused(cited)
+            elif refused.receipt:
+                self._citations.add(_json.dumps(request), str(refused.action), refused.receipt)
             raise
         if "receipt" in saved:
             self._citations.add(_json.dumps(request), saved["action"], saved["receipt"])

@@ -42,6 +42,7 @@ class Refused(Exception):
         self.retryable = retryable
         self.action = action
         self.idempotency_key: str | None = None
+        self.receipt: str | None = None
 
     def __reduce__(self) -> tuple[Any, ...]:
         """Lets it travel from a worker process to its parent."""
@@ -172,7 +173,9 @@ class Connection:
             raise Refused("unavailable" if retryable else "bad-request", detail, retryable)
         problem = _json.loads(payload)
         name = problem["type"].removeprefix(_PROBLEM)
-        raise Refused(name, problem["detail"], problem["retryable"], problem.get("action"))
+        refused = Refused(name, problem["detail"], problem["retryable"], problem.get("action"))
+        refused.receipt = problem.get("receipt")
+        raise refused
 
     def _sockets(self) -> dict[SplitResult, http.client.HTTPConnection]:
         """This thread's. Those that came through a fork are the parent's, and are only closed."""

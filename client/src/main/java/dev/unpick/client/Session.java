@@ -71,9 +71,11 @@ public final class Session {
         .whenComplete(
             (saved, failure) -> {
               if (failure == null) {
-                remember(request, saved);
+                remember(request, saved.action(), saved.receipt());
               } else if (is(failure, Problem.STALE_RECEIPT)) {
                 refused(cited);
+              } else if (cause(failure) instanceof RefusedException it) {
+                remember(request, it.refusal().action(), it.refusal().receipt());
               }
               boolean inDoubt =
                   is(failure, Problem.UNAVAILABLE) && !receipts.isCompletedExceptionally();
@@ -134,10 +136,10 @@ public final class Session {
     }
   }
 
-  private synchronized void remember(Request.Write request, Saved saved) {
-    if (saved.receipt() != null) {
-      citations.add(
-          List.of(request.service(), request.change()), saved.action().toString(), saved.receipt());
+  private synchronized void remember(
+      Request.Write request, @Nullable ActionId action, @Nullable String receipt) {
+    if (receipt != null) {
+      citations.add(List.of(request.service(), request.change()), String.valueOf(action), receipt);
     }
   }
 
@@ -215,7 +217,10 @@ public final class Session {
   }
 
   private static boolean is(@Nullable Throwable failure, Problem problem) {
-    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
-    return cause instanceof RefusedException refused && refused.problem() == problem;
+    return cause(failure) instanceof RefusedException refused && refused.problem() == problem;
+  }
+
+  private static @Nullable Throwable cause(@Nullable Throwable failure) {
+    return failure instanceof CompletionException ? failure.getCause() : failure;
   }
 }

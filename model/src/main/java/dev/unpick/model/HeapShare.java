@@ -25,6 +25,8 @@ public enum HeapShare {
 
   /** The bodies of HTTP requests. */
   REQUESTS(16),
+  /** The reads that MCP writes cite. */
+  CITED_READS(16),
 
   /** Commands that wait for their partitions' threads. */
   WAITING_COMMANDS(16),

@@ -20,7 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** After a restore from before it joined, a node has its file, and the cluster no record of it. */
 @Timeout(180)
 class ForgottenJoinerTest {
-  private static Cluster joinerOf(ShopCluster shop, Path folder) throws IOException {
+  static Cluster joinerOf(ShopCluster shop, Path folder) throws IOException {
     var order =
         new Orders.Join("127.0.0.1", null, Ports.reserve(), Ports.reserve(), null, null, "", "");
     return ClusterFile.read(

@@ -70,7 +70,8 @@ class McpCitingTest {
   }
 
   @Test
-  void aStaleReadIsNamedAndStopsWritesUntilTheNextRead_andTheSoundOnesStayCited() throws Exception {
+  void aStaleReadIsNamedAndStopsWritesUntilItIsMadeAgain_andTheSoundOnesStayCited()
+      throws Exception {
     spoil("jam");
     spoil("ham");
     var agent = new Model("b");
@@ -80,6 +81,8 @@ class McpCitingTest {
     repair("jam");
 
     assertThat(agent.quote("b2")).contains("stale-receipt", "shop.items jam").doesNotContain("ham");
+    agent.readItem("bolt");
+    assertThat(agent.decisions()).containsExactly(saved);
     assertThat(agent.quote("b3")).contains("stale-receipt");
     assertThat(agent.quote("b1")).isEqualTo(saved);
     agent.readItem("jam");
@@ -128,7 +131,7 @@ class McpCitingTest {
     repair("nut");
 
     assertThat(other.quote("g1")).contains("stale-receipt");
-    other.readItem("bolt");
+    other.readItem("nut");
 
     String write = one.quote("g2");
     KnownBug.stillBreaks(() -> assertThat(write).contains("stale-receipt"));
@@ -153,7 +156,12 @@ class McpCitingTest {
     repair("oil");
 
     assertThat(agent.decisions()).containsExactlyElementsOf(writes);
-    assertThat(agent.quote("c3")).contains("stale-receipt", "what you read up to");
+    assertThat(agent.quote("c3"))
+        .contains("stale-receipt", "what you read up to", "decisions_list");
+    agent.readItem("bolt");
+    assertThat(agent.quote("c3")).contains("stale-receipt");
+    assertThat(agent.decisions()).containsExactlyElementsOf(writes);
+    assertThat(agent.quote("c3")).matches("[\\d-]+");
   }
 
   @Test

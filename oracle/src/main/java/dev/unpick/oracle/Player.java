@@ -10,13 +10,19 @@ import java.util.function.Predicate;
 record Player(World world, Judge judge, Audit audit, Predicate<Subject> isExempt) {
   Judgement play(Subject subject) {
     Judgement right;
-    if (isExempt.test(subject)) {
+    boolean exempt = isExempt.test(subject);
+    if (exempt) {
       right = Judgement.of(subject.recorded().current());
     } else {
       right = judge.judge(subject);
       audit.check(subject, right);
     }
     world.apply(subject.partition(), subject.action().position(), right.run());
+    boolean wouldSucceed =
+        exempt || right.wouldSucceed() == null
+            ? subject.recorded().wouldSucceed()
+            : right.wouldSucceed();
+    world.answered(subject.partition(), subject.action().position(), right.run(), wouldSucceed);
     return right;
   }
 }

@@ -152,9 +152,9 @@ final class Watched {
     }
   }
 
-  void answered(int partition, Position action, Run run) {
+  void answered(int partition, Position action, Run run, boolean wouldSucceed) {
     if (wanted.mayHave(action.hash())) {
-      written(partition, RowRef.answerOf(action), action, run.answerCells());
+      written(partition, RowRef.answerOf(action), action, run.answerCells(wouldSucceed));
     }
   }
 

@@ -133,7 +133,10 @@ final class World {
         watched.written(partition, write.row(), position, cells);
       }
     }
-    watched.answered(partition, position, run);
+  }
+
+  void answered(int partition, Position position, Run run, boolean wouldSucceed) {
+    watched.answered(partition, position, run, wouldSucceed);
   }
 
   /** Compares every row with the stored one. This world is of no further use afterwards. */

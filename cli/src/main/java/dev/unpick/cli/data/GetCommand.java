@@ -31,7 +31,7 @@ public final class GetCommand extends SessionCommand {
   Found run(Terminal terminal, Connection connection, ReadLog reads) {
     var request = new Request.Get(table.service(), table.name(), key, fields);
     Found found = await(connection.client().get(connection.token(), request));
-    remember(terminal, reads, List.of(request, String.valueOf(found.fields())), found.receipt());
+    remember(terminal, reads, request, found.receipt());
     if (found.fields() == null) {
       terminal.say(table + " has no row " + key);
     } else {

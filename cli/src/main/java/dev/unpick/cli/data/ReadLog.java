@@ -9,12 +9,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 
 /**
  * A client's session, kept between commands: the receipts of what one principal has read from one
@@ -27,13 +29,16 @@ final class ReadLog {
   /** Leaves room in a request for the write itself. */
   private static final int MAX_BYTES = Batches.MAX_BYTES / 2;
 
+  private static final String REFUSED = "_refused";
+
   private final Path folder;
   private final String prefix;
 
-  /** The receipts are oldest first. Some older ones may not have fitted. */
-  record Recalled(List<String> receipts, int leftOut) {}
-
-  private record Entry(Path file, long millis) {}
+  private record Entry(Path file, long millis) {
+    String name() {
+      return file.toFile().getName();
+    }
+  }
 
   ReadLog(Path folder, String token) {
     this.folder = folder;
@@ -44,37 +49,63 @@ final class ReadLog {
     return new ReadLog(StateFolder.of("reads"), token);
   }
 
-  /**
-   * The sight is what was read, and what it showed. Of equal ones, the first and the latest stay.
-   */
-  void remember(Object sight, String receipt) throws IOException {
-    String first = prefix + StateFolder.name(sight);
-    boolean again = current().stream().anyMatch(entry -> entry.file().endsWith(first));
-    StateFolder.write(folder, again ? first + "_again" : first, receipt);
-  }
-
-  /** The latest that fit in a request. The others never will, and are dropped. */
-  Recalled recall(int most) throws IOException {
-    var receipts = new ArrayList<String>();
-    int leftOut = 0;
-    long bytes = 0;
-    for (Entry entry : current().reversed()) {
-      long size = entry.file().toFile().length();
-      if (receipts.size() >= most || bytes + size > MAX_BYTES) {
+  /** The source is what was read. Its earlier reads stay, unless a write was refused with them. */
+  void remember(Object source, String receipt) throws IOException {
+    String ofSource = prefix + StateFolder.name(source);
+    StateFolder.write(folder, ofSource + "_" + StateFolder.name(receipt), receipt);
+    for (Entry entry : current()) {
+      if (entry.name().startsWith(ofSource) && entry.name().endsWith(REFUSED)) {
         Files.deleteIfExists(entry.file());
-        leftOut++;
-        continue;
-      }
-      try {
-        receipts.add(Files.readString(entry.file()));
-        bytes += size;
-      } catch (NoSuchFileException _) {
-        // Another command has just forgotten it.
       }
     }
-    // A power cut can leave a file that was never synced empty.
-    receipts.removeIf(String::isEmpty);
-    return new Recalled(List.copyOf(receipts.reversed()), leftOut);
+  }
+
+  /** One of the reads is stale. Each stays cited until its source is read again. */
+  void refused() throws IOException {
+    for (Entry entry : current()) {
+      if (!entry.name().endsWith(REFUSED)) {
+        try {
+          Files.move(
+              entry.file(), folder.resolve(entry.name() + REFUSED), StandardCopyOption.ATOMIC_MOVE);
+        } catch (NoSuchFileException _) {
+          // Another command was refused too.
+        }
+      }
+    }
+  }
+
+  /**
+   * Receipts for all the reads, oldest first. Until they fit in a request, the older ones are
+   * replaced by what the bundler gives for them.
+   */
+  List<String> recall(int most, Function<List<String>, String> bundler) throws IOException {
+    while (true) {
+      List<Entry> entries = current();
+      var receipts = new ArrayList<String>();
+      long bytes = 0;
+      try {
+        for (Entry entry : entries) {
+          bytes += Files.size(entry.file());
+          if (receipts.size() == Limits.RECEIPTS || (bytes > MAX_BYTES && !receipts.isEmpty())) {
+            break;
+          }
+          receipts.add(Files.readString(entry.file()));
+        }
+      } catch (NoSuchFileException _) {
+        continue; // Another command has just moved or bundled it.
+      }
+      List<Entry> taken = entries.subList(0, receipts.size());
+      // A power cut can leave a file that was never synced empty.
+      receipts.removeIf(String::isEmpty);
+      if (taken.size() == entries.size() && receipts.size() <= Math.max(1, most)) {
+        return receipts;
+      }
+      String bundle = bundler.apply(receipts);
+      remember(bundle, bundle);
+      for (Entry entry : taken) {
+        Files.deleteIfExists(entry.file());
+      }
+    }
   }
 
   void forget() throws IOException {

@@ -25,9 +25,9 @@ abstract class SessionCommand extends ConnectedCommand {
   }
 
   /** The command has had its effect by now, so it must not fail. */
-  static void remember(Terminal terminal, ReadLog reads, Object sight, String receipt) {
+  static void remember(Terminal terminal, ReadLog reads, Object source, String receipt) {
     try {
-      reads.remember(sight, receipt);
+      reads.remember(source, receipt);
     } catch (IOException e) {
       terminal.warn(
           "Later writes will not cite this, since it cannot be noted (%s). Set XDG_STATE_HOME to a folder that you can write to, or give them --cite."

@@ -13,11 +13,11 @@ import dev.unpick.model.api.DatedKeys;
 import dev.unpick.model.api.Problem;
 import dev.unpick.terminal.CommandFailure;
 import dev.unpick.terminal.Terminal;
-import dev.unpick.terminal.Words;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,9 +44,9 @@ abstract class WritingCommand extends SessionCommand {
   @Override
   final Written run(Terminal terminal, Connection connection, ReadLog reads) throws IOException {
     Request.Write request = request(connection).keyed(idempotencyKey);
-    Saved saved = send(connection, request.citing(cited(terminal, reads)), reads);
+    Saved saved = send(terminal, connection, request, reads);
     if (saved.receipt() != null) {
-      remember(terminal, reads, saved.action().toString(), saved.receipt());
+      remember(terminal, reads, sourceOf(request), saved.receipt());
     }
     terminal.say("Saved as action " + saved.action());
     if (saved.answer().isEmpty()) {
@@ -56,27 +56,39 @@ abstract class WritingCommand extends SessionCommand {
     return new Written(saved.action(), saved.answer(JsonNode.class), saved.receipt());
   }
 
-  private List<String> cited(Terminal terminal, ReadLog reads) throws IOException {
-    ReadLog.Recalled recalled = reads.recall(Limits.RECEIPTS - receipts.size());
-    if (recalled.leftOut() > 0) {
-      terminal.warn(
-          "A request has room for your latest reads only, so this leaves out %s. Begin unrelated work with --forget-reads."
-              .formatted(Words.count(recalled.leftOut(), "older one")));
-    }
-    return Stream.concat(recalled.receipts().stream(), receipts.stream()).distinct().toList();
+  private List<String> cited(Connection connection, String service, ReadLog reads)
+      throws IOException {
+    List<String> recalled =
+        reads.recall(Limits.RECEIPTS - receipts.size(), some -> bundle(connection, service, some));
+    return Stream.concat(recalled.stream(), receipts.stream()).distinct().toList();
   }
 
-  private Saved send(Connection connection, Request.Write request, ReadLog reads)
+  private static Object sourceOf(Request.Write request) {
+    return List.of(request.service(), request.change());
+  }
+
+  private static String bundle(Connection connection, String service, List<String> receipts) {
+    var cite = new Request.Write(service, new Request.Cite("reads"), "", receipts);
+    return Objects.requireNonNull(
+        await(connection.client().write(connection.token(), cite)).receipt());
+  }
+
+  private Saved send(Terminal terminal, Connection connection, Request.Write request, ReadLog reads)
       throws IOException {
     try {
-      return await(connection.client().write(connection.token(), request));
+      Request.Write citing = request.citing(cited(connection, request.service(), reads));
+      return await(connection.client().write(connection.token(), citing));
     } catch (RefusedException refused) {
-      if (refused.problem() == Problem.STALE_RECEIPT && !receipts.containsAll(request.receipts())) {
-        reads.forget();
+      if (refused.problem() == Problem.STALE_RECEIPT) {
+        reads.refused();
         throw new CommandFailure(
-            "%s (stale-receipt)\nNothing was saved, and your earlier reads are forgotten. Get again what this write is based on, and reconsider it."
+            "%s (stale-receipt)\nNothing was saved. Get again what this write is based on, and reconsider it. To drop all your earlier reads, give that command --forget-reads."
                 .formatted(refused.getMessage()),
             refused);
+      }
+      String receipt = refused.refusal().receipt();
+      if (receipt != null) {
+        remember(terminal, reads, sourceOf(request), receipt);
       }
       if (refused.problem() != Problem.UNAVAILABLE) {
         throw refused;

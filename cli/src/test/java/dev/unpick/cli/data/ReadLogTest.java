@@ -38,14 +38,15 @@ class ReadLogTest {
   }
 
   @Test
-  void aPrincipalHasItsFirstAndLatestOfEqualReads_inOneCluster() throws IOException {
+  void aPrincipalHasAllItsReads_inOneCluster() throws IOException {
     log("one", "ann").remember("tea", "first");
     log("one", "ann").remember("tea", "second");
     log("one", "ann").remember("tea", "third");
 
-    assertThat(log("one", "ann").recall(9).receipts()).containsExactlyInAnyOrder("first", "third");
-    assertThat(log("one", "bob").recall(9).receipts()).isEmpty();
-    assertThat(log("cafe", "one", "ann").recall(9).receipts()).isEmpty();
+    assertThat(log("one", "ann").recall(9, ReadLogTest::bundle))
+        .containsExactlyInAnyOrder("first", "second", "third");
+    assertThat(log("one", "bob").recall(9, ReadLogTest::bundle)).isEmpty();
+    assertThat(log("cafe", "one", "ann").recall(9, ReadLogTest::bundle)).isEmpty();
     assertThat(Files.getPosixFilePermissions(folder.toFile().listFiles()[0].toPath()))
         .isEqualTo(PosixFilePermissions.fromString("rw-------"));
   }
@@ -54,18 +55,35 @@ class ReadLogTest {
   void readsStayCitedWhenAnotherKeySignsTheToken() throws IOException {
     log("old key", "ann").remember("tea", "receipt");
 
-    assertThat(log("new key", "ann").recall(9).receipts()).containsExactly("receipt");
+    assertThat(log("new key", "ann").recall(9, ReadLogTest::bundle)).containsExactly("receipt");
   }
 
   @Test
-  void whatHasExpiredOrDoesNotFitIsDropped() throws IOException {
+  void whatHasExpiredIsDropped_andWhatDoesNotFitIsBundled() throws IOException {
     ReadLog log = log("one", "ann");
     for (String read : List.of("expired", "oldest", "older", "x".repeat(5 << 20), "latest")) {
       passHours(6);
       log.remember(read.hashCode(), read);
     }
 
-    assertThat(log.recall(2)).isEqualTo(new ReadLog.Recalled(List.of("older", "latest"), 2));
-    assertThat(folder.toFile().list()).hasSize(2);
+    List<String> cited = log.recall(2, ReadLogTest::bundle);
+    assertThat(cited).hasSizeLessThanOrEqualTo(2).hasSameSizeAs(folder.toFile().list());
+    assertThat(bundle(cited).split(" ", -1))
+        .containsExactlyInAnyOrder("oldest", "older", "x", "latest");
+  }
+
+  @Test
+  void afterARefusalAReadGoesOnlyOnceItIsMadeAgain() throws IOException {
+    ReadLog log = log("one", "ann");
+    log.remember("tea", "stale");
+    log.refused();
+    log.remember("jam", "other");
+    assertThat(log.recall(9, ReadLogTest::bundle)).containsExactlyInAnyOrder("stale", "other");
+    log.remember("tea", "fresh");
+    assertThat(log.recall(9, ReadLogTest::bundle)).containsExactlyInAnyOrder("fresh", "other");
+  }
+
+  private static String bundle(List<String> receipts) {
+    return String.join(" ", receipts).replaceAll("x+", "x");
   }
 }

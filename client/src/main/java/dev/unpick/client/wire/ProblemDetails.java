@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param action set if the refusal was recorded
  * @param partial set if a listing lacks only the groups that are silent
+ * @param receipt set if a query was rejected
  */
 @JsonIgnoreProperties(ignoreUnknown = true)
 public record ProblemDetails(
@@ -26,7 +27,8 @@ public record ProblemDetails(
     String detail,
     boolean retryable,
     @Nullable ActionId action,
-    @Nullable Partial partial) {
+    @Nullable Partial partial,
+    @Nullable String receipt) {
   public static final String MEDIA_TYPE = "application/problem+json";
 
   private static final Map<String, Problem> BY_TYPE =
@@ -42,14 +44,15 @@ public record ProblemDetails(
         refusal.detail(),
         problem.retryable(),
         refusal.action(),
-        refusal.partial());
+        refusal.partial(),
+        refusal.receipt());
   }
 
   /** A type from a later release is known only by whether it may be retried. */
   public Reply.Refused toRefusal() {
     Problem problem =
         BY_TYPE.getOrDefault(type, retryable ? Problem.UNAVAILABLE : Problem.BAD_REQUEST);
-    return new Reply.Refused(problem, detail, action, partial);
+    return new Reply.Refused(problem, detail, action, partial, receipt);
   }
 
   public static String slug(Problem problem) {

@@ -43,6 +43,10 @@ final class Intake {
       };
     }
 
+    boolean isQuery() {
+      return write instanceof Command.Invoke invoke && invoke.query();
+    }
+
     Origin.Request origin() {
       String key = IdempotencyKeys.unquoted(write.idempotencyKey());
       int fingerprint = key.isEmpty() ? 0 : (int) Hashes.of(Hashes.of(0, handler), input);

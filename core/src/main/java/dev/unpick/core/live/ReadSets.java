@@ -19,16 +19,15 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 
 /**
  * One group's copy of what agents have read, by task. A read leaves only for a bundle that has it,
- * once its agent has been told that it is stale, or for a {@link Read#GAP}.
+ * once it is stale and has been made again, or for a {@link Read#GAP}.
  */
 public final class ReadSets {
   static final int MAX_READS = 2048;
-  private static final int MAX_BYTES = 2 << 20;
+  public static final int MAX_BYTES = 2 << 20;
 
   /** How long an idle task's gap stays, after its reads have expired. */
   private static final long GAP_MICROS = TimeUnit.DAYS.toMicros(30);
@@ -41,8 +40,16 @@ public final class ReadSets {
   private static final Codec<Read> READ =
       new Codec<>(
           (out, read) ->
-              out.bytes(read.receipt().toBytes()).number(read.micros()).count(read.level()),
-          in -> new Read(Receipt.fromBytes(in.bytes()), in.number(), in.count()));
+              out.bytes(read.receipt().toBytes())
+                  .number(read.micros())
+                  .count(read.level())
+                  .fixed(read.source()),
+          in -> {
+            var read = new Read(Receipt.fromBytes(in.bytes()), in.number(), in.count());
+            return in.hasMore()
+                ? new Read(read.receipt(), read.micros(), read.level(), in.fixed())
+                : read;
+          });
 
   private record Task(String name, long usedMicros, int reads, long bytes, List<Long> stale) {
     static final Codec<Task> CODEC =
@@ -61,19 +68,7 @@ public final class ReadSets {
     }
   }
 
-  /** Reads that showed the same share two slots, for the first and the latest. */
   private record Slot(String task, long number) {
-    static Slot first(String task, Receipt receipt) {
-      byte[] shown =
-          new Encoder()
-              .count(receipt.partition())
-              .row(receipt.row())
-              .mask(receipt.mask())
-              .cells(receipt.values())
-              .toBytes();
-      return new Slot(task, UUID.nameUUIDFromBytes(shown).getLeastSignificantBits() << 2 >>> 1);
-    }
-
     byte[] key() {
       byte[] prefix = keyOf(task);
       return ByteBuffer.allocate(prefix.length + Long.BYTES).put(prefix).putLong(number).array();
@@ -100,11 +95,22 @@ public final class ReadSets {
       }
       case ReadSetCommand.MarkStale(String name, List<Long> ids) when task != null ->
           tasks.put(name, task.marking(ids));
-      case ReadSetCommand.DropStale(String name) when task != null && !task.stale.isEmpty() ->
-          tasks.put(name, without(task, task.stale).marking(List.of()));
+      case ReadSetCommand.DropStale drop when task != null && !task.stale.isEmpty() ->
+          tasks.put(task.name, withoutStale(task, drop));
       case ReadSetCommand.MarkStale _, ReadSetCommand.DropStale _ -> {}
     }
     return new Reply.Accepted();
+  }
+
+  private Task withoutStale(Task task, ReadSetCommand.DropStale drop) {
+    List<Long> ids =
+        readsOf(task).values().stream()
+            .filter(read -> drop.sources().contains(read.source()))
+            .filter(read -> (read.receipt().mask() & ~drop.mask()) == 0)
+            .map(Read::id)
+            .filter(task.stale::contains)
+            .toList();
+    return without(task, ids).marking(task.stale.stream().filter(id -> !ids.contains(id)).toList());
   }
 
   private Task begin(String name, long now) {
@@ -139,12 +145,8 @@ public final class ReadSets {
   }
 
   private Task with(Task task, Read read, long now) {
-    Slot slot = Slot.first(task.name, read.receipt());
+    var slot = new Slot(task.name, read.id() >>> 1);
     Read earlier = reads.get(slot);
-    if (earlier != null && earlier.id() != read.id()) {
-      slot = new Slot(task.name, slot.number + 1);
-      earlier = reads.get(slot);
-    }
     reads.put(slot, read);
     return new Task(
         task.name,

@@ -183,7 +183,7 @@ public final class Reading {
       return walks.at(row, mask, point);
     }
     Revised action = parts.history().get(Position.parse(row.key()));
-    return action == null ? Cells.EMPTY : action.current().answerCells();
+    return action == null ? Cells.EMPTY : action.answerCells();
   }
 
   private static long largeCells(Cells values, long unasked) {

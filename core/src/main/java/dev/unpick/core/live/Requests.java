@@ -140,7 +140,7 @@ public final class Requests {
     if (reply == null) {
       reply =
           switch (run(request, now)) {
-            case Runner.Committed(Action action) -> answer(action, false);
+            case Runner.Committed(Action action) -> answer(action, request.arrival, false);
             case Runner.Refused refused -> Reply.refuse(refused.problem(), refused.detail());
             case Runner.Fetching _ -> null;
           };
@@ -190,12 +190,12 @@ public final class Requests {
       return null;
     }
     return Repeats.isRepeat(first, arrival, task)
-        ? answer(first, true)
+        ? answer(first, arrival, true)
         : Reply.refuse(Problem.KEY_REUSED, "This idempotency key was used for a different request");
   }
 
   /** A repeated answer may have been overtaken by a repair, so its receipt is always checked. */
-  private Reply answer(Action action, boolean repeated) {
+  private Reply answer(Action action, Intake.Arrival arrival, boolean repeated) {
     Run run = action.run();
     growth.add(repeated ? run.answer().length() : 0);
     var id = new ActionId(parts.id(), action.position());
@@ -206,7 +206,7 @@ public final class Requests {
           id);
     }
     Receipt receipt =
-        run.answer().isEmpty()
+        run.answer().isEmpty() && !arrival.isQuery()
             ? null
             : new Receipt(
                 parts.id(),

@@ -224,17 +224,18 @@ final class ChangePropagation {
   }
 
   /** Tells of another answer. A reader may have asked for it before an overtaker changed it. */
-  void answer(Action action, Run before, Run after, boolean rebased) {
-    boolean citable =
-        action.origin() instanceof Origin.Request
-            && action.run().isDone()
-            && !action.run().answer().isEmpty();
-    if (citable
-        && (rebased
-            || before.isDone() != after.isDone()
-            || (after.isDone() && !before.answer().equals(after.answer())))) {
-      findings.add(new Finding.Answered(action.position(), after.answerCells().get(1)));
+  void answer(Revised stored, @Nullable Revision was, @Nullable Revision draft, boolean rebased) {
+    Action action = stored.action();
+    if (action.origin() instanceof Origin.Request && action.run().mayBeCited()) {
+      Cells answer = answerOf(stored, draft);
+      if (rebased || !answer.equals(answerOf(stored, was))) {
+        findings.add(new Finding.Answered(action.position(), answer.get(1)));
+      }
     }
+  }
+
+  private static Cells answerOf(Revised stored, @Nullable Revision draft) {
+    return draft == null ? stored.answerCells() : draft.run().answerCells(draft.wouldSucceed());
   }
 
   /** Tells a call's caller that a draft is under a new order. */

@@ -24,7 +24,7 @@ class ReadSetsTest {
   private long now;
 
   @Test
-  void ofReadsThatShowedTheSame_theFirstAndTheLatestReachANewLeader() {
+  void everyReadReachesANewLeader_alsoThoseThatShowedTheSame() {
     List<Read> reads = List.of(read("t", "tea"), read("t", "tea"), read("t", "tea"));
     read("t2", "jam");
 
@@ -32,7 +32,7 @@ class ReadSetsTest {
     staging = new Staging(store, 2, 64);
     sets = new ReadSets(staging);
 
-    assertThat(list("t")).containsExactly(reads.getFirst(), reads.getLast());
+    assertThat(list("t")).containsExactlyInAnyOrderElementsOf(reads);
   }
 
   @Test
@@ -41,11 +41,11 @@ class ReadSetsTest {
         IntStream.rangeClosed(0, ReadSets.MAX_READS)
             .mapToObj(row -> read("t", "row" + row))
             .toList();
-    sets.submit(new ReadSetCommand.DropStale("t"), now);
+    sets.submit(new ReadSetCommand.DropStale("t", Set.of(Read.GAP.source()), Cells.ALL), now);
     assertThat(list("t")).contains(Read.GAP);
 
     sets.submit(new ReadSetCommand.MarkStale("t", List.of(Read.GAP.id())), now);
-    sets.submit(new ReadSetCommand.DropStale("t"), now);
+    sets.submit(new ReadSetCommand.DropStale("t", Set.of(Read.GAP.source()), Cells.ALL), now);
 
     assertThat(Set.copyOf(list("t")))
         .isEqualTo(Set.copyOf(reads.subList(ReadSets.MAX_READS / 2 + 1, reads.size())));

@@ -1,7 +1,9 @@
 package dev.unpick.model.api;
 
+import dev.unpick.model.Hashes;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 
 /**
@@ -14,12 +16,21 @@ public sealed interface ReadSetCommand extends Command {
    *
    * @param micros when it was made, or a bundle's latest was
    * @param level 0 for a read, and for a bundle one more than its members have
+   * @param source the same for all reads of one row, and for all answers to one query
    */
-  record Read(Receipt receipt, long micros, int level) {
+  record Read(Receipt receipt, long micros, int level, long source) {
     /** Stands for reads that were not kept. No write that cites it is saved. */
     public static final Read GAP = new Read(Receipt.UNVERIFIED, 0, 0);
 
     public static final Comparator<Read> OLDEST_FIRST = Comparator.comparingLong(Read::micros);
+
+    public Read(Receipt receipt, long micros, int level) {
+      this(
+          receipt,
+          micros,
+          level,
+          Hashes.of(Hashes.of(receipt.partition(), receipt.row().table()), receipt.row().key()));
+    }
 
     /**
      * What is left of some reads, oldest first, without as many of the latest as fit two limits.
@@ -51,8 +62,8 @@ public sealed interface ReadSetCommand extends Command {
   /** Marks the reads that the agent is about to be told are stale. */
   record MarkStale(String task, List<Long> ids) implements ReadSetCommand {}
 
-  /** Drops the marked reads. */
-  record DropStale(String task) implements ReadSetCommand {}
+  /** Drops the marked reads of some sources, if they have no cells outside a mask. */
+  record DropStale(String task, Set<Long> sources, long mask) implements ReadSetCommand {}
 
   /** Answered with {@link Reply.ReadSet}. */
   record ListReads(String task) implements ReadSetCommand {}

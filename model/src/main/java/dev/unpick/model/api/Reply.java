@@ -32,7 +32,7 @@ public sealed interface Reply
    * A saved action.
    *
    * @param answer JSON, or empty if the handler gave none
-   * @param receipt covers the answer, if there is one
+   * @param receipt covers the answer, if there is one or it is a query's
    */
   record Done(ActionId action, String answer, @Nullable Receipt receipt) implements Reply {}
 
@@ -43,10 +43,24 @@ public sealed interface Reply
     }
   }
 
-  /** The action is set if the refusal was recorded. */
+  /**
+   * A request or an order that was not carried out.
+   *
+   * @param action set if the refusal was recorded
+   * @param receipt for a rejected query, once the node that answers its sender has signed one
+   */
   record Refused(
-      Problem problem, String detail, @Nullable ActionId action, @Nullable Partial partial)
+      Problem problem,
+      String detail,
+      @Nullable ActionId action,
+      @Nullable Partial partial,
+      @Nullable String receipt)
       implements Reply {
+    public Refused(
+        Problem problem, String detail, @Nullable ActionId action, @Nullable Partial partial) {
+      this(problem, detail, action, partial, null);
+    }
+
     public Refused(Problem problem, String detail, @Nullable ActionId action) {
       this(problem, detail, action, null);
     }

@@ -1,5 +1,6 @@
 package dev.unpick.model.history;
 
+import dev.unpick.model.Cells;
 import dev.unpick.model.attach.Objection;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,6 +52,14 @@ public record Revised(Action action, List<Revision> revisions, @Nullable List<Wr
   public Run current() {
     Run run = revisions.isEmpty() ? action.run() : revisions.getLast().run();
     return writes == null ? run : run.withWrites(writes);
+  }
+
+  public boolean wouldSucceed() {
+    return !revisions.isEmpty() && revisions.getLast().wouldSucceed();
+  }
+
+  public Cells answerCells() {
+    return current().answerCells(wouldSucceed());
   }
 
   /** All that has been ordered about it, each with the repair that did. */

@@ -129,6 +129,16 @@ public record Run(
     return isDone() ? answerCells(answer) : Cells.EMPTY;
   }
 
+  /** A refusal that a repair has found needless is no longer what its sender was told. */
+  public Cells answerCells(boolean wouldSucceed) {
+    return wouldSucceed ? answerCells("") : answerCells();
+  }
+
+  /** Whether its sender may hold a receipt. A query has one whatever it answers. */
+  public boolean mayBeCited() {
+    return !answer.isEmpty() || changesNothing();
+  }
+
   public static Cells answerCells(String answer) {
     return Cells.of(ABSENT, new Value.Whole(Hashes.of(0, answer)));
   }

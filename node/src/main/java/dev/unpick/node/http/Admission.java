@@ -66,10 +66,20 @@ final class Admission {
   }
 
   /** What the sender of a request may be told of its outcome. */
-  Reply disclose(Identity sender, Reply reply) {
-    return reply instanceof Reply.Refused refusal && refusal.action() != null
-        ? new Redaction(catalog, sender.scope()::reads).apply(refusal)
-        : reply;
+  Reply disclose(Identity sender, Command command, Reply reply) {
+    if (!(reply instanceof Reply.Refused refusal) || refusal.action() == null) {
+      return reply;
+    }
+    Reply.Refused shown = new Redaction(catalog, sender.scope()::reads).apply(refusal);
+    Receipt receipt = Receipt.ofRejection(command, reply);
+    return receipt == null
+        ? shown
+        : new Reply.Refused(
+            shown.problem(),
+            shown.detail(),
+            shown.action(),
+            null,
+            credentials.receipts().sign(receipt));
   }
 
   private Routed invoke(Identity identity, Deployment service, Envelope request)

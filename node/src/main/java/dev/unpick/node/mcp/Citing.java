@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import dev.unpick.client.RefusedException;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
+import dev.unpick.model.Cells;
 import dev.unpick.model.Deployment;
 import dev.unpick.model.Hashes;
+import dev.unpick.model.HeapShare;
 import dev.unpick.model.Json;
 import dev.unpick.model.Limits;
 import dev.unpick.model.Position;
@@ -31,6 +33,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -40,7 +43,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Notes each read before its agent sees it, and cites all of a task's reads with each write. None
- * stops being cited until a refusal has named it, and the agent has then read something again. See
+ * stops being cited until a refusal has named it, and the agent has then read the same again. See
  * journal/citing-for-agents.md.
  */
 final class Citing {
@@ -57,6 +60,8 @@ final class Citing {
   private final Catalog catalog;
   private final Groups groups;
   private final ReadSetQuorum readSets;
+  private final ReadsInMemory memory =
+      new ReadsInMemory(HeapShare.CITED_READS.of(Runtime.getRuntime().maxMemory()));
 
   Citing(Catalog catalog, Groups groups) {
     this.catalog = catalog;
@@ -81,28 +86,45 @@ final class Citing {
         switch (reply) {
           case Reply.Read read -> read.receipt();
           case Reply.Done done -> done.receipt();
-          default -> null;
+          default -> Receipt.ofRejection(command, reply);
         };
     if (receipt != null) {
-      var note = new ReadSetCommand.AddRead(task, new Read(receipt, now(), 0), List.of());
-      if (isRead) {
-        readSets.change(new ReadSetCommand.DropStale(task), note);
-      } else {
-        readSets.change(note);
-      }
+      Read read =
+          isRead && command instanceof Command.Invoke query
+              ? new Read(
+                  receipt, now(), 0, Hashes.of(Hashes.of(group, query.handler()), query.input()))
+              : new Read(receipt, now(), 0);
+      readSets.change(
+          new ReadSetCommand.DropStale(task, Set.of(read.source()), receipt.mask()),
+          new ReadSetCommand.AddRead(task, read, List.of()));
     }
     return reply;
   }
 
-  /** For an agent that may read no row, listing its decisions stands for reading again. */
+  /** Listing its decisions stands for making those reads again that an agent cannot. */
   void listedDecisions(Agent agent) {
-    if (agent.task() != null && !readsRows(agent.identity())) {
-      readSets.change(new ReadSetCommand.DropStale(agent.task()));
+    String task = agent.task();
+    if (task != null) {
+      Set<Long> sources =
+          memory.using(
+              () -> readSets.list(task),
+              reads ->
+                  reads.stream()
+                      .filter(read -> !isRepeatable(agent.identity(), read))
+                      .map(Read::source)
+                      .collect(Collectors.toSet()));
+      readSets.change(new ReadSetCommand.DropStale(task, sources, Cells.ALL));
     }
   }
 
   private Reply write(Identity identity, String task, int group, Command.Write write) {
-    var reads = new ArrayList<>(readSets.list(task));
+    return memory.using(
+        () -> readSets.list(task),
+        reads -> write(identity, task, new ArrayList<>(reads), group, write));
+  }
+
+  private Reply write(
+      Identity identity, String task, List<Read> reads, int group, Command.Write write) {
     Reply.Refused obstacle =
         expiring(reads).isEmpty()
             ? bundleOlder(task, reads, group, write.caller())
@@ -222,13 +244,20 @@ final class Citing {
   private String explain(Identity identity, List<Read> stale) {
     List<String> names =
         stale.reversed().stream().map(read -> name(identity, read)).distinct().toList();
-    return "Nothing was saved. These reads of yours have been repaired, or are no longer on record: %s%s. Rely on none of them. %s, and reconsider this write"
+    return "Nothing was saved. These reads of yours have been repaired, or are no longer on record: %s%s. Rely on none of them: %s, and reconsider this write"
         .formatted(
             String.join("; ", names.subList(0, Math.min(names.size(), MOST_NAMED))),
             names.size() > MOST_NAMED
                 ? "; and " + (names.size() - MOST_NAMED) + " earlier ones"
                 : "",
-            readsRows(identity) ? "Read again what you need" : "Call decisions_list");
+            stale.stream()
+                .map(
+                    read ->
+                        isRepeatable(identity, read)
+                            ? "read those rows again whole"
+                            : "call decisions_list")
+                .distinct()
+                .collect(Collectors.joining(", ")));
   }
 
   private String name(Identity identity, Read read) {
@@ -240,17 +269,25 @@ final class Citing {
     if (read.level() == 0 && row.table() == RowRef.ANSWERS) {
       return "the answer of action " + new ActionId(receipt.partition(), Position.parse(row.key()));
     }
-    if (read.level() == 0 && catalog.hasTable(receipt.partition(), row.table())) {
+    if (isReadableRow(identity, read)) {
       Deployment service = catalog.ofPartition(receipt.partition());
-      if (identity.scope().reads(service.name())) {
-        return "%s.%s %s".formatted(service.name(), service.table(row.table()).name(), row.key());
-      }
+      return "%s.%s %s".formatted(service.name(), service.table(row.table()).name(), row.key());
     }
     return "what you read up to " + Instant.EPOCH.plus(read.micros(), ChronoUnit.MICROS);
   }
 
-  private boolean readsRows(Identity identity) {
-    return catalog.services().stream().map(Deployment::name).anyMatch(identity.scope()::reads);
+  private boolean isReadableRow(Identity identity, Read read) {
+    int partition = read.receipt().partition();
+    int table = read.receipt().row().table();
+    return table != RowRef.ANSWERS
+        && !read.equals(Read.GAP)
+        && catalog.hasTable(partition, table)
+        && identity.scope().reads(catalog.ofPartition(partition).name());
+  }
+
+  /** Those that are expiring can be thousands. */
+  private boolean isRepeatable(Identity identity, Read read) {
+    return isReadableRow(identity, read) && now() - read.micros() <= LIFETIME_MICROS / 2;
   }
 
   private Reply send(int group, Command command) {

@@ -1,0 +1,13 @@
+# N1501: A null or rejected query had no receipt
+
+**Found** by an outside check of the clients, by a model. A credit that rested on "there is no such item" was never listed.
+
+**Cause.** `Requests.answer` gave a receipt only with a text, and repairs told readers only of those answers.
+
+**Fix.** Every query has a receipt. A rejection's travels in the problem document, and is wrong once a repair finds that the query would have succeeded. Both clients, MCP and the command line cite it.
+
+**Test.** `EveryAnswerIsCitedTest`.
+
+**Not done.** A writing handler that answers null or is rejected still has no receipt. Sessions would count each among their 256 sources, and could not repeat such a write to get rid of a stale one. A rejection whose text alone changes is not noticed.
+
+**Cost.** A write that cites a rejection always asks its source.
