@@ -1,6 +1,5 @@
 package dev.unpick.node.signon;
 
-import dev.unpick.node.auth.Identity;
 import static java.util.Objects.requireNonNullElse;
 
 import com.nimbusds.jose.JOSEException;
@@ -20,6 +19,7 @@ import dev.unpick.client.RefusedException;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Problem;
 import dev.unpick.node.auth.ExternalTokens;
+import dev.unpick.node.auth.Identity;
 import dev.unpick.node.config.OidcConfig;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
