@@ -19,7 +19,7 @@ record BearerRule(OidcConfig config) {
     Object party = partyOf(claims);
     String audience = config.audience();
     boolean isForUs =
-        audience == null || audience.equals(config.clientId())
+        (audience == null || audience.equals(config.clientId()))
             ? isAgent
             : claims.getAudience().contains(audience);
     if (!isForUs && !config.clientId().equals(party)) {
