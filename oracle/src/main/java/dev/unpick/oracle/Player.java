@@ -19,7 +19,7 @@ record Player(World world, Judge judge, Audit audit, Predicate<Subject> isExempt
     }
     world.apply(subject.partition(), subject.action().position(), right.run());
     boolean wouldSucceed =
-        exempt || right.wouldSucceed() == null
+        (exempt || right.wouldSucceed() == null)
             ? subject.recorded().wouldSucceed()
             : right.wouldSucceed();
     world.answered(subject.partition(), subject.action().position(), right.run(), wouldSucceed);
