@@ -98,7 +98,9 @@ class BoundedMessagesTest {
     test.plan("idle");
 
     test.revoke("bot");
-    test.advance(Duration.ofMinutes(2));
+    for (int second = 0; second < 30; second++) {
+      test.advance(Duration.ofSeconds(1));
+    }
 
     assertThat(test.repairs())
         .map(repair -> repair.rulings().stream().mapToLong(Ruling::verdicts).sum())
