@@ -24,7 +24,7 @@ final class StoredTroubles {
     StoredRepair.trade(cluster, dice, "before", 1_500_000);
     Group shop = cluster.partitionOf("shop", "k0");
     switch (args[1]) {
-      case "overtaker" -> overtake(cluster, dice);
+      case "overtaker" -> overtake(cluster);
       case "outage" -> {
         shop.stop(0);
         revoke(cluster, Market.AGENT);
@@ -47,7 +47,7 @@ final class StoredTroubles {
         cluster, cluster.groups().stream().map(Group::log).toList(), Path.of(args[0]));
   }
 
-  private static void overtake(MemoryCluster cluster, Dice dice) {
+  private static void overtake(MemoryCluster cluster) {
     String job = Json.write(new Market.Job("k0", 7));
     cluster
         .partitionOf("stock", "k0")
