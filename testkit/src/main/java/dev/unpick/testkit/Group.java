@@ -4,6 +4,7 @@ import dev.unpick.core.Machine;
 import dev.unpick.core.Ready;
 import dev.unpick.core.machine.Machines;
 import dev.unpick.core.recovery.LastRestore;
+import dev.unpick.core.recovery.LaterOrders;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Command;
@@ -191,7 +192,12 @@ public final class Group {
 
   /** Leaves in the store of a group that is down what {@code unpick restore} does. */
   public void markRestored(long cutMicros, RestoreStatus.LaterRevocation... lost) {
-    commit(LastRestore.mark(number, store, cutMicros, cluster.timeline().now(), List.of(lost)));
+    markRestored(cutMicros, new LaterOrders(List.of(lost), List.of(), List.of()));
+  }
+
+  public void markRestored(long cutMicros, LaterOrders lost) {
+    long origin = cluster.coordinator().commitTimes.stream().findFirst().orElse(cutMicros);
+    commit(LastRestore.mark(number, store, origin, cutMicros, cluster.timeline().now(), lost));
   }
 
   /**
