@@ -1,0 +1,7 @@
+# N1412: `--since` missed work of a database whose clock was ahead
+
+- **Found by** an outside check of attached databases, by a model.
+- **Cause.** No action may be dated ahead of its partition's clock, so the time was cut back.
+- **Fix.** An entry waits for its time.
+- **Test.** `ValuesTest.aDatabaseWhoseClockIsAheadKeepsItsTimes`.
+- **Cost and limits.** Recording and repairs lag by the clocks' difference. A time that is over ten minutes ahead is still cut back, since one wrong time would otherwise stop the adapter.
