@@ -10,6 +10,7 @@ import dev.unpick.client.UnpickClient;
 import dev.unpick.client.wire.ClusterStatus;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Json;
+import dev.unpick.model.topology.ClusterTopology;
 import dev.unpick.model.topology.Rollout;
 import dev.unpick.node.auth.Role;
 import dev.unpick.node.config.Cluster;
@@ -426,7 +427,8 @@ class KeptCodeTest {
       var rollout = new Rollout(1, release, deployed.source());
       var withdrawn = new ArrayList<Rollout>();
 
-      new LocalRollout(own, node).keepUp(rollout, () -> {}, withdrawn::add);
+      new LocalRollout(own, node)
+          .keepUp(ClusterTopology.NONE.withRollout(rollout), () -> {}, withdrawn::add);
       assertThat(Fingerprint.of(new LocalRollout(own, node).started().jars())).isEqualTo(release);
 
       String mail =
@@ -438,8 +440,8 @@ class KeptCodeTest {
 
       Cluster edited = withFee.apply(70);
       var later = new LocalRollout(edited, node);
-      later.keepUp(rollout, () -> {}, withdrawn::add);
-      later.keepUp(null, () -> {}, withdrawn::add);
+      later.keepUp(ClusterTopology.NONE.withRollout(rollout), () -> {}, withdrawn::add);
+      later.keepUp(ClusterTopology.NONE, () -> {}, withdrawn::add);
       assertThat(later.started()).isEqualTo(edited);
       assertThat(withdrawn).containsExactly(rollout);
       assertThat(new LocalRollout(own, node).started()).isEqualTo(own);

@@ -3,6 +3,7 @@ package dev.unpick.node;
 import dev.unpick.client.Operator;
 import dev.unpick.client.UnpickClient;
 import dev.unpick.client.wire.ClusterStatus;
+import dev.unpick.node.auth.Founders;
 import dev.unpick.node.auth.Identity;
 import dev.unpick.node.auth.KeyRing;
 import dev.unpick.node.auth.Role;
@@ -48,6 +49,7 @@ final class ShopCluster implements AutoCloseable {
     }
     cluster = ClusterFile.read(Files.writeString(folder.resolve("cluster.yaml"), yaml));
     tokens = new Tokens(cluster.name(), KeyRing.createIfMissing(cluster.secrets()));
+    Founders.permit(cluster);
   }
 
   static String onEveryNode(int nodes) {

@@ -86,4 +86,8 @@ record Replicas(List<ReplicaStatus> replicas, List<String> wanted, List<String> 
   private static String path(ClusterStatus.Group group) {
     return "/v1/admin/groups/" + group.number();
   }
+
+  boolean needResume() {
+    return replicas.stream().anyMatch(it -> ClusterStatus.NEEDS_RESUME.equals(it.problem()));
+  }
 }

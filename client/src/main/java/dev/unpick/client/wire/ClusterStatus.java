@@ -57,4 +57,9 @@ public record ClusterStatus(String cluster, List<Node> nodes, List<Group> groups
   public boolean allLed() {
     return groups.stream().allMatch(group -> group.leader() != null);
   }
+
+  /** The problem of a replica whose group waits for a resume although no node is gone. */
+  public static final String NEEDS_RESUME =
+      "Too many of its group's disks are empty or copied to show that this is the latest log. Start"
+          + " any node that may have a later one. If there is none, run `unpick replica resume`";
 }

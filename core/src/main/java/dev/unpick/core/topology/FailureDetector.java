@@ -49,14 +49,15 @@ final class FailureDetector {
   }
 
   boolean isDead(String node) {
-    return outlook(Map.of(), Outlook.Restarts.NONE).isDead(node);
+    return outlook(Map.of(), Outlook.Restarts.NONE, Set.of()).isDead(node);
   }
 
   boolean isPaused() {
     return paused;
   }
 
-  Outlook outlook(Map<Integer, Outlook.Obstacle> blocked, Outlook.Restarts restarts) {
-    return new Outlook(graceMillis, silentMillis, paused, blocked, restarts);
+  Outlook outlook(
+      Map<Integer, Outlook.Obstacle> blocked, Outlook.Restarts restarts, Set<String> emptied) {
+    return new Outlook(graceMillis, silentMillis, paused, blocked, restarts, emptied);
   }
 }

@@ -1,6 +1,7 @@
 package dev.unpick.core.topology;
 
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,13 +11,15 @@ import org.jspecify.annotations.Nullable;
  * @param silentMillis by silent node, how much of the grace time has passed
  * @param paused whether so many nodes are silent that nothing moves
  * @param blocked by group, why a replica that should leave its node cannot
+ * @param emptied the nodes that are to hold nothing, and by the groups' logs hold nothing
  */
 public record Outlook(
     long graceMillis,
     Map<String, Long> silentMillis,
     boolean paused,
     Map<Integer, Obstacle> blocked,
-    Restarts restarts) {
+    Restarts restarts,
+    Set<String> emptied) {
 
   /**
    * A rollout's progress.
@@ -36,7 +39,7 @@ public record Outlook(
   }
 
   public static Outlook calm(long graceMillis) {
-    return new Outlook(graceMillis, Map.of(), false, Map.of(), Restarts.NONE);
+    return new Outlook(graceMillis, Map.of(), false, Map.of(), Restarts.NONE, Set.of());
   }
 
   public boolean isDead(String node) {

@@ -15,6 +15,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /**
  * Turns the nodes' reports into the next topology, and into orders for groups' leaders. It has no
@@ -52,6 +54,7 @@ public final class ReplicaPlanner {
 
   private final Map<String, Long> failedAtMillis = new HashMap<>();
   private Outlook.Restarts restarts;
+  private Set<String> emptied;
   private long nowMillis;
   private long troubledAtMillis;
 
@@ -60,6 +63,7 @@ public final class ReplicaPlanner {
     this.graceMillis = graceMillis;
     failures = new FailureDetector(graceMillis, last.silentMillis());
     restarts = last.restarts();
+    emptied = last.emptied();
     weights = new GroupWeights(Math.min(graceMillis, MAX_LOAD_MEMORY_MILLIS));
   }
 
@@ -69,21 +73,27 @@ public final class ReplicaPlanner {
     var round = new Round(reports);
     ClusterTopology topology =
         withSafeguards(
-            round.prevailingFile().map(file -> takeUp(file, given, round)).orElse(given), round);
+            round
+                .prevailingFile()
+                .map(file -> takeUp(file, given, round))
+                .orElseGet(() -> withRunningGroups(given, round)),
+            round);
     failures.observe(topology, round, elapsedMillis);
     restarts = new RestartPlanner(topology, round, failures).plan(restarts);
+    topology = RestartPlanner.decideProposal(topology, restarts);
+    emptied = emptied(topology, round);
     weights.observe(topology.groups().keySet(), round, elapsedMillis);
     failedAtMillis.values().removeIf(then -> nowMillis - then > graceMillis + PATIENCE_MILLIS);
     if (isTroubled(topology, round) || restarts.now() != null) {
       troubledAtMillis = nowMillis;
     }
     if (failures.isPaused() || !topology.equals(given)) {
-      return new Plan(topology, List.of(), failures.outlook(Map.of(), restarts));
+      return new Plan(topology, List.of(), failures.outlook(Map.of(), restarts, emptied));
     }
     var changes = new ArrayList<MemberChange>();
     var groups = new TreeMap<>(topology.groups());
     groups.replaceAll(
-        (group, assignment) -> follow(group, assignment, round, elapsedMillis, changes));
+        (group, assignment) -> follow(group, assignment, given, round, elapsedMillis, changes));
     ClusterTopology followed = topology.withGroups(groups);
     var chooser =
         new MoveChooser(
@@ -101,7 +111,9 @@ public final class ReplicaPlanner {
         .keySet()
         .removeIf(group -> !Objects.equals(next.groups().get(group), given.groups().get(group)));
     return new Plan(
-        withoutEmptied(next, round), changes, failures.outlook(chooser.blocked(), restarts));
+        withoutEmptied(next, round),
+        changes,
+        failures.outlook(chooser.blocked(), restarts, emptied));
   }
 
   static boolean isAt(NodeReport.Lead lead, List<String> nodes) {
@@ -131,6 +143,20 @@ public final class ReplicaPlanner {
     return (given.fileHash() == topology.fileHash() ? given : topology).withGroups(groups);
   }
 
+  /** No file prevails once only joined nodes are left, but a deployment still adds groups. */
+  private static ClusterTopology withRunningGroups(ClusterTopology given, Round round) {
+    var groups = new TreeMap<>(given.groups());
+    for (Declaration file : round.files()) {
+      for (int group = 0; group < file.groups().size(); group++) {
+        NodeReport.Lead lead = round.lead(group);
+        if (lead != null && lead.members().stream().allMatch(it -> given.node(it).isPresent())) {
+          groups.putIfAbsent(group, file.groups().get(group).settledOn(lead.members()));
+        }
+      }
+    }
+    return given.withGroups(groups);
+  }
+
   /** They are relaxed only when every node has answered. */
   private static ClusterTopology withSafeguards(ClusterTopology topology, Round round) {
     Safeguards strictest = null;
@@ -155,7 +181,12 @@ public final class ReplicaPlanner {
    * resume or an edit to the file, an operator has the grace time to do that first.
    */
   private Assignment follow(
-      int group, Assignment wanted, Round round, long elapsedMillis, List<MemberChange> changes) {
+      int group,
+      Assignment wanted,
+      ClusterTopology topology,
+      Round round,
+      long elapsedMillis,
+      List<MemberChange> changes) {
     NodeReport.Lead lead = round.lead(group);
     if (lead == null || lead.changing() || !round.hasMajority(group, lead.members())) {
       return wanted;
@@ -176,7 +207,11 @@ public final class ReplicaPlanner {
       awaited.forEach(node -> failedAtMillis.put(node, nowMillis));
       return wanted.settledOn(move.from());
     }
-    if (move != null || idle >= graceMillis) {
+    boolean holdsUpADrain =
+        Assignment.except(lead.members(), wanted.replicas()).stream()
+            .flatMap(node -> topology.node(node).stream())
+            .anyMatch(node -> node.state() != Member.State.ACTIVE);
+    if (move != null || holdsUpADrain || idle >= graceMillis) {
       nextMembers(lead, wanted.replicas(), round)
           .ifPresent(
               next -> {
@@ -212,18 +247,25 @@ public final class ReplicaPlanner {
         : Optional.of(next);
   }
 
-  /** Only a leader can say that a node is no member, so this waits until every group has one. */
-  private static ClusterTopology withoutEmptied(ClusterTopology topology, Round round) {
-    if (topology.groups().keySet().stream().anyMatch(group -> round.lead(group) == null)) {
-      return topology;
-    }
+  /** Only a leader can say that a node is no member, so none is added until every group has one. */
+  private Set<String> emptied(ClusterTopology topology, Round round) {
+    boolean allLed = topology.groups().keySet().stream().allMatch(it -> round.lead(it) != null);
     Set<String> holders = round.holders(topology);
+    return topology.nodes().stream()
+        .filter(it -> it.state() != Member.State.ACTIVE || it.origin() == Member.Origin.DROPPED)
+        .map(Member::name)
+        .filter(node -> (allLed || emptied.contains(node)) && !holders.contains(node))
+        .filter(node -> topology.groups().values().stream().noneMatch(it -> it.involves(node)))
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  private ClusterTopology withoutEmptied(ClusterTopology topology, Round round) {
+    Set<String> empty = emptied(topology, round);
     var nodes = new ArrayList<Member>();
     for (Member node : topology.nodes()) {
       boolean goes =
           (node.state() == Member.State.REMOVING || node.origin() == Member.Origin.DROPPED)
-              && !holders.contains(node.name())
-              && topology.groups().values().stream().noneMatch(it -> it.involves(node.name()));
+              && empty.contains(node.name());
       if (!goes) {
         nodes.add(node);
       } else if (node.origin() == Member.Origin.FILE) {

@@ -10,7 +10,7 @@ import java.util.TreeMap;
 
 /**
  * Restarts nodes for a rollout, one at a time. It begins once all have checked it, and goes no
- * further than a node that comes back unwell.
+ * further than a node that comes back unwell, or not at all.
  */
 final class RestartPlanner {
   private final ClusterTopology topology;
@@ -25,7 +25,7 @@ final class RestartPlanner {
   }
 
   Outlook.Restarts plan(Outlook.Restarts last) {
-    Rollout rollout = topology.rollout();
+    Rollout rollout = topology.latestRollout();
     if (rollout == null) {
       return Outlook.Restarts.NONE;
     }
@@ -39,18 +39,44 @@ final class RestartPlanner {
       if (code != null
           && code.stage() != NodeReport.Stage.RUNNING
           && node.state() != Member.State.REMOVED
-          && !failures.isDead(node.name())) {
+          && (!failures.isDead(node.name())
+              || (last.serial() == rollout.serial() && node.name().equals(last.now())))) {
         waiting.put(node.name(), code);
       }
     }
     // The last choice stands, since that node may be stopping without having said so yet.
     String now =
-        !waiting.keySet().stream().allMatch(this::isReady)
+        topology.awaitsChecks() || !waiting.keySet().stream().allMatch(this::isReady)
             ? null
-            : last.now() != null && waiting.containsKey(last.now())
+            : last.serial() == rollout.serial()
+                    && last.now() != null
+                    && waiting.containsKey(last.now())
                 ? last.now()
                 : waiting.keySet().stream().filter(this::canSpare).findFirst().orElse(null);
     return new Outlook.Restarts(rollout.serial(), waiting, now);
+  }
+
+  /** A proposal ends with the first refusal, or becomes the rollout once all have checked it. */
+  static ClusterTopology decideProposal(ClusterTopology topology, Outlook.Restarts checks) {
+    Rollout proposed = topology.latestRollout();
+    if (proposed == null || !topology.awaitsChecks()) {
+      return topology;
+    }
+    var refusals = new TreeMap<String, String>();
+    checks
+        .waiting()
+        .forEach(
+            (node, code) -> {
+              if (code.refusal() != null) {
+                refusals.put(node, code.refusal());
+              }
+            });
+    if (!refusals.isEmpty()) {
+      return topology.withProposal(new ClusterTopology.Proposal(proposed, refusals));
+    }
+    return checks.waiting().values().stream().allMatch(it -> it.stage() == NodeReport.Stage.READY)
+        ? topology.withRollout(proposed).withProposal(null)
+        : topology;
   }
 
   private boolean isReady(String node) {

@@ -79,7 +79,13 @@ final class Round {
               NodeReport.Lead lead = leads.get(group);
               nodes.addAll(lead == null ? assignment.replicas() : lead.members());
             });
+    leads.values().forEach(lead -> nodes.addAll(lead.members()));
     return nodes;
+  }
+
+  /** The files that have something which the topology lacks, those of joined nodes too. */
+  List<Declaration> files() {
+    return reports.values().stream().map(NodeReport::file).filter(Objects::nonNull).toList();
   }
 
   boolean isRepairing() {

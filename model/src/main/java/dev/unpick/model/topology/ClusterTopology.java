@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * @param groups by number, those that have been seen with a leader
  * @param safeguards null until a node has reported its own
  * @param removed the names of the joined nodes that operators have removed
+ * @param rollout the last one that every live node had checked
+ * @param proposal a later one, which no node may run
+ * @param orders the latest orders about nodes and deployments, oldest first; null for none
  */
 public record ClusterTopology(
     long version,
@@ -28,10 +32,23 @@ public record ClusterTopology(
     Map<Integer, Assignment> groups,
     @Nullable Rollout rollout,
     @Nullable Safeguards safeguards,
-    List<String> removed) {
+    List<String> removed,
+    @Nullable Proposal proposal,
+    @Nullable List<Answered> orders) {
+  private static final int MAX_ORDERS = 1000;
 
   public static final ClusterTopology NONE =
-      new ClusterTopology(0, 0, 0, List.of(), Map.of(), null, null, List.of());
+      new ClusterTopology(0, 0, 0, List.of(), Map.of(), null, null, List.of(), null, null);
+
+  /**
+   * A rollout that the nodes are checking.
+   *
+   * @param refusals by node, why it cannot run it. One ends the proposal for good.
+   */
+  public record Proposal(Rollout rollout, Map<String, String> refusals) {}
+
+  /** An order that has had its answer, by a hash of its idempotency key. */
+  public record Answered(long key, boolean refused) {}
 
   /** Tells versions apart without their contents. */
   public record Stamp(long version, long changedMillis) {
@@ -59,7 +76,16 @@ public record ClusterTopology(
   /** The same contents as the next version. */
   public ClusterTopology next(long nowMillis) {
     return new ClusterTopology(
-        version + 1, nowMillis, fileHash, nodes, groups, rollout, safeguards, removed);
+        version + 1,
+        nowMillis,
+        fileHash,
+        nodes,
+        groups,
+        rollout,
+        safeguards,
+        removed,
+        proposal,
+        orders);
   }
 
   public ClusterTopology withNodes(List<Member> others) {
@@ -69,7 +95,16 @@ public record ClusterTopology(
         .forEach(it -> gone.add(it.name()));
     others.forEach(it -> gone.remove(it.name()));
     return new ClusterTopology(
-        version, changedMillis, fileHash, others, groups, rollout, safeguards, List.copyOf(gone));
+        version,
+        changedMillis,
+        fileHash,
+        others,
+        groups,
+        rollout,
+        safeguards,
+        List.copyOf(gone),
+        proposal,
+        orders);
   }
 
   /** Whether it has lost all record of a node that has joined. */
@@ -79,17 +114,94 @@ public record ClusterTopology(
 
   public ClusterTopology withGroups(Map<Integer, Assignment> others) {
     return new ClusterTopology(
-        version, changedMillis, fileHash, nodes, others, rollout, safeguards, removed);
+        version,
+        changedMillis,
+        fileHash,
+        nodes,
+        others,
+        rollout,
+        safeguards,
+        removed,
+        proposal,
+        orders);
   }
 
   public ClusterTopology withRollout(@Nullable Rollout other) {
     return new ClusterTopology(
-        version, changedMillis, fileHash, nodes, groups, other, safeguards, removed);
+        version,
+        changedMillis,
+        fileHash,
+        nodes,
+        groups,
+        other,
+        safeguards,
+        removed,
+        proposal,
+        orders);
+  }
+
+  public ClusterTopology withProposal(@Nullable Proposal other) {
+    return new ClusterTopology(
+        version,
+        changedMillis,
+        fileHash,
+        nodes,
+        groups,
+        rollout,
+        safeguards,
+        removed,
+        other,
+        orders);
+  }
+
+  /** Whether a proposal waits for the nodes' checks. */
+  public boolean awaitsChecks() {
+    return proposal != null && proposal.refusals().isEmpty();
+  }
+
+  /** The rollout that the nodes are to check, or else the one that they are to run. */
+  public @Nullable Rollout latestRollout() {
+    return proposal != null && awaitsChecks() ? proposal.rollout() : rollout;
+  }
+
+  public Optional<Answered> answerTo(long key) {
+    return answers().filter(it -> it.key() == key).findFirst();
+  }
+
+  public ClusterTopology withAnswer(Answered answer) {
+    List<Answered> latest =
+        Stream.concat(answers(), Stream.of(answer))
+            .skip(Math.max(0, answers().count() + 1 - MAX_ORDERS))
+            .toList();
+    return new ClusterTopology(
+        version,
+        changedMillis,
+        fileHash,
+        nodes,
+        groups,
+        rollout,
+        safeguards,
+        removed,
+        proposal,
+        latest);
+  }
+
+  private Stream<Answered> answers() {
+    return orders == null ? Stream.empty() : orders.stream();
   }
 
   public ClusterTopology withSafeguards(@Nullable Safeguards others) {
     return new ClusterTopology(
-        version, changedMillis, fileHash, nodes, groups, rollout, others, removed);
+        version,
+        changedMillis,
+        fileHash,
+        nodes,
+        groups,
+        rollout,
+        others,
+        removed,
+        proposal,
+        orders);
   }
 
   /** In place of its namesake, or else at the end. */

@@ -47,7 +47,9 @@ public record Declaration(List<Member> nodes, List<Assignment> groups) {
         placed,
         topology.rollout(),
         topology.safeguards(),
-        topology.removed());
+        topology.removed(),
+        topology.proposal(),
+        topology.orders());
   }
 
   private static Assignment under(PlacementRule rule, Assignment known) {

@@ -10,6 +10,7 @@ import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.DerivedFiles;
 import dev.unpick.node.config.Fingerprint;
 import dev.unpick.node.config.NodeSpec;
+import dev.unpick.node.services.KeptCode;
 import dev.unpick.replication.disk.Durable;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
@@ -17,15 +18,20 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rollout that a node has checked, and starts with. It holds only while the machine's own jars,
  * services and connectors stay as they were, so whichever changed last wins.
  *
  * @param replaced the {@link #contentsOf contents} of the machine's own file at the time
+ * @param replacedPieces the same {@link #piecesOf in detail}; null if release 0.5.0 saved it
  */
-public record AcceptedRollout(Rollout rollout, List<Long> replaced) {
+public record AcceptedRollout(
+    Rollout rollout, List<Long> replaced, @Nullable Map<String, Long> replacedPieces) {
   private static final String FILE = "deployed.json";
   private static final List<String> PARTS = List.of("jars", "services", "connectors");
 
@@ -41,25 +47,71 @@ public record AcceptedRollout(Rollout rollout, List<Long> replaced) {
         Hashes.of(0, Json.write(cluster.connectors())));
   }
 
+  static AcceptedRollout inPlaceOf(Cluster own, Rollout rollout) {
+    return new AcceptedRollout(rollout, contentsOf(own), piecesOf(own));
+  }
+
+  /** A hash of each thing that can reach a machine without the others, by its name. */
+  private static Map<String, Long> piecesOf(Cluster cluster) {
+    var pieces = new TreeMap<String, Long>();
+    for (int index = 0; index < cluster.jars().size(); index++) {
+      Cluster.Jar jar = cluster.jars().get(index);
+      String name = "jar " + (index + 1);
+      pieces.put("code of " + name, Fingerprint.of(List.of(new Cluster.Jar(jar.path(), Map.of()))));
+      pieces.put("settings of " + name, Hashes.of(0, Json.write(new TreeMap<>(jar.settings()))));
+    }
+    pieces.put("declarations", Hashes.of(0, Json.write(Declarations.ofRelease(cluster.jars()))));
+    cluster
+        .connectors()
+        .forEach(
+            (name, connector) ->
+                pieces.put("connector " + name, Hashes.of(0, Json.write(connector))));
+    return pieces;
+  }
+
   /**
    * Whether the machine's own parts are as they were.
    *
    * @throws IllegalArgumentException if an edit to one would take back the deployment of another
    */
-  boolean holdsFor(Cluster own, Path data) {
+  boolean holdsFor(Cluster own, Path data) throws IOException {
     List<Long> now = contentsOf(own);
     if (now.equals(replaced)) {
       return true;
     }
-    List<Long> deployed = contentsOf(rollout.release(), over(own, rollout, data));
+    Cluster next = over(own, rollout, data);
+    List<Long> deployed = contentsOf(rollout.release(), next);
     for (int part = 0; part < PARTS.size(); part++) {
-      if (now.get(part).equals(replaced.get(part)) && !now.get(part).equals(deployed.get(part))) {
-        throw new IllegalArgumentException(
-            "%s or its jars have changed, but it still has the %s from before the last deployment. Give this machine all that was deployed, or take the change back and make it with `unpick deploy`"
-                .formatted(own.file(), PARTS.get(part)));
+      checkNotTakenBack(
+          own, PARTS.get(part), replaced.get(part), deployed.get(part), now.get(part));
+    }
+    if (replacedPieces != null && !now.equals(deployed)) {
+      Map<String, Long> deployedPieces = piecesOf(unpack(own, rollout, data));
+      for (Map.Entry<String, Long> piece : piecesOf(own).entrySet()) {
+        String name = piece.getKey();
+        checkNotTakenBack(
+            own, name, replacedPieces.get(name), deployedPieces.get(name), piece.getValue());
       }
     }
     return false;
+  }
+
+  private static void checkNotTakenBack(
+      Cluster own, String name, @Nullable Long before, @Nullable Long deployed, Long now) {
+    if (now.equals(before) && !now.equals(deployed)) {
+      throw new IllegalArgumentException(
+          "%s or its jars have changed, but it still has the %s from before the last deployment. Give this machine all that was deployed, or take the change back and make it with `unpick deploy`"
+              .formatted(own.file(), name));
+    }
+  }
+
+  /** Either the zip or the unpacked jars may be damaged, and a start makes each from the other. */
+  static Cluster unpack(Cluster own, Rollout rollout, Path data) throws IOException {
+    Cluster next = over(own, rollout, data);
+    if (Fingerprint.of(next.jars()) != rollout.release()) {
+      new KeptCode(data).unpack(rollout.release(), jarsOf(rollout, data));
+    }
+    return next;
   }
 
   static Optional<AcceptedRollout> read(Path data) throws IOException {
@@ -79,10 +131,10 @@ public record AcceptedRollout(Rollout rollout, List<Long> replaced) {
 
   /** What a node would start with. Its jars need not be unpacked. */
   public static Cluster applyTo(Cluster own, NodeSpec node) throws IOException {
-    return read(node.data())
-        .filter(it -> it.holdsFor(own, node.data()))
-        .map(it -> over(own, it.rollout, node.data()))
-        .orElse(own);
+    AcceptedRollout accepted = read(node.data()).orElse(null);
+    return accepted != null && accepted.holdsFor(own, node.data())
+        ? over(own, accepted.rollout, node.data())
+        : own;
   }
 
   static Cluster over(Cluster own, Rollout rollout, Path data) {

@@ -3,9 +3,10 @@ package dev.unpick.node.deploy;
 import dev.unpick.connectors.Connectors;
 import dev.unpick.core.topology.NodeReport;
 import dev.unpick.model.Catalog;
+import dev.unpick.model.topology.ClusterTopology;
 import dev.unpick.model.topology.Rollout;
 import dev.unpick.node.config.Cluster;
-import dev.unpick.node.config.Fingerprint;
+import dev.unpick.node.config.ClusterFile;
 import dev.unpick.node.config.Installation;
 import dev.unpick.node.config.LayoutRecord;
 import dev.unpick.node.config.NodeSpec;
@@ -15,7 +16,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,7 +41,13 @@ public final class LocalRollout {
   private volatile @Nullable Rollout running;
 
   /** One that this machine's files have changed since. */
-  private @Nullable Rollout outdated;
+  private volatile @Nullable Rollout outdated;
+
+  /** The serials of those that this node checked with the others, and so awaits its turn for. */
+  private final Set<Long> checkedInTime = ConcurrentHashMap.newKeySet();
+
+  /** The serial of the one that the next start takes up. */
+  private volatile long accepted;
 
   private volatile NodeReport.Code code = NodeReport.Code.NONE;
 
@@ -90,9 +99,23 @@ public final class LocalRollout {
         || installation.hasChanged();
   }
 
+  /** Whether the cluster has deployed something while this node was away, or had another disk. */
+  public boolean hasMissed(ClusterTopology topology) {
+    Rollout deployed = topology.rollout();
+    return deployed != null
+        && !isSame(deployed, running)
+        && !isSame(deployed, outdated)
+        && !checkedInTime.contains(deployed.serial());
+  }
+
+  private static boolean isSame(Rollout one, @Nullable Rollout other) {
+    return other != null && one.serial() == other.serial();
+  }
+
   /** The controller says that it is this node's turn. */
   public void restartFor(long serial) {
-    if (code.equals(new NodeReport.Code(serial, NodeReport.Stage.READY, null))) {
+    if (accepted == serial
+        && code.equals(new NodeReport.Code(serial, NodeReport.Stage.READY, null))) {
       restartDue.complete(true);
     }
   }
@@ -107,6 +130,8 @@ public final class LocalRollout {
    * @throws IllegalArgumentException naming why this node could not start with it
    */
   public synchronized void check(Rollout rollout) throws IOException {
+    // A running node passes over a mistake in its file, which would end it at the restart.
+    var _ = ClusterFile.read(own.file());
     Cluster next = unpack(rollout);
     LayoutRecord.verify(next, self);
     Catalog catalog = next.catalog(ServiceJar.loadAll(next.jars()));
@@ -117,7 +142,8 @@ public final class LocalRollout {
 
   /** Once a second. Returns whether {@link #file} may have changed. */
   public synchronized boolean keepUp(
-      @Nullable Rollout wanted, Runnable fetchCode, Consumer<Rollout> withdraw) throws IOException {
+      ClusterTopology topology, Runnable fetchCode, Consumer<Rollout> withdraw) throws IOException {
+    Rollout wanted = topology.latestRollout();
     if (wanted == null) {
       if (outdated != null) {
         AcceptedRollout.forget(self.data());
@@ -126,49 +152,63 @@ public final class LocalRollout {
       code = NodeReport.Code.NONE;
       return false;
     }
-    if (wanted.serial() == code.serial() && code.stage() != NodeReport.Stage.FETCHING) {
+    if (wanted.serial() != code.serial() || code.stage() == NodeReport.Stage.FETCHING) {
+      if (topology.awaitsChecks() && !hasMissed(topology)) {
+        checkedInTime.add(wanted.serial());
+      }
+      examine(wanted, fetchCode, withdraw);
+    }
+    if (topology.awaitsChecks() || wanted.serial() != code.serial()) {
       return false;
     }
+    boolean changed = accept(wanted);
+    if (hasMissed(topology)) {
+      // It leads nothing, and its turn may never come while another node is down.
+      restartFor(wanted.serial());
+    }
+    return changed;
+  }
+
+  private void examine(Rollout wanted, Runnable fetchCode, Consumer<Rollout> withdraw)
+      throws IOException {
     if (!Files.exists(kept.fileOf(wanted.release()))) {
       code = new NodeReport.Code(wanted.serial(), NodeReport.Stage.FETCHING, null);
       fetchCode.run();
-      return false;
+      return;
     }
     try {
-      return accept(wanted, withdraw);
+      if (AcceptedRollout.contentsOf(unpack(wanted)).equals(runningContents)) {
+        code = new NodeReport.Code(wanted.serial(), NodeReport.Stage.RUNNING, null);
+      } else if (wanted.equals(outdated)) {
+        // Otherwise a node with an empty disk would go back to it.
+        withdraw.accept(wanted);
+      } else {
+        check(wanted);
+        code = new NodeReport.Code(wanted.serial(), NodeReport.Stage.READY, null);
+      }
     } catch (IllegalArgumentException e) {
       LOG.warn("This node cannot run what was deployed: {}", e.getMessage());
-      code = new NodeReport.Code(wanted.serial(), NodeReport.Stage.REFUSED, e.getMessage());
-      return false;
+      code =
+          new NodeReport.Code(
+              wanted.serial(), NodeReport.Stage.REFUSED, String.valueOf(e.getMessage()));
     }
   }
 
-  private boolean accept(Rollout wanted, Consumer<Rollout> withdraw) throws IOException {
-    boolean runsIt = AcceptedRollout.contentsOf(unpack(wanted)).equals(runningContents);
-    if (!runsIt && wanted.equals(outdated)) {
-      // Otherwise a node with an empty disk would go back to it.
-      withdraw.accept(wanted);
+  private boolean accept(Rollout wanted) throws IOException {
+    boolean runsIt = code.stage() == NodeReport.Stage.RUNNING;
+    if (accepted == wanted.serial() || !(runsIt || code.stage() == NodeReport.Stage.READY)) {
       return false;
     }
     if (runsIt) {
       running = wanted;
-    } else {
-      check(wanted);
     }
-    new AcceptedRollout(wanted, AcceptedRollout.contentsOf(own)).save(self.data());
+    AcceptedRollout.inPlaceOf(own, wanted).save(self.data());
     outdated = null;
-    code =
-        new NodeReport.Code(
-            wanted.serial(), runsIt ? NodeReport.Stage.RUNNING : NodeReport.Stage.READY, null);
+    accepted = wanted.serial();
     return runsIt;
   }
 
-  /** Either the zip or the unpacked jars may be damaged, and a start makes each from the other. */
   private Cluster unpack(Rollout rollout) throws IOException {
-    Cluster next = AcceptedRollout.over(own, rollout, self.data());
-    if (Fingerprint.of(next.jars()) != rollout.release()) {
-      kept.unpack(rollout.release(), AcceptedRollout.jarsOf(rollout, self.data()));
-    }
-    return next;
+    return AcceptedRollout.unpack(own, rollout, self.data());
   }
 }

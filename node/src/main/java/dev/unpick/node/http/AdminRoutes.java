@@ -60,6 +60,7 @@ final class AdminRoutes {
     routes.post("/v1/admin/groups/:group/move", Permission.OPERATE, this::move);
     routes.post("/v1/admin/groups/:group/resume", Permission.OPERATE, this::resume);
     routes.post("/v1/admin/choose", Permission.OPERATE, this::choose);
+    routes.post("/v1/admin/found", Permission.OPERATE, this::found);
   }
 
   /** The layout says where to, so that it and the group cannot be left to disagree. */
@@ -89,6 +90,12 @@ final class AdminRoutes {
             + (startEmpty ? ", empty if need be" : ""));
     await(groups.resumeWithout(group.number(), Set.copyOf(order.gone()), startEmpty));
     return survey(group);
+  }
+
+  private Replicas found(Exchange exchange) {
+    audit.admit(exchange, exchange.body(Orders.Move.class).reason(), "found", cluster.get().name());
+    await(groups.found());
+    return survey(cluster.get().groups().getFirst());
   }
 
   private Chosen choose(Exchange exchange) {

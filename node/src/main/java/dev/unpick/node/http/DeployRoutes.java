@@ -5,10 +5,12 @@ import dev.unpick.client.wire.NodeList;
 import dev.unpick.client.wire.Orders;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Problem;
+import dev.unpick.model.topology.ClusterTopology;
 import dev.unpick.model.topology.Rollout;
 import dev.unpick.node.auth.PeerProof;
 import dev.unpick.node.auth.Permission;
 import dev.unpick.node.services.KeptCode;
+import dev.unpick.node.topology.KeyedOrder;
 import dev.unpick.node.topology.LocalTopology;
 import dev.unpick.node.topology.NodeListing;
 import dev.unpick.node.topology.TopologyAgent;
@@ -17,6 +19,7 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
+import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
@@ -67,10 +70,21 @@ final class DeployRoutes {
         topology.file().secrets(),
         PeerProof.deploying(order.release(), order.file()),
         order.proof());
+    new KeyedOrder(
+            topology, exchange.author(order.reason()), "deploy " + order.release() + order.file())
+        .carryOut(
+            _ -> {
+              var proposal = new ClusterTopology.Proposal(checked(exchange, order), Map.of());
+              return it -> it.withProposal(proposal);
+            });
+    return new NodeListing(agent).list();
+  }
+
+  private Rollout checked(Exchange exchange, Orders.Deploy order) throws IOException {
     var rollout =
         new Rollout(
             ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE), order.release(), order.file());
-    var _ = topology.latest();
+
     Path upload = uploadOf(order.release());
     boolean isKept = kept.isSound(order.release());
     if (!isKept && upload.toFile().length() != order.bytes()) {
@@ -83,8 +97,7 @@ final class DeployRoutes {
     }
     Files.deleteIfExists(upload);
     agent.rollout().check(rollout);
-    topology.change(it -> it.withRollout(rollout));
-    return new NodeListing(agent).list();
+    return rollout;
   }
 
   private Path uploadOf(long release) {

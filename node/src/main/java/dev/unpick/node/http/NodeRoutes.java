@@ -9,6 +9,7 @@ import dev.unpick.node.auth.Permission;
 import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.DerivedFiles;
 import dev.unpick.node.services.KeptCode;
+import dev.unpick.node.topology.KeyedOrder;
 import dev.unpick.node.topology.NodeListing;
 import dev.unpick.node.topology.NodeOrders;
 import dev.unpick.node.topology.TopologyAgent;
@@ -79,11 +80,16 @@ final class NodeRoutes {
       String reason,
       String verb,
       String node,
-      UnaryOperator<ClusterTopology> edit) {
-    // An order that would be refused is not recorded.
-    var _ = edit.apply(agent.local().latest());
-    audit.admit(exchange, reason, verb, node);
-    agent.local().change(edit);
+      UnaryOperator<ClusterTopology> edit)
+      throws IOException {
+    new KeyedOrder(agent.local(), exchange.author(reason), verb + " " + node)
+        .carryOut(
+            latest -> {
+              // An order that would be refused is not in the audit trail.
+              var _ = edit.apply(latest);
+              audit.admit(exchange, reason, verb, node);
+              return edit;
+            });
     return new NodeListing(agent).list();
   }
 }

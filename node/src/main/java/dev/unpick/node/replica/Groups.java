@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -130,4 +131,13 @@ public interface Groups extends AutoCloseable {
   /** A planned stop: hands over each leadership, saves a snapshot of each replica, and closes. */
   @Override
   void close();
+
+  /** Starts a cluster that has no permit and, on an operator's word, has never run. */
+  CompletableFuture<?> found();
+
+  /** While this holds, the node's replicas vote but do not lead. It must not block. */
+  void standBackWhile(BooleanSupplier lacksDeployment);
+
+  /** Whether this node may have missed a deployment, so that its services are not the cluster's. */
+  boolean isBehind();
 }

@@ -11,7 +11,9 @@ import java.util.Set;
  * says where it should go.
  */
 record Locator(Set<String> nodes, Placement placement, Foundings foundings) {
-  /** It looks at the disk: a neighbour without the group's folder need not be asked, or be up. */
+  /**
+   * It looks at the disk: a neighbour that knows nothing of the group need not be asked, or be up.
+   */
   Whereabouts.Fixed locate(int group) {
     List<String> placed = placement.nodesOf(group);
     return new Whereabouts.Fixed(
@@ -28,6 +30,8 @@ record Locator(Set<String> nodes, Placement placement, Foundings foundings) {
 
   private boolean mayHold(String node, int group) {
     Path data = placement.neighbours().get(node);
-    return data == null || !Files.notExists(GroupsConfig.replicaFolder(data, group));
+    return data == null
+        || !Files.notExists(GroupsConfig.replicaFolder(data, group))
+        || Foundings.areNotedIn(data, group);
   }
 }

@@ -11,13 +11,13 @@ import java.util.stream.IntStream;
  *
  * @param replicas by group number; a group's leadership returns to its first node when that is fit
  * @param neighbours the data folders of the nodes that run on this machine
- * @param lacksFounders whether none of the nodes is left that the cluster began on
+ * @param lacksPermit whether this node has no permit to found a cluster
  * @param founded the groups that are known to have run
  */
 public record Placement(
     List<List<String>> replicas,
     Map<String, Path> neighbours,
-    boolean lacksFounders,
+    boolean lacksPermit,
     Set<Integer> founded) {
   public Placement(List<List<String>> replicas) {
     this(replicas, Map.of(), false, Set.of());

@@ -1,6 +1,7 @@
 package dev.unpick.node.replica;
 
 import dev.unpick.backup.LedGroup;
+import dev.unpick.client.wire.ClusterStatus;
 import dev.unpick.core.history.Schema;
 import dev.unpick.core.topology.NodeReport;
 import dev.unpick.model.Catalog;
@@ -18,6 +19,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -39,9 +41,9 @@ final class Replica implements LocalReplica, Whereabouts {
   private static final long SEARCH_GAP_NANOS = Duration.ofSeconds(30).toNanos();
 
   private static final String LOST =
-      "Its group has run, or its cluster began on other nodes, and no node of the cluster file has"
-          + " its data. Put back those that do. To do without it, run `unpick replica resume"
-          + " --start-empty`";
+      "No node of the cluster file has its data. If the cluster is new, run `unpick replica found`."
+          + " Otherwise put back the nodes that have it or, to do without it, run `unpick replica"
+          + " resume --start-empty`";
 
   private interface Move {
     Path make() throws IOException;
@@ -66,6 +68,8 @@ final class Replica implements LocalReplica, Whereabouts {
   private volatile @Nullable String fork;
   private volatile boolean awaitsFounders;
   private volatile boolean lost;
+  private volatile boolean needsResume;
+  private volatile boolean reopening;
   private String lastLogged = "";
   private volatile boolean stopping;
   private volatile boolean stopped;
@@ -130,6 +134,9 @@ final class Replica implements LocalReplica, Whereabouts {
     String stuckJob = services.workers().problemOf(group);
     if (stuckJob != null) {
       return own.as(own.state(), stuckJob);
+    }
+    if (needsResume && own.isUnproven()) {
+      return own.as(State.UNPROVEN, ClusterStatus.NEEDS_RESUME);
     }
     if (lost && isBlank(own)) {
       return own.as(State.LOST, LOST);
@@ -268,7 +275,7 @@ final class Replica implements LocalReplica, Whereabouts {
           || !placed().contains(own.node())
           || hasRotted(current)
           || own.awaitsActivation()
-          || isBlank(own)
+          || own.isUnproven()
           || fork != null
           || isDisputed(current)) {
         var _ = services.survey().apply(group).thenAccept(survey -> act(current, own, survey));
@@ -288,6 +295,10 @@ final class Replica implements LocalReplica, Whereabouts {
     }
     List<ReplicaStatus> all = survey.replicas();
     lost = survey.isLost();
+    needsResume = survey.needsResume();
+    if (current != null) {
+      followGroup(current, survey);
+    }
     awaitsFounders = survey.awaitsFounders(placed());
     balancer
         .successor(own, placed().getFirst(), all, current != null && current.isPressed())
@@ -306,6 +317,26 @@ final class Replica implements LocalReplica, Whereabouts {
         && balancer.hasBeenRemoved(survey.hasRemoved(own.node()))) {
       removed = true;
       stop();
+    }
+  }
+
+  /** Acts on what a replica cannot learn from the members that it knows. */
+  private void followGroup(RunningReplica current, Survey survey) {
+    LogStatus log = current.log().status();
+    boolean isPlaced = placed().contains(log.node());
+    if (log.blank() && log.disk() == LogStatus.Disk.UNPROVEN) {
+      // A blank log has its members from the placement that it was opened with.
+      if (isPlaced
+          && survey.census().logs().stream().allMatch(LogStatus::blank)
+          && !Set.copyOf(log.members()).equals(Set.copyOf(placed()))) {
+        reopening = true;
+        slot.wake();
+      }
+    } else if (!isPlaced
+        && log.disk() == LogStatus.Disk.CURRENT
+        && survey.leader().filter(it -> it.lineage() > log.lineage()).isPresent()) {
+      LOG.warn("group-{}: the group was resumed without this replica", group);
+      var _ = current.log().halt();
     }
   }
 
@@ -372,10 +403,11 @@ final class Replica implements LocalReplica, Whereabouts {
     }
     superseded = false;
     unreadable = null;
+    reopening = false;
     running = replica;
     failure = null;
     var _ =
-        slot.start(() -> stopped || superseded ? ReplicaThreads.DONE : replica.turn())
+        slot.start(() -> stopped || superseded || reopening ? ReplicaThreads.DONE : replica.turn())
             .whenComplete((_, error) -> closeSoon(replica, error));
   }
 

@@ -14,12 +14,14 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 
 /**
  * What a node gives to each of its replicas.
  *
  * @param proposedBytes counts what its leaders put into their logs
  * @param survey asks all replicas of a group how they are
+ * @param mayLead by group, false while this node may have missed a deployment
  */
 record Services(
     GroupsConfig config,
@@ -40,7 +42,8 @@ record Services(
     Executor fileThreads,
     NodeMemory memory,
     NodeLoad load,
-    IntFunction<CompletableFuture<Survey>> survey) {
+    IntFunction<CompletableFuture<Survey>> survey,
+    IntPredicate mayLead) {
 
   /** {@link Machines#open}, or a test's stand-in. */
   interface Machines {

@@ -90,6 +90,11 @@ record Survey(List<ReplicaStatus> replicas, Fork fork) {
         && replicas.stream().allMatch(status -> census().hasHeard(status.node()));
   }
 
+  /** See {@link Census#needsResume}. */
+  boolean needsResume() {
+    return leader().isEmpty() && !census().logs().isEmpty() && census().needsResume();
+  }
+
   private boolean isMajority(LogStatus of, String without, Predicate<LogStatus> counts) {
     return census().logs().stream()
             .filter(log -> !log.node().equals(without) && of.members().contains(log.node()))

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Puts the topology, and what the planner last found, into an operator's words. */
@@ -44,7 +45,7 @@ public final class NodeListing {
                 word(group.move().reason())));
       }
     }
-    Rollout rollout = topology.rollout();
+    Rollout rollout = topology.latestRollout();
     return new NodeList(
         topology.version(),
         topology.nodes().stream().map(this::describe).toList(),
@@ -78,7 +79,10 @@ public final class NodeListing {
   }
 
   private @Nullable String deployment(Member node) {
-    Rollout rollout = topology.rollout();
+    if (refusals().containsKey(node.name())) {
+      return word(NodeReport.Stage.REFUSED);
+    }
+    Rollout rollout = topology.latestRollout();
     if (rollout == null || node.state() == Member.State.REMOVED) {
       return null;
     }
@@ -98,6 +102,7 @@ public final class NodeListing {
 
   private List<String> troubles() {
     var all = new ArrayList<>(obstacles());
+    var refusals = new TreeMap<>(refusals());
     if (outlook != null) {
       outlook
           .restarts()
@@ -105,18 +110,30 @@ public final class NodeListing {
           .forEach(
               (node, code) -> {
                 if (code.refusal() != null) {
-                  all.add(node + " cannot run what was deployed: " + code.refusal());
+                  refusals.put(node, code.refusal());
                 }
               });
     }
+    refusals.forEach((node, why) -> all.add(node + " cannot run what was deployed: " + why));
     return all;
   }
 
-  private static String state(Member node, int replicas) {
+  /** Those that ended the last deployment before it began. */
+  private Map<String, String> refusals() {
+    ClusterTopology.Proposal proposal = topology.proposal();
+    return proposal == null ? Map.of() : proposal.refusals();
+  }
+
+  private String state(Member node, int replicas) {
     if (node.origin() == Member.Origin.DROPPED) {
       return word(Member.State.REMOVING);
     }
-    return node.state() == Member.State.DRAINING && replicas == 0 ? "drained" : word(node.state());
+    return node.state() == Member.State.DRAINING
+            && replicas == 0
+            && outlook != null
+            && outlook.emptied().contains(node.name())
+        ? "drained"
+        : word(node.state());
   }
 
   private List<String> obstacles() {

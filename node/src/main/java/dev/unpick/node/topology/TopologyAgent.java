@@ -157,12 +157,12 @@ public final class TopologyAgent implements AutoCloseable {
       }
     }
     boolean isTakenUp =
-        state.fileHash() == state.topology().fileHash()
+        (local.hasJoined() || state.fileHash() == state.topology().fileHash())
             && state.topology().groups().size() >= state.declared().groups().size();
     return new NodeReport(
         groups.heardLately(),
         local.hasJoined() ? null : state.fileHash(),
-        local.hasJoined() || isTakenUp ? null : state.declared(),
+        isTakenUp ? null : state.declared(),
         healthy,
         filling,
         groups.leads(),

@@ -342,6 +342,11 @@ final class RaftGroup implements ReplicatedLog {
     lock.step(
         () -> {
           Position last = consensus.last();
+          if (order.last().index() == 0 && gate.lineage() == order.lineage() && gate.mayFollow()) {
+            // Those that were told first have started the group, and this replica has found them.
+            lock.then(() -> saved.complete(true));
+            return;
+          }
           if (consensus.leads()
               || !order.last().reaches(last)
               || (last.index() > 0 && gate.lineage() != order.from())) {
