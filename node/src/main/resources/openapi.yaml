@@ -973,13 +973,27 @@ paths:
     post:
       operationId: resume
       summary: Resume a group without replicas that are gone for good
-      description: A group that has run, and whose data no node that is left has, starts again only with `startEmpty`. For one that is `lost`, `gone` may be empty.
+      description: A group that has run, and whose data no node that is left has, starts again only with `startEmpty`. For one that is `lost`, or has too many empty disks, `gone` may be empty.
       x-roles: [operator]
       parameters:
         - $ref: "#/components/parameters/group"
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Resume"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Replicas"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/admin/found:
+    post:
+      operationId: found
+      summary: Start a new cluster on several machines
+      description: Every node of the cluster file must run, and none may have data. The answer has the coordinator's replicas.
+      x-roles: [operator]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Move"}}}
       responses:
         "200":
           description: OK

@@ -6,9 +6,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.unpick.cli.CafeCluster.Ran;
 import dev.unpick.model.Catalog;
 import dev.unpick.node.Node;
-import dev.unpick.node.auth.KeyRing;
 import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.ClusterFile;
+import dev.unpick.node.local.LocalCluster;
 import dev.unpick.testsupport.Ports;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -56,7 +56,7 @@ class CommandsInAnOutageTest {
         """
             .formatted(Ports.reserve(), Ports.reserve(), Ports.reserve(), Ports.reserve());
     cluster = ClusterFile.read(Files.writeString(folder.resolve("cluster.yaml"), file));
-    KeyRing.createIfMissing(cluster.secrets());
+    new LocalCluster(cluster).createSecrets();
   }
 
   @AfterEach

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.unpick.client.Operator;
 import dev.unpick.client.UnpickClient;
 import dev.unpick.client.wire.ClusterStatus;
+import dev.unpick.core.topology.NodeReport;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Json;
 import dev.unpick.model.topology.ClusterTopology;
@@ -33,10 +34,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -421,10 +424,7 @@ class KeptCodeTest {
           fee ->
               ClusterFile.parse(
                   own.file(), own.source().replace("\"0\"", "\"" + fee + "\"").getBytes(UTF_8));
-      Cluster deployed = withFee.apply(50);
-      long release = Fingerprint.of(deployed.jars());
-      new KeptCode(node.data()).store(release, KeptCode.pack(release, deployed.jars()));
-      var rollout = new Rollout(1, release, deployed.source());
+      Rollout rollout = rolloutOfAFee(own, node);
       var withdrawn = new ArrayList<Rollout>();
 
       new LocalRollout(own, node)
@@ -446,5 +446,60 @@ class KeptCodeTest {
       assertThat(withdrawn).containsExactly(rollout);
       assertThat(new LocalRollout(own, node).started()).isEqualTo(own);
     }
+  }
+
+  @Test
+  void aCopyOfTheDeployedFileDoesNotBringTheOldJarBack() throws Exception {
+    try (var shop = new ShopCluster(folder, 1, "jars: [{path: classes, settings: {fee: '0'}}]")) {
+      NodeSpec node = shop.cluster.nodeOrThrow("n1");
+      save("added", new byte[1]);
+      Rollout rollout = rolloutOfAFee(shop.cluster, node);
+      Files.delete(folder.resolve("classes/added"));
+      new LocalRollout(shop.cluster, node)
+          .keepUp(ClusterTopology.NONE.withRollout(rollout), () -> {}, _ -> {});
+
+      Cluster copied = ClusterFile.parse(shop.cluster.file(), rollout.file().getBytes(UTF_8));
+
+      assertThatThrownBy(() -> new LocalRollout(copied, node))
+          .hasMessageContaining("code of jar 1 from before");
+    }
+  }
+
+  @Test
+  void aNodeDoesNotStartWithWhatItHasOnlyChecked() throws Exception {
+    try (var shop = new ShopCluster(folder, 1, "jars: [{path: classes, settings: {fee: '0'}}]")) {
+      NodeSpec node = shop.cluster.nodeOrThrow("n1");
+      var proposal = new ClusterTopology.Proposal(rolloutOfAFee(shop.cluster, node), Map.of());
+      var local = new LocalRollout(shop.cluster, node);
+
+      local.keepUp(ClusterTopology.NONE.withProposal(proposal), () -> {}, _ -> {});
+
+      assertThat(local.code().stage()).isEqualTo(NodeReport.Stage.READY);
+      assertThat(new LocalRollout(shop.cluster, node).started()).isEqualTo(shop.cluster);
+    }
+  }
+
+  @Test
+  void aNodeThatMissedADeploymentRestartsOutOfTurn() throws Exception {
+    try (var shop = new ShopCluster(folder, 1, "jars: [{path: classes, settings: {fee: '0'}}]")) {
+      NodeSpec node = shop.cluster.nodeOrThrow("n1");
+      var topology = ClusterTopology.NONE.withRollout(rolloutOfAFee(shop.cluster, node));
+      var local = new LocalRollout(shop.cluster, node);
+
+      local.keepUp(topology, () -> {}, _ -> {});
+
+      assertThat(local.hasMissed(topology)).isTrue();
+      assertThat(CompletableFuture.runAsync(local::awaitRestart))
+          .succeedsWithin(Duration.ofMinutes(1));
+      assertThat(new LocalRollout(shop.cluster, node).hasMissed(topology)).isFalse();
+    }
+  }
+
+  private static Rollout rolloutOfAFee(Cluster own, NodeSpec node) throws IOException {
+    Cluster deployed =
+        ClusterFile.parse(own.file(), own.source().replace("\"0\"", "\"50\"").getBytes(UTF_8));
+    long release = Fingerprint.of(deployed.jars());
+    new KeptCode(node.data()).store(release, KeptCode.pack(release, deployed.jars()));
+    return new Rollout(1, release, deployed.source());
   }
 }

@@ -3,6 +3,8 @@ package dev.unpick.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.node.auth.Role;
+import dev.unpick.node.config.LayoutRecord;
+import dev.unpick.node.config.TopologyCache;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
 import java.nio.file.Files;
@@ -92,6 +94,26 @@ class RollingDeployTest {
       assertThat(shop.send(token, "POST", "/v1/batch", request.replace('\'', '"')).body())
           .as(request)
           .contains("urn:unpick:problem:" + problem);
+    }
+  }
+
+  @Test
+  void aServiceThatNeverStartedCanBeDroppedAgain() throws Exception {
+    try (var shop = new ShopCluster(folder, 3, "").start()) {
+      Path data = shop.cluster.nodeOrThrow("n3").data();
+      StoredCluster.await("the topology", () -> !TopologyCache.read(data).groups().isEmpty());
+      Path file = shop.cluster.file();
+      String first = Files.readString(file);
+      Files.writeString(file, first.replace("{name: sales}", "{name: sales}, {name: returns}"));
+      var services = new ArrayList<>(Shop.SERVICES);
+      services.add(Service.named("returns").build());
+      shop.restart("n3", services);
+
+      Files.writeString(file, first);
+      shop.restart("n3", Shop.SERVICES);
+
+      shop.onceHealthy();
+      assertThat(LayoutRecord.readFrom(data).services()).hasSize(2);
     }
   }
 }

@@ -3,6 +3,7 @@ package dev.unpick.node;
 import dev.unpick.client.Operator;
 import dev.unpick.client.UnpickClient;
 import dev.unpick.client.wire.ClusterStatus;
+import dev.unpick.client.wire.Orders;
 import dev.unpick.node.auth.Founders;
 import dev.unpick.node.auth.Identity;
 import dev.unpick.node.auth.KeyRing;
@@ -10,6 +11,7 @@ import dev.unpick.node.auth.Role;
 import dev.unpick.node.auth.Tokens;
 import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.ClusterFile;
+import dev.unpick.node.config.DerivedFiles;
 import dev.unpick.sdk.Service;
 import dev.unpick.testsupport.Ports;
 import java.io.IOException;
@@ -23,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Real nodes in this process, on free loopback ports, running {@link Shop}. */
@@ -76,7 +79,7 @@ final class ShopCluster implements AutoCloseable {
     return onceHealthy();
   }
 
-  private ShopCluster onceHealthy() {
+  ShopCluster onceHealthy() {
     // A process's first TLS handshake can outlast one attempt.
     try (UnpickClient client =
         Clients.builder(cluster, token("admin", Role.OPERATOR))
@@ -100,6 +103,28 @@ final class ShopCluster implements AutoCloseable {
   void restart(String name, List<Service> services) throws IOException {
     stop(name);
     running.put(name, Node.start(ClusterFile.read(cluster.file()), name, services, () -> {}));
+  }
+
+  /** The file of a node that joins by itself once it runs. */
+  Cluster joiner(String name) throws IOException {
+    var order =
+        new Orders.Join("127.0.0.1", null, Ports.reserve(), Ports.reserve(), null, null, "", "");
+    return ClusterFile.read(
+        Files.writeString(
+            cluster.file().resolveSibling(name + ".yaml"),
+            DerivedFiles.forJoiner(cluster, name, order).source()));
+  }
+
+  /** Asks a node, as an operator, until its answer has the pattern. */
+  String awaitAnswer(int node, String path, String pattern) throws Exception {
+    Pattern awaited = Pattern.compile(pattern, Pattern.CASE_INSENSITIVE);
+    while (true) {
+      String answer = send(node, token("admin", Role.OPERATOR), "GET", path, "").body();
+      if (awaited.matcher(answer).find()) {
+        return answer;
+      }
+      Thread.sleep(50);
+    }
   }
 
   /** Asks with no token. */

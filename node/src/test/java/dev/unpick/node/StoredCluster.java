@@ -10,6 +10,7 @@ import dev.unpick.client.Request;
 import dev.unpick.client.Saved;
 import dev.unpick.client.Session;
 import dev.unpick.client.UnpickClient;
+import dev.unpick.client.wire.ClusterStatus;
 import dev.unpick.client.wire.Orders;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.RepairView;
@@ -35,6 +36,9 @@ import java.util.function.BooleanSupplier;
 final class StoredCluster implements AutoCloseable {
   final UnpickClient client;
   final Operator operator;
+
+  /** Whether some group started only with a resume. */
+  boolean neededResume;
 
   private final ShopCluster setUp;
   private final List<Node> nodes = new ArrayList<>();
@@ -63,7 +67,24 @@ final class StoredCluster implements AutoCloseable {
     }
     client = setUp.client();
     operator = client.operator(setUp.token("admin", Role.OPERATOR));
-    await("leaders", () -> operator.status().join().allLed());
+    await("leaders", this::isLed);
+  }
+
+  private boolean isLed() {
+    ClusterStatus status = operator.status().join();
+    for (ClusterStatus.Group group : status.groups()) {
+      if (group.troubles().toString().contains(ClusterStatus.NEEDS_RESUME)) {
+        neededResume = true;
+        String path = "/v1/admin/groups/" + group.number() + "/resume";
+        var order = new Orders.Resume(List.of(), "There are only copies");
+        var _ =
+            client
+                .call(setUp.token("admin", Role.OPERATOR), "POST", path, order, JsonNode.class)
+                .exceptionally(_ -> null)
+                .join();
+      }
+    }
+    return status.allLed();
   }
 
   void makeCarrierBusy() {

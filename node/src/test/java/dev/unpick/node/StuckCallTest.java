@@ -66,6 +66,12 @@ class StuckCallTest {
             .singleElement()
             .asString()
             .contains("call-failed", "stuck a node in shop.jar");
+
+        // A deployment restarts nodes within their processes, where the thread stays stuck.
+        for (String node : List.of("n1", "n2", "n3")) {
+          shop.restart(node, services);
+          shop.onceHealthy();
+        }
       } finally {
         release.release(3);
       }

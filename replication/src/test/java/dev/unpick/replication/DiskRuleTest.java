@@ -113,7 +113,11 @@ class DiskRuleTest {
       rebootAll(group);
       group.wipe("a");
       group.wipe("b");
-      group.startAll();
+      for (String name : List.of("a", "b", "c")) {
+        group.start(name);
+      }
+      group.resume();
+      group.awaitCurrent();
       group.write("2");
       group.awaitEverywhere("1", "2");
     }

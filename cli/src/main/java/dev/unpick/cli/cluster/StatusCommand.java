@@ -15,6 +15,8 @@ import dev.unpick.terminal.TextTable;
 import dev.unpick.terminal.Words;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 
@@ -26,7 +28,7 @@ import picocli.CommandLine.Command;
             + " group has no leader, a replica is unwell or misplaced, a certificate is about to"
             + " expire, or work has waited for too long.")
 public final class StatusCommand extends ConnectedCommand {
-  private static final int REPAIRS_EXAMINED = 100;
+  private static final int REPAIRS_PER_PAGE = 1000;
   private static final int HEALTHY_NODES_LISTED = 20;
   private static final Duration HANDOVER = Duration.ofSeconds(2);
   private static final Duration POLL = Duration.ofMillis(100);
@@ -145,8 +147,14 @@ public final class StatusCommand extends ConnectedCommand {
   }
 
   private static List<RepairView> openRepairs(Terminal terminal, Connection connection) {
+    LongFunction<List<RepairView>> before =
+        id -> await(connection.operator().list(id, REPAIRS_PER_PAGE));
     List<RepairView> open =
-        await(connection.operator().list(Long.MAX_VALUE, REPAIRS_EXAMINED)).stream()
+        Stream.iterate(
+                before.apply(Long.MAX_VALUE),
+                page -> !page.isEmpty(),
+                page -> page.getLast().id() == 1 ? List.of() : before.apply(page.getLast().id()))
+            .flatMap(List::stream)
             .filter(repair -> !repair.settled() && repair.state() != RepairView.State.DISCARDED)
             .toList();
     terminal.say(open.isEmpty() ? "\nNo repair is open." : "");

@@ -19,7 +19,10 @@ import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
-/** Takes operators' commands. Each takes effect once, however often it is sent. */
+/**
+ * Takes operators' commands. Each takes effect once or is refused for good, however often it is
+ * sent.
+ */
 final class Orders {
   static final int MAX_RULINGS = 200_000;
   private static final int REASON_CHARS = 2000;
@@ -32,6 +35,9 @@ final class Orders {
 
   /** Repairs by the idempotency key or the content of the command that made them. */
   private final StateTable<String, Long> known;
+
+  /** Why orders were refused as conflicts. A copy of one may still wait in a paused node. */
+  private final StateTable<String, String> conflicts;
 
   Orders(
       Staging staging,
@@ -49,6 +55,12 @@ final class Orders {
             Tables.Control.ORDER_KEYS,
             key -> new Encoder().text(key).toBytes(),
             Codec.NUMBER);
+    conflicts =
+        staging.table(
+            Spaces.CONTROL,
+            Tables.Control.REFUSED_ORDERS,
+            key -> new Encoder().text(key).toBytes(),
+            Codec.json(String.class));
     courses = new RepairOrders(repairStore, reversals, second, views);
     principals = new PrincipalOrders(repairStore, moments, courses, catalog, known);
     verdicts = new VerdictOrders(staging, repairStore, catalog);
@@ -107,10 +119,32 @@ final class Orders {
         known.get(key) == null,
         Problem.KEY_REUSED,
         "This idempotency key was used for a different command");
-    Repair repair = effect.get();
+    if (asks) {
+      // Its node now refuses it.
+      conflicts.put(key, "Its decisions were not open as it described them");
+      return effect.get();
+    }
+    Repair repair = unlessRefused(command instanceof Control.Decide ? key : keyAndContent, effect);
     known.put(key, repair.id);
     known.put(keyAndContent, repair.id);
     return repair;
+  }
+
+  /** Clients take a conflict as the last word on all their attempts. */
+  private Repair unlessRefused(String order, Supplier<Repair> effect) {
+    String conflict = conflicts.get(order);
+    require(
+        conflict == null,
+        Problem.CONFLICT,
+        conflict + ". That was this idempotency key's answer, so use another to try again");
+    try {
+      return effect.get();
+    } catch (Refusal e) {
+      if (e.problem() == Problem.CONFLICT) {
+        conflicts.put(order, e.getMessage());
+      }
+      throw e;
+    }
   }
 
   /** Otherwise a revoked operator could discard its own repair, or reinstate itself. */

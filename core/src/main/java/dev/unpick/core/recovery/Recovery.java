@@ -96,8 +96,8 @@ public final class Recovery implements HistoryCheck.Listener {
       return false;
     }
     lineage.set(Math.max(resume, restore));
-    // A resume also founds groups. If one that is empty has lost anything, a peer says so.
-    if (tenures.lostBefore(now).startedEmpty()) {
+    // A restore also founds groups. If one that is empty has lost anything, a peer says so.
+    if (!isResumed && tenures.lostBefore(now).startedEmpty()) {
       return false;
     }
     // A clock that was a little ahead has only counted, from where this one would go on.

@@ -52,6 +52,9 @@ final class ModelCluster {
   /** These run, and none of their replicas does. */
   final Set<String> unwell = new HashSet<>();
 
+  /** Only joined nodes are left, whose files never prevail. */
+  boolean allJoined;
+
   boolean repairing;
   int orders;
   private final SplittableRandom random;
@@ -238,7 +241,7 @@ final class ModelCluster {
     }
     return new NodeReport(
         up,
-        hash,
+        allJoined ? null : hash,
         hash == topology.fileHash() ? null : file,
         healthy,
         filling,

@@ -11,6 +11,7 @@ import dev.unpick.model.topology.Member;
 import dev.unpick.model.topology.PlacementRule;
 import dev.unpick.model.topology.Safeguards;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -182,5 +183,37 @@ class ReplicaPlannerTest {
     cluster.run(LONG);
     assertThat(cluster.replicasOn("n0")).isEqualTo(8);
     assertThat(cluster.orders).isEqualTo(2);
+  }
+
+  @Test
+  void aGroupThatBeganWithOnlyJoinedNodesLeftMovesOffOneThatIsRemoved() {
+    var cluster = new ModelCluster(even(4, 1, 1), 1);
+    cluster.allJoined = true;
+    cluster.file = even(4, 1, 2);
+    cluster.groups.add(cluster.new Group(cluster.file.groups().getLast().replicas()));
+    cluster.run(2);
+
+    cluster.order("n0", Member.State.REMOVING);
+    cluster.run(LONG);
+
+    assertThat(cluster.replicasOn("n0")).isZero();
+    assertThat(cluster.topology.hasRemoved("n0")).isTrue();
+  }
+
+  @Test
+  void aNodeIsDrainedOnlyOnceItHasLeftTheLogs_whateverThePlacementSays() {
+    ModelCluster cluster = oneGroup(5, PlacementRule.anywhere(3));
+    Assignment edited = cluster.file.groups().getFirst().settledOn(List.of("n3", "n4", "n2"));
+    cluster.topology = cluster.topology.withGroups(Map.of(0, edited));
+    cluster.order("n0", Member.State.DRAINING);
+
+    cluster.run(1);
+    assertThat(cluster.orders).isOne();
+    for (int second = 0; second < LONG && cluster.replicasOn("n0") > 0; second++) {
+      assertThat(cluster.outlook.emptied()).isEmpty();
+      cluster.run(1);
+    }
+
+    assertThat(cluster.outlook.emptied()).containsExactly("n0");
   }
 }

@@ -2,7 +2,9 @@ package dev.unpick.core.topology;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.unpick.model.topology.ClusterTopology;
 import dev.unpick.model.topology.Rollout;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
@@ -56,5 +58,43 @@ class RestartPlannerTest {
     cluster.kill("n2");
     cluster.run(2 * ModelCluster.GRACE);
     assertThat(turnOnce(NodeReport.Stage.READY, "n0", "n1")).isNull();
+  }
+
+  @Test
+  void aNodeThatItsRestartHasKilledEndsTheRollout() {
+    var five = new ModelCluster(ModelCluster.even(5, 1, 4), 1);
+    five.topology = five.topology.withRollout(new Rollout(SERIAL, 1, "")).next(0);
+    ModelCluster.names(0, 5, 5)
+        .forEach(
+            it -> five.code.put(it, new NodeReport.Code(SERIAL, NodeReport.Stage.READY, null)));
+    five.run(3);
+
+    five.kill("n0");
+    five.run(5 * ModelCluster.GRACE);
+
+    assertThat(five.outlook.restarts().now()).isEqualTo("n0");
+  }
+
+  @Test
+  void aProposalBecomesTheRolloutOnlyOnceAllHaveCheckedIt() {
+    propose();
+    assertThat(turnOnce(NodeReport.Stage.READY, "n0", "n1")).isNull();
+    assertThat(cluster.topology.rollout()).isNull();
+    assertThat(turnOnce(NodeReport.Stage.READY, "n2")).isEqualTo("n0");
+    assertThat(cluster.topology.rollout()).isNotNull();
+  }
+
+  @Test
+  void andOneRefusalEndsItForGood() {
+    propose();
+    cluster.code.put("n2", new NodeReport.Code(SERIAL, NodeReport.Stage.REFUSED, "No token"));
+    turnOnce(NodeReport.Stage.READY, "n0", "n1");
+    assertThat(turnOnce(NodeReport.Stage.READY, "n2")).isNull();
+    assertThat(cluster.topology.latestRollout()).isNull();
+  }
+
+  private void propose() {
+    var proposal = new ClusterTopology.Proposal(new Rollout(SERIAL, 1, ""), Map.of());
+    cluster.topology = cluster.topology.withRollout(null).withProposal(proposal);
   }
 }

@@ -4,9 +4,12 @@ import dev.unpick.client.Operator;
 import dev.unpick.client.UnpickClient;
 import dev.unpick.client.wire.ClusterStatus;
 import dev.unpick.lab.load.Span;
+import dev.unpick.node.auth.Founders;
 import dev.unpick.node.config.Cluster;
 import dev.unpick.terminal.CommandFailure;
 import dev.unpick.terminal.Terminal;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -21,6 +24,11 @@ final class Hosts {
   private Hosts() {}
 
   static void awaitStart(Cluster cluster, Access access, Terminal terminal) {
+    try {
+      Founders.permit(cluster);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     terminal.say(
 """
 Copy %s to the same path on each host. Host number N needs, of the data, only data/nN or data/nN-*.

@@ -107,6 +107,11 @@ public record ClusterTopology(
         orders);
   }
 
+  public boolean hasRemoved(String node) {
+    return removed.contains(node)
+        || node(node).filter(it -> it.state() == Member.State.REMOVED).isPresent();
+  }
+
   /** Whether it has lost all record of a node that has joined. */
   public boolean hasForgotten(String name) {
     return node(name).isEmpty() && !removed.contains(name);

@@ -47,6 +47,10 @@ public record Member(
     return new Member(name, host, port, peerPort, zone, dedicated, origin, next);
   }
 
+  public Member withPeerPort(int other) {
+    return new Member(name, host, port, other, zone, dedicated, origin, state);
+  }
+
   Member dropped() {
     return new Member(name, host, port, peerPort, zone, dedicated, Origin.DROPPED, state);
   }

@@ -1,7 +1,11 @@
 package dev.unpick.node.config;
 
+import static dev.unpick.node.config.ClusterFile.check;
+
 import dev.unpick.model.topology.Member;
 import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * One process.
@@ -27,6 +31,8 @@ public record NodeSpec(
     String zone,
     boolean dedicated,
     boolean joined) {
+  private static final int LEAST_MEGABYTES = 64;
+  private static final Pattern MEMORY = Pattern.compile("(\\d{1,6})([mMgG])");
 
   public NodeSpec(
       String name,
@@ -64,5 +70,19 @@ public record NodeSpec(
         dedicated,
         joined ? Member.Origin.JOINED : Member.Origin.FILE,
         Member.State.ACTIVE);
+  }
+
+  /** Reads a node's {@code memory}. */
+  public static int megabytes(String name, String text) {
+    Matcher size = MEMORY.matcher(text);
+    check(size.matches(), "the memory of %s must be such as 512m or 2g, not \"%s\"", name, text);
+    int megabytes =
+        Integer.parseInt(size.group(1)) * (size.group(2).equalsIgnoreCase("g") ? 1024 : 1);
+    check(
+        megabytes >= LEAST_MEGABYTES,
+        "the memory of %s must be %dm or more",
+        name,
+        LEAST_MEGABYTES);
+    return megabytes;
   }
 }

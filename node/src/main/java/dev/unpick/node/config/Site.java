@@ -6,16 +6,12 @@ import static java.util.Objects.requireNonNullElse;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /** A place for replicas: one process that holds them all, or one process for each. */
 final class Site {
   private static final int PORTS_PER_PROCESS = 2;
   private static final int MAX_COUNT = 1000;
-  private static final int LEAST_MEGABYTES = 64;
-  private static final Pattern MEMORY = Pattern.compile("(\\d{1,6})([mMgG])");
 
   private final Document.Machine entry;
   private final Path folder;
@@ -116,23 +112,9 @@ final class Site {
             port,
             requireNonNullElse(entry.peerPort(), port + 1),
             alone && entry.data() != null ? data : data.resolve(process),
-            megabytes(),
+            NodeSpec.megabytes(name, requireNonNullElse(entry.memory(), "512m")),
             zone(),
             isSplit(),
             hasJoined()));
-  }
-
-  private int megabytes() {
-    String text = requireNonNullElse(entry.memory(), "512m");
-    Matcher size = MEMORY.matcher(text);
-    check(size.matches(), "the memory of %s must be such as 512m or 2g, not \"%s\"", name, text);
-    int megabytes =
-        Integer.parseInt(size.group(1)) * (size.group(2).equalsIgnoreCase("g") ? 1024 : 1);
-    check(
-        megabytes >= LEAST_MEGABYTES,
-        "the memory of %s must be %dm or more",
-        name,
-        LEAST_MEGABYTES);
-    return megabytes;
   }
 }

@@ -7,6 +7,7 @@ import dev.unpick.model.Hashes;
 import dev.unpick.model.Json;
 import dev.unpick.model.topology.Rollout;
 import dev.unpick.node.config.Cluster;
+import dev.unpick.node.config.Declarations;
 import dev.unpick.node.config.DerivedFiles;
 import dev.unpick.node.config.Fingerprint;
 import dev.unpick.node.config.NodeSpec;

@@ -1,7 +1,9 @@
 package dev.unpick.node.http;
 
+import dev.unpick.client.RefusedException;
 import dev.unpick.client.wire.NodeList;
 import dev.unpick.client.wire.Orders;
+import dev.unpick.model.api.Problem;
 import dev.unpick.model.topology.ClusterTopology;
 import dev.unpick.model.topology.Member;
 import dev.unpick.node.auth.PeerProof;
@@ -36,7 +38,7 @@ final class NodeRoutes {
   }
 
   void mount(Routes routes) {
-    routes.get("/v1/nodes", Permission.INSPECT, _ -> new NodeListing(agent).list());
+    routes.get("/v1/nodes", Permission.INSPECT, _ -> list());
     routes.post("/v1/nodes/:node/join", Permission.OPERATE, routes.large(this::join));
     mountOrder(routes, "drain", Member.State.DRAINING);
     mountOrder(routes, "undrain", Member.State.ACTIVE);
@@ -54,8 +56,20 @@ final class NodeRoutes {
               exchange.body(Orders.Move.class).reason(),
               verb,
               node,
-              topology -> NodeOrders.setState(topology, node, state));
+              topology -> NodeOrders.setState(topology, node, state, this::isDead));
         });
+  }
+
+  private boolean isDead(String node) {
+    return agent.outlook().filter(it -> it.isDead(node)).isPresent();
+  }
+
+  /** A removed node is told nothing of how the others are, so clients must ask another. */
+  private NodeList list() {
+    if (agent.local().isRemoved()) {
+      throw new RefusedException(Problem.UNAVAILABLE, "This node has been removed. Ask another");
+    }
+    return new NodeListing(agent).list();
   }
 
   private Orders.Joined join(Exchange exchange) throws IOException {

@@ -13,6 +13,7 @@ import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.ClusterFile;
 import dev.unpick.node.config.DerivedFiles;
 import dev.unpick.node.config.Fingerprint;
+import dev.unpick.node.config.NodeSpec;
 import dev.unpick.node.config.TlsFiles;
 import dev.unpick.node.services.KeptCode;
 import dev.unpick.replication.disk.Durable;
@@ -49,10 +50,12 @@ public record Joining(
   public Path join() throws IOException {
     Path file = folder.resolve("cluster.yaml");
     if (Files.exists(file)) {
-      if (ClusterFile.read(file).joiner().filter(it -> it.name().equals(name)).isEmpty()) {
+      NodeSpec joined = ClusterFile.read(file).joiner().orElse(null);
+      if (joined == null || !joined.name().equals(name)) {
         throw new LocalFailure(
             file + " is not that of " + name + ". Give the node a folder of its own");
       }
+      requireSameOptions(joined);
       return file;
     }
     Orders.Joined joined = register(folder.resolve(DerivedFiles.SECRETS));
@@ -68,6 +71,27 @@ public record Joining(
     }
     Durable.replace(file, yaml);
     return file;
+  }
+
+  private void requireSameOptions(NodeSpec joined) {
+    requireSame("--host", host, joined.host());
+    requireSame("--listen", listen, joined.listen());
+    requireSame("--port", port, joined.port());
+    requireSame("--peer-port", peerPort, joined.peerPort());
+    requireSame("--zone", zone, joined.zone());
+    requireSame(
+        "--memory",
+        memory == null ? null : NodeSpec.megabytes(name, memory) + "m",
+        joined.memoryMegabytes() + "m");
+  }
+
+  private void requireSame(String option, @Nullable Object given, Object joined) {
+    if (given != null && !given.equals(joined)) {
+      throw new LocalFailure(
+          ("%s has joined with %s %s, not %s. To change that, run `unpick node remove %1$s`, keep"
+                  + " only its secrets, and join again")
+              .formatted(name, option, joined, given));
+    }
   }
 
   private Orders.Joined register(Path secrets) {

@@ -60,20 +60,28 @@ public final class StartCache {
     }
   }
 
-  private static boolean rehearse(Path file, Consumer<String> progress) throws IOException {
-    Path draft = Path.of(file + ".draft");
+  static List<String> commandToMake(Path draft) {
     var command = new ArrayList<>(List.of(NodeCommandLine.java()));
     command.addAll(NodeCommandLine.commonFlags());
     command.addAll(
         List.of(
             "-Xmx1g",
             "-XX:+UseG1GC",
+            // The JVM would run cached machine code without checking that the processor can.
+            "-XX:+UnlockDiagnosticVMOptions",
+            "-XX:-AOTAdapterCaching",
+            "-XX:-AOTStubCaching",
             "-XX:AOTCacheOutput=" + draft,
             "-cp",
             NodeCommandLine.classPath(),
             Rehearsal.class.getName()));
+    return command;
+  }
+
+  private static boolean rehearse(Path file, Consumer<String> progress) throws IOException {
+    Path draft = Path.of(file + ".draft");
     Process process =
-        new ProcessBuilder(command)
+        new ProcessBuilder(commandToMake(draft))
             .redirectErrorStream(true)
             .redirectOutput(Redirect.to(file.resolveSibling("rehearsal.log").toFile()))
             .start();

@@ -256,6 +256,17 @@ final class Replica implements LocalReplica, Whereabouts {
     return ended.await((stall.problem() == null ? limit : RETRY).toNanos(), TimeUnit.NANOSECONDS);
   }
 
+  /**
+   * Once its log is closed. A restart for a deployment is in the same process, where a stuck thread
+   * would keep the store locked. If that thread ever goes on, it finds the store closed.
+   */
+  void releaseStuckStore() {
+    RunningReplica current = running;
+    if (current != null && stall.problem() != null) {
+      Thread.ofPlatform().daemon().name("group-" + group).start(current.store()::close);
+    }
+  }
+
   /** Once a second, from one thread. */
   void keepUp() {
     try {

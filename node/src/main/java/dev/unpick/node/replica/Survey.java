@@ -92,7 +92,10 @@ record Survey(List<ReplicaStatus> replicas, Fork fork) {
 
   /** See {@link Census#needsResume}. */
   boolean needsResume() {
-    return leader().isEmpty() && !census().logs().isEmpty() && census().needsResume();
+    return leader().isEmpty()
+        && !census().logs().isEmpty()
+        && census().best().members().stream().allMatch(census()::hasHeard)
+        && census().needsResume();
   }
 
   private boolean isMajority(LogStatus of, String without, Predicate<LogStatus> counts) {

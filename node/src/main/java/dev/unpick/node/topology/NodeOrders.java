@@ -7,6 +7,7 @@ import dev.unpick.model.topology.ClusterTopology;
 import dev.unpick.model.topology.Member;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * What operators' orders make of a topology. Each throws a {@link RefusedException} if it cannot be
@@ -15,8 +16,9 @@ import java.util.List;
 public final class NodeOrders {
   private NodeOrders() {}
 
+  /** A dead node cannot take a live one's replicas. Removing several dead ones must be possible. */
   public static ClusterTopology setState(
-      ClusterTopology topology, String name, Member.State state) {
+      ClusterTopology topology, String name, Member.State state, Predicate<String> isDead) {
     Member node =
         topology
             .node(name)
@@ -37,7 +39,8 @@ public final class NodeOrders {
           next.nodes().stream()
               .filter(
                   other ->
-                      other.mayTake(group.rule())
+                      (other.mayTake(group.rule())
+                              && (isDead.test(name) || !isDead.test(other.name())))
                           || (other.state() == Member.State.ACTIVE
                               && group.replicas().contains(other.name())))
               .count();

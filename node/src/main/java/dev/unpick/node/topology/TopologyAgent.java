@@ -58,6 +58,7 @@ public final class TopologyAgent implements AutoCloseable {
     groups.serve(
         Lane.TOPOLOGY, (_, request, respond) -> WORKERS.execute(() -> handle(request, respond)));
     PeriodicTasks.repeat(timer, Duration.ZERO, Duration.ofSeconds(1), this::askNextPeer);
+    PeriodicTasks.repeat(timer, Duration.ZERO, Duration.ofSeconds(1), this::announce);
     PeriodicTasks.repeat(
         timer,
         Duration.ZERO,
@@ -103,6 +104,12 @@ public final class TopologyAgent implements AutoCloseable {
     return Optional.ofNullable(told)
         .filter(it -> System.nanoTime() - it.atNanos < nanos)
         .map(Told::outlook);
+  }
+
+  private void announce() {
+    if (toldWithin(UNPOLLED_NANOS).isPresent()) {
+      local.announcePeerPort();
+    }
   }
 
   private void askNextPeer() {

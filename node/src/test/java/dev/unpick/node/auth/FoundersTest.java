@@ -2,13 +2,13 @@ package dev.unpick.node.auth;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.ClusterFile;
+import dev.unpick.node.config.LayoutRecord;
 import dev.unpick.node.local.LocalCluster;
+import dev.unpick.storage.file.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermission;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -16,38 +16,34 @@ class FoundersTest {
   @TempDir Path folder;
 
   @Test
-  void upNotesThem_andTheyCountWhileTheirDataExists() throws IOException {
-    Cluster first = cluster("name: a, data: one");
-    new LocalCluster(first).createSecrets();
-    Files.createDirectory(folder.resolve("one"));
+  void newSecretsComeWithAPermit_andANewDiskGetsNone() throws IOException {
+    Path data = folder.resolve("one");
+    createSecrets();
+    assertThat(Founders.mayFound(data)).isTrue();
 
-    assertThat(Files.getPosixFilePermissions(first.secrets().resolve("founders")))
-        .contains(PosixFilePermission.OTHERS_READ);
-    assertThat(Founders.areAllGone(first)).isFalse();
-    for (String edited : new String[] {"name: a, data: two", "name: b, data: two"}) {
-      new LocalCluster(cluster(edited)).createSecrets();
-      assertThat(Founders.areAllGone(cluster(edited))).isTrue();
-    }
-    Files.delete(folder.resolve("one"));
-    assertThat(Founders.areAllGone(cluster("name: b, data: two"))).isFalse();
+    Folders.delete(data);
+    createSecrets();
+
+    assertThat(Founders.mayFound(data)).isFalse();
   }
 
   @Test
-  void thoseOfOtherMachinesAlwaysCount() throws IOException {
-    Cluster first = cluster("name: a, host: 192.0.2.1");
-    KeyRing.createIfMissing(first.secrets());
-    Founders.note(first);
-    Cluster moved = cluster("name: a, host: 192.0.2.2");
-    Founders.note(moved);
+  void norDoesAClusterWhoseSecretsAreReplaced() throws IOException {
+    Path data = Files.createDirectory(folder.resolve("one"));
+    Files.createFile(LayoutRecord.fileIn(data));
 
-    assertThat(Founders.areAllGone(first)).isFalse();
-    assertThat(Founders.areAllGone(moved)).isTrue();
+    createSecrets();
+
+    assertThat(Founders.mayFound(data)).isFalse();
   }
 
-  private Cluster cluster(String node) throws IOException {
+  private void createSecrets() throws IOException {
     String text =
-        "name: lone\nreplicas: 1\nservices: [{name: any}]\nnodes: [{%s, port: 7100}]\n"
-            .formatted(node);
-    return ClusterFile.read(Files.writeString(folder.resolve("cluster.yaml"), text));
+        "name: lone\n"
+            + "replicas: 1\n"
+            + "services: [{name: any}]\n"
+            + "nodes: [{name: a, data: one, port: 7100}]";
+    Path file = Files.writeString(folder.resolve("cluster.yaml"), text);
+    new LocalCluster(ClusterFile.read(file)).createSecrets();
   }
 }

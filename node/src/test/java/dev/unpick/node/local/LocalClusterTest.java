@@ -86,4 +86,10 @@ class LocalClusterTest {
             """
                 .formatted(port, Ports.reserve())));
   }
+
+  @Test
+  void theStartCacheHoldsNoMachineCode() {
+    assertThat(StartCache.commandToMake(folder.resolve("cache")))
+        .contains("-XX:-AOTAdapterCaching", "-XX:-AOTStubCaching");
+  }
 }

@@ -182,4 +182,18 @@ class GroupsTest {
   private static Problem problemOf(Reply reply) {
     return ((Reply.Refused) reply).problem();
   }
+
+  @Test
+  void aNodeThatLacksADeploymentLeadsNothing() throws IOException {
+    try (var cluster = new CounterCluster(root, List.of(THREE)).startAll()) {
+      await("a leads", () -> cluster.leader(0).equals("a"));
+
+      cluster.node("a").standBackWhile(() -> true);
+
+      await("another leads", () -> !cluster.leader(0).equals("a"));
+      cluster.kill(cluster.leader(0));
+      assertThat(cluster.add(0)).isOne();
+      assertThat(cluster.leader(0)).isNotEqualTo("a");
+    }
+  }
 }

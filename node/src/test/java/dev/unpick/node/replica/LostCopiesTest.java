@@ -5,6 +5,7 @@ import static dev.unpick.node.replica.CounterCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.unpick.client.wire.ClusterStatus;
 import dev.unpick.node.replica.ReplicaStatus.State;
 import dev.unpick.replication.link.Address;
 import dev.unpick.storage.file.Folders;
@@ -135,6 +136,7 @@ class LostCopiesTest {
       cluster.kill("a");
       Files.write(vote, sound);
       cluster.start("a");
+      resumeOnceAskedTo(cluster);
       assertThat(cluster.read(0)).isEqualTo(1);
     }
   }
@@ -188,7 +190,9 @@ class LostCopiesTest {
           () -> THREE.stream().allMatch(it -> ("" + cluster.status(it).problem()).endsWith("[f]")));
 
       cluster.node("out").resumeWithout(0, Set.of("f"), false).join();
+
       assertThat(cluster.add(0)).isEqualTo(1);
+      assertThat(cluster.resumedAt).isZero();
     }
   }
 
@@ -220,6 +224,7 @@ class LostCopiesTest {
       for (String name : THREE) {
         cluster.start(name);
       }
+      resumeOnceAskedTo(cluster);
       cluster.awaitHealthy();
       await("the count is back", () -> cluster.read(0) == 1);
       assertThat(cluster.resumedAt).isPositive();
@@ -252,8 +257,7 @@ class LostCopiesTest {
   }
 
   @Test
-  void nodesThatTheClusterDidNotBeginOnFoundNothingUntilTheyHaveFoundItsCoordinator()
-      throws IOException {
+  void nodesThatTheClusterDidNotBeginOnFoundNothingUntilTheyHaveItsTopology() throws IOException {
     try (var cluster = new CounterCluster(root, List.of(THREE))) {
       cluster.addresses.keySet().retainAll(List.of("d", "e", "out"));
       cluster.placement =
@@ -266,6 +270,11 @@ class LostCopiesTest {
           () -> Stream.of("d", "e").allMatch(it -> cluster.status(it).state() == State.LOST));
 
       cluster.node("out").resumeWithout(0, Set.of(), true).join();
+      cluster
+          .node("e")
+          .reconfigure(
+              cluster.addresses,
+              new Placement(cluster.placement.replicas(), Map.of(), true, Set.of(0)));
       await("the other group is founded", () -> cluster.status("e").healthy());
     }
   }
@@ -346,6 +355,12 @@ class LostCopiesTest {
           () ->
               String.valueOf(cluster.status("a").problem()).contains("cannot connect to its node"));
     }
+  }
+
+  private static void resumeOnceAskedTo(CounterCluster cluster) {
+    await("b asks for it", () -> ClusterStatus.NEEDS_RESUME.equals(cluster.status("b").problem()));
+    await("all run", () -> THREE.stream().allMatch(it -> cluster.status(it).running()));
+    cluster.node("b").resumeWithout(0, Set.of(), false).join();
   }
 
   /** Also as the node that takes the order sees them. */

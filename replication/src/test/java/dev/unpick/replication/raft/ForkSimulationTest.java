@@ -77,8 +77,7 @@ class ForkSimulationTest extends SimulatedGroup {
         network.cut.addAll(List.of(List.of(one, other), List.of(other, one)));
       }
     }
-    start("abc", "abc");
-
+    startUnawareOf("de", "abc", "abc");
     meetAndChoose(rival, work("abc"));
   }
 

@@ -104,6 +104,7 @@ class ResumeSimulationTest extends SimulatedGroup {
         }
       }
     }
+    resumeIfTooManyForgot();
     finishMove();
     assertThat(leader().state).startsWith(before.toArray(String[]::new));
   }
@@ -209,6 +210,8 @@ class ResumeSimulationTest extends SimulatedGroup {
       FileUtils.deleteDirectory(cluster.folder(name).toFile());
     }
 
+    start(nodes, nodes);
+    assertThat(resumeIfTooManyForgot()).isEqualTo(doubts);
     finishMove();
     assertThat(leader().log.doubtedTerm()).isEqualTo(doubts ? term : 0);
     cluster.kill(leader().name);
@@ -232,6 +235,8 @@ class ResumeSimulationTest extends SimulatedGroup {
 
     restore(backup, restored);
     cluster.forgetTerms();
+    start("abc", "abc");
+    assertThat(resumeIfTooManyForgot()).isEqualTo(restored.equals("ab"));
     finishMove();
 
     assertThat(leader().log.doubtedTerm() > 0).isEqualTo(doubts);
@@ -278,7 +283,7 @@ class ResumeSimulationTest extends SimulatedGroup {
     List.copyOf(cluster.replicas.keySet()).forEach(cluster::kill);
     restore(backup, "abc");
     cluster.goBackTo(1);
-    start("abc", "abc");
+    startUnawareOf("de", "abc", "abc");
     finishMove();
     write(3);
     network.runFor(500);

@@ -93,6 +93,24 @@ abstract class SimulatedGroup {
         });
   }
 
+  /** As an operator does whom the status tells to. Returns whether that was needed. */
+  boolean resumeIfTooManyForgot() {
+    network.runFor(5000);
+    boolean halted = cluster.leaders().isEmpty();
+    if (halted) {
+      assertThat(cluster.fork().census().needsResume()).isTrue();
+      cluster.resume(cluster.history.size());
+    }
+    return halted;
+  }
+
+  /** These nodes start with no record of those others, as if they had joined later. */
+  void startUnawareOf(String others, String nodes, String placement) throws IOException {
+    cluster.nodes.removeAll(names(others));
+    start(nodes, placement);
+    cluster.nodes.addAll(names(others));
+  }
+
   boolean isWhole(String name) {
     LogStatus status = status(name);
     return status.disk() == Disk.CURRENT

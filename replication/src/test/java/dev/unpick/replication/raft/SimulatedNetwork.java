@@ -82,6 +82,11 @@ final class SimulatedNetwork {
     after(random.nextInt(RaftGroup.TICK_MILLIS), () -> tick(group));
   }
 
+  /** Its node runs again, with no replica. */
+  void forget(String name) {
+    started.remove(name);
+  }
+
   /** Peers notice at once if only the process has died. */
   void stop(String name, boolean noticed) {
     groups.remove(name).close();

@@ -182,4 +182,21 @@ final class RepeatedOrdersTest {
     depot.assertOwed(100);
     assertThat(largest).hasValueBetween(1, 20_000);
   }
+
+  @Test
+  void aLateCopyOfARefusedOrderIsRefusedToo() {
+    depot.charge("bot", 5);
+    RepairView plan = unpick.plan("bot");
+    var order =
+        new Control.Reinstate(new Control.Author("operator", "a test", "once"), "bot", true);
+    assertThatThrownBy(() -> unpick.order(order)).hasMessageContaining("plans to revoke");
+    unpick.apply(plan);
+
+    assertThatThrownBy(() -> unpick.order(order)).hasMessageContaining("plans to revoke");
+
+    unpick.settle();
+    depot.assertOwed(0);
+    unpick.reinstate("bot");
+    depot.assertOwed(5);
+  }
 }

@@ -1,0 +1,135 @@
+package dev.unpick.node;
+
+import static dev.unpick.client.UnpickClient.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.unpick.client.Operator;
+import dev.unpick.client.UnpickClient;
+import dev.unpick.client.wire.Request;
+import dev.unpick.node.auth.Founders;
+import dev.unpick.node.auth.Role;
+import dev.unpick.node.config.Cluster;
+import dev.unpick.node.config.LayoutRecord;
+import dev.unpick.node.config.NodeSpec;
+import dev.unpick.storage.file.Folders;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Nodes with empty folders cannot tell whether their cluster is new. */
+@Timeout(180)
+class NewDisksTest {
+  @TempDir Path folder;
+
+  @Test
+  void aDrainedNodeFoundsNoSecondCluster() throws Exception {
+    try (var shop = new ShopCluster(folder, 1, "").start();
+        UnpickClient client = shop.client()) {
+      sell(shop);
+      Cluster joiner = shop.joiner("j");
+      try (var _ = Node.start(joiner, "j", Shop.SERVICES, () -> {})) {
+        Operator operator = client.operator(shop.token("olga", Role.OPERATOR));
+        shop.awaitAnswer(0, "/v1/nodes", "\"j\"");
+        await(operator.drainNode("n1", "A new disk"));
+        shop.awaitAnswer(0, "/v1/nodes", "drained");
+      }
+      wipe(shop, "n1");
+
+      shop.start("n1");
+
+      assertIsLost(shop, 0, 0);
+      try (var _ = Node.start(joiner, "j", Shop.SERVICES, () -> {})) {
+        assertThat(sell(shop)).isEqualTo(2);
+      }
+    }
+  }
+
+  @Test
+  void aGroupThatHasLostItsDiskDoesNotStartEmpty_thoughItStartsFirst() throws Exception {
+    String layout =
+        """
+        replicas: 1
+        coordinator: {placement: [n1]}
+        services: [{name: shop, placement: [[n2]]}, {name: sales, placement: [[n1]]}]
+        """;
+    try (var shop = new ShopCluster(folder, 2, "", layout).start()) {
+      sell(shop);
+      Path noted = LayoutRecord.foundedFile(shop.cluster.nodeOrThrow("n1").data(), 1);
+      StoredCluster.await("n1 to know of it", () -> Files.exists(noted));
+      shop.stop("n1");
+      wipe(shop, "n2");
+
+      shop.start("n2");
+      shop.awaitAnswer(1, "/v1/admin/groups/1", "\"state\":\"(lost|leader)\"");
+      shop.start("n1");
+
+      shop.awaitAnswer(1, "/v1/nodes", "\"up\"");
+      assertIsLost(shop, 1, 1);
+    }
+  }
+
+  @Test
+  void aClusterThatHasLostEveryDiskStartsOnlyAsALoss() throws Exception {
+    try (var shop = new ShopCluster(folder, 1, "").start()) {
+      sell(shop);
+      wipe(shop, "n1");
+      shop.start("n1");
+
+      for (int group = 0; group < shop.cluster.groups().size(); group++) {
+        assertIsLost(shop, 0, group);
+        order(shop, "groups/" + group + "/resume", "\"gone\": [], \"startEmpty\": true,");
+      }
+
+      assertThat(sell(shop)).isOne();
+      shop.awaitAnswer(0, "/v1/decisions/groups", "history-lost");
+    }
+  }
+
+  @Test
+  void withoutPermitsAnOperatorFoundsTheCluster_once() throws Exception {
+    try (var shop = new ShopCluster(folder, 3, "")) {
+      for (NodeSpec node : shop.cluster.nodes()) {
+        Founders.spend(node.data());
+        shop.start(node.name());
+      }
+      assertIsLost(shop, 0, 0);
+
+      assertThat(order(shop, "found", "").statusCode()).isEqualTo(200);
+
+      assertThat(sell(shop.onceHealthy())).isOne();
+      assertThat(shop.awaitAnswer(0, "/v1/repairs", "repairs")).contains("[]");
+      assertThat(order(shop, "found", "").body()).contains("founded already");
+    }
+  }
+
+  private static void wipe(ShopCluster shop, String node) {
+    shop.stop(node);
+    Folders.delete(shop.cluster.nodeOrThrow(node).data());
+  }
+
+  private static void assertIsLost(ShopCluster shop, int node, int group) throws Exception {
+    assertThat(shop.awaitAnswer(node, "/v1/admin/groups/" + group, "\"state\":\"(lost|leader)\""))
+        .containsIgnoringCase("\"state\":\"lost\"");
+  }
+
+  private static HttpResponse<String> order(ShopCluster shop, String path, String members)
+      throws Exception {
+    String body = "{" + members + " \"reason\": \"A test\"}";
+    return shop.send(shop.token("olga", Role.OPERATOR), "POST", "/v1/admin/" + path, body);
+  }
+
+  /** Returns how many have been sold. */
+  private static int sell(ShopCluster shop) {
+    try (UnpickClient client = shop.client()) {
+      String clerk = shop.token("clerk", Role.STAFF);
+      await(client.write(clerk, Request.invoke(Shop.SELL, new Shop.Sell("tea", 1, null))));
+      return await(client.get(clerk, Request.get("shop", "items", "tea")))
+          .fields()
+          .path("sold")
+          .asInt();
+    }
+  }
+}

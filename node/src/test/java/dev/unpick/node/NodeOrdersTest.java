@@ -1,0 +1,118 @@
+package dev.unpick.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.unpick.model.topology.Member;
+import dev.unpick.node.auth.Role;
+import dev.unpick.node.config.NodeSpec;
+import dev.unpick.node.config.TopologyCache;
+import dev.unpick.node.local.Joining;
+import dev.unpick.testsupport.Ports;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.BiFunction;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Joining, draining and removing nodes, where an order comes late or cannot be carried out. */
+@Timeout(180)
+class NodeOrdersTest {
+  private static final String ONE_COPY = "replicas: 1\nservices: [{name: shop}, {name: sales}]";
+
+  @TempDir Path folder;
+
+  @Test
+  void aLateCopyOfAnOrderUndoesNoLaterOne_andOneThatWasRefusedStaysSo() throws Exception {
+    try (var shop = twoNodes()) {
+      assertThat(order(shop, "n2/drain", "first")).isEqualTo(200);
+      assertThat(order(shop, "n1/drain", "refused")).isEqualTo(409);
+      assertThat(order(shop, "n2/undrain", "later")).isEqualTo(200);
+
+      assertThat(order(shop, "n1/drain", "refused")).isEqualTo(409);
+      assertThat(order(shop, "n2/drain", "first")).isEqualTo(200);
+
+      assertThat(shop.awaitAnswer(0, "/v1/nodes", "n2")).doesNotContain("drain");
+    }
+  }
+
+  @Test
+  void aDrainIsRefusedIfOnlyADeadNodeIsFree() throws Exception {
+    String layout =
+        """
+        replicas: 1
+        coordinator: {placement: [n1]}
+        services: [{name: shop, placement: [[n1]]}, {name: sales, placement: [[n1]]}]
+        """;
+    try (var shop = new ShopCluster(folder, 2, "replaceAfterSeconds: 3", layout).start()) {
+      shop.awaitAnswer(0, "/v1/nodes", "\"version\":[1-9]");
+      shop.stop("n2");
+      shop.awaitAnswer(0, "/v1/nodes", "\"dead\"");
+
+      assertThat(order(shop, "n1/drain", "key")).isEqualTo(409);
+    }
+  }
+
+  @Test
+  void aRemovedNodeSendsThoseWhoAskAboutNodesToAnother() throws Exception {
+    try (var shop = twoNodes()) {
+      order(shop, "n2/remove", "key");
+
+      assertThat(shop.awaitAnswer(1, "/v1/nodes", "removed")).contains("unavailable");
+    }
+  }
+
+  @Test
+  void aNewPeerPortReachesTheTopology_whichIsAllThatJoinedNodesHave() throws Exception {
+    try (var shop = twoNodes()) {
+      NodeSpec node = shop.cluster.nodeOrThrow("n2");
+      int port = Ports.reserve();
+      Path file = shop.cluster.file();
+      Files.writeString(
+          file,
+          Files.readString(file).replace("peerPort: " + node.peerPort(), "peerPort: " + port));
+
+      shop.restart("n2", Shop.SERVICES);
+
+      StoredCluster.await(
+          "the new port",
+          () -> TopologyCache.read(node.data()).node("n2").map(Member::peerPort).orElse(0) == port);
+    }
+  }
+
+  @Test
+  void joiningAgainWithOtherOptionsIsRefused(@TempDir Path machine) throws Exception {
+    try (var shop = new ShopCluster(folder, 1, "")) {
+      var joiner = shop.joiner("j");
+      Path file = Files.copy(joiner.file(), machine.resolve("cluster.yaml"));
+      int port = joiner.nodeOrThrow("j").port();
+      URI seed = shop.cluster.urls().getFirst();
+      BiFunction<Integer, String, Joining> with =
+          (at, zone) -> new Joining(machine, seed, "j", "127.0.0.1", null, at, null, zone, "512M");
+
+      assertThat(with.apply(port, null).join()).isEqualTo(file);
+      assertThatThrownBy(with.apply(port + 2, null)::join).hasMessageContaining("--port " + port);
+      assertThatThrownBy(with.apply(port, "b")::join).hasMessageContaining("--zone");
+    }
+  }
+
+  private ShopCluster twoNodes() throws Exception {
+    var shop = new ShopCluster(folder, 2, "", ONE_COPY).start();
+    Path data = shop.cluster.nodeOrThrow("n1").data();
+    StoredCluster.await("the topology", () -> TopologyCache.read(data).groups().size() == 3);
+    return shop;
+  }
+
+  private static int order(ShopCluster shop, String path, String key) throws Exception {
+    String token = shop.token("olga", Role.OPERATOR);
+    String body = "{\"reason\": \"A test\"}";
+    int status;
+    do {
+      status =
+          shop.send(token, "POST", "/v1/nodes/" + path, body, "Idempotency-Key", key).statusCode();
+    } while (status == 503);
+    return status;
+  }
+}
