@@ -4,8 +4,8 @@ import static dev.unpick.client.UnpickClient.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.client.Operator;
+import dev.unpick.client.Request;
 import dev.unpick.client.UnpickClient;
-import dev.unpick.client.wire.Request;
 import dev.unpick.node.auth.Founders;
 import dev.unpick.node.auth.Role;
 import dev.unpick.node.config.Cluster;
@@ -84,7 +84,7 @@ class NewDisksTest {
       }
 
       assertThat(sell(shop)).isOne();
-      shop.awaitAnswer(0, "/v1/decisions/groups", "history-lost");
+      shop.awaitAnswer(0, "/v1/questions", "history-lost");
     }
   }
 
