@@ -4,8 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.unpick.backup.Backup;
+import dev.unpick.client.Operator;
+import dev.unpick.client.UnpickClient;
+import dev.unpick.client.wire.Orders;
 import dev.unpick.model.Catalog;
+import dev.unpick.node.Clients;
 import dev.unpick.node.Node;
+import dev.unpick.node.auth.Identity;
+import dev.unpick.node.auth.KeyRing;
+import dev.unpick.node.auth.Role;
+import dev.unpick.node.auth.Tokens;
 import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.ClusterFile;
 import dev.unpick.node.local.LocalCluster;
@@ -13,6 +21,7 @@ import dev.unpick.testsupport.Ports;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -108,6 +117,27 @@ class LaterOrdersTest {
     JsonNode offered = exits(0, "restore", at).get("revocations");
 
     assertThat(offered.findValuesAsText("principal")).containsExactly("bot");
+  }
+
+  @Test
+  void statusNamesAnOpenPlanHoweverManyRepairsFollowIt() throws IOException {
+    String token =
+        new Tokens(cluster.name(), KeyRing.open(cluster.secrets()))
+            .mint(Identity.of("olga", Role.OPERATOR, Duration.ofHours(1)));
+    try (var _ = start("n1");
+        var _ = start("n2");
+        UnpickClient client = Clients.builder(cluster, token).connect()) {
+      Operator operator = client.operator(token);
+      for (int plan = 1; plan <= 101; plan++) {
+        var order = new Orders.Revoke(List.of(Orders.Target.of("bot" + plan)), "Wrong", false);
+        operator.revoke(order).join();
+        if (plan > 1) {
+          operator.discard(plan, "Innocent").join();
+        }
+      }
+
+      assertThat(exits(0, "status").at("/openRepairs/0/id").asLong()).isOne();
+    }
   }
 
   private void holdUpARepair() throws IOException {

@@ -333,6 +333,7 @@ class ContractTest {
     // A healthy group has not halted, so this is seen only as a refusal.
     JsonNode refusal = exchange(operator, "resume", "1", "{'gone':['n1'],'reason':'r'}");
     assertThat(refusal.path("status").asInt()).isBetween(400, 409);
+    assertThat(exchange(operator, "found", "", "{'reason':'r'}").toString()).contains("already");
     assertThat(call(operator, "choose", "", "{'winners':['n1'],'reason':'r'}").path("groups"))
         .isEmpty();
     assertThat(exchange(operator, "choose", "", "{'winners':['n9'],'reason':'r'}").toString())
@@ -382,7 +383,14 @@ class ContractTest {
             PeerProof.of(shop.cluster.secrets(), PeerProof.joining("n2", "127.0.0.1", port))));
     assertThat(OPERATIONS.stream().map(Operation::id).filter(id -> !succeeded.contains(id)))
         .containsExactlyInAnyOrder(
-            "upload", "deploy", "startSignOn", "finishSignOn", "drainNode", "removeNode", "resume");
+            "upload",
+            "deploy",
+            "startSignOn",
+            "finishSignOn",
+            "drainNode",
+            "removeNode",
+            "resume",
+            "found");
   }
 
   private void awaitDone(String repair) throws Exception {

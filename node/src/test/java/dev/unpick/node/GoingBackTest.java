@@ -7,6 +7,7 @@ import dev.unpick.client.Operator;
 import dev.unpick.client.Request;
 import dev.unpick.client.UnpickClient;
 import dev.unpick.client.wire.Orders;
+import dev.unpick.model.Json;
 import dev.unpick.node.auth.Role;
 import dev.unpick.node.config.LayoutRecord;
 import dev.unpick.sdk.Endpoint;
@@ -121,9 +122,10 @@ class GoingBackTest {
     for (String node : way == Way.RESTORE ? NODES : List.of("n3")) {
       shop.start(node, SERVICES);
     }
-    for (int group = 0; way == Way.RESUME && group < GROUPS.size(); group++) {
+    for (int group = 0; group < GROUPS.size(); group++) {
       String path = "/v1/admin/groups/" + group + "/resume";
-      String order = "{\"gone\": [\"n1\", \"n2\"], \"reason\": \"A fire\"}";
+      List<String> gone = way == Way.RESUME ? List.of("n1", "n2") : List.of();
+      String order = Json.write(new Orders.Resume(gone, "A fire"));
       // It is refused until the replica has opened.
       while (shop.send(2, shop.token("admin", Role.OPERATOR), "POST", path, order).statusCode()
           != 200) {

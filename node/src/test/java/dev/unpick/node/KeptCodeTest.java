@@ -429,7 +429,8 @@ class KeptCodeTest {
 
       new LocalRollout(own, node)
           .keepUp(ClusterTopology.NONE.withRollout(rollout), () -> {}, withdrawn::add);
-      assertThat(Fingerprint.of(new LocalRollout(own, node).started().jars())).isEqualTo(release);
+      assertThat(Fingerprint.of(new LocalRollout(own, node).started().jars()))
+          .isEqualTo(rollout.release());
 
       String mail =
           "\nconnectors: {post: {type: smtp, host: localhost, port: 1, from: a@example.com}}\n";

@@ -63,7 +63,7 @@ class NewDisksTest {
       wipe(shop, "n2");
 
       shop.start("n2");
-      shop.awaitAnswer(1, "/v1/admin/groups/1", "\"state\":\"(lost|leader)\"");
+      shop.awaitAnswer(1, "/v1/admin/groups/1", "\\[n1]|\"state\":\"leader");
       shop.start("n1");
 
       shop.awaitAnswer(1, "/v1/nodes", "\"up\"");

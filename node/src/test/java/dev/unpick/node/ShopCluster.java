@@ -109,9 +109,11 @@ final class ShopCluster implements AutoCloseable {
   Cluster joiner(String name) throws IOException {
     var order =
         new Orders.Join("127.0.0.1", null, Ports.reserve(), Ports.reserve(), null, null, "", "");
+    Path machine = Files.createDirectory(cluster.file().resolveSibling(name));
+    Files.createSymbolicLink(machine.resolve("secrets"), cluster.secrets());
     return ClusterFile.read(
         Files.writeString(
-            cluster.file().resolveSibling(name + ".yaml"),
+            machine.resolve("cluster.yaml"),
             DerivedFiles.forJoiner(cluster, name, order).source()));
   }
 

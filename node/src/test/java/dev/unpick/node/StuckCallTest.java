@@ -70,8 +70,8 @@ class StuckCallTest {
         // A deployment restarts nodes within their processes, where the thread stays stuck.
         for (String node : List.of("n1", "n2", "n3")) {
           shop.restart(node, services);
-          shop.onceHealthy();
         }
+        shop.onceHealthy();
       } finally {
         release.release(3);
       }

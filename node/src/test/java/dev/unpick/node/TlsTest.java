@@ -34,7 +34,7 @@ class TlsTest {
       assertThatIllegalArgumentException()
           .isThrownBy(shop::start)
           .withMessageContaining("certificates");
-      assertThat(folder.resolve("data")).doesNotExist();
+      assertThat(folder.resolve("data/n1").toFile().list()).containsExactly("may-found");
       Certificates.issue(shop.cluster, false);
       Certificates.issue(other.cluster, false);
       shop.start();

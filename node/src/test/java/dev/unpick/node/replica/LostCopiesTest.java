@@ -269,7 +269,7 @@ class LostCopiesTest {
           "they say so",
           () -> Stream.of("d", "e").allMatch(it -> cluster.status(it).state() == State.LOST));
 
-      cluster.node("out").resumeWithout(0, Set.of(), true).join();
+      cluster.node("out").found().join();
       cluster
           .node("e")
           .reconfigure(
@@ -354,6 +354,20 @@ class LostCopiesTest {
           "a says why",
           () ->
               String.valueOf(cluster.status("a").problem()).contains("cannot connect to its node"));
+    }
+  }
+
+  @Test
+  void aNewGroupStartsOnceItsDeadNodeHasAStandIn() throws IOException {
+    try (var cluster = new CounterCluster(root, List.of(THREE))) {
+      for (String name : List.of("a", "b", "d", "out")) {
+        cluster.start(name);
+      }
+      await("they run", () -> cluster.status("a").running() && cluster.status("b").running());
+
+      cluster.reconfigure(List.of("a", "b", "d"));
+
+      assertThat(cluster.add(0)).isOne();
     }
   }
 
