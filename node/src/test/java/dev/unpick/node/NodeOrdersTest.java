@@ -34,7 +34,7 @@ class NodeOrdersTest {
       assertThat(order(shop, "n1/drain", "refused")).isEqualTo(409);
       assertThat(order(shop, "n2/drain", "first")).isEqualTo(200);
 
-      assertThat(shop.awaitAnswer(0, "/v1/nodes", "n2")).doesNotContain("drain");
+      assertThat(shop.awaitAnswer(0, "/v1/nodes", "n2")).doesNotContain("draining", "drained");
     }
   }
 

@@ -39,10 +39,12 @@ class FoundersTest {
 
   private void createSecrets() throws IOException {
     String text =
-        "name: lone\n"
-            + "replicas: 1\n"
-            + "services: [{name: any}]\n"
-            + "nodes: [{name: a, data: one, port: 7100}]";
+        """
+        name: lone
+        replicas: 1
+        services: [{name: any}]
+        nodes: [{name: a, data: one, port: 7100}]
+        """;
     Path file = Files.writeString(folder.resolve("cluster.yaml"), text);
     new LocalCluster(ClusterFile.read(file)).createSecrets();
   }

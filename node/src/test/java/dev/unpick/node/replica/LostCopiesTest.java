@@ -270,11 +270,11 @@ class LostCopiesTest {
           () -> Stream.of("d", "e").allMatch(it -> cluster.status(it).state() == State.LOST));
 
       cluster.node("out").found().join();
+      var told = new Placement(cluster.placement.replicas(), Map.of(), true, Set.of(0));
       cluster
-          .node("e")
-          .reconfigure(
-              cluster.addresses,
-              new Placement(cluster.placement.replicas(), Map.of(), true, Set.of(0)));
+          .addresses
+          .keySet()
+          .forEach(it -> cluster.node(it).reconfigure(cluster.addresses, told));
       await("the other group is founded", () -> cluster.status("e").healthy());
     }
   }
