@@ -29,7 +29,7 @@ class NewDisksTest {
     try (var shop = new ShopCluster(folder, 1, "").start();
         UnpickClient client = shop.client()) {
       sell(shop);
-      Cluster joiner = shop.joiner("j");
+      Cluster joiner = shop.joiner();
       try (var _ = Node.start(joiner, "j", Shop.SERVICES, () -> {})) {
         Operator operator = client.operator(shop.token("olga", Role.OPERATOR));
         shop.awaitAnswer(0, "/v1/nodes", "\"j\"");

@@ -85,7 +85,7 @@ class NodeOrdersTest {
   @Test
   void joiningAgainWithOtherOptionsIsRefused(@TempDir Path machine) throws Exception {
     try (var shop = new ShopCluster(folder, 1, "")) {
-      var joiner = shop.joiner("j");
+      var joiner = shop.joiner();
       Path file = Files.copy(joiner.file(), machine.resolve("cluster.yaml"));
       int port = joiner.nodeOrThrow("j").port();
       URI seed = shop.cluster.urls().getFirst();

@@ -3,7 +3,6 @@ package dev.unpick.node;
 import dev.unpick.client.Operator;
 import dev.unpick.client.UnpickClient;
 import dev.unpick.client.wire.ClusterStatus;
-import dev.unpick.client.wire.Orders;
 import dev.unpick.node.auth.Founders;
 import dev.unpick.node.auth.Identity;
 import dev.unpick.node.auth.KeyRing;
@@ -11,7 +10,6 @@ import dev.unpick.node.auth.Role;
 import dev.unpick.node.auth.Tokens;
 import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.ClusterFile;
-import dev.unpick.node.config.DerivedFiles;
 import dev.unpick.sdk.Service;
 import dev.unpick.testsupport.Ports;
 import java.io.IOException;
@@ -105,16 +103,11 @@ final class ShopCluster implements AutoCloseable {
     running.put(name, Node.start(ClusterFile.read(cluster.file()), name, services, () -> {}));
   }
 
-  /** The file of a node that joins by itself once it runs. */
-  Cluster joiner(String name) throws IOException {
-    var order =
-        new Orders.Join("127.0.0.1", null, Ports.reserve(), Ports.reserve(), null, null, "", "");
-    Path machine = Files.createDirectory(cluster.file().resolveSibling(name));
+  /** The file of a node j, on a machine of its own, that joins by itself once it runs. */
+  Cluster joiner() throws IOException {
+    Path machine = Files.createDirectory(cluster.file().resolveSibling("j"));
     Files.createSymbolicLink(machine.resolve("secrets"), cluster.secrets());
-    return ClusterFile.read(
-        Files.writeString(
-            machine.resolve("cluster.yaml"),
-            DerivedFiles.forJoiner(cluster, name, order).source()));
+    return ForgottenJoinerTest.joinerOf(this, machine);
   }
 
   /** Asks a node, as an operator, until its answer has the pattern. */

@@ -40,7 +40,7 @@ final class StoredCluster implements AutoCloseable {
   /** Whether some group started only with a resume. */
   boolean neededResume;
 
-  private final ShopCluster setUp;
+  final ShopCluster setUp;
   private final List<Node> nodes = new ArrayList<>();
   private final HttpServer carrier =
       HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
