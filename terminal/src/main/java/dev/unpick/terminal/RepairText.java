@@ -73,7 +73,7 @@ public final class RepairText {
       case APPLYING ->
           repair.partitions().isEmpty() ? "applying" : "applying: " + published + " of " + actions;
       case NEEDS_APPROVAL ->
-          "published " + published + " of " + actions + ", outside effects wait for approval";
+          repair.waitsToPublish() ? "needs approval: " + actions : "published " + published + " of " + actions + ", outside effects wait for approval";
       case DONE -> "done: " + actions + (repair.settled() ? "" : ", compensations under way");
       case DISCARDED, STOPPING, STOPPED -> repair.state().toString();
     };
@@ -142,7 +142,7 @@ public final class RepairText {
       case PLANNED -> "planned. Nothing has been changed";
       case APPLYING -> "applying";
       case NEEDS_APPROVAL ->
-          repair.waitsForAnswer()
+          repair.waitsToPublish() ? "needs approval, and has published nothing" : repair.waitsForAnswer()
               ? "its values are published, and its outside effects wait for an answer"
               : sum(repair, Tally::relapses) > 0 || repair.hasLapsed()
                   ? "needs approval. It publishes its values, and its outside effects wait"
@@ -296,7 +296,7 @@ public final class RepairText {
     }
     if (summary.relapses() > 0) {
       lines.add(
-          ("It returns %s in doubt to values that had been put right, so its outside effects need"
+          ("It returns %s in doubt to values that had been put right, so it needs"
                   + " a second approval.")
               .formatted(Words.count(summary.relapses(), "action")));
     }

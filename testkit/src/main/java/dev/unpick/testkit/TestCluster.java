@@ -268,13 +268,16 @@ public final class TestCluster {
     return show(repair);
   }
 
-  /** Runs until a repair is in a state. */
+  /** Runs until a repair is in a state. If that is done, it accepts any relapses. */
   public RepairView await(RepairView repair, RepairView.State state) {
     Instant deadline = now().plus(MemoryCluster.PATIENCE);
     RepairView view = show(repair);
     while (view.state() != state) {
       if (now().isAfter(deadline)) {
         throw new AssertionError("The repair never became " + state + ": " + view);
+      }
+      if (state == RepairView.State.DONE && view.waitsToPublish()) {
+        order(new Control.Apply(author(), view.id(), view.outsideLimit()));
       }
       cluster.timeline().runFor(POLL);
       view = show(repair);

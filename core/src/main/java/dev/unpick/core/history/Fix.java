@@ -1,5 +1,9 @@
 package dev.unpick.core.history;
 
+import java.math.BigInteger;
+import java.math.BigDecimal;
+import dev.unpick.model.Json;
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.api.Caller;
 import dev.unpick.model.history.Action;
@@ -16,11 +20,9 @@ public record Fix(Add add, Way way) {
   public enum Way {
     REQUEST(1),
     /** A request that takes what it has checked is there, as a sale does. */
-    CHECKED_REQUEST(2),
-    /** A call that is no such sale. */
-    CALL(4);
+    CHECKED_REQUEST(2);
 
-    public static final long ANY = 7;
+    public static final long ANY = 3;
 
     private final long mask;
 
@@ -47,22 +49,34 @@ public record Fix(Add add, Way way) {
   }
 
   public static List<Fix> of(Action action) {
-    boolean requested = action.origin() instanceof Origin.Request;
     List<Add> adds = addsOf(action);
-    if (adds.isEmpty()) {
+    if (adds.isEmpty() || !(action.origin() instanceof Origin.Request)) {
       return List.of();
     }
     Set<Counter> checked = checked(action.run().reads().guards());
     var fixes = new ArrayList<Fix>(adds.size());
     for (Add add : adds) {
       boolean sale = add.amount() < 0 && checked.contains(new Counter(add.row(), add.cell()));
-      if (requested) {
-        fixes.add(new Fix(add, sale ? Way.CHECKED_REQUEST : Way.REQUEST));
-      } else if (!sale) {
-        fixes.add(new Fix(add, Way.CALL));
-      }
+      fixes.add(new Fix(add, sale ? Way.CHECKED_REQUEST : Way.REQUEST));
     }
     return fixes;
+  }
+
+  /** Whether a client's own input has the amount of an add, whatever its sign and its unit. */
+  public static boolean wasAskedFor(Action action, Add add) {
+    return action.origin() instanceof Origin.Request
+        && (action.isReported()
+            || has(Json.read(action.run().input(), JsonNode.class), digits(BigDecimal.valueOf(add.amount()))));
+  }
+
+  private static boolean has(JsonNode input, BigInteger digits) {
+    return input.isNumber()
+        ? digits(input.decimalValue()).equals(digits)
+        : input.valueStream().anyMatch(member -> has(member, digits));
+  }
+
+  private static BigInteger digits(BigDecimal number) {
+    return number.stripTrailingZeros().unscaledValue().abs();
   }
 
   private static Set<Counter> checked(List<Reads.Guard> guards) {

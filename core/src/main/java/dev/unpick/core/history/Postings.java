@@ -52,7 +52,7 @@ public final class Postings {
   }
 
   /** The rows are as they were before the action. */
-  static Postings of(Action action, boolean isFact, Rows rows) {
+  static Postings of(Action action, Rows rows) {
     Postings postings = of(action.run(), action.position());
     postings.addKey(action, action.run());
     for (Reads.Guard guard : action.run().reads().guards()) {
@@ -61,7 +61,7 @@ public final class Postings {
     for (Fix fix : Fix.of(action)) {
       postings.add(fix.term(), fix.way().mask());
     }
-    for (Add add : isFact ? List.<Add>of() : Fix.addsOf(action)) {
+    for (Add add : Fix.addsOf(action)) {
       Heading heading = Heading.of(add);
       postings.add(heading.term(), add.amount() == 0 ? 0 : heading.mask());
     }

@@ -1,5 +1,6 @@
 package dev.unpick.core.query;
 
+import dev.unpick.model.history.Doubt;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.unpick.core.history.Listings;
 import dev.unpick.core.history.PastValues;
@@ -87,9 +88,26 @@ final class Evidence {
 
   /** The next action that awaits a decision in a plan, or else in history. */
   @Nullable Position nextUndecided(Query.Repair plan, Position after) {
-    return plan.drafts()
-        ? nextDrafted(plan, after, Listings.bit(Status.AWAITING_DECISION))
-        : parts.listings().nextUndecided(after);
+    if (plan.drafts()) {
+      return nextDrafted(plan, after, Listings.bit(Status.AWAITING_DECISION));
+    }
+    Position next = parts.listings().nextUndecided(after);
+    for (long waiting : repairs.askingFirst()) {
+      next = Position.earlier(next, nextUndecided(new Query.Repair(waiting, true), after));
+    }
+    return next;
+  }
+
+  /** The draft at a position for whose decision a repair waits before it publishes, if any. */
+  @Nullable Touch relapse(Position position) {
+    for (long waiting : repairs.askingFirst()) {
+      Touch touch = touch(new Query.Repair(waiting, true), position);
+      Doubt doubt = touch == null ? null : touch.revision().doubt();
+      if (doubt != null && doubt.relapses()) {
+        return touch;
+      }
+    }
+    return null;
   }
 
   /** Drafts are indexed as they are made, so this finds their writes too. */

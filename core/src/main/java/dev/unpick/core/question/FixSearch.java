@@ -1,5 +1,6 @@
 package dev.unpick.core.question;
 
+import java.util.Objects;
 import dev.unpick.core.history.Add;
 import dev.unpick.core.history.CounterMarks;
 import dev.unpick.core.history.Fix;
@@ -194,7 +195,7 @@ public final class FixSearch {
       for (Position at = first;
           wanted > 0 && reads < MOST_READS && (at = history.ceiling(term, way.mask(), at)) != null;
           at = at.successor()) {
-        if (counts(moved, at)) {
+        if (counts(moved, at) && Fix.wasAskedFor(Objects.requireNonNull(repaired.apply(at)).action(), add)) {
           matches.add(at);
           wanted--;
         }

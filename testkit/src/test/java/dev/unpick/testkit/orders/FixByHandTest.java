@@ -100,14 +100,14 @@ final class FixByHandTest {
   }
 
   @Test
-  void aFactIsListedOnlyIfItsAmountMatches() {
+  void aFactIsListedWhateverItsAmount() {
     depot.charge("bot", 30);
-    unpick.as("bank").call(Depot.RECEIVE, new Depot.Payment("ann", 7));
+    ActionId part = unpick.as("bank").call(Depot.RECEIVE, new Depot.Payment("ann", 7)).action();
     ActionId match = unpick.as("bank").call(Depot.RECEIVE, new Depot.Payment("ann", 30)).action();
 
     RepairView repair = unpick.revoke("bot");
 
-    assertLists(repair, match);
+    assertLists(repair, match, part);
     assertMatches(repair, match);
   }
 
@@ -253,7 +253,21 @@ final class FixByHandTest {
     assertThat(repair.questions())
         .extracting(Question::subject)
         .containsExactly("bill.account.bought", "bill.account.owed");
-    assertMatches(repair, sale, fix, fix);
+    assertMatches(repair, sale, fix);
+    assertThat(unpick.listed(repair.questions().getLast())).extracting(QuestionItem::action).contains(fix);
+  }
+
+  @Test
+  void aSaleWhoseAmountNobodyChoseIsListed_butNotAsLikely() {
+    depot.price("bot", 35);
+    depot.place();
+    depot.price("owner", 35);
+    depot.place();
+
+    RepairView repair = unpick.revoke("bot");
+
+    assertThat(items(repair)).hasSize(1);
+    assertMatches(repair);
   }
 
   @Test

@@ -201,11 +201,28 @@ final class KeptRunTest {
     assertThat(depot.operator.summary(plan.id()).relapses()).isEqualTo(1);
 
     assertThat(depot.approve(plan).state()).isEqualTo(RepairView.State.NEEDS_APPROVAL);
-    assertThat(depot.owed()).isEqualTo(999);
+    assertThat(depot.owed()).isEqualTo(300);
     assertThat(depot.card()).containsExactly(999L, -999L, 300L);
 
     assertThat(depot.approve(plan).state()).isEqualTo(RepairView.State.DONE);
     depot.assertOwed(999);
+  }
+
+  @Test
+  void oneThatIsAppliedUnreadPublishesNothingEither_andItsQuestionIsOpen() {
+    unpick.discard(planARelapse());
+
+    RepairView repair = unpick.startRevoking("first");
+    unpick.advance(Duration.ofSeconds(1));
+    unpick.cluster().groups().forEach(Group::restart);
+    unpick.advance(Duration.ofSeconds(2));
+
+    assertThat(depot.owed()).isEqualTo(300);
+    assertThat(unpick.show(repair).state()).isEqualTo(RepairView.State.NEEDS_APPROVAL);
+    assertThat(depot.questions(null)).hasSize(1).isEqualTo(depot.questions(repair.id()));
+    depot.decide("undo");
+    assertThat(depot.approve(repair).state()).isEqualTo(RepairView.State.DONE);
+    assertThat(depot.card()).containsExactly(999L, -999L, 300L, -300L);
   }
 
   @Test
