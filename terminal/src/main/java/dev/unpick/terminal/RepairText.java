@@ -73,7 +73,9 @@ public final class RepairText {
       case APPLYING ->
           repair.partitions().isEmpty() ? "applying" : "applying: " + published + " of " + actions;
       case NEEDS_APPROVAL ->
-          repair.waitsToPublish() ? "needs approval: " + actions : "published " + published + " of " + actions + ", outside effects wait for approval";
+          repair.waitsToPublish()
+              ? "needs approval: " + actions
+              : "published " + published + " of " + actions + ", outside effects wait for approval";
       case DONE -> "done: " + actions + (repair.settled() ? "" : ", compensations under way");
       case DISCARDED, STOPPING, STOPPED -> repair.state().toString();
     };
@@ -142,15 +144,17 @@ public final class RepairText {
       case PLANNED -> "planned. Nothing has been changed";
       case APPLYING -> "applying";
       case NEEDS_APPROVAL ->
-          repair.waitsToPublish() ? "needs approval, and has published nothing" : repair.waitsForAnswer()
-              ? "its values are published, and its outside effects wait for an answer"
-              : sum(repair, Tally::relapses) > 0 || repair.hasLapsed()
-                  ? "needs approval. It publishes its values, and its outside effects wait"
-                  : !RepairView.pastLimit(repair.partitions(), repair.moneyLimit()).isEmpty()
-                      ? "over its limit of %s. It publishes its values, and its outside effects wait"
-                          .formatted(repair.moneyLimit())
-                      : "over its limit of %s outside effects. It publishes its values, and those effects wait"
-                          .formatted(repair.outsideLimit());
+          repair.waitsToPublish()
+              ? "needs approval, and has published nothing"
+              : repair.waitsForAnswer()
+                  ? "its values are published, and its outside effects wait for an answer"
+                  : sum(repair, Tally::relapses) > 0 || repair.hasLapsed()
+                      ? "needs approval. It publishes its values, and its outside effects wait"
+                      : !RepairView.pastLimit(repair.partitions(), repair.moneyLimit()).isEmpty()
+                          ? "over its limit of %s. It publishes its values, and its outside effects wait"
+                              .formatted(repair.moneyLimit())
+                          : "over its limit of %s outside effects. It publishes its values, and those effects wait"
+                              .formatted(repair.outsideLimit());
       case DONE ->
           "done at "
               + Words.time(repair.doneMicros())

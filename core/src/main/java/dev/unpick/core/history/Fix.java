@@ -1,14 +1,14 @@
 package dev.unpick.core.history;
 
-import java.math.BigInteger;
-import java.math.BigDecimal;
-import dev.unpick.model.Json;
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.unpick.model.Json;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.api.Caller;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Reads;
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -66,7 +66,9 @@ public record Fix(Add add, Way way) {
   public static boolean wasAskedFor(Action action, Add add) {
     return action.origin() instanceof Origin.Request
         && (action.isReported()
-            || has(Json.read(action.run().input(), JsonNode.class), digits(BigDecimal.valueOf(add.amount()))));
+            || has(
+                Json.read(action.run().input(), JsonNode.class),
+                digits(BigDecimal.valueOf(add.amount()))));
   }
 
   private static boolean has(JsonNode input, BigInteger digits) {

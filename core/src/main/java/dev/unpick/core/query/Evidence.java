@@ -1,6 +1,5 @@
 package dev.unpick.core.query;
 
-import dev.unpick.model.history.Doubt;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.unpick.core.history.Listings;
 import dev.unpick.core.history.PastValues;
@@ -16,6 +15,7 @@ import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.Value;
 import dev.unpick.model.api.Query;
+import dev.unpick.model.history.Doubt;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Status;
 import dev.unpick.model.history.Write;

@@ -1,6 +1,5 @@
 package dev.unpick.core.question;
 
-import java.util.Objects;
 import dev.unpick.core.history.Add;
 import dev.unpick.core.history.CounterMarks;
 import dev.unpick.core.history.Fix;
@@ -18,6 +17,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -195,7 +195,8 @@ public final class FixSearch {
       for (Position at = first;
           wanted > 0 && reads < MOST_READS && (at = history.ceiling(term, way.mask(), at)) != null;
           at = at.successor()) {
-        if (counts(moved, at) && Fix.wasAskedFor(Objects.requireNonNull(repaired.apply(at)).action(), add)) {
+        if (counts(moved, at)
+            && Fix.wasAskedFor(Objects.requireNonNull(repaired.apply(at)).action(), add)) {
           matches.add(at);
           wanted--;
         }

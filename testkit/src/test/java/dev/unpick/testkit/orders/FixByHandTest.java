@@ -254,7 +254,9 @@ final class FixByHandTest {
         .extracting(Question::subject)
         .containsExactly("bill.account.bought", "bill.account.owed");
     assertMatches(repair, sale, fix);
-    assertThat(unpick.listed(repair.questions().getLast())).extracting(QuestionItem::action).contains(fix);
+    assertThat(unpick.listed(repair.questions().getLast()))
+        .extracting(QuestionItem::action)
+        .contains(fix);
   }
 
   @Test
