@@ -302,6 +302,64 @@ class OvertakingTest extends SlowRepair {
     return hold;
   }
 
+  /** Returns once the small repair has ended everywhere but in the bank, which has voted for it. */
+  private Network.Hold cutOffTheBankAfterItsVote(RepairView small) {
+    Network.Hold vote = holdVoteOn(small);
+    var directives =
+        cluster.network().hold((from, to) -> from == Catalog.COORDINATOR && to == BANK);
+    vote.release();
+    cluster.timeline().runFor(Duration.ofMillis(50));
+    var both =
+        cluster
+            .network()
+            .hold((from, to) -> Set.of(BANK, Catalog.COORDINATOR).containsAll(List.of(from, to)));
+    directives.drop();
+    cluster.timeline().runFor(Duration.ofSeconds(4));
+    return both;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPartitionThatGoesDownAfterItsVoteHoldsUpNoOtherRepair(boolean restarts) {
+    unpick.as("small").set(COUNT, "tea", 5L);
+    unpick.as("ann").call(BUY, new In("tea", 0));
+    ActionId slip = unpick.as("ann").set(PRICE, "jam", 7L).action();
+    frontierStopsHere();
+    RepairView large = startLarge();
+    RepairView small = unpick.startRevoking("small");
+    Network.Hold outage = cutOffTheBankAfterItsVote(small);
+    if (restarts) {
+      cluster.groups().forEach(Group::restart);
+    }
+
+    assertOvertakes(after(startAmending(Amendment.undo(slip))), large);
+    assertThat(unpick.show(small).state()).isEqualTo(RepairView.State.APPLYING);
+
+    outage.drop();
+    assertThat(after(after(small)).state()).isEqualTo(RepairView.State.DONE);
+    assertThat(unpick.get(OWED, "tea")).isEqualTo(6);
+  }
+
+  @Test
+  void norCanItsWrongValuesBeCitedMeanwhile() {
+    unpick.as("small").set(COUNT, "tea", 5L);
+    unpick.as("ann").call(BUY, new In("tea", 0));
+    frontierStopsHere();
+    startLarge();
+    RepairView small = unpick.startRevoking("small");
+    Network.Hold outage = cutOffTheBankAfterItsVote(small);
+    unpick.settleAfterEachWrite(false);
+    Actor clerk = unpick.as("clerk");
+    assertThat(clerk.read(OWED, "tea")).isEqualTo(10);
+
+    assertThatExceptionOfType(RefusedException.class)
+        .isThrownBy(() -> clerk.set(TOTAL, "jam", 10L));
+
+    outage.drop();
+    finishAll();
+    assertThat(unpick.get(TOTAL, "jam")).isNull();
+  }
+
   @Test
   void aRequestCannotJoinItOnceItsPartitionHasVoted() {
     unpick.as("small").set(COUNT, "tea", 5L);

@@ -8,7 +8,7 @@ package dev.unpick.core.control;
 public final class Epochs {
   private Epochs() {}
 
-  static boolean isOdd(long epoch) {
+  public static boolean isOdd(long epoch) {
     return epoch % 2 == 1;
   }
 

@@ -384,10 +384,14 @@ public final class Lookups {
   }
 
   public void receive(Frame.Fetched fetched, long now) {
-    Pending pending = sent.remove(fetched.id());
-    if (pending == null) {
+    Pending pending = sent.get(fetched.id());
+    if (pending == null
+        || repairs.isAheadOf(
+            fetched.suspicions(),
+            pending.address.isCheck() ? pending.address.mask : pending.watched)) {
       return;
     }
+    sent.remove(fetched.id());
     losses.answered(pending.address.partition, pending.sentAt);
     parts.clock().advance(fetched.clock());
     repairs.hear(fetched.suspicions());

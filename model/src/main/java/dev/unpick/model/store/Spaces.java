@@ -69,11 +69,14 @@ public final class Spaces {
 
   private static final int FIRST_REVISIONS = 1 << 30;
 
+  /** Epochs that are this far apart share their spaces. */
+  private static final int EPOCHS = FIRST_REVISIONS - FIRST_DRAFT;
+
   private Spaces() {}
 
-  /** The working state of one epoch of repair. It is cleared whole, and never used again. */
+  /** The working state of one epoch of repair. It is cleared whole. */
   public static int ofEpoch(long epoch) {
-    return Math.toIntExact(FIRST_DRAFT + epoch);
+    return FIRST_DRAFT + Math.floorMod(epoch, EPOCHS);
   }
 
   public static boolean isOfEpoch(int space) {
@@ -82,6 +85,6 @@ public final class Spaces {
 
   /** An epoch's blocks and its listing, which stay for as long as history points into them. */
   public static int ofRevisions(long epoch) {
-    return Math.toIntExact(FIRST_REVISIONS + epoch);
+    return FIRST_REVISIONS + Math.floorMod(epoch, EPOCHS);
   }
 }
