@@ -3,6 +3,7 @@ package dev.unpick.testkit;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.Spaces;
@@ -10,7 +11,6 @@ import dev.unpick.model.store.Store;
 import dev.unpick.model.store.Tables;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 
 final class ManyEpochsTest extends SlowRepair {
   private void skipTo(long epoch) {
