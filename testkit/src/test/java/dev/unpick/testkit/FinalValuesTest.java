@@ -16,11 +16,16 @@ import dev.unpick.sdk.Rejection;
 import dev.unpick.sdk.Row;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
+import dev.unpick.testsupport.KnownBug;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** During a repair, a client sees the recorded value or the repaired one, and no third. */
 final class FinalValuesTest {
@@ -163,6 +168,42 @@ final class FinalValuesTest {
     assertThat(unpick.get(CASH, "c")).isEqualTo(20);
   }
 
+  /** The balances that are seen if sales collect after the approval, and replay that late. */
+  private Set<Long> balancesAroundALateCollection(long lateMillis) {
+    unpick.as("ann").insert(CUSTOMERS, "c", Map.of("cash", 100));
+    unpick.as("bot").call(WITHDRAW, new In("c", 100));
+    frontierStopsHere();
+    RepairView plan = unpick.plan("bot");
+    unpick.settleAfterEachWrite(false);
+    cluster.partitions().forEach(each -> each.holdRepair(true));
+    unpick.order(new Control.Apply(unpick.author(), plan.id(), null));
+    run(50);
+    unpick.as("ann").call(COLLECT, new In("c", 80));
+    run(lateMillis);
+
+    var seen = new TreeSet<Long>();
+    for (Group partition : cluster.partitions()) {
+      seen.add(unpick.get(CASH, "c"));
+      partition.holdRepair(false);
+      run(500);
+    }
+    unpick.finish(plan);
+    seen.add(unpick.get(CASH, "c"));
+    return seen;
+  }
+
+  @Test
+  void norIsThatSeenWhileLiveWorkWaitsToBeReplayed() {
+    assertThat(balancesAroundALateCollection(1000)).containsExactly(0L, 20L);
+  }
+
+  @Test
+  void evenIfThatWorkCameJustBeforeTheSwitch() {
+    Set<Long> seen = balancesAroundALateCollection(1);
+
+    KnownBug.stillBreaks(() -> assertThat(seen).containsExactly(0L, 20L));
+  }
+
   @Test
   void aWaitingRequestSwitchesNoRowThatAWaitingReplayHasRead() {
     unpick.as("bot").insert(CUSTOMERS, "c", Map.of("credit", 30));
@@ -249,14 +290,15 @@ final class FinalValuesTest {
     quiet.finish(repair);
   }
 
-  @Test
-  void anUpsertThatWaitsHoldsTheRowThatItMayCreate() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anUpsertThatWaitsHoldsTheRowThatItMayCreate(boolean empty) {
     TestCluster quiet = withoutCalls();
     quiet.as("bot").insert(CUSTOMERS, "c", Map.of("credit", 1));
     Actor clerk = quiet.as("clerk");
     clerk
         .cite(clerk.readRow(TERMS, "usual").receipt())
-        .upsert(CUSTOMERS, "c", Map.of("credit", 30));
+        .upsert(CUSTOMERS, "c", empty ? Map.of() : Map.of("credit", 30));
     ActionId set = quiet.as("clerk").set(PHONE, "c", 555L).action();
     quiet.revoke("clerk");
     quiet.revoke("bot");

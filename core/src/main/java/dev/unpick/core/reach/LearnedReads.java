@@ -63,6 +63,9 @@ public final class LearnedReads {
         edit.run().isDone()
             && !replay.isDone()
             && Json.read(edit.run().input(), EditInput.class).kind() == EditInput.Kind.UPSERT;
+    if (mayCreate) {
+      edit.run().reads().rows().forEach(read -> visitor.accept(read.row(), Cells.ALL));
+    }
     for (Run run : List.of(edit.run(), replay)) {
       for (Write write : run.writes()) {
         visitor.accept(

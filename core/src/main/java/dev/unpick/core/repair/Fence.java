@@ -102,15 +102,18 @@ final class Fence {
    * Whether a live action has to wait.
    *
    * @param amended it is a call with an amendment that is not final yet
+   * @param old the frontier has yet to pass the approval. No fence hurries that, so a request that
+   *     only reads a cell which nobody writes is let in
    */
-  boolean stops(Action action, Run run, Taint taint, boolean amended, long now) {
+  boolean stops(Action action, Run run, Taint taint, boolean amended, boolean old, long now) {
     boolean request = action.origin() instanceof Origin.Request;
     // In an outage the frontier would not pass this call, so its key would miss its turn for long.
     boolean narrow =
         ((taint.delaysSwitch() || amended) && isFrontierNear())
             || (outage && !request && taint.meetsDueKey(frontier.get()));
     boolean wide =
-        (taint.isWrong() || amended || (request && taint.isCirculating())) && isWide(now);
+        ((taint.isWrong() && !(request && old)) || amended || (request && taint.isCirculating()))
+            && isWide(now);
     boolean stops =
         taint.meetsSwitch()
             || narrow

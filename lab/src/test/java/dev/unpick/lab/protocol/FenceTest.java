@@ -10,6 +10,7 @@ import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
 import dev.unpick.sdk.Endpoint;
+import dev.unpick.testkit.Conditions;
 import dev.unpick.testkit.Network;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,6 +53,33 @@ final class FenceTest extends ThreeDepots {
     assertThat(done.fences()).isPositive();
     assertThat(refusals).isNotEmpty().containsOnly(Problem.UNDER_REPAIR);
     assertThat(bystandersRefusals).isEmpty();
+  }
+
+  @Test
+  void slowOldHistoryFencesNoReaderOfACellThatNobodyWrites() {
+    bot.set(east.value, "a", 9L);
+    bot.set(north.value, "a", 9L);
+    for (int ball = 0; ball < 150; ball++) {
+      ann.call(north.leapfrog, ball % 2 == 0 ? B : A);
+    }
+    pass(6000);
+    cluster.setConditions(
+        new Conditions() {
+          @Override
+          public long jobDelay(int group) {
+            return 20_000;
+          }
+        });
+    RepairView repair = unpick.startRevoking("bot");
+    pass(3000);
+
+    flow(south.fetch, via(east), refusals);
+    pass(200);
+    flowing = false;
+
+    assertThat(stateOf(repair)).isEqualTo(RepairView.State.APPLYING);
+    assertThat(refusals).isEmpty();
+    unpick.finish(repair);
   }
 
   @Test

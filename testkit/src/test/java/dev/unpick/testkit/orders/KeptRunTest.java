@@ -226,6 +226,21 @@ final class KeptRunTest {
   }
 
   @Test
+  void norDoesOneThatFindsItsRelapseOnlyAfterAnOutage() {
+    unpick.discard(planARelapse());
+    Group bill = unpick.cluster().partitionOf("bill", "ann");
+    bill.stop(0);
+    RepairView repair = unpick.startRevoking("first");
+    unpick.cluster().timeline().runFor(Duration.ofSeconds(5));
+
+    bill.start();
+    unpick.advance(Duration.ofSeconds(3));
+
+    assertThat(unpick.show(repair).state()).isEqualTo(RepairView.State.NEEDS_APPROVAL);
+    assertThat(depot.owed()).isEqualTo(300);
+  }
+
+  @Test
   void ifItsQuestionIsAnsweredFirst_theRevokedPriceIsNeverChargedAgain() {
     RepairView plan = planARelapse();
     depot.approve(plan);
