@@ -58,6 +58,7 @@ public final class TopologyAgent implements AutoCloseable {
     groups.serve(
         Lane.TOPOLOGY, (_, request, respond) -> WORKERS.execute(() -> handle(request, respond)));
     PeriodicTasks.repeat(timer, Duration.ZERO, Duration.ofSeconds(1), this::askNextPeer);
+    PeriodicTasks.repeat(timer, Duration.ZERO, Duration.ofSeconds(1), this::announce);
     PeriodicTasks.repeat(
         timer,
         Duration.ZERO,
@@ -103,6 +104,12 @@ public final class TopologyAgent implements AutoCloseable {
     return Optional.ofNullable(told)
         .filter(it -> System.nanoTime() - it.atNanos < nanos)
         .map(Told::outlook);
+  }
+
+  private void announce() {
+    if (toldWithin(UNPOLLED_NANOS).isPresent()) {
+      local.announcePeerPort();
+    }
   }
 
   private void askNextPeer() {
@@ -157,12 +164,12 @@ public final class TopologyAgent implements AutoCloseable {
       }
     }
     boolean isTakenUp =
-        state.fileHash() == state.topology().fileHash()
+        (local.hasJoined() || state.fileHash() == state.topology().fileHash())
             && state.topology().groups().size() >= state.declared().groups().size();
     return new NodeReport(
         groups.heardLately(),
         local.hasJoined() ? null : state.fileHash(),
-        local.hasJoined() || isTakenUp ? null : state.declared(),
+        isTakenUp ? null : state.declared(),
         healthy,
         filling,
         groups.leads(),
