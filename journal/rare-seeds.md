@@ -145,6 +145,7 @@ The seeds from 150000000, at bfa20611, found these:
   - 150010473, 150019736, 150019787 and 150019928 wait for an absent service that cannot reach them.
   - 150005646 fails `EverythingEnds` with work that has no bound.
 - **A reinstated reader of a lost write is not asked about** (150004635). Only a redo finds `read-lost`, and it passes over what is cancelled. A cancelled revision would have to keep the finding, or later repairs would have to know each loss.
+- **771300586**, at 63cfa9c3, waits for an absent service that cannot reach it. Its action inserts into a scannable table, as in 70014504 below. It was not traced further.
 - **The order among one action's new calls to different keys** goes by the run that first made each, so it can depend on the sequence of orders. Each result is a serial replay.
 - **`WorkIsLinear`** (61002227, 63005674, 63014124): the known square of a deep chain's positions.
 - **Plans of many amendments on hot rows are drafted again and again** (65004993, 68001978). Three of them took 220,000 executions for 3,000 actions. They end, and are right.

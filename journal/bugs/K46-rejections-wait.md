@@ -26,3 +26,5 @@ Other runs had 1.8 and 2.1 executions without it, and 2.5 with it, so drafting a
 so does a request that was rejected on another partition's cell.
 
 **Tests.** `WhatRepairsLeaveTest.aRequestThatItsHandlerRejectsDoesNotWaitForTheRepair`, and `unlessWhatItReadsHangsOnTheEndOfTheRepair`.
+
+**It is open again.** The early switch let a request spend money that never was ([N1111](N1111-money-that-never-was.md)): a replay elsewhere can still make a call that changes the cell. So nothing switches before the frontier has passed the approval. Only declarations could prove a cell final sooner, by a survey of all partitions like that of an outage. That was not built.

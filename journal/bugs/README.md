@@ -415,3 +415,32 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2002: The mirror takes over the tables of another cluster of the same name, and deletes their rows](N2002-mirror-takes-a-namesakes-tables.md)
 - [N2003: The mirror says "caught up" over an unlogged table that a crash has emptied](N2003-mirror-current-over-an-empty-table.md)
 - [N2004: `import` exits 0 with wrong rows: from joined exports, a key such as `4E+12`, a quoted comma in a header, or a byte order mark that contradicts `--encoding`](N2004-import-misreads-files.md)
+- [N1101: An overtaking plan leaves a revoked discount](N1101-overtaking-plan-misses-a-reader.md)
+- [N1102: An overtaker writes revoked prices back](N1102-overtaker-writes-prices-back.md)
+- [N1103: A waiting request after an overtaker leaves revoked prices](N1103-waiting-request-keeps-prices.md)
+- [N1104: An overtaker hides a guard that flips](N1104-overtaker-hides-a-guard.md)
+- [N1105: A reinstated agent's new write is undone](N1105-new-write-is-undone.md)
+- [N1106: Work that is reinstated twice stays undone](N1106-twice-reinstated-work.md)
+- [N1107: An amendment overtakes a reinstatement, and the write stays undone](N1107-amendment-passes-reinstatement.md)
+- [N1108: A partition fails on every leader after an overtaker](N1108-overtaker-halts-a-partition.md)
+- [N1109: Saved rows vanish in an outage](N1109-saved-rows-vanish.md)
+- [N1110: A waiting rejection makes a saved row vanish](N1110-rejection-hides-a-row.md)
+- [N1111: A waiting request spends money that never was](N1111-money-that-never-was.md)
+- [N1112: An unchanged row is missing during a repair](N1112-a-third-value.md)
+- [N1113: An undo on a plan is dropped](N1113-undo-is-dropped.md)
+- [N1114: A discarded patch stays in force](N1114-discarded-patch-stays.md)
+- [N1115: An unchanged save halts a partition in an outage](N1115-unchanged-save-halts.md)
+- [N1116: A refused order was carried out when a paused node woke](N1116-refused-order-runs-later.md)
+- [N1117: An outage publishes a false decision](N1117-false-decision-in-an-outage.md)
+- [N1119: Nine amendments wait for a service that they do not reach](N1119-nine-amendments-wait.md)
+- [N1120: An old revocation bars overtaking](N1120-old-revocation-bars-overtaking.md)
+- [N1118: An outage during an overtaking holds every repair](N1118-outage-in-overtaking.md)
+- [K203: A later repair brings a revoked value back](K203-a-revoked-value-returns.md)
+- [K204: A fix through a fact is not listed, and a sale is called likely](K204-fixes-through-facts.md)
+- [K143: Epochs run out after 260,000 revocations](K143-epochs-run-out.md)
+- [N2030: A repair of wide readers fills the heap](N2030-uses-fill-the-heap.md)
+- [N2031: A hot row's readers are refused for the whole repair](N2031-hot-row-is-fenced.md)
+- [N2032: Work after the approval lets money be spent that never was](N2032-live-work-and-a-third-value.md)
+- [N2033: A repair that has read many cells bars overtaking](N2033-many-reads-bar-overtaking.md)
+- [N2034: An upsert of no field publishes a false decision in an outage](N2034-empty-upsert.md)
+- [N2035: An order about a drafted call is dropped while the call moves](N2035-order-misses-a-moving-call.md)

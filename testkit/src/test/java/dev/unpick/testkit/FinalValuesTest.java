@@ -338,4 +338,40 @@ final class FinalValuesTest {
     finish(repair);
     assertThat(unpick.exists(TERMS, "odd")).isFalse();
   }
+
+  @Test
+  void aRelapseThatShowsOnlyAfterAnOutageIsNotPublished() {
+    TestCluster quiet = withoutCalls();
+    quiet.as("first").set(DAYS, "usual", 999L);
+    quiet.as("second").insert(TERMS, "odd", Map.of("days", 1));
+    Actor clerk = quiet.as("clerk");
+    clerk.cite(clerk.readRow(TERMS, "odd").receipt()).call(SET_PHONE, new In("c", 555));
+    quiet.revoke("first");
+    quiet.cluster().group(1).stop(0);
+    quiet.startRevoking("second");
+    quiet.cluster().timeline().runFor(Duration.ofSeconds(4));
+    assertThat(quiet.exists(TERMS, "odd")).isFalse();
+
+    quiet.cluster().group(1).start();
+    quiet.advance(Duration.ofSeconds(4));
+
+    Long credit = quiet.get(CREDIT, "c");
+    KnownBug.stillBreaks(() -> assertThat(credit).isEqualTo(30));
+  }
+
+  @Test
+  void aSecondRevocationPublishesInAnOutage() {
+    TestCluster quiet = withoutCalls();
+    quiet.as("first").insert(CARDS, "c", Map.of(NUMBER.name(), 1));
+    quiet.as("second").insert(CARDS, "d", Map.of(NUMBER.name(), 2));
+    quiet.cluster().group(SALES).stop(0);
+
+    quiet.startRevoking("first");
+    quiet.startRevoking("second");
+    quiet.cluster().timeline().runFor(Duration.ofSeconds(20));
+
+    assertThat(quiet.exists(CARDS, "c")).isFalse();
+    boolean stands = quiet.exists(CARDS, "d");
+    KnownBug.stillBreaks(() -> assertThat(stands).isFalse());
+  }
 }

@@ -58,6 +58,7 @@ final class FenceTest extends ThreeDepots {
   @Test
   void slowOldHistoryFencesNoReaderOfACellThatNobodyWrites() {
     bot.set(east.value, "a", 9L);
+    ann.call(south.fetch, via(east));
     bot.set(north.value, "a", 9L);
     for (int ball = 0; ball < 150; ball++) {
       ann.call(north.leapfrog, ball % 2 == 0 ? B : A);

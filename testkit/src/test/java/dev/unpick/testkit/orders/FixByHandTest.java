@@ -15,6 +15,7 @@ import dev.unpick.testkit.Actor;
 import dev.unpick.testkit.Group;
 import dev.unpick.testkit.Network;
 import dev.unpick.testkit.TestCluster;
+import dev.unpick.testsupport.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -502,5 +503,14 @@ final class FixByHandTest {
     ActionId all = fee("clerk", 8 - 2 * FixSearch.MOST_CHANGES);
 
     assertLists(unpick.revoke("bot"), all, last);
+  }
+
+  @Test
+  void aPlanListsThemToo() {
+    spoilAndFix();
+
+    RepairView plan = unpick.plan("bot");
+
+    KnownBug.stillBreaks(() -> assertThat(plan.questions()).hasSize(1));
   }
 }
