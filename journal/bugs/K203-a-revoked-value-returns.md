@@ -6,6 +6,8 @@ Found in a reading of the manual and the journal, by a model. A script then show
 
 **Fix.** Such a repair publishes nothing, and becomes a plan again (`Relapses`). Its relapses are listed as open decisions. A repair that follows another gets no frontier until it is drafted, so `--apply` cannot slip past.
 
+**A wrong guess.** At first it stayed a plan when its relapses had gone. In an outage a draft can have one that is not final, so a plain reinstatement waited for good. It now goes on by itself.
+
 **Argued, and not built.** Running every action in doubt on the right values would charge the repaired price for an order whose author chose it on the wrong one, before anybody had decided. Nor does it help N32, whose call succeeds only on the revoked price.
 
 **Cost.** The whole repair waits for a person. One that is applied unplanned stores none of its history until it is drafted. Neither was timed.

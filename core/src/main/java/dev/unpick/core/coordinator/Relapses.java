@@ -15,6 +15,9 @@ record Relapses(RepairStore repairStore) {
               + " again to accept those values.",
           "");
 
+  private static final Control.Author NONE_LEFT =
+      new Control.Author("$unpick", "It has no relapse left, so its approval holds again", "");
+
   /** Whether a repair can wait for a person: somebody has ordered it, and none of it is out. */
   static boolean canWait(Repair repair) {
     return repair.kind == Repair.Kind.ORDERED
@@ -33,6 +36,10 @@ record Relapses(RepairStore repairStore) {
       if (repair.askedRelapses != 0 && repair.askedRelapses != count && course.hasCaughtUp()) {
         repair.askedRelapses = count;
         repairStore.save(repair);
+        if (count == 0 && repair.orders.getLast().reason().equals(AUTHOR.reason())) {
+          repair.record("apply", NONE_LEFT, now);
+          repairStore.approve(repair);
+        }
       }
     } else if (count > 0 && (repair.overtakes() || repairStore.overtaker() == null)) {
       if (repair.phase() == Phase.STARTING) {
@@ -40,7 +47,6 @@ record Relapses(RepairStore repairStore) {
       }
       repair.askedRelapses = count;
       repair.hold = Repair.Hold.NONE;
-      repair.approvedDraft = null;
       repair.record("lapse", AUTHOR, now);
       repairStore.move(repair, Phase.PLAN);
     }

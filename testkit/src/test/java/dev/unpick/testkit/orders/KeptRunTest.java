@@ -221,7 +221,8 @@ final class KeptRunTest {
     assertThat(unpick.show(repair).state()).isEqualTo(RepairView.State.NEEDS_APPROVAL);
     assertThat(depot.questions(null)).hasSize(1).isEqualTo(depot.questions(repair));
     depot.decide("undo");
-    assertThat(depot.approve(repair).state()).isEqualTo(RepairView.State.DONE);
+    unpick.advance(Duration.ofSeconds(2));
+    assertThat(unpick.show(repair).state()).isEqualTo(RepairView.State.DONE);
     assertThat(depot.card()).containsExactly(999L, -999L, 300L, -300L);
   }
 
