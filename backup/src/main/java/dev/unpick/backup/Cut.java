@@ -14,6 +14,7 @@ import java.io.BufferedOutputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -72,6 +73,18 @@ public final class Cut {
     return Window.instant(micros);
   }
 
+  /** What the nodes' clocks showed. {@link #time} is a commit time, which may be ahead of that. */
+  public Instant wallTime() {
+    return Window.instant(new WallTimes(source).wallOf(micros));
+  }
+
+  /** How much later the furthest group was backed up. */
+  public Duration shortfall() {
+    long furthest =
+        source.heads().stream().mapToLong(Incarnation.Head::time).reduce(micros, Math::max);
+    return Duration.between(time(), Window.instant(furthest));
+  }
+
   public long micros() {
     return micros;
   }
@@ -103,6 +116,24 @@ public final class Cut {
           chunksOf(group, chunk -> chunk.length).forEachOrdered(bytes::add);
         });
     return bytes.sum();
+  }
+
+  /**
+   * Throws unless the store lists the files of all releases, and of all bases from its own to its
+   * time.
+   */
+  void checkPresence() {
+    var _ = files();
+    Concurrently.forEach(
+        groups,
+        Incarnation.REQUESTS,
+        group ->
+            source.bases(group.number()).stream()
+                .filter(
+                    it ->
+                        it.time() <= micros
+                            && (group.base() == null || it.time() >= group.base().time()))
+                .forEach(base -> new Scrub(source, micros, micros).check(source.base(base))));
   }
 
   /** Fills an empty folder with every group's store, exactly as it was. */

@@ -28,11 +28,15 @@ final class CutPlanner {
     CLUSTER,
     COORDINATOR,
     /** It needs to know only how far back the chunks go, and a node has no room to list them. */
-    PRUNING
+    UPKEEP
   }
 
   private final Incarnation source;
   private final long time;
+
+  /** No base is later than this. */
+  private final long since;
+
   private final Purpose purpose;
   private final Map<Integer, Search> searches = new ConcurrentHashMap<>();
   private @Nullable Deployed deployed;
@@ -42,6 +46,12 @@ final class CutPlanner {
   private volatile @Nullable BackupException unreadable;
 
   CutPlanner(Incarnation source, long time, Purpose purpose) {
+    this(source, time, time, purpose);
+  }
+
+  /** The chains then pass through every time from the first to the second. */
+  CutPlanner(Incarnation source, long since, long time, Purpose purpose) {
+    this.since = since;
     this.source = source;
     this.time = time;
     this.purpose = purpose;
@@ -60,6 +70,14 @@ final class CutPlanner {
     require(Search::isWhole);
     return new Cut(
         source, time, requireNonNull(deployed), needed().map(Search::result).toList(), oldestLog);
+  }
+
+  /** Once something was missed: a time up to which that is not needed. */
+  long soundThrough() {
+    List<Search> broken = needed().filter(it -> it.end == null || !it.isWhole()).toList();
+    return broken.isEmpty()
+        ? Math.max(0, needed().mapToLong(Search::baseTime).min().orElse(0) - 1)
+        : broken.stream().mapToLong(Search::beforeBreak).min().orElseThrow();
   }
 
   /** The coordinator says how many groups there were. */
@@ -154,7 +172,10 @@ final class CutPlanner {
       }
       base =
           bases.reversed().stream()
-              .filter(it -> it.chain() == progress.chain() && it.time() <= time)
+              .filter(
+                  it ->
+                      it.chain() == progress.chain()
+                          && it.time() <= Math.min(time, Math.max(since, it.chain())))
               .findFirst()
               .orElse(null);
       if (base != null || progress.chain() == 0) {
@@ -174,7 +195,7 @@ final class CutPlanner {
             && next.chunk().after() < linkedAfter) {
           linkedAfter = next.chunk().after();
           oldestLog = Math.min(oldestLog, next.file().time());
-          if (purpose != Purpose.PRUNING) {
+          if (purpose != Purpose.UPKEEP) {
             linked.addFirst(next);
           }
         }
@@ -183,6 +204,13 @@ final class CutPlanner {
 
     long baseTime() {
       return base == null ? 0 : base.time();
+    }
+
+    long beforeBreak() {
+      return Stream.concat(
+              loose.stream().map(it -> it.chunk().last()), bases.stream().map(Base.Id::time))
+          .filter(it -> it < time)
+          .reduce(0L, Math::max);
     }
 
     boolean isWhole() {

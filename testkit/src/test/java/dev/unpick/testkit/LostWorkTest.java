@@ -27,7 +27,6 @@ import dev.unpick.model.view.Page;
 import dev.unpick.model.view.QuestionItem;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.testkit.BillingServices.Sum;
-import dev.unpick.testsupport.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -224,9 +223,8 @@ final class LostWorkTest {
 
     unpick.reinstate("bot");
 
-    assertThat(balance()).isGreaterThan(100);
-    KnownBug.stillBreaks(
-        () -> assertThat(causes()).anyMatch(cause -> cause.startsWith("read-lost")));
+    assertThat(balance()).isEqualTo(107);
+    assertThat(causes()).singleElement().asString().startsWith("read-lost");
   }
 
   @Test
@@ -347,7 +345,7 @@ final class LostWorkTest {
   }
 
   @Test
-  void callsThatPiledUpMeanwhileAreNotAllAskedAbout() {
+  void callsThatPiledUpMeanwhileAreAllAskedAbout() {
     bank.resumeFrom(bank.point());
     for (int index = 0; index < 10; index++) {
       unpick.as("clerk").call(CLAIM, new Sum("ann", index));
@@ -357,8 +355,11 @@ final class LostWorkTest {
     bank.start();
     call("clerk", CLAIM, 10);
 
-    assertThat(causes()).hasSize(1);
-    assertThat(unpick.receivers().log()).hasSize(10);
+    assertThat(causes()).hasSize(11);
+    assertThat(unpick.receivers().log()).isEmpty();
+    unpick.cluster().timeline().runFor(Duration.ofSeconds(2));
+    call("clerk", CLAIM, 11);
+    assertThat(unpick.receivers().log()).hasSize(1);
   }
 
   @Test

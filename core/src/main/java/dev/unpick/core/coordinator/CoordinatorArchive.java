@@ -46,6 +46,16 @@ public final class CoordinatorArchive {
     return repairs.findOrThrow(repair).redo != null;
   }
 
+  /** Whether it redoes others, or a lost history may have published under its number. */
+  public boolean mayRepeatWork(long id) {
+    Repair repair = repairs.find(id);
+    return repair == null
+        || repair.redo != null
+        || repair.mayHaveRunBefore
+        || repair.kind == Repair.Kind.LOST
+        || repair.createdMicros <= repairs.coordinatorState().wentBackMicros;
+  }
+
   /** When the coordinator was last found to have lost some of its history, or 0. */
   public long wentBackMicros() {
     // Release 0.4.0 left only a redo that is for no partition's loss, or for unrecorded work.

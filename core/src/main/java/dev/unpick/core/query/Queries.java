@@ -11,6 +11,7 @@ import dev.unpick.model.api.Query;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Revised;
+import dev.unpick.model.store.CommitTime;
 import java.util.ArrayList;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -62,6 +63,7 @@ public final class Queries {
       case Query.ReadChanges read ->
           new Query.ChangesUnder(
               parts.code().releases().active().fingerprint(),
+              CommitTime.of(parts.staging().store()).origin(),
               changes.read(read.from(), read.bytes(), now));
       case Query.ShowQueues _ -> Queues.measure(evidence);
       case Query.ListItems list -> new QuestionItems(evidence, list).page();

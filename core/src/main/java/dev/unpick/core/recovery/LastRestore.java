@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.core.revocation.PrincipalState;
-import dev.unpick.core.revocation.RevocationLog;
 import dev.unpick.core.revocation.Revocations;
 import dev.unpick.core.state.Clock;
 import dev.unpick.core.state.Register;
@@ -15,17 +14,14 @@ import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.api.RestoreCommand;
 import dev.unpick.model.codec.Codec;
-import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
 import dev.unpick.model.store.Tables;
 import dev.unpick.model.view.Page;
 import dev.unpick.model.view.RestoreStatus;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 
 /**
  * What a restore leaves in each group's store. The first leader takes it for a resume, and outside
@@ -36,6 +32,12 @@ public final class LastRestore {
 
   private final Register<RestoreStatus> status;
 
+  /** A time before the cluster's first action, which is the same in all its histories. Or 0. */
+  private final Register<Long> birth;
+
+  /** Those that the group has yet to act on. */
+  private final Register<LaterOrders> later;
+
   public LastRestore(Staging staging) {
     status =
         staging.register(
@@ -43,15 +45,22 @@ public final class LastRestore {
             Tables.Backup.LAST_RESTORE,
             Codec.json(RestoreStatus.class),
             RestoreStatus.NONE);
+    birth = staging.register(Spaces.BACKUP, Tables.Backup.BIRTH, Codec.NUMBER, 0L);
+    later =
+        staging.register(
+            Spaces.BACKUP,
+            Tables.Backup.LATER_ORDERS,
+            Codec.json(LaterOrders.class),
+            LaterOrders.NONE);
   }
 
-  /** The batch that turns a group's store at the cut into the first state of a new cluster. */
+  /**
+   * The batch that turns a group's store at the cut into the first state of a new cluster.
+   *
+   * @param originMicros the coordinator's first commit time
+   */
   public static Batch mark(
-      int group,
-      Store store,
-      long cutMicros,
-      long now,
-      List<RestoreStatus.LaterRevocation> revocations) {
+      int group, Store store, long originMicros, long cutMicros, long now, LaterOrders lost) {
     var staging = new Staging(store, 0, 1);
 
     var last = new LastRestore(staging);
@@ -62,9 +71,18 @@ public final class LastRestore {
             cutMicros,
             restored,
             true,
-            Stream.concat(last.status.get().revocations().stream(), revocations.stream())
-                .distinct()
-                .toList()));
+            group == Catalog.COORDINATOR
+                ? LaterOrders.union(last.status.get().revocations(), lost.revocations())
+                : List.of()));
+    last.birth.set(originMicros - CLOCKS_APART_MICROS);
+    last.later.set(
+        last.later
+            .get()
+            .plus(
+                new LaterOrders(
+                    List.of(),
+                    lost.blocked(),
+                    group == Catalog.COORDINATOR ? lost.others() : List.of())));
     if (group == Catalog.COORDINATOR) {
       TopologyStore.forget(staging);
     } else if (store.lastBatch() == 0) {
@@ -79,41 +97,45 @@ public final class LastRestore {
     return status.get().restoredMicros() / 1000;
   }
 
-  /**
-   * What a later log of the coordinator has revoked beyond its log at the cut. That may be another
-   * incarnation's, whose repairs have numbers of their own.
-   */
-  public static List<RestoreStatus.LaterRevocation> revokedSince(
-      RevocationLog cut, RevocationLog later) {
-    var lost = new ArrayList<RestoreStatus.LaterRevocation>();
-    for (String principal : later.principals()) {
-      PrincipalState before = cut.current().of(principal);
-      PrincipalState after = later.current().of(principal);
-      long earlier = before.lastRevokedBy();
-      for (Ruling.Revoke it : after.revocations()) {
-        if (before.revocations().stream().noneMatch(had -> hasBecome(had, it))) {
-          lost.add(
-              new RestoreStatus.LaterRevocation(
-                  principal,
-                  true,
-                  it.sinceMicros() <= 0 ? null : it.sinceMicros(),
-                  it.untilMicros() == Long.MAX_VALUE ? null : it.untilMicros(),
-                  it.only(),
-                  earlier));
-        }
-      }
-      if (after.isBlocked()
-          && (after.blockedBy() != before.blockedBy()
-              || after.blockedMicros() != before.blockedMicros())
-          && after.inForce().stream().noneMatch(it -> it.repair() == after.blockedBy())) {
-        lost.add(new RestoreStatus.LaterRevocation(principal, false, null, null, null, earlier));
-      }
-    }
-    return lost;
+  long birthMicros() {
+    return birth.get();
   }
 
-  private static boolean hasBecome(Ruling.Revoke earlier, Ruling.Revoke later) {
-    return later.equals(later.lastClock() == null ? earlier : earlier.endedAt(later.lastClock()));
+  /** Whether a partition may serve nobody until the coordinator has told it who is blocked. */
+  public boolean awaitsBlocks() {
+    return !later.get().blocked().isEmpty();
+  }
+
+  /** Returns them once. */
+  public LaterOrders takeLaterOrders() {
+    LaterOrders taken = later.get();
+    if (!taken.equals(LaterOrders.NONE)) {
+      later.set(LaterOrders.NONE);
+    }
+    return taken;
+  }
+
+  /** The restore's own blocks do not count as orders that were given again. */
+  public void blockedBy(long repair) {
+    RestoreStatus last = status.get();
+    status.set(
+        new RestoreStatus(
+            last.cutMicros(),
+            last.restoredMicros(),
+            last.held(),
+            last.revocations().stream()
+                .map(
+                    it ->
+                        it.applied()
+                            ? it
+                            : new RestoreStatus.LaterRevocation(
+                                it.principal(),
+                                false,
+                                it.sinceMicros(),
+                                it.untilMicros(),
+                                it.only(),
+                                repair))
+                .toList()));
   }
 
   public boolean holdsEffects() {
@@ -148,7 +170,7 @@ public final class LastRestore {
       return state.lastRevokedBy() > lost.earlierRepair();
     }
     return state.inForce().stream()
-        .filter(it -> it.repair() > lost.earlierRepair())
+        .filter(it -> it.repair() > lost.earlierRepair() || it.revocation().lastClock() == null)
         .map(PrincipalState.InForce::revocation)
         .anyMatch(
             it ->
