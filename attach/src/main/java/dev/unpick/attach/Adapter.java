@@ -60,6 +60,7 @@ public final class Adapter {
       Sql feed = Sessions.prepare(feeding);
       Sql pack = exclusive(packing, 1, service, terminal);
       Installation installed = Installation.require(feed, service);
+      installed.requireOwner(feed, partition.apply(Sync.asking(Sync.NO_JOURNAL)));
       installed.upgrade(feed);
       var blocker = new Blocker(Sessions.prepare(blocking), service, partition, terminal::warn);
       var packer = new Packer(pack);

@@ -12,6 +12,7 @@ import java.util.function.Function;
 
 /** Keeps the database's blocks as its own cluster has them. It never reads the journal. */
 public final class Blocker {
+  private final Sql sql;
   private final Installation installation;
   private final Function<Sync, Synced> partition;
   private final Blocks blocks;
@@ -24,9 +25,11 @@ public final class Blocker {
   public Blocker(
       Sql sql, String service, Function<Sync, Synced> partition, Consumer<String> warnings)
       throws SQLException {
+    this.sql = sql;
     this.partition = partition;
     Installation found = Installation.require(sql, service);
-    if (found.owner() == null) {
+    if (!found.isClaimed()) {
+      found.requireOwner(sql, partition.apply(Sync.asking(Sync.NO_JOURNAL)));
       Installation.setOwner(sql, partition.apply(Sync.asking(found.journal())).claim());
     }
     installation = Installation.require(sql, service);
@@ -36,7 +39,7 @@ public final class Blocker {
 
   public void work() throws SQLException {
     Synced state = partition.apply(Sync.asking(installation.journal()));
-    installation.requireOwner(state.claim());
+    installation.requireOwner(sql, state);
     inForce =
         blocks.enforce(requireNonNull(state.blocked())) ? state.revocations() : Sync.NO_VERSION;
   }

@@ -1,5 +1,6 @@
 package dev.unpick.attach.feed;
 
+import dev.unpick.attach.journal.Principals;
 import dev.unpick.postgres.Postgres;
 import dev.unpick.postgres.Sql;
 import java.sql.SQLException;

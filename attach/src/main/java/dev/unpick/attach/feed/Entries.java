@@ -5,6 +5,7 @@ import dev.unpick.attach.journal.Edit;
 import dev.unpick.attach.journal.Image;
 import dev.unpick.attach.journal.Layout;
 import dev.unpick.attach.journal.Layouts;
+import dev.unpick.attach.journal.Principals;
 import dev.unpick.attach.journal.Values;
 import dev.unpick.model.Limits;
 import dev.unpick.model.attach.Addition;

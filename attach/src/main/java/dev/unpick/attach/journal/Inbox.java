@@ -23,11 +23,14 @@ public final class Inbox {
   /** An entry is copied several times on its way into the journal. */
   private static final long MOST_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 16, 400 << 20);
 
+  private static final String LABEL = "left(label, 1024)";
+
   /**
    * One row of the inbox.
    *
    * @param role empty for a mark
    * @param abridged the slots that have digests, or null in an entry of format 1
+   * @param oldTuple where the row was stored, if its table's key is deferrable. Otherwise empty
    */
   record Entry(
       String place,
@@ -39,6 +42,8 @@ public final class Inbox {
       String role,
       String label,
       @Nullable List<String> abridged,
+      String oldTuple,
+      String newTuple,
       Texts texts) {}
 
   /** An image is empty if there is none. Unless they are readable, neither is to be used. */
@@ -76,16 +81,13 @@ public final class Inbox {
         """
         select %s, ctid, size, xid::text::bigint, (extract(epoch from boot) * 1e6)::bigint,
           (extract(epoch from max(at) over whole) * 1e6)::bigint, (extract(epoch from began) * 1e6)::bigint,
-          rel::oid, %s, %s, abridged
+          rel::oid, %s, %s, abridged, old_tuple, new_tuple
         from unpick.inbox, lateral (select coalesce(octet_length(old), 0)::bigint + octet_length(new)
           + coalesce(octet_length(statement), 0) + coalesce(octet_length(receipts), 0)) sized (size)
         where xid >= ?::xid8 window era as (partition by boot), whole as (partition by boot, xid)
         order by boot is not null, max(age(xmin)) over era desc, min(at) over era, max(turn) over whole, inbox.xid, turn, at
         """
-            .formatted(
-                texts(small, small),
-                legible.formatted("role"),
-                legible.formatted("left(label, 1024)")),
+            .formatted(texts(small, small), legible.formatted("role"), legible.formatted(LABEL)),
         row -> taker.take(entry(row)),
         floor);
   }
@@ -104,7 +106,22 @@ public final class Inbox {
         text(row, 13),
         text(row, 14),
         slots == null ? null : slots.isEmpty() ? List.of() : List.of(slots.split(" ")),
+        text(row, 16),
+        text(row, 17),
         size <= PAGED_BYTES ? Texts.of(row) : fetch(place, size));
+  }
+
+  /** All that one transaction set {@code unpick.principal} to, in order. */
+  List<String> labelsOf(long xid, long boot) throws SQLException {
+    return sql.texts(
+        """
+        select %s from unpick.inbox
+        where xid = ?::text::xid8 and coalesce((extract(epoch from boot) * 1e6)::bigint, 0) = ? and label <> ''
+        group by 1 order by min(turn)
+        """
+            .formatted(legible.formatted(LABEL)),
+        xid,
+        boot);
   }
 
   private Texts fetch(String place, long size) throws SQLException {

@@ -4,9 +4,11 @@ import dev.unpick.model.attach.RowName;
 import dev.unpick.postgres.Sql;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +55,8 @@ public final class InboxReader {
   private long beganMicros;
   private String longStatement = "";
   private @Nullable Statement statement;
+  private final Map<Long, List<String>> views = new HashMap<>();
+  private final Arrivals arrivals = new Arrivals(this::keep);
 
   private InboxReader(Sql sql, Layouts layouts, long after, Sink sink) {
     this.sql = sql;
@@ -102,11 +106,6 @@ public final class InboxReader {
       }
       return;
     }
-    if (cells >= CELLS_PER_PART
-        || chars >= CHARS_PER_PART
-        || parentCells >= PARENT_CELLS_PER_PART) {
-      end(false);
-    }
     role = entry.role();
     if (!entry.label().isEmpty() && pools().contains(role)) {
       labels.add(entry.label());
@@ -134,7 +133,7 @@ public final class InboxReader {
   }
 
   /** Returns whether its images fit the layout. */
-  private boolean add(Layout layout, Inbox.Entry entry, String said) {
+  private boolean add(Layout layout, Inbox.Entry entry, String said) throws SQLException {
     String old = entry.texts().old();
     String now = entry.texts().now();
     Image before = old.isEmpty() ? null : layout.parse(old);
@@ -142,25 +141,48 @@ public final class InboxReader {
     if ((before == null) != old.isEmpty() || (after == null) != now.isEmpty()) {
       return false;
     }
-    cells += layout.columns().size() + 1;
-    chars += old.length() + now.length();
     if (before == null || after == null) {
-      keep(new Edit(layout, before, after, Intent.NONE));
+      arrivals.take(new Edit(layout, before, after, Intent.NONE), entry);
     } else if (layout.hasKey() && layout.nameOf(before).equals(layout.nameOf(after))) {
       if (statement == null || !statement.is(said, layout)) {
-        statement = new Statement(said, layout);
+        statement = new Statement(said, layout, name -> viewsOf(layout).contains(name));
       }
-      keep(
+      arrivals.take(
           new Edit(layout, before, after, statement.intentFor(before, after))
-              .markDigests(entry.abridged()));
+              .markDigests(entry.abridged()),
+          entry);
     } else {
-      keep(new Edit(layout, before, null, Intent.NONE));
-      keep(new Edit(layout, null, after, Intent.NONE));
+      arrivals.take(new Edit(layout, before, null, Intent.NONE), entry);
+      arrivals.take(new Edit(layout, null, after, Intent.NONE), entry);
     }
     return true;
   }
 
-  private void keep(Edit edit) {
+  private List<String> viewsOf(Layout table) throws SQLException {
+    List<String> names = views.get(table.rel());
+    if (names == null) {
+      names =
+          sql.texts(
+              "select unpick.legible(relname) from pg_class where oid in (select"
+                  + " unpick.ways_to(?::oid))",
+              table.rel());
+      views.put(table.rel(), names);
+    }
+    return names;
+  }
+
+  private void keep(Edit edit) throws SQLException {
+    if (cells >= CELLS_PER_PART
+        || chars >= CHARS_PER_PART
+        || parentCells >= PARENT_CELLS_PER_PART) {
+      if (part == 0 && pools().contains(role)) {
+        // A name that it takes later must revoke this part too.
+        labels.addAll(new Inbox(sql).labelsOf(xid, boot));
+      }
+      end(false);
+    }
+    cells += edit.layout().columns().size() + 1;
+    chars += edit.chars();
     edits.add(edit);
     layouts
         .parentsOf(edit)
@@ -168,6 +190,9 @@ public final class InboxReader {
   }
 
   private void end(boolean last) throws SQLException {
+    if (last) {
+      arrivals.releaseAll();
+    }
     if (!edits.isEmpty() || reaches != 0 || !unreadable.isEmpty()) {
       sink.accept(
           new Commit(

@@ -23,7 +23,7 @@ public record Increment(
 
   /** Null if the expression has another form. */
   static @Nullable Increment of(Tokens expression, Layout.Column column) {
-    Integer scale = column.scale();
+    Integer scale = column.places() != null ? column.places() : column.scale();
     Matcher form = FORM.matcher(expression.sketch(column.name()));
     if (scale == null || !form.matches()) {
       return null;

@@ -9,7 +9,7 @@ import java.util.TreeMap;
 /**
  * What an update's statement shows and its images cannot.
  *
- * @param named the slots that it may have assigned, perhaps the values that they had
+ * @param named the slots that it surely assigned, perhaps the values that they had
  * @param added those of them that it gave their own value, plus or minus a constant
  * @param blind it chose the row by its key alone, and returned nothing
  */

@@ -30,10 +30,19 @@ public record Layout(long id, long rel, long generation, Body body) {
       List<Parent> parents,
       boolean reacts) {}
 
-  /** See {@link CellChange} for the scale. Only the database needs what is inside a type. */
+  /**
+   * See {@link CellChange} for the scale. Only the database needs what is inside a type.
+   *
+   * @param places its fixed decimal places, if they are too many for a scale
+   */
   @JsonIgnoreProperties({"labels", "attributes"})
   public record Column(
-      int slot, String name, boolean generated, long type, @Nullable Integer scale) {}
+      int slot,
+      String name,
+      boolean generated,
+      long type,
+      @Nullable Integer scale,
+      @Nullable Integer places) {}
 
   /**
    * A foreign key, with its slots in the order of the other table's primary key. Format 1 gave a

@@ -1,7 +1,7 @@
 package dev.unpick.attach.journal;
 
+import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -11,8 +11,8 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The SQL under which a table's rows were updated. Only one plain {@code UPDATE} can add. Any other
- * text shows at most which columns it assigns, and one that shows nothing may have assigned all.
+ * The SQL under which a table's rows were updated. Only one plain {@code UPDATE} can add. Of any
+ * other text, a column counts as assigned only if every way in which it may reach the row names it.
  */
 final class Statement {
   /** In the letters of {@link Tokens#sketch}. */
@@ -25,24 +25,36 @@ final class Statement {
   /** The slots of each {@code SET} list that is for this table. */
   private final Set<List<Integer>> own = new LinkedHashSet<>();
 
-  /** The same of those for another name, which may be a view's. */
-  private final Set<List<Integer>> others = new LinkedHashSet<>();
+  /** The same for its views, whose columns may have other names than the table's. */
+  private final Set<List<Integer>> throughViews = new LinkedHashSet<>();
 
-  Statement(String text, Layout table) {
+  private boolean mayCascade;
+
+  /** Knows the other relations through which a statement can reach the table's rows. */
+  interface Views {
+    boolean have(String name) throws SQLException;
+  }
+
+  Statement(String text, Layout table, Views views) throws SQLException {
     this.text = text;
     this.table = table;
     Tokens all = Tokens.of(text);
-    if (text.isEmpty()) {
-      plain = Intent.NONE;
-    } else if (all != null) {
-      for (Tokens.SetList list : all.setLists()) {
-        (table.body().aliases().contains(list.table()) ? own : others)
-            .add(named(list.assignments()));
+    if (all == null) {
+      return;
+    }
+    mayCascade = all.all().contains("delete");
+    for (Tokens.SetList list : all.setLists()) {
+      if (table.body().aliases().contains(list.table())) {
+        own.add(named(list.assignments()));
+      } else if (views.have(list.table())) {
+        throughViews.add(named(list.assignments()));
+      } else {
+        mayCascade = true;
       }
-      Tokens only = all.onlyStatement();
-      if (only != null && only.startsWith("update") && own.size() == 1) {
-        plain = plain(only.after("set"));
-      }
+    }
+    Tokens only = all.onlyStatement();
+    if (only != null && only.startsWith("update") && own.size() == 1) {
+      plain = plain(only.after("set"));
     }
   }
 
@@ -51,28 +63,30 @@ final class Statement {
   }
 
   Intent intentFor(Image before, Image after) {
-    if (plain != null) {
-      return plain;
-    }
-    List<Integer> stored =
+    List<Integer> changed =
         table.columns().stream()
             .filter(column -> !column.generated())
             .map(Layout.Column::slot)
+            .filter(slot -> !Objects.equals(before.get(slot), after.get(slot)))
             .toList();
-    List<Integer> changed =
-        stored.stream().filter(slot -> !Objects.equals(before.get(slot), after.get(slot))).toList();
-    List<List<Integer>> fitting =
-        (own.isEmpty() ? others : own)
-            .stream().filter(slots -> !slots.isEmpty() && slots.containsAll(changed)).toList();
-    if (!fitting.isEmpty() || !own.isEmpty()) {
-      // None fits if a trigger has changed more than the statement did.
-      Collection<List<Integer>> possible = fitting.isEmpty() ? own : fitting;
-      return Intent.naming(possible.stream().flatMap(List::stream).distinct().toList());
+    if (plain != null) {
+      return explains(plain.named(), changed) ? plain : Intent.NONE;
     }
-    return isCascade(changed)
-        ? Intent.NONE
-        : Intent.naming(
-            stored.stream().filter(slot -> !table.body().key().contains(slot)).toList());
+    var possible = new ArrayList<List<Integer>>();
+    own.stream().filter(slots -> explains(slots, changed)).forEach(possible::add);
+    throughViews.forEach(slots -> possible.add(slots.containsAll(changed) ? slots : List.of()));
+    if (possible.isEmpty() || (mayCascade && isCascade(changed))) {
+      return Intent.NONE;
+    }
+    var proved = new ArrayList<>(possible.getFirst());
+    possible.forEach(proved::retainAll);
+    return Intent.naming(proved);
+  }
+
+  /** A trigger can change more than its statement did. */
+  private boolean explains(List<Integer> named, List<Integer> changed) {
+    List<Integer> rest = changed.stream().filter(slot -> !named.contains(slot)).toList();
+    return rest.isEmpty() || (table.body().reacts() && !isCascade(rest));
   }
 
   private boolean isCascade(List<Integer> changed) {

@@ -16,18 +16,12 @@ import org.jspecify.annotations.Nullable;
 record Tokens(List<String> all) {
   private static final String CONSTANT = "'";
 
-  /** A string with a backslash before a quote matches nothing, since settings decide its end. */
-  private static final Pattern TOKEN =
-      Pattern.compile(
-          """
-          \\s*+(?: (?![eE]')([\\p{L}_][\\p{L}\\d_$]*+)
-            | ( \\$\\d++ | \\d++(?:\\.\\d*+)? | (?:'[^']*+(?<!\\\\)')++ | [eE](?:'(?:[^'\\\\]++|\\\\.)*+')++ )
-            | ( (?:"[^"]*+")++ )
-            | ( --[^\\r\\n]*+ | /\\*(?:[^*/]++|\\*(?!/)|/(?!\\*))*+\\*/ | \\z )
-            | ( :: | (?!/\\*)[^'"$] )
-            | ( \\$[\\p{L}\\d_]*+\\$ ) .*? \\6 )
-          """,
-          Pattern.COMMENTS | Pattern.DOTALL);
+  private static final String ESCAPING = "(?:'(?:[^'\\\\]++|\\\\.)*+')++";
+
+  /** With {@code standard_conforming_strings}, and without. */
+  private static final Pattern STANDARD = token("(?:'[^']*+')++");
+
+  private static final Pattern LEGACY = token(ESCAPING);
 
   private static final Set<String> HARMLESS = Set.of("begin", "start", "set", "commit", "end");
 
@@ -37,10 +31,33 @@ record Tokens(List<String> all) {
   /** What follows {@code SET} in an update, an upsert or a merge. */
   record SetList(String table, Tokens assignments) {}
 
-  /** Null unless the text is understood. */
+  private static Pattern token(String string) {
+    return Pattern.compile(
+        """
+        \\s*+(?: (?![eE]')([\\p{L}_][\\p{L}\\d_$]*+)
+          | ( \\$\\d++ | \\d++(?:\\.\\d*+)? | %s | [eE]%s )
+          | ( (?:"[^"]*+")++ )
+          | ( --[^\\r\\n]*+ | /\\*(?:[^*/]++|\\*(?!/)|/(?!\\*))*+\\*/ | \\z )
+          | ( :: | (?!/\\*)[^'"$] )
+          | ( \\$[\\p{L}\\d_]*+\\$ ) .*? \\6 )
+        """
+            .formatted(string, ESCAPING),
+        Pattern.COMMENTS | Pattern.DOTALL);
+  }
+
+  /** Null unless the text has just one reading, whatever its session's settings were. */
   static @Nullable Tokens of(String text) {
+    Tokens standard = of(text, STANDARD);
+    Tokens legacy = text.contains("\\'") ? of(text, LEGACY) : null;
+    if (standard == null) {
+      return legacy;
+    }
+    return legacy == null || legacy.equals(standard) ? standard : null;
+  }
+
+  private static @Nullable Tokens of(String text, Pattern token) {
     var tokens = new ArrayList<String>();
-    Matcher next = TOKEN.matcher(text);
+    Matcher next = token.matcher(text);
     for (int at = 0; at < text.length(); at = next.end()) {
       if (!next.region(at, text.length()).lookingAt()) {
         return null;

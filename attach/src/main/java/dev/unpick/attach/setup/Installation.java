@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import dev.unpick.attach.journal.Journal;
+import dev.unpick.attach.journal.Principals;
+import dev.unpick.model.attach.Synced;
 import dev.unpick.postgres.Sql;
 import dev.unpick.terminal.CommandFailure;
 import java.io.IOException;
@@ -14,6 +16,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +35,15 @@ public record Installation(
     List<String> excluded,
     int format,
     @Nullable Long owner) {
+  /** The owner of what an earlier release installed, until its cluster has shown itself. */
+  private static final long UNNAMED = 0;
+
+  private static final String BLOCKED =
+      """
+      select unnest(replace((regexp_match(pg_get_functiondef('unpick.admitted'::regproc),
+        $$= ANY [(]'((?:[^']|'')*)'$$))[1], $$''$$, $$'$$)::text[])
+      """;
+
   private static final int TRIES = 40;
   private static final Duration PAUSE = Duration.ofMillis(250);
 
@@ -61,7 +73,7 @@ public record Installation(
                     Sql.texts(row, 3),
                     Sql.texts(row, 4),
                     row.getInt(5),
-                    row.getObject(6, Long.class))));
+                    format == 1 ? Long.valueOf(UNNAMED) : row.getObject(6, Long.class))));
     return found.getFirst();
   }
 
@@ -78,9 +90,22 @@ public record Installation(
     return found;
   }
 
-  /** Whether a cluster's adapters and commands may change it. */
-  public void requireOwner(long claim) {
-    if (owner != null && owner != claim) {
+  public boolean isClaimed() {
+    return owner != null && owner != UNNAMED;
+  }
+
+  /**
+   * Throws unless a cluster's adapters and commands may change it. An owner with no name is known
+   * by having all of the database's blocks.
+   */
+  public void requireOwner(Sql sql, Synced cluster) throws SQLException {
+    boolean owns =
+        owner == null
+            || (isClaimed()
+                ? owner == cluster.claim()
+                : requireNonNull(cluster.blocked())
+                    .containsAll(sql.texts(BLOCKED).stream().map(Principals::of).toList()));
+    if (!owns) {
       throw new CommandFailure(
           "This database belongs to another cluster. If that one is gone, run `unpick attach install %s --take-over`. That ends its blocks"
               .formatted(service));
@@ -105,7 +130,7 @@ public record Installation(
     String schema = "";
     if (find(sql) == null) {
       schema =
-          withFunctions("install.sql")
+          withFunctions(Stream.of("install.sql"))
               + format(
                   sql,
                   "\n"
@@ -113,8 +138,11 @@ public record Installation(
                       + " clock_timestamp()) * 1e6, '{}', '{}');",
                   Journal.FORMAT,
                   service);
-    } else if (require(sql, service).format == 1) {
-      schema = withFunctions("upgrade-1.sql");
+    } else if (require(sql, service).format < Journal.FORMAT) {
+      schema =
+          withFunctions(
+              IntStream.range(require(sql, service).format, Journal.FORMAT)
+                  .mapToObj(from -> "upgrade-" + from + ".sql"));
     }
     return "set local search_path = pg_catalog, pg_temp;\n\n"
         + schema
@@ -123,8 +151,8 @@ public record Installation(
         + resource("configure.sql");
   }
 
-  private static String withFunctions(String tables) {
-    return Stream.of(tables, "capture.sql", "watch.sql", "adapter.sql")
+  private static String withFunctions(Stream<String> tables) {
+    return Stream.concat(tables, Stream.of("capture.sql", "watch.sql", "adapter.sql"))
         .map(Installation::resource)
         .collect(joining("\n"))
         .replace("${TABLES}", resource("tables.sql").strip());
@@ -179,8 +207,7 @@ public record Installation(
           throw e;
         }
         if (tries == TRIES) {
-          throw new CommandFailure(
-              "A long transaction holds a table. Run this again when it has ended", e);
+          throw new CommandFailure("A long transaction holds a table, and has to end first", e);
         }
         Thread.sleep(PAUSE);
       }

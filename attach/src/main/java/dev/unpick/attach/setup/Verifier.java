@@ -133,7 +133,7 @@ public final class Verifier {
             table.rel())) {
       String query =
           "select %s from only %s t"
-              .formatted(Inbox.legible(sql).formatted("pg_catalog.concat(t.*)"), name);
+              .formatted(Inbox.legible(sql).formatted("unpick.image(t.*)"), name);
       Sessions.onPath(
           sql,
           sql.texts("select unpick.path_of(?::oid)", table.rel()).getFirst(),

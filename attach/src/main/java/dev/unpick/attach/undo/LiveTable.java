@@ -78,7 +78,7 @@ final class LiveTable {
   Map<RowName, Image> lock(Collection<Image> rows) throws SQLException {
     List<Layout.Column> key = layout.keyColumns();
     String query =
-        "select pg_catalog.concat(t.*) from only %s t where exists (select from %s where %s) order by %s for no key update"
+        "select unpick.image(t.*) from only %s t where exists (select from %s where %s) order by %s for no key update"
             .formatted(name, values(key), sameKey(), names("t.", key));
     var found = new HashMap<RowName, Image>();
     for (Image row : images(query, arrays(key, rows))) {
@@ -91,7 +91,7 @@ final class LiveTable {
     if (!rows.isEmpty()) {
       List<Layout.Column> key = layout.keyColumns();
       String statement =
-          "delete from only %s t using %s where %s returning pg_catalog.concat(t.*)"
+          "delete from only %s t using %s where %s returning unpick.image(t.*)"
               .formatted(name, values(key), sameKey());
       expect(rows, images(statement, arrays(key, rows)))
           .forEach(row -> written.add(new Written(row, null)));
@@ -117,7 +117,7 @@ final class LiveTable {
             .formatted(comparable("t.", known), comparable("v.", known), values(known));
     var places = new ArrayList<String>();
     forEach(
-        "select ctid, pg_catalog.concat(t.*) from only %s t where %s"
+        "select ctid, unpick.image(t.*) from only %s t where %s"
             .formatted(name, known.isEmpty() ? "true" : among),
         row -> {
           Integer left =
@@ -128,7 +128,7 @@ final class LiveTable {
         },
         arrays(known, rows));
     String statement =
-        "delete from only %s t where ctid operator(pg_catalog.=) any (?::tid[]) returning pg_catalog.concat(t.*)"
+        "delete from only %s t where ctid operator(pg_catalog.=) any (?::tid[]) returning unpick.image(t.*)"
             .formatted(name);
     expect(rows, images(statement, places)).forEach(row -> written.add(new Written(row, null)));
   }
@@ -146,7 +146,7 @@ final class LiveTable {
   void insert(List<Image> rows) throws SQLException {
     if (!rows.isEmpty()) {
       String statement =
-          "insert into %s as t (%s) overriding system value select * from %s returning pg_catalog.concat(t.*)"
+          "insert into %s as t (%s) overriding system value select * from %s returning unpick.image(t.*)"
               .formatted(name, names("", stored()), values(stored()));
       expect(rows, images(statement, arrays(stored(), rows)))
           .forEach(row -> written.add(new Written(null, row)));
@@ -171,7 +171,7 @@ final class LiveTable {
       List<Layout.Column> set = group.getKey();
       List<Layout.Column> sent = Stream.concat(key.stream(), set.stream()).distinct().toList();
       String statement =
-          "update only %s t set (%s) = row(%s) from %s where %s returning pg_catalog.concat(t.*)"
+          "update only %s t set (%s) = row(%s) from %s where %s returning unpick.image(t.*)"
               .formatted(name, names("", set), names("v.", set), values(sent), sameKey());
       for (Image row :
           expect(group.getValue(), images(statement, arrays(sent, group.getValue())))) {

@@ -1,5 +1,5 @@
 -- Entries of the inbox that the adapter could not take. No undo of their transactions is made.
-create table unpick.unread (like unpick.inbox);
+create table if not exists unpick.unread (like unpick.inbox);
 
 -- A publication for all tables refuses changes to a table that has no identity.
 alter table unpick.installation replica identity full;
@@ -7,7 +7,7 @@ alter table unpick.inbox replica identity full;
 alter table unpick.unread replica identity full;
 
 -- A text as it is, unless it has a character that Unicode lacks.
-create function unpick.legible(given text) returns text
+create or replace function unpick.legible(given text) returns text
 language plpgsql stable strict set search_path = pg_catalog, pg_temp as $$
 begin
   perform convert_to(given, 'UTF8');
@@ -16,9 +16,25 @@ exception when untranslatable_character or character_not_in_repertoire then
   return regexp_replace(given, '[^[:ascii:]]', '?', 'g');
 end $$;
 
+-- A row as the journal has it. The text of a regclass or a regconfig depends on the path.
+create or replace function unpick.image(anyelement) returns text language sql stable set search_path = pg_catalog, pg_temp as $$
+  select concat($1)
+$$;
+
+-- A table, and the views and parent tables that show its rows.
+create or replace function unpick.ways_to(rel oid) returns setof oid language sql stable set search_path = pg_catalog, pg_temp as $$
+  with recursive ways (way) as (
+    select rel
+    union select above from ways, lateral (
+      select inhparent from pg_inherits where inhrelid = way
+      union select ev_class from pg_depend join pg_rewrite r on (classid, objid) = (r.tableoid, r.oid)
+        where (refclassid, refobjid) = ('pg_class'::regclass, way)) next (above))
+  table ways
+$$;
+
 -- Where the functions of a table's checks and indexes look for what they name. A superuser runs
 -- them, so beyond the table's schema and the default path it has none in which a stranger may create.
-create function unpick.path_of(rel oid) returns text language sql stable set search_path = pg_catalog, pg_temp as $$
+create or replace function unpick.path_of(rel oid) returns text language sql stable set search_path = pg_catalog, pg_temp as $$
   select concat_ws(', ', 'pg_catalog', relnamespace::regnamespace,
     (select nullif(reset_val, '') from pg_settings where name = 'search_path'),
     (select string_agg(quote_ident(nspname), ', ' order by n.oid) from pg_namespace n

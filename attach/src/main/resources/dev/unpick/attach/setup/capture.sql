@@ -93,14 +93,17 @@ end $$;
 
 -- Two triggers with one body. Settings cost time, so only tables whose text depends on them get
 -- them. The other runs under its caller's search_path, and so qualifies every name.
+-- A trigger has an argument if its table's key is deferrable.
 do $do$
 declare
   entry constant text := $$
-    insert into unpick.inbox values (
+    insert into unpick.inbox (turn, xid, at, rel, role, label, receipts, statement, old, new, abridged, boot, began, old_tuple, new_tuple)
+    values (
       pg_catalog.pg_wal_lsn_diff(pg_catalog.pg_current_wal_insert_lsn(), '0/0'),
       pg_catalog.pg_current_xact_id(), pg_catalog.clock_timestamp(), tg_relid, unpick.admitted(),
       pg_catalog.current_setting('unpick.principal', true), pg_catalog.current_setting('unpick.receipts', true),
-      said, %s, pg_catalog.pg_postmaster_start_time(), pg_catalog.now());$$;
+      said, %s, pg_catalog.pg_postmaster_start_time(), pg_catalog.now(),
+      case when tg_nargs::boolean then old.ctid end, case when tg_nargs::boolean then new.ctid end);$$;
   body constant text := format($$
     declare
       said pg_catalog.text;

@@ -1,20 +1,17 @@
--- Brings the tables of format 1 up to date. No writer may be inside the old trigger meanwhile.
-do $$
-declare
-  target regclass;
-begin
-  for target in select tgrelid from pg_trigger where tgname = '!unpick' loop
-    execute format('lock table only %s in share row exclusive mode', target);
-  end loop;
-end $$;
-
+-- Brings the tables of format 1 to format 2, and locks none of the application's. A writer may be
+-- inside the old trigger meanwhile, so its sequence and the places of its columns stay.
+lock table unpick.inbox;
 drop event trigger if exists unpick_ddl;
 drop event trigger if exists unpick_rewrite;
-drop sequence unpick.turns, unpick.ids;
+drop sequence unpick.ids;
 
 alter table unpick.inbox replica identity full;
-update unpick.inbox set statement = null where depth > 1 or length(statement) = 4096;
-alter table unpick.inbox drop depth, add abridged text, add boot timestamptz, add began timestamptz;
+alter table unpick.inbox rename turn to former_turn;
+alter table unpick.inbox rename depth to former_depth;
+alter table unpick.inbox add turn bigint, add abridged text, add boot timestamptz, add began timestamptz;
+update unpick.inbox set turn = former_turn, statement = case when former_depth > 1 or length(statement) = 4096 then null else statement end;
+alter table unpick.inbox alter turn set default pg_current_wal_insert_lsn() - '0/0',
+  alter boot set default pg_postmaster_start_time(), alter began set default now();
 
 alter table unpick.journal add format int not null default 1;
 alter table unpick.journal alter format drop default;
@@ -22,7 +19,6 @@ alter table unpick.journal alter format drop default;
 alter table unpick.layouts add dropped boolean not null default false;
 update unpick.layouts set dropped = true where not exists (select from pg_class c where c.oid = rel);
 
--- A cluster that took a journal of format 1 has the claim 0. If it blocks nobody, the next adapter's is taken.
+-- Format 1 did not name its cluster.
 alter table unpick.installation add owner bigint, replica identity full;
-update unpick.installation set format = 2,
-  owner = case when pg_get_functiondef('unpick.admitted'::regproc) like '%unpick.refuse%' then 0 end;
+update unpick.installation set owner = 0;

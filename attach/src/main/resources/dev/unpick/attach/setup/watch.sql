@@ -14,6 +14,8 @@ create or replace function unpick.describe(rel oid) returns jsonb language sql s
       select jsonb_build_object('slot', attnum - 1, 'name', attname, 'generated', attgenerated <> '', 'type', base::int8,
         'scale', case when base in ('int2'::regtype, 'int4'::regtype, 'int8'::regtype) then 0
           when base = 'numeric'::regtype then case when (modifier - 4) & 2047 <= 18 then (modifier - 4) & 2047 else -1 end end)
+        || case when base = 'numeric'::regtype and (modifier - 4) & 2047 between 19 and 1000
+          then jsonb_build_object('places', (modifier - 4) & 2047) else '{}' end
         || case when t.typnamespace = 'pg_catalog'::regnamespace then '{}' else (
           with recursive within (type) as (
             select atttypid
@@ -50,6 +52,7 @@ declare
     select from pg_trigger where tgrelid = target and tgname = '!unpick' and tgfoid <> 'unpick.guard'::regproc);
   on_write regproc := 'unpick.guard';
   on_truncate regproc := 'unpick.guard';
+  deferring boolean := watched and exists (select from pg_constraint where conrelid = target and contype = 'p' and condeferrable);
   disabled text;
   described jsonb;
   earlier unpick.layouts;
@@ -64,9 +67,9 @@ begin
       into on_write from pg_attribute join pg_type t on t.oid = atttypid where attrelid = target and attnum > 0;
   end if;
   if not converted then
-    if not exists (select from pg_trigger where tgrelid = target and tgname = '!unpick' and tgfoid = on_write) then
-      execute format('create or replace trigger "!unpick" %s insert or update or delete on %s for each row execute function %s()',
-        case kind when 'f' then 'before' else 'after' end, target, on_write);
+    if not exists (select from pg_trigger where tgrelid = target and tgname = '!unpick' and tgfoid = on_write and tgnargs = deferring::int) then
+      execute format('create or replace trigger "!unpick" %s insert or update or delete on %s for each row execute function %s(%s)',
+        case kind when 'f' then 'before' else 'after' end, target, on_write, case when deferring then 'tuples' end);
     end if;
     if (kind = 'r' or current_setting('server_version_num')::int >= 160000)
         and not exists (select from pg_trigger where tgrelid = target and tgname = '!unpick truncate' and tgfoid = on_truncate) then
@@ -102,7 +105,7 @@ begin
         select from jsonb_array_elements(earlier.body -> 'columns') a join jsonb_array_elements(described -> 'columns') b on a -> 'slot' = b -> 'slot'
         where not b -> 'labels' @> (a -> 'labels')
           or a -> 'attributes' <> b -> 'attributes'
-          or a - '{name,labels,attributes}'::text[] <> b - '{name,labels,attributes}'::text[]
+          or a - '{name,labels,attributes,places}'::text[] <> b - '{name,labels,attributes,places}'::text[]
             and not array[(a ->> 'type')::oid, (b ->> 'type')::oid] <@ '{text,varchar}'::regtype[]::oid[]
             -- A restore gives the table and the users' own types new oids.
             and not (earlier.oid <> target and least((a ->> 'type')::bigint, (b ->> 'type')::bigint) >= 16384));

@@ -16,9 +16,9 @@ class IntentTest {
               "items",
               List.of("items"),
               List.of(
-                  new Layout.Column(0, "id", false, 0, 0),
-                  new Layout.Column(1, "n", false, 0, 0),
-                  new Layout.Column(2, "Note", false, 0, null)),
+                  new Layout.Column(0, "id", false, 0, 0, null),
+                  new Layout.Column(1, "n", false, 0, 0, null),
+                  new Layout.Column(2, "Note", false, 0, null, null)),
               List.of(0),
               List.of(),
               false));
@@ -46,15 +46,21 @@ class IntentTest {
           update items set "Note" = E'\\', n = n + 1 --' where id = 1                   | [2] [] true
           update items set "Note" = $$, n = n + 1$$ where id = 1                        | [2] [] true
           update items set n = n + 1 where id = 1; update items set n = 0               | [1] [] false
-          update other set n = n + 1 where id = 1                                       | [1] [] false
-          select restock(1)                                                             | [1, 2] [] false
+          update shelf set n = n + 1 where id = 1                                       | [1] [] false
+          update other set n = n + 1 where id = 1                                       | [] [] false
+          update items set n = 1, "Note" = 1; update items set "Note" = 2               | [2] [] false
+          update items set "Note" = 'C:\\', n = n + 1 where id = 1                      | [2, 1] [1] true
+          update items set "Note" = 'a\\', n = 1 --'                                    | [] [] false
+          select restock(1)                                                             | [] [] false
           update items set n = coalesce(n, 0 + 1) where id = 1                          | [1] [] true
           insert into items values (1) on conflict (id) do update set n = 1, "Note" = 2 | [1, 2] [] false
           with a as (update items set n = n + 1 where id = 1) select 1, "Note" = 2      | [1] [] false
           merge into items using o on true when matched then update set n = 1           | [1] [] false
           """)
-  void onlyWhatAStatementPlainlySaysCounts(String statement, String expected) {
-    Intent intent = new Statement(statement, ITEMS).intentFor(Image.unknown(3), Image.unknown(3));
+  void onlyWhatAStatementPlainlySaysCounts(String statement, String expected) throws Exception {
+    Intent intent =
+        new Statement(statement, ITEMS, "shelf"::equals)
+            .intentFor(Image.unknown(3), Image.unknown(3));
     assertThat(intent.named() + " " + intent.added().keySet() + " " + intent.blind())
         .isEqualTo(expected);
   }

@@ -81,8 +81,10 @@ public final class AttachCommand {
       }
       String script =
           database.run(
-              sql ->
-                  Installation.script(sql, service, coverage.pools(sql), coverage.excluded(sql)));
+                  sql ->
+                      Installation.script(
+                          sql, service, coverage.pools(sql), coverage.excluded(sql)))
+              + (takeOver ? "update unpick.installation set owner = null;\n" : "");
       terminal.say("begin;\n" + script + "commit;");
       return Map.of("sql", script);
     }
@@ -161,11 +163,8 @@ public final class AttachCommand {
             sql -> {
               if (Installation.find(sql) != null) {
                 Installation installed = Installation.require(sql, service);
-                if (installed.owner() != null) {
-                  installed.requireOwner(
-                      Supervisor.sync(connection, service, Sync.asking(installed.journal()))
-                          .claim());
-                }
+                installed.requireOwner(
+                    sql, Supervisor.sync(connection, service, Sync.asking(Sync.NO_JOURNAL)));
                 Installation.remove(sql);
               }
               return true;

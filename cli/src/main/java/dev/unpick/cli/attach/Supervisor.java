@@ -50,6 +50,9 @@ record Supervisor(
       }
       return "PostgreSQL: " + e.getMessage();
     } catch (Refusal | CommandFailure e) {
+      if (e.getCause() instanceof SQLException cause && Postgres.mayPass(cause)) {
+        return String.valueOf(e.getMessage());
+      }
       if ((e instanceof Refusal ? e : e.getCause()) instanceof Refusal refusal
           && (refusal.problem().retryable() || refusal.problem() == Problem.UNAUTHENTICATED)) {
         return String.valueOf(e.getMessage());

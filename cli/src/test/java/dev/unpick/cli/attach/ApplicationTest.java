@@ -116,4 +116,39 @@ class ApplicationTest extends OnPostgres {
     assertThat(Json.write(shop.unpick.listed(shop.unpick.questions().getFirst())))
         .contains("clerk, pool, test");
   }
+
+  @Test
+  void soAreThoseWhoMustSetARoleFirst() throws Exception {
+    attach(
+        ITEMS
+            + "revoke all on items from public; grant all on items to bot; create role web; grant"
+            + " select on items to web; create user gateway noinherit in role web");
+    shop.as("bot", BAD_PRICE);
+    shop.revoke("bot");
+    assertThat(Json.write(shop.unpick.listed(shop.unpick.questions().getFirst())))
+        .contains("bot, gateway, test");
+  }
+
+  @Test
+  void aColumnMayNameOneOfTheDatabasesObjects() throws Exception {
+    attach(ITEMS + "alter table items add source regclass default 'items'");
+    shop.as("bot", BAD_PRICE);
+    shop.revoke("bot");
+    assertThat(shop.rows("items")).contains("(1,2.50,100,tea,items)");
+    assertThat(shop.faults()).isEmpty();
+  }
+
+  @Test
+  void aNameThatALargeTransactionTakesLateRevokesAllOfIt() throws Exception {
+    attach(ITEMS);
+    shop.as(
+        "pool",
+        "begin",
+        "insert into items select generate_series(3, 1000)",
+        "set local unpick.principal = 'bot'",
+        BAD_PRICE,
+        "commit");
+    shop.revoke("bot");
+    assertThat(shop.admin.number("select count(*) from items")).isEqualTo(2);
+  }
 }

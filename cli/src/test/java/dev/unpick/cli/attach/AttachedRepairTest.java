@@ -6,7 +6,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.unpick.attach.feed.Principals;
+import dev.unpick.attach.journal.Principals;
 import dev.unpick.attach.setup.Installation;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Command;

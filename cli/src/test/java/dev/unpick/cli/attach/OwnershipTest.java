@@ -5,10 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.unpick.attach.feed.Blocker;
+import dev.unpick.attach.journal.Principals;
 import dev.unpick.attach.setup.Installation;
+import dev.unpick.attach.setup.Sessions;
+import dev.unpick.attach.setup.Verifier;
+import dev.unpick.model.attach.Sync;
 import dev.unpick.model.attach.Synced;
 import dev.unpick.postgres.Sql;
 import java.io.InputStream;
+import java.sql.DriverManager;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -95,5 +100,49 @@ class OwnershipTest extends OnPostgres {
     assertThat(shop.connect("clerk").run("insert into events values (1)")).isOne();
     assertThatThrownBy(() -> shop.as("bot", "insert into events values (1)"))
         .hasMessageContaining("is revoked");
+  }
+
+  @Test
+  void theOwnerOfAnEarlierReleasesDatabaseIsKnownByItsBlocks() throws Exception {
+    attach(ITEMS);
+    shop.revoke("bot");
+    shop.revoke(Principals.of("o'dd \"one\""));
+    var trial = new Synced(0, 0, 0, List.of("bot"), 0, List.of(), 0, null);
+    Installation.setOwner(shop.admin, 0L);
+    assertThatThrownBy(() -> new Blocker(shop.own(), "shop", _ -> trial, _ -> {}))
+        .hasMessageContaining("another cluster");
+    shop.restartAdapter();
+    assertThat(Installation.require(shop.admin, "shop").owner()).isNotZero();
+    shop.admin.script(
+        "update unpick.installation set format = 1; alter table unpick.installation drop owner");
+    assertThatThrownBy(() -> new Blocker(shop.own(), "shop", _ -> trial, _ -> {}))
+        .hasMessageContaining("another cluster");
+  }
+
+  @Test
+  void aClusterStillOwnsAnInstallationThatADumpBringsBack() throws Exception {
+    attach(ITEMS);
+    Installation dumped = Installation.require(shop.admin, "shop");
+    Installation.remove(shop.own());
+    shop.sync(Sync.detaching());
+    Installation.install(shop.own(), "shop", List.of(), List.of());
+    shop.restartAdapter();
+    shop.settle();
+    assertThat(shop.sync(Sync.asking(Sync.NO_JOURNAL)).claim()).isEqualTo(dumped.owner());
+  }
+
+  @Test
+  void anUpgradeLocksNoRecordedTable() throws Exception {
+    String url = server.newDatabase();
+    try (InputStream dump = getClass().getResourceAsStream("release-0.5.0.sql");
+        var writer = DriverManager.getConnection(url);
+        var installer = DriverManager.getConnection(url)) {
+      new Sql(writer).script(new String(dump.readAllBytes(), UTF_8) + "reset search_path");
+      new Sql(writer).script("begin; delete from items where false");
+      Sql sql = Sessions.prepare(installer);
+      Installation.require(sql, "shop").upgrade(sql);
+      new Sql(writer).script("update items set stock = 1 where id = 2; commit");
+      assertThat(Verifier.verify(sql).faults()).isEmpty();
+    }
   }
 }

@@ -3,8 +3,13 @@ package dev.unpick.cli.attach;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.unpick.model.ActionId;
+import dev.unpick.model.view.Amendment;
+import dev.unpick.model.view.Decision;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Work in a row that refers to a wrong one awaits a decision. */
 class ParentsTest extends OnPostgres {
@@ -70,5 +75,28 @@ class ParentsTest extends OnPostgres {
     shop.revoke("bot");
 
     assertThat(shop.asked("wrong-row")).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLargeTransactionIsUndoneWholeForOneOfItsParts(boolean amended) throws Exception {
+    attach(ITEMS + LINES);
+    shop.as("bot", BAD_PRICE);
+    shop.as(
+        "clerk",
+        "insert into lines values (-1, 2)",
+        "insert into lines select i, case i when 2000 then 1 else 2 end from generate_series(1,"
+            + " 5000) i",
+        "insert into lines values (-2, 2)");
+    shop.revoke("bot");
+    Decision asked = shop.asked("wrong-row").getFirst();
+    if (amended) {
+      shop.unpick.amend(Amendment.undo(ActionId.parse(asked.id())));
+      shop.settle();
+    } else {
+      shop.decide("undo", asked, "");
+    }
+    assertThat(shop.admin.number("select count(*) from lines where id > 0")).isZero();
+    assertThat(shop.rows("lines")).hasSize(2);
   }
 }

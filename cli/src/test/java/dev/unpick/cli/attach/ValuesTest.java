@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.model.api.Control;
 import dev.unpick.model.history.Ruling;
-import dev.unpick.testsupport.KnownBug;
+import dev.unpick.terminal.RepairText;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -41,6 +41,7 @@ class ValuesTest extends OnPostgres {
           int           | 40   | null    | n - 1               | 37
           numeric(8, 2) | null | 5       | coalesce(n, 9) - 2  | 3.00
           numeric(8, 2) | 40   | ('NaN') | n - -0.5            | 41.50
+          numeric(38,20)| null | 5       | coalesce(n, 0) + 1  | 3.00000000000000000000
           numeric       | 16   | 1.0000  | n + 1               | 19
           """)
   void anAddIsAppliedToTheRightValue(
@@ -164,18 +165,26 @@ class ValuesTest extends OnPostgres {
     assertThat(shop.asked("wrong-row")).hasSize(1);
   }
 
-  @Test
-  void keysMayShiftInOneStatement() throws Exception {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "update slots set hour = hour + 1",
+        "update slots set hour = 4 - hour where hour < 4",
+        "update slots set hour = 0 where hour = 1; update slots set hour = -1 where hour = 0",
+        "set constraints all deferred; insert into slots values (1, true); delete from slots where"
+            + " ctid = '(0,1)'"
+      })
+  void keysMayShiftInOneStatement(String shift) throws Exception {
     attach(
         "create table slots (hour int primary key deferrable, free boolean); insert into slots"
-            + " select generate_series(1, 3), true");
-    shop.as("bot", "update slots set hour = hour + 1");
+            + " select generate_series(1, 1500), true");
+    List<String> before = shop.rows("slots");
+    shop.as("bot", "begin", shift, "commit");
     shop.settle();
-
+    assertThat(shop.asked("wrong-row")).isEmpty();
+    assertThat(shop.faults()).isEmpty();
     shop.revoke("bot");
-
-    KnownBug.stillBreaks(
-        () -> assertThat(shop.rows("slots")).containsExactly("(1,t)", "(2,t)", "(3,t)"));
+    assertThat(shop.rows("slots")).isEqualTo(before);
   }
 
   @Test
@@ -219,5 +228,73 @@ class ValuesTest extends OnPostgres {
     shop.order(new Control.Revoke(shop.unpick.author(), List.of(range), true));
 
     assertThat(shop.rows("items")).contains("(1,2.50,100,tea)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "update items set price = 5, note = 'a' where id = 2; update items set note = 'b' where id"
+            + " = 1",
+        "update items set note = 'C:\\dir\\' where id = 1",
+        "update shelf set remark = 'x' where id = 1",
+        "update makers set code = 'b', price = 2",
+        "delete from makers",
+        "merge into items i using (values (1), (2)) v (id) on i.id = v.id when matched and v.id = 2"
+            + " then update set price = 1, note = 'a' when matched then update set note = 'b'",
+        "select annotate()"
+      })
+  void anUnchangedColumnCountsAsAssignedOnlyOnProof(String query) throws Exception {
+    attach(
+        ITEMS
+            + """
+            create view shelf as select id, note as remark from items;
+            create table makers (id int primary key, code text unique, price int); insert into makers values (1, 'a', 1);
+            alter table items add code text default 'a' references makers (code) on update cascade on delete set null;
+            create function annotate() returns void language plpgsql as $$
+              declare r record; begin for r in update items set note = 'x' where id = 1 returning id loop end loop; end $$
+            """);
+    shop.as("bot", BAD_PRICE);
+    shop.inWholeQueries("clerk", query);
+    shop.revoke("bot");
+    assertThat(shop.admin.texts("select price from items where id = 1")).containsExactly("2.50");
+    assertThat(shop.asked("wrong-row")).hasSize(1);
+  }
+
+  @Test
+  void aValueThatWasAssignedWithoutProofCanBeKept() throws Exception {
+    attach(ITEMS);
+    shop.as("bot", "update items set price = 250, stock = 7");
+    shop.inWholeQueries(
+        "clerk",
+        "begin",
+        "update items set price = 250, note = 'a' where id = 1; update items set note = 'b' where"
+            + " id = 3",
+        "update items set stock = stock + 1 where id = 2",
+        "commit");
+    shop.revoke("bot");
+    assertThat(shop.rows("items")).containsExactly("(1,2.50,100,a)", "(2,3.20,51,bun)");
+    shop.decide("replace", shop.asked("wrong-row").getFirst(), "{\"as\": \"rows\"}");
+    assertThat(shop.rows("items")).containsExactly("(1,250.00,7,a)", "(2,3.20,51,bun)");
+    shop.as("clerk", "delete from items");
+    shop.settle();
+    assertThat(shop.asked("wrong-row")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"null, 250", "null, 0", "9000000000000000000, 250"})
+  void aPlanShowsANumberOnceAndAsItIs(String right, String wrong) throws Exception {
+    attach(
+        "create table t (id int primary key, n bigint); insert into t values (1, " + right + ")");
+    shop.as("bot", "update t set n = " + wrong, "insert into t values (2, 5)");
+    String summary = RepairText.summary(shop.inspect().summary(shop.revoke("bot").id()));
+    assertThat(
+            summary
+                .replace("(absent)", "null")
+                .lines()
+                .filter(line -> line.contains("shop.t 1 n:")))
+        .singleElement()
+        .asString()
+        .endsWith(wrong + " -> " + right);
+    assertThat(summary).doesNotContain("5 -> 0");
   }
 }

@@ -21,6 +21,7 @@ import org.apache.commons.io.file.PathUtils;
 public final class TestPostgres {
   private final Programs programs;
   private final Path folder;
+  private final String settings;
   private final int port = Ports.reserve();
   private int databases;
 
@@ -31,6 +32,11 @@ public final class TestPostgres {
   }
 
   public TestPostgres() throws IOException, InterruptedException {
+    this("");
+  }
+
+  public TestPostgres(String settings) throws IOException, InterruptedException {
+    this.settings = settings;
     assumeInstalled();
     programs = Programs.find().orElseThrow();
     folder = Files.createTempDirectory("postgres");
@@ -53,7 +59,8 @@ public final class TestPostgres {
 
   void start() throws IOException, InterruptedException {
     // Without a synchronous commit, a crash takes back some transactions that were acknowledged.
-    String options = "-p %d -h 127.0.0.1 -k '' -F -l -c synchronous_commit=off".formatted(port);
+    String options =
+        "-p %d -h 127.0.0.1 -k '' -F -l -c synchronous_commit=off %s".formatted(port, settings);
     Programs.run(
         programs.command("pg_ctl", "start", "-D", folder, "-l", folder + "/log", "-o", options));
   }

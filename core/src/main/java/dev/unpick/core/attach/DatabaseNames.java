@@ -3,19 +3,25 @@ package dev.unpick.core.attach;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.BooleanNode;
 import com.fasterxml.jackson.databind.node.DecimalNode;
+import com.fasterxml.jackson.databind.node.LongNode;
 import dev.unpick.core.history.Rows;
 import dev.unpick.model.Json;
+import dev.unpick.model.Limits;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.Value;
 import dev.unpick.model.api.Query;
 import dev.unpick.model.attach.Attached;
+import dev.unpick.model.attach.CellChange;
 import dev.unpick.model.attach.CellTable;
 import dev.unpick.model.attach.RowName;
 import dev.unpick.model.attach.Shape;
 import dev.unpick.model.view.CellName;
 import dev.unpick.model.view.Change;
 import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Translates between the {@link CellTable} and the database's own tables, keys and columns. */
@@ -33,13 +39,65 @@ public record DatabaseNames(String service, Rows rows) {
                 .filter(each -> each.slot() == page.slotOf(cell))
                 .findFirst()
                 .orElseThrow();
+    boolean beside = CellTable.isText(cell) && column.scale() != null && column.scale() >= 0;
     return new Change(
         service + "." + shape.name(),
         page.row().key(),
         column.name(),
-        scaled(before, column),
-        scaled(after, column),
+        beside ? uncounted(before, column) : scaled(before, column),
+        beside ? uncounted(after, column) : scaled(after, column),
         delta);
+  }
+
+  /** What a number's text adds to its counter. */
+  private static @Nullable JsonNode uncounted(@Nullable JsonNode text, Shape.Column column) {
+    if (text == null) {
+      return scaled(LongNode.valueOf(0), column);
+    }
+    BigDecimal number = CellChange.number(text.textValue());
+    return number == null || Limits.isTooLong(number) ? text : DecimalNode.valueOf(number);
+  }
+
+  /**
+   * One row's changes, given in the order of their cells. A number's text and counter become one,
+   * and an absent row has no values.
+   */
+  public static List<Change> joined(List<Change> changes) {
+    var joined = new ArrayList<Change>();
+    for (Change next : changes) {
+      Change text = joined.isEmpty() ? null : joined.getLast();
+      if (text != null && text.field().equals(next.field()) && !next.delta()) {
+        joined.removeLast();
+        joined.add(with(next, sum(text.before(), next.before()), sum(text.after(), next.after())));
+      } else {
+        joined.add(next);
+      }
+    }
+    for (int at = 1; at < joined.size() && joined.getFirst().field().equals(Change.EXISTS); at++) {
+      Change cell = joined.get(at);
+      if (!cell.delta()) {
+        joined.set(
+            at,
+            with(
+                cell,
+                BooleanNode.FALSE.equals(joined.getFirst().before()) ? null : cell.before(),
+                BooleanNode.FALSE.equals(joined.getFirst().after()) ? null : cell.after()));
+      }
+    }
+    return joined;
+  }
+
+  private static @Nullable JsonNode sum(@Nullable JsonNode text, @Nullable JsonNode counter) {
+    if (text == null || !text.isNumber()) {
+      return text;
+    }
+    return counter == null || !counter.isNumber() || text.decimalValue().signum() == 0
+        ? counter
+        : DecimalNode.valueOf(text.decimalValue().add(counter.decimalValue()));
+  }
+
+  private static Change with(Change cell, @Nullable JsonNode before, @Nullable JsonNode after) {
+    return new Change(cell.table(), cell.key(), cell.field(), before, after, false);
   }
 
   /** As {@code service.table.column}. */

@@ -87,7 +87,13 @@ final class Cascade {
     }
     answer.items().stream()
         .filter(open -> open.clock() <= lastClock && !spared.contains(open.id()))
-        .forEach(open -> found.add(open.id()));
+        .map(Query.Open::undoneTogether)
+        .forEach(
+            ids -> {
+              if (found.size() + ids.size() <= room) {
+                found.addAll(ids);
+              }
+            });
     if (answer.next() == null || found.size() >= room) {
       unanswered.remove(partition);
     } else {
@@ -100,7 +106,6 @@ final class Cascade {
   /** A verdict to undo each that was found, as far as the plan has room. */
   List<Ruling.Verdict> verdicts() {
     return found.stream()
-        .limit(room)
         .map(id -> new Ruling.Verdict(ActionId.parse(id), Ruling.Choice.UNDO, "", 0))
         .toList();
   }

@@ -14,6 +14,7 @@ import dev.unpick.model.view.AmendmentOrder;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -69,6 +70,7 @@ final class Amending {
       Partitions partitions, @Nullable Long plan, Map<Integer, List<Amendment>> unchecked) {
     Query.Repair drafts = plan == null ? Query.Repair.LATEST : new Query.Repair(plan, true);
     var verdicts = new ArrayList<Ruling.Verdict>();
+    var parts = new LinkedHashSet<Ruling.Verdict>();
     long chars = 0;
     while (!unchecked.isEmpty()) {
       List<Integer> asked = List.copyOf(unchecked.keySet());
@@ -88,6 +90,7 @@ final class Amending {
             (_, own) ->
                 checked.size() == own.size() ? null : own.subList(checked.size(), own.size()));
         verdicts.addAll(checked);
+        parts.addAll(answers.get(index).parts());
         chars += checked.stream().mapToLong(Ruling.Verdict::chars).sum();
       }
       if (chars > MOST_INPUT_CHARS) {
@@ -98,6 +101,8 @@ final class Amending {
                 + " characters. Send fewer at once");
       }
     }
+    verdicts.forEach(parts::remove);
+    verdicts.addAll(parts);
     verdicts.sort(Comparator.comparingInt(verdict -> verdict.action().partition()));
     return verdicts;
   }

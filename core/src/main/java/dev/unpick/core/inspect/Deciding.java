@@ -1,6 +1,7 @@
 package dev.unpick.core.inspect;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.unpick.core.attach.TransactionParts;
 import dev.unpick.core.query.DecisionCause;
 import dev.unpick.core.query.GroupKey;
 import dev.unpick.model.ActionId;
@@ -258,7 +259,28 @@ final class Deciding {
     if (List.of("undo", "replace", "rerun").contains(order.choice())) {
       requireNoPosting(taken);
     }
-    return submit(taken, chosen.size() - taken.size(), this::notOpen);
+    return submit(
+        order.choice().equals("undo") ? withOtherParts(taken) : taken,
+        chosen.size() - taken.size(),
+        this::notOpen);
+  }
+
+  /** A database's transaction is undone whole, though only some of its parts were asked about. */
+  private static List<Query.Open> withOtherParts(List<Query.Open> asked) {
+    var all = new ArrayList<>(asked);
+    Set<String> ids =
+        asked.stream().map(Query.Open::id).collect(Collectors.toCollection(HashSet::new));
+    for (Query.Open open : asked) {
+      if (open.undoneTogether().isEmpty()) {
+        throw TransactionParts.incomplete(open.id());
+      }
+      for (String id : open.undoneTogether()) {
+        if (ids.add(id)) {
+          all.add(new Query.Open(id, open.clock(), 0, 0, open.askedBy(), open.group()));
+        }
+      }
+    }
+    return all;
   }
 
   /** A posting's call may be changed only to bring it in line with what that asks. */

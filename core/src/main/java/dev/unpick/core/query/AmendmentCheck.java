@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.BooleanNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
+import dev.unpick.core.attach.TransactionParts;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.FlagWords;
@@ -20,29 +21,45 @@ import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.view.Amendment;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Optional;
 
 /** Turns amendments into verdicts. One that could not take effect is refused, and not recorded. */
 final class AmendmentCheck {
   private final Evidence evidence;
   private final Parts parts;
+  private final TransactionParts transactions;
   private final Replacements replacements;
 
   AmendmentCheck(Evidence evidence) {
     this.evidence = evidence;
     parts = evidence.parts;
+    transactions = new TransactionParts(parts.id(), parts.history());
     replacements = new Replacements(parts, true);
   }
 
   Query.Checked check(Query.CheckAmendments query) {
     var verdicts = new ArrayList<Ruling.Verdict>();
+    var together = new LinkedHashSet<ActionId>();
     for (Amendment amendment : query.amendments()) {
       verdicts.add(verdict(query.plan(), amendment));
+      if (Attached.is(parts.service().service())) {
+        together.addAll(partsOf(query.plan(), amendment.action()));
+      }
       if (evidence.budget.isSpent()) {
         break;
       }
     }
-    return new Query.Checked(verdicts);
+    return new Query.Checked(verdicts, together.stream().map(Ruling.Verdict::cancel).toList());
+  }
+
+  private List<ActionId> partsOf(Query.Repair plan, ActionId id) {
+    List<ActionId> all = transactions.of(find(plan, id).action());
+    if (all.isEmpty()) {
+      throw TransactionParts.incomplete(id.toString());
+    }
+    return all;
   }
 
   private Ruling.Verdict verdict(Query.Repair plan, Amendment amendment) {

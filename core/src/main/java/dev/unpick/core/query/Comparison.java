@@ -105,7 +105,8 @@ final class Comparison {
         .map(Write::row)
         .distinct()
         .takeWhile(_ -> changes.size() <= most)
-        .forEachOrdered(row -> compare(touch, row, before.write(row), after.write(row), changes));
+        .forEachOrdered(
+            row -> changes.addAll(compare(touch, row, before.write(row), after.write(row))));
     evidence.budget.spend(changes.size() / 4);
     return changes;
   }
@@ -113,8 +114,8 @@ final class Comparison {
   /**
    * Where a side does not set a cell, it leaves what was there: that is what people want to see.
    */
-  private void compare(
-      Touch touch, RowRef row, @Nullable Write old, @Nullable Write now, List<Change> changes) {
+  private List<Change> compare(Touch touch, RowRef row, @Nullable Write old, @Nullable Write now) {
+    var changes = new ArrayList<Change>();
     boolean noRow = false;
     for (long rest = Write.differences(old, now) & words.cells(row); rest != 0; rest &= rest - 1) {
       int cell = Cells.first(rest);
@@ -131,6 +132,7 @@ final class Comparison {
         changes.add(words.change(row, cell, wrong, right));
       }
     }
+    return words.joined(row, changes);
   }
 
   private static boolean sets(@Nullable Write write, int cell) {

@@ -60,7 +60,8 @@ public enum DecisionCause {
       new Option(
           "replace",
           "With the input {\"as\": \"changes\"}, columns that it saved unchanged are repaired. With"
-              + " {\"as\": \"adds\"}, its changes to numbers also count as differences.");
+              + " {\"as\": \"adds\"}, its changes to numbers also count as differences. With"
+              + " {\"as\": \"rows\"}, the rows that it updated stand whole, as it left them.");
   private static final Option UNDO =
       new Option(
           "undo",

@@ -1,6 +1,7 @@
 package dev.unpick.core.query;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.unpick.core.attach.TransactionParts;
 import dev.unpick.core.outbox.EffectView;
 import dev.unpick.core.partition.EarlierFailures;
 import dev.unpick.core.replay.KeptWrites;
@@ -36,6 +37,7 @@ final class OpenDecisions {
   private final Query.Selection selection;
   private final @Nullable GroupKey group;
   private final String service;
+  private final TransactionParts transactions;
 
   private record Member(GroupKey group, Query.Open open) {}
 
@@ -44,6 +46,7 @@ final class OpenDecisions {
     this.selection = selection;
     group = selection.group() == null ? null : GroupKey.parse(selection.group());
     service = evidence.parts.service().name();
+    transactions = new TransactionParts(evidence.parts.id(), evidence.parts.history());
   }
 
   Query.Counts count(@Nullable String cursor) {
@@ -82,7 +85,7 @@ final class OpenDecisions {
               at -> {
                 Touch touch = open(at);
                 if (touch != null) {
-                  members.add(new Member(groupOf(touch), brief(touch)));
+                  members.add(new Member(groupOf(touch), withParts(touch)));
                 }
               });
       if (next != null) {
@@ -119,7 +122,7 @@ final class OpenDecisions {
     return new Query.Opens(
         each(
             ids,
-            touch -> patch == null ? brief(touch) : toRun(touch, replacements, patch),
+            touch -> patch == null ? withParts(touch) : toRun(touch, replacements, patch),
             this::brief),
         null);
   }
@@ -146,7 +149,8 @@ final class OpenDecisions {
         open.askedBy(),
         open.group(),
         Json.write(patch).equals(changes) ? null : changes,
-        replacements.snapshot(touch.action(), touch.revision(), input, codeClock));
+        replacements.snapshot(touch.action(), touch.revision(), input, codeClock),
+        null);
   }
 
   /** A transaction's rows are as its database recorded them. Only their meaning can be replaced. */
@@ -160,6 +164,7 @@ final class OpenDecisions {
         open.askedBy(),
         open.group(),
         Transaction.recasting(patch, touch.after().answer()),
+        null,
         null);
   }
 
@@ -261,6 +266,12 @@ final class OpenDecisions {
         only ? asker : 0,
         touch.revision().repair(),
         groupOf(touch).toString());
+  }
+
+  private Query.Open withParts(Touch touch) {
+    List<ActionId> all = transactions.of(touch.action());
+    evidence.budget.spend(all.size() / 4);
+    return brief(touch).among(all.stream().map(ActionId::toString).toList());
   }
 
   private Query.Open brief(EffectView view) {

@@ -161,7 +161,12 @@ final class Words {
               ? change(write.row(), cell, write.before().get(cell), value)
               : delta(write.row(), cell, Value.Missing.ABSENT, value));
     }
-    return changes;
+    return joined(write.row(), changes);
+  }
+
+  /** The changes of one row's cells, with one for each field. */
+  List<Change> joined(RowRef row, List<Change> changes) {
+    return isAttached(partition, row) ? DatabaseNames.joined(changes) : changes;
   }
 
   /** An earlier release may have saved what is no JSON, such as a member twice. That is text. */

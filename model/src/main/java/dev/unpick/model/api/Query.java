@@ -318,6 +318,8 @@ public sealed interface Query extends Command {
    * @param group the id of its group, which says what may be chosen
    * @param changes the patch as its verdict takes it, if that differs from the one that was given
    * @param saw what its verdict stores, if a patch was given and the action is a fact
+   * @param parts if it is one of a database transaction's several actions, the ids of all, or none
+   *     while some are yet to be recorded
    */
   record Open(
       String id,
@@ -327,9 +329,21 @@ public sealed interface Query extends Command {
       long askedBy,
       String group,
       @Nullable String changes,
-      @Nullable Snapshot saw) {
+      @Nullable Snapshot saw,
+      @Nullable List<String> parts) {
     public Open(String id, long clock, long seen, long onlyAskedBy, long askedBy, String group) {
-      this(id, clock, seen, onlyAskedBy, askedBy, group, null, null);
+      this(id, clock, seen, onlyAskedBy, askedBy, group, null, null, null);
+    }
+
+    public Open among(List<String> all) {
+      return all.size() == 1
+          ? this
+          : new Open(id, clock, seen, onlyAskedBy, askedBy, group, changes, saw, all);
+    }
+
+    /** The actions that an undo of it takes back. */
+    public List<String> undoneTogether() {
+      return parts == null ? List.of(id) : parts;
     }
 
     /** In place of a repair, for a live call that failed. */
@@ -342,8 +356,10 @@ public sealed interface Query extends Command {
 
   record Decisions(List<Decision> items) implements Answer {}
 
-  /** The verdicts for one or more of the first amendments. */
-  record Checked(List<Ruling.Verdict> verdicts) implements Answer {}
+  /**
+   * The verdicts for one or more of the first amendments, and those for their transactions' parts.
+   */
+  record Checked(List<Ruling.Verdict> verdicts, List<Ruling.Verdict> parts) implements Answer {}
 
   /**
    * Where a path goes on: at an action, or at the last repaired write of some cells before a point.

@@ -40,7 +40,7 @@ public record CellChange(
     /** What this is in an update that a person has recast. */
     public How as(
         @Nullable Recast recast, boolean exact, @Nullable String before, @Nullable String after) {
-      if (recast == null || this != SET) {
+      if (recast == null || recast == Recast.ROWS || this != SET) {
         return this;
       }
       if (Objects.equals(before, after)) {

@@ -82,6 +82,10 @@ public final class CellTable {
     return 3L << (FIRST + 2 * (slot % SLOTS));
   }
 
+  public static boolean isText(int cell) {
+    return cell >= FIRST && (cell - FIRST) % 2 == 0;
+  }
+
   public static boolean isKnown(Cells page, int slot) {
     return page.get(KNOWN) instanceof Value.Whole(long bits) && Cells.has(bits, slot % SLOTS);
   }

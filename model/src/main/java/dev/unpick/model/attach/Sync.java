@@ -36,6 +36,9 @@ public record Sync(
   /** Not 0, at which nobody is revoked: the database may have blocks that a restore has lost. */
   public static final long NO_VERSION = -1;
 
+  /** To ask who the cluster is and whom it blocks, whichever journal it follows. */
+  public static final long NO_JOURNAL = 0;
+
   /** An entry, with the time that tells it from one that took its number after a loss. */
   public record Mark(long number, long micros) {}
 

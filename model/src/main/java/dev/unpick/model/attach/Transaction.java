@@ -28,10 +28,11 @@ public record Transaction(
    * was asked about.
    */
   public static String recasting(ObjectNode given, String answer) {
-    if (given.size() != 1 || !List.of("changes", "adds").contains(given.path("as").asText())) {
+    if (given.size() != 1
+        || !List.of("changes", "adds", "rows").contains(given.path("as").asText())) {
       throw new IllegalArgumentException(
-          "A database's transaction takes only the input {\"as\": \"changes\"} or {\"as\":"
-              + " \"adds\"}");
+          "A database's transaction takes only the input {\"as\": \"changes\"}, {\"as\":"
+              + " \"adds\"} or {\"as\": \"rows\"}");
     }
     return Json.write(given.deepCopy().put("vouched", Objection.mark(answer)));
   }

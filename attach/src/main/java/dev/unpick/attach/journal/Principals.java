@@ -1,8 +1,7 @@
-package dev.unpick.attach.feed;
+package dev.unpick.attach.journal;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.unpick.attach.journal.Commit;
 import dev.unpick.model.Limits;
 import java.util.HexFormat;
 import java.util.LinkedHashSet;
@@ -25,14 +24,14 @@ public final class Principals {
     return principal.substring(0, Math.min(principal.length(), Limits.KEY_CHARS));
   }
 
-  static String nameOf(String principal) {
+  public static String nameOf(String principal) {
     return BYTES.matcher(principal).matches()
         ? new String(HexFormat.of().parseHex(principal.substring(ENCODED.length())), UTF_8)
         : principal;
   }
 
   /** All whose revocation cancels a commit. The first is its principal. */
-  static List<String> behind(Commit commit) {
+  public static List<String> behind(Commit commit) {
     var names = new LinkedHashSet<>(commit.labels());
     for (String label : commit.labels()) {
       for (int mark = label.indexOf('~', 1); mark > 0; mark = label.indexOf('~', mark + 1)) {

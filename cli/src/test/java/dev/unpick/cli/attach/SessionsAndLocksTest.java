@@ -1,0 +1,103 @@
+package dev.unpick.cli.attach;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.unpick.attach.setup.Installation;
+import dev.unpick.attach.setup.Sessions;
+import dev.unpick.cli.mirror.TestPostgres;
+import dev.unpick.postgres.Sql;
+import java.sql.DriverManager;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+
+/** The adapter keeps out of others' sessions, and gets the locks that it needs. */
+class SessionsAndLocksTest extends OnPostgres {
+  private static final String RIGHT = "(1,2.50,100,tea)";
+
+  /** A database that gives every client one process's number stands in for a pooler. */
+  @Test
+  void anAddressWhoseSessionsAreSharedIsRefused() throws Exception {
+    String url = server.newDatabase();
+    DatabaseOption.run(
+        url,
+        sql -> {
+          sql.script(
+              """
+              alter function pg_catalog.pg_backend_pid rename to own_pid;
+              create function pg_catalog.pg_backend_pid() returns int language sql return (select min(pid) from pg_stat_activity)
+              """);
+          return true;
+        });
+
+    assertThatThrownBy(() -> DatabaseOption.run(url, _ -> true)).hasMessageContaining("pooler");
+  }
+
+  @Test
+  void aRevokedRolesLockDoesNotKeepItsUndoOut() throws Exception {
+    attach(ITEMS);
+    shop.as("bot", BAD_PRICE, "begin", "select from items for update");
+
+    assertThatBotIsUndone();
+  }
+
+  @Test
+  void norDoesAQueueForItsRow() throws Exception {
+    attach(ITEMS);
+    shop.as("bot", BAD_PRICE);
+    var over = new AtomicBoolean();
+    var clerks = new ArrayList<Future<?>>();
+    try (var threads = Executors.newCachedThreadPool()) {
+      for (int count = 0; count < 4; count++) {
+        Sql clerk = shop.connect("clerk");
+        clerks.add(
+            threads.submit(
+                () -> {
+                  while (!over.get()) {
+                    clerk.script(
+                        "begin; select from items where id = 1 for update; select pg_sleep(0.1);"
+                            + " commit");
+                  }
+                  return true;
+                }));
+      }
+      try {
+        assertThatBotIsUndone();
+      } finally {
+        over.set(true);
+      }
+    }
+    assertThat(clerks).allMatch(clerk -> clerk.state() == Future.State.SUCCESS);
+  }
+
+  private void assertThatBotIsUndone() throws Exception {
+    shop.revoke("bot");
+    for (int round = 0; round < 100 && !shop.rows("items").contains(RIGHT); round++) {
+      shop.settle();
+    }
+    assertThat(shop.rows("items")).contains(RIGHT);
+  }
+
+  @Test
+  void aRemovalTakesMoreTablesThanOneTransactionCanLock() throws Exception {
+    var small = new TestPostgres("-c max_locks_per_transaction=10 -c max_connections=5");
+    try (var connection = DriverManager.getConnection(small.newDatabase())) {
+      Sql sql = Sessions.prepare(connection);
+      Installation.install(sql, "shop", List.of(), List.of());
+      for (int table = 0; table < 1000; table++) {
+        sql.script("create unlogged table public.t" + table + " ()");
+      }
+
+      Installation.remove(sql);
+
+      assertThat(sql.texts("select tgname from pg_trigger")).isEmpty();
+      assertThat(Installation.find(sql)).isNull();
+    } finally {
+      small.remove();
+    }
+  }
+}
