@@ -54,12 +54,14 @@ export function moneyTab({ repair }) {
 
 /** A field for each currency that a repair moves. Its `value` is undefined if all are empty. */
 export function moneyLimit(repair) {
-  const sums = repair.partitions.flatMap((share) => Object.entries(share.tally.money));
+  const totals = repair.needed ? [repair.needed] : repair.partitions.map((share) => share.tally);
+  const sums = totals.flatMap((total) => Object.entries(total.money));
   const fields = Object.entries(Object.groupBy(sums, ([currency]) => currency)).map(
     ([currency, parts]) => {
       const gross = parts.reduce((total, [, sum]) => total + sum.gross, 0);
       const input = h("input", { name: currency, type: "number", min: 0, step: "any" });
-      const hint = `It now moves ${gross.toLocaleString("en")} gross. Empty for no limit.`;
+      const empty = repair.moneyLimit ? `keeps the limit of ${repair.moneyLimit[currency] ?? 0}` : "for no limit";
+      const hint = `It now moves ${gross.toLocaleString("en")} gross. Empty ${empty}.`;
       return { input, element: field(`Most ${currency}`, input, hint) };
     },
   );

@@ -7,7 +7,8 @@ import { moneyLimit } from "./money.js";
 
 export const revocations = (repair) => repair.rulings.filter((ruling) => ruling["@type"] === "Revoke");
 
-function apply({ repair, actions, outsideCount }) {
+function apply({ repair, actions, outsideCount: planned }) {
+  const outsideCount = repair.needed?.outside ?? planned;
   // A plan follows live traffic, so the limit leaves room for a little growth.
   const limit = h("input", {
     name: "limit",

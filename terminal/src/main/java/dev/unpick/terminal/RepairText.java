@@ -9,8 +9,10 @@ import dev.unpick.model.view.RepairSummary;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 
 /** A plan or a repair, as every command shows it. */
 public final class RepairText {
@@ -135,22 +137,36 @@ public final class RepairText {
     return repair.state() + (later.isEmpty() ? "" : ", changed by " + Words.some(later));
   }
 
+  private static String whyItWaits(RepairView repair) {
+    if (repair.waitsForAnswer()) {
+      return "its values are published, and its outside effects wait for an answer";
+    }
+    if (repair.needed() != null) {
+      return "needs approval. With all that it has caused it comes to %d outside effects%s, and the rest of those wait"
+          .formatted(
+              repair.total().outside(),
+              repair.total().past(Map.of()).stream()
+                  .map(it -> " and " + it + " gross")
+                  .collect(Collectors.joining()));
+    }
+    if (sum(repair, Tally::relapses) > 0 || repair.hasLapsed()) {
+      return "needs approval. It publishes its values, and its outside effects wait";
+    }
+    List<String> past = repair.total().past(repair.moneyLimit());
+    return past.isEmpty()
+        ? "over its limit of %s outside effects. It publishes its values, and those effects wait"
+            .formatted(repair.outsideLimit())
+        : "over its limit in money, with %s gross. It publishes its values, and its outside effects wait"
+            .formatted(String.join(" and ", past));
+  }
+
   private static String stage(RepairView repair) {
     return switch (repair.state()) {
       case WAITING -> "waiting for its turn";
       case DRAFTING -> "still drafting, so the counts will grow. Nothing has been changed";
       case PLANNED -> "planned. Nothing has been changed";
       case APPLYING -> "applying";
-      case NEEDS_APPROVAL ->
-          repair.waitsForAnswer()
-              ? "its values are published, and its outside effects wait for an answer"
-              : sum(repair, Tally::relapses) > 0 || repair.hasLapsed()
-                  ? "needs approval. It publishes its values, and its outside effects wait"
-                  : !RepairView.pastLimit(repair.partitions(), repair.moneyLimit()).isEmpty()
-                      ? "over its limit of %s. It publishes its values, and its outside effects wait"
-                          .formatted(repair.moneyLimit())
-                      : "over its limit of %s outside effects. It publishes its values, and those effects wait"
-                          .formatted(repair.outsideLimit());
+      case NEEDS_APPROVAL -> whyItWaits(repair);
       case DONE ->
           "done at "
               + Words.time(repair.doneMicros())

@@ -66,6 +66,7 @@ class TerminalTest {
         List.of(),
         new RepairView.Outage(
             List.of("billing/0"), true, List.of("shop.orders.total", "post.parcels")),
+        null,
         null);
   }
 

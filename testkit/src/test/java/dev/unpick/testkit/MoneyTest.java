@@ -128,7 +128,7 @@ final class MoneyTest {
     shop.answer(aboutTheRightPayment);
 
     assertThat(shop.debts()).isEqualTo(debt);
-    assertThat(refunds().left().net()).isEqualByComparingTo("-90");
+    assertThat(refunds().left().net()).isEqualByComparingTo(BigDecimal.valueOf(-debt, 2));
   }
 
   @Test

@@ -1,9 +1,21 @@
 package dev.unpick.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.unpick.model.api.Attempt;
+import dev.unpick.model.api.Outcome;
+import dev.unpick.model.view.DecisionFilter;
+import dev.unpick.model.view.DecisionGroup;
+import dev.unpick.model.view.DecisionOrder;
+import dev.unpick.model.view.OutsideEffect;
+import dev.unpick.model.view.Paging;
+import dev.unpick.model.view.RepairCost;
 import dev.unpick.testkit.Purchases.Payment;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The steps from what a receiver holds to what is right, with several payees and currencies. */
 final class PayeesTest {
@@ -24,5 +36,150 @@ final class PayeesTest {
     assertThat(unpick.receivers().sent(shop.charge))
         .containsExactly(
             new Payment("EUR", 90_000), new Payment("EUR", -90_000), new Payment("JPY", 500));
+  }
+
+  private void payTheWrongPayee(String kind) {
+    shop.item("invoice", "EUR", 500_000);
+    unpick.as("bot").set(shop.payee, "invoice", "other");
+    shop.buy("ann", "invoice", kind);
+  }
+
+  private void overcharge(String kind) {
+    shop.item("tea", "EUR", 1000);
+    unpick.as("bot").set(shop.price, "tea", 9000L);
+    shop.buy("ann", "tea", kind);
+  }
+
+  private OutsideEffect asked() {
+    return shop.operator("olga")
+        .decisions(DecisionFilter.OPEN, Paging.first(1))
+        .items()
+        .getFirst()
+        .effect();
+  }
+
+  private RepairCost.OfKind cost(long repair) {
+    return shop.operator("olga").cost(repair).kinds().getFirst();
+  }
+
+  private void bounceTheRefund() {
+    overcharge("charge");
+    unpick.revoke("bot");
+    String id = unpick.receivers().log().getLast().effect().toString();
+    shop.operator("olga").decide(DecisionOrder.of("failed", "It bounced", List.of(id)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRefundThatBouncedIsNotChargedAgain(boolean left) {
+    bounceTheRefund();
+    if (left) {
+      shop.answer("leave");
+    }
+
+    unpick.reinstate("bot");
+
+    assertThat(shop.cents(shop.charge)).containsExactly(9000L, -8000L);
+    assertThat(shop.groups()).anyMatch(it -> it.id().contains("asked-before"));
+  }
+
+  @Test
+  void aRefundThatBouncedIsStillToGo() {
+    bounceTheRefund();
+
+    assertThat(cost(1).unfinished().net()).isEqualByComparingTo("-80");
+  }
+
+  @Test
+  void aRefusedRefundStaysWithAPersonThroughALaterRepair() {
+    shop.item("tea", "EUR", 900);
+    unpick.as("clerk").set(shop.price, "tea", 1000L);
+    unpick.as("bot").set(shop.price, "tea", 900_000L);
+    shop.buy("ann", "tea", "charge");
+    unpick.receivers().behave(shop.charge, _ -> Outcome.refused("No"));
+    unpick.revoke("bot");
+    unpick.receivers().behave(shop.charge, _ -> Outcome.done(""));
+
+    unpick.revoke("clerk");
+
+    assertThat(shop.cents(shop.charge)).containsExactly(900_000L);
+    shop.answer("send");
+    assertThat(shop.cents(shop.charge)).containsExactly(900_000L, -899_100L);
+  }
+
+  @Test
+  void leavingTheWrongPayeesPaymentAsksAboutTheRightOnes() {
+    payTheWrongPayee("cash");
+    unpick.revoke("bot");
+
+    shop.answer("leave");
+    shop.answer("send");
+
+    assertThat(unpick.receivers().log())
+        .extracting(Attempt::reference)
+        .containsExactly("other", "supplier");
+  }
+
+  @Test
+  void aNewPayeeIsMoneyThatMoves() {
+    payTheWrongPayee("transfer");
+
+    assertThat(unpick.plan("bot").money())
+        .hasEntrySatisfying("EUR", sum -> assertThat(sum.gross()).isEqualByComparingTo("10000"));
+  }
+
+  @Test
+  void aWrongPayeeThatIsLeftIsTwoDebts() {
+    payTheWrongPayee("transfer");
+    unpick.receivers().behave(shop.transfer, _ -> Outcome.refused("No"));
+    unpick.revoke("bot");
+
+    shop.answer("leave");
+    shop.answer("leave");
+
+    assertThat(unpick.get(shop.debt, "ann/other")).isEqualTo(500_000);
+    assertThat(unpick.get(shop.debt, "ann/supplier")).isEqualTo(-500_000);
+    assertThat(cost(1).left().gross()).isEqualByComparingTo("10000");
+  }
+
+  @Test
+  void anAnswerDoesNotCoverAPayeeThatWasNeverShown() {
+    unpick.receivers().behave(shop.transfer, _ -> Outcome.refused("No"));
+    shop.item("invoice", "EUR", 500_000);
+    unpick.as("bot").set(shop.payee, "invoice", "other");
+    unpick.as("clerk").set(shop.price, "invoice", 1L);
+    shop.buy("ann", "invoice", "transfer");
+    shop.answer("leave");
+    unpick.revoke("clerk");
+    DecisionGroup read = shop.onlyGroup();
+
+    unpick.revoke("bot");
+
+    assertThatThrownBy(() -> shop.answer("olga", read, "send")).hasMessageContaining("changed");
+  }
+
+  @Test
+  void aQuestionNamesItsStep_andWhatFollows() {
+    overcharge("cash");
+
+    unpick.revoke("bot");
+
+    assertThat(asked().note())
+        .contains("taking back the cash for supplier in full", "The right one follows");
+  }
+
+  @Test
+  void whatIsStillToGoStartsFromWhatTheReceiverHolds() {
+    overcharge("transfer");
+    unpick
+        .receivers()
+        .behave(
+            shop.transfer, it -> it.amends().isEmpty() ? Outcome.refused("No") : Outcome.done(""));
+
+    unpick.revoke("bot");
+
+    assertThat(cost(1).unfinished().net()).isEqualByComparingTo("10");
+    shop.answer("leave");
+    assertThat(cost(1).left().net()).isEqualByComparingTo("10");
   }
 }

@@ -24,6 +24,7 @@ import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Items have a price, a currency and a payee. A purchase pays that, by the kind that it names. */
 final class Purchases {
@@ -39,6 +40,8 @@ final class Purchases {
 
   record Booked(String customer, long fee) {}
 
+  record Left(String customer, String reference, @Nullable Payment sent, @Nullable Payment right) {}
+
   private final Table items = Table.of("shop", "item");
   final Field<Long> price = items.integer("price");
   final Field<String> payee = items.text("payee");
@@ -48,8 +51,13 @@ final class Purchases {
   private final Endpoint<Booked> booked =
       new Endpoint<>("bank", "booked", Booked.class, "customer");
 
+  private final Table bans = Table.of("customs", "ban");
+  private final Table debts = Table.of("bank", "debt");
+  final Field<Long> debt = debts.integer("cents");
+  private final Endpoint<Left> left = new Endpoint<>("bank", "left", Left.class, "customer");
+
   final EffectKind<Payment> cash = kind("cash");
-  final EffectKind<Payment> transfer = kind("transfer").reversedBy(Payment::opposite);
+  final EffectKind<Payment> transfer = kind("transfer").reversedBy(Payment::opposite).onLeft(left);
   final EffectKind<Payment> charge =
       kind("charge")
           .reversedBy(Payment::opposite)
@@ -81,13 +89,13 @@ final class Purchases {
             .build();
     Service bank =
         Service.named("bank")
+            .tables(debts)
+            .handler(Handler.of(left, 1, this::book))
             .effect(cash)
             .effect(transfer)
             .effect(charge)
             .effect(label)
-            .handler(
-                Handler.of(
-                    pay, 1, (on, in) -> on.effect("it", kinds.get(in.kind), in.payee, in.payment)))
+            .handler(Handler.of(pay, 1, this::send))
             .handler(
                 Handler.of(
                     booked,
@@ -96,7 +104,10 @@ final class Purchases {
             .build();
     unpick =
         TestCluster.of(
-            new Catalog().add(shop, 1).add(bank, 2),
+            new Catalog()
+                .add(shop, 1)
+                .add(bank, 2)
+                .add(Service.named("customs").tables(bans).build(), 1),
             Settings.defaults("test").withApprovals(policy));
   }
 
@@ -119,6 +130,19 @@ final class Purchases {
     } else if (payment.cents != 0) {
       on.call("pay", pay, new Pay(in.customer, in.kind, item.get(payee), payment));
     }
+  }
+
+  private void send(Context on, Pay in) {
+    if (in.customer.equals("foreigner") && on.lookUp(bans, in.customer).exists()) {
+      return;
+    }
+    on.effect("it", kinds.get(in.kind), in.payee, in.payment);
+  }
+
+  private void book(Context on, Left in) {
+    on.row(debts, in.customer + "/" + in.reference)
+        .upsert()
+        .set(debt, (in.sent == null ? 0 : in.sent.cents) - (in.right == null ? 0 : in.right.cents));
   }
 
   void item(String name, String itsCurrency, long cents) {

@@ -16,7 +16,9 @@ import dev.unpick.terminal.TerminalCommand;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** Takes an operator through a repair: its progress, its summary, and what to type next. */
 public record Following(Terminal terminal, Connection connection, long id) {
@@ -33,6 +35,13 @@ public record Following(Terminal terminal, Connection connection, long id) {
           ? TerminalCommand.NEEDS_ATTENTION
           : 0;
     }
+  }
+
+  /** A limit that still suffices is kept. */
+  static long limitFor(RepairView repair) {
+    Long standing = repair.outsideLimit();
+    long count = repair.total().outside();
+    return standing != null && count <= standing ? standing : limitFor(count);
   }
 
   static long limitFor(long outsideCount) {
@@ -134,7 +143,12 @@ public record Following(Terminal terminal, Connection connection, long id) {
                 .flatMap(impact -> impact.outside().values().stream())
                 .anyMatch(kind -> kind.awaitingDecision() > 0);
     String apply =
-        "unpick repair apply %d --limit %d".formatted(id, limitFor(summary.outsideCount()));
+        "unpick repair apply %d --limit %d".formatted(id, limitFor(repair))
+            + (repair.total().past(repair.moneyLimit()).isEmpty()
+                ? ""
+                : repair.total().past(Map.of()).stream()
+                    .map(it -> " --max " + it.replace(' ', '='))
+                    .collect(Collectors.joining()));
     var steps = new ArrayList<String>();
     repair.openQuestions().forEach(question -> steps.add(DecisionCommand.toShow(question)));
     switch (repair.lacksOnlyTheAbsent() ? RepairView.State.PLANNED : repair.state()) {

@@ -188,8 +188,13 @@ public final class RepairCommand {
       var shown = ShownPlans.of(connection.token());
       RepairView plan = connection.repair(id);
       if (!unlimited && limit == null) {
-        limit = Following.limitFor(RepairText.sum(following.awaitDraft(), Tally::outsideCount));
+        limit = Following.limitFor(following.awaitDraft());
         warnIfDraftIsPartial(terminal, connection.missing());
+      }
+      if (unlimited
+          && plan.outsideLimit() != null
+          && plan.state() != RepairView.State.NEEDS_APPROVAL) {
+        limit = (long) Integer.MAX_VALUE; // Leaving it out would keep the earlier one.
       }
       var approval =
           new Orders.Apply(reason, limit, shown.ordersSeen(plan), shown.draftSeen(plan), money);

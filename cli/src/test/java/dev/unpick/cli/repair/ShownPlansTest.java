@@ -35,6 +35,7 @@ class ShownPlansTest {
         null,
         List.of(),
         null,
+        null,
         null);
   }
 

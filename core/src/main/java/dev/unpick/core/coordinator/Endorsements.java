@@ -11,6 +11,7 @@ import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Tables;
 import dev.unpick.model.topology.Safeguards;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -24,10 +25,15 @@ final class Endorsements {
   private static final int MOST = 256;
 
   /**
-   * @param secondKey the idempotency key with which it was used up, so that only a retry passes
+   * @param secondKey the author and idempotency key with which it was used up, so that only a retry
+   *     passes
    */
   private record Endorsement(
-      long subject, String first, long atMicros, @Nullable String secondKey) {}
+      long subject,
+      String first,
+      long atMicros,
+      @Nullable String secondKey,
+      @Nullable Long questions) {}
 
   private record Recent(List<Endorsement> newestFirst) {}
 
@@ -62,11 +68,15 @@ final class Endorsements {
             .orElse(null);
     if (known != null
         && !known.first.equals(author)
-        && (known.secondKey == null || (!key.isEmpty() && key.equals(known.secondKey)))) {
-      put(new Endorsement(known.subject, known.first, known.atMicros, key));
+        && (known.secondKey == null
+            ? Objects.equals(known.questions, order.questions())
+            : !key.isEmpty() && known.secondKey.equals(author + " " + key))) {
+      put(
+          new Endorsement(
+              known.subject, known.first, known.atMicros, author + " " + key, known.questions));
       return new Reply.Accepted();
     }
-    put(new Endorsement(order.subject(), author, now, null));
+    put(new Endorsement(order.subject(), author, now, null, order.questions()));
     return Reply.refuse(
         Problem.CONFLICT,
         "That is more than one operator may settle. Nothing is decided until another gives the"

@@ -87,7 +87,7 @@ record OutdatedPlans(RepairStore repairStore) {
       queued.approvedDraft = null;
       queued.approvers.clear();
       queued.outsideLimit = null;
-      queued.moneyLimit = null;
+
       repairStore.move(queued, Phase.PLAN);
     } else {
       queued.approvedDraft = draft;

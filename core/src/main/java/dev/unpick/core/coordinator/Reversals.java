@@ -115,6 +115,7 @@ final class Reversals {
         repairStore.create(
             Repair.Kind.TAKE_BACK, rulings.stream().distinct().toList(), author, now);
     reverse.follows = repair.id;
+    reverse.payer = repair.id;
     repairStore.approve(reverse);
     repairStore.save(reverse);
   }

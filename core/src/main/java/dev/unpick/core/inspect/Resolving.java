@@ -36,7 +36,7 @@ record Resolving(
     String answer = order.input() == null ? "" : Json.write(order.input());
     var shares = new TreeMap<>(byPartition);
     List<String> ids = shares.values().stream().flatMap(List::stream).toList();
-    requireEndorsed(ids, shares.keySet(), answer);
+    requireEndorsed(ids, seen, shares.keySet(), answer);
     Set<Integer> done = Set.of();
     if (order.group() != null && !author.idempotencyKey().isEmpty()) {
       // Every holder notes the order, so that a retry takes none that have joined the group since.
@@ -152,14 +152,24 @@ record Resolving(
   }
 
   /** Throws if the cluster wants a second operator to give the same order. */
-  private void requireEndorsed(List<String> ids, Set<Integer> holders, String answer) {
+  private void requireEndorsed(
+      List<String> ids, Map<String, Long> seen, Set<Integer> holders, String answer) {
     long subject = Hashes.of(0, Json.write(List.of(order.choice(), answer, new TreeSet<>(ids))));
     boolean mayBeMoney =
         holders.stream()
             .flatMap(holder -> partitions.catalog.ofPartition(holder).service().effects().stream())
             .anyMatch(kind -> kind.amount().isPresent());
-    var endorse = new Command.Endorse(author, subject, ids.size(), mayBeMoney);
-    partitions.askAll(List.of(new Leaders.Ask(Catalog.COORDINATOR, endorse)), Reply.Accepted.class);
+    long questions = Hashes.of(0, Json.write(new TreeMap<>(seen)));
+    var endorse = new Command.Endorse(author, subject, questions, ids.size(), mayBeMoney);
+    try {
+      partitions.askAll(
+          List.of(new Leaders.Ask(Catalog.COORDINATOR, endorse)), Reply.Accepted.class);
+    } catch (Refusal e) {
+      if (e.refusal().problem() == Problem.CONFLICT) {
+        putOnRecord(", if another operator agrees");
+      }
+      throw e;
+    }
   }
 
   private Resolution resolution() {

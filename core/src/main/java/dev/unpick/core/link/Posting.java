@@ -45,6 +45,10 @@ public record Posting(Position ran, long answer, Command.Invoke request) {
             List.of(),
             false,
             new Command.Posting(
-                new ActionId(in.count(), in.position()), in.number(), in.list(Decoder::text), 0)));
+                new ActionId(in.count(), in.position()),
+                in.number(),
+                in.list(Decoder::text),
+                0,
+                0)));
   }
 }

@@ -141,7 +141,7 @@ final class Intake {
     if (posting == null || taker == null) {
       return null;
     }
-    Runner.Task task = task(origin, invoke, taker);
+    Runner.Task task = task(origin, invoke, taker).chargedTo(posting.payer());
     for (String key : posting.amends()) {
       Revised amended = postedUnder(key);
       if (amended != null && amended.isChangedByHand()) {

@@ -410,8 +410,8 @@ final class Partition implements Machine, Outbox.Host, Repairs.Host {
 
   @Override
   public void runResult(
-      Origin.Result origin, String key, String handler, String input, boolean again) {
-    inbox.add(new Delivery(origin, key, handler, input).againIf(again));
+      Origin.Result origin, String key, String handler, String input, boolean again, long payer) {
+    inbox.add(new Delivery(origin, key, handler, input).againIf(again).chargedTo(payer));
   }
 
   @Override

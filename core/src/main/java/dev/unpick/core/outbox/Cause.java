@@ -38,5 +38,7 @@ public enum Cause {
   /** It is to be taken back, and a resume or a restore has lost the key that it left under. */
   KEY_UNKNOWN,
   /** It is a message that may tell of a step which a person has decided against. */
-  TELLS_OF_LEFT
+  TELLS_OF_LEFT,
+  /** A repair has changed it while an earlier step's money was in question. */
+  ASKED_BEFORE
 }

@@ -29,6 +29,7 @@ record Changes(
       long now) {
     Run.Effect subject = Objects.requireNonNull(before == null ? after : before);
     Entry entry = book.spelledOut(idOf(action, subject), before);
+    boolean asksAnew = asksAnew(entry);
     lostSteps.beforeChange(entry, clock.read(now));
     listings.replaced(entry, Status.RE_EXECUTED);
     entry.key = action.key();
@@ -43,9 +44,38 @@ record Changes(
         entry.question = Cause.LATE;
       }
     }
+    if (asksAnew && entry.question == null) {
+      entry.question = Cause.ASKED_BEFORE;
+    }
     listings.open(entry, repair, subject);
     derivedEntries.reopen(entry, repair, clock.read(now));
     reconciler.reconcile(entry, clock.read(now));
+  }
+
+  /**
+   * Whether money of an effect's is with a person, who may have settled it by hand. An adjustment
+   * also rests on the earlier ones, so it cannot follow one that has failed.
+   */
+  private boolean asksAnew(Entry entry) {
+    if (entry.stage == Stage.PARKED
+        && entry.operation != null
+        && !entry.operation.mayHaveArrived()
+        && !reconciler.isPosting(entry)
+        && kinds.amountOf(entry.position(), entry.subject()) != null) {
+      return true;
+    }
+    return reconciler.family.offshootsOf(entry).stream()
+        .filter(it -> it.isOfFailure() && !it.isRight() && (it.stage == Stage.PARKED || it.left))
+        .map(kinds::of)
+        .anyMatch(it -> it != null && it.kind().difference().isPresent());
+  }
+
+  void drafted(EffectId id, long repair) {
+    Entry entry = book.find(id);
+    if (entry != null && entry.stage != Stage.SETTLED && !entry.plans.contains(repair)) {
+      entry.plans = Entry.plus(entry.plans, repair);
+      book.save(entry);
+    }
   }
 
   private boolean isLate(Action action, Run.Effect effect, long now) {
@@ -76,7 +106,7 @@ record Changes(
       return new Tally.Outside(1, 0, 0, 0);
     }
     if (action.position().clock() <= doubtedThrough
-        || (entry != null && (entry.isLeftAlone() || entry.isUnsure()))) {
+        || (entry != null && (entry.isLeftAlone() || entry.isUnsure() || asksAnew(entry)))) {
       return new Tally.Outside(0, 0, 0, 1);
     }
     if (held == null) {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param sent the payload that reached the receiver, or may have, and is wrong or in doubt
  * @param right the payload that should stand, or null if nothing should
  * @param note what it waits for, or what the receiver said
+ * @param steps the step that a person is asked about and what follows it, or else empty
  * @param cause set while it waits for a person
  * @param resolutions what a person may now say about it
  * @param linkedTo the effect that had held what this one takes back, if that is another
@@ -27,13 +28,14 @@ public record EffectView(
     @Nullable String sent,
     @Nullable String right,
     String note,
+    String steps,
     @Nullable Cause cause,
     List<Resolution> resolutions,
     List<Decision> decisions,
     @Nullable EffectId linkedTo) {
   /** A hash of what a person is asked. It differs for each new question about the same effect. */
   public long seen() {
-    return Hashes.of(decisions.size(), cause + " " + sent + " " + right);
+    return Hashes.of(decisions.size(), cause + " " + sent + " " + right + " " + steps);
   }
 
   /** What a person said about an effect. */

@@ -171,6 +171,14 @@ final class Entry {
    */
   List<Optional<Run.Effect>> detours = List.of();
 
+  /** The repair that has changed or caused the live action which requested it, or 0. */
+  long causedBy;
+
+  Permits.@Nullable Claim claim;
+
+  /** The repairs whose drafts have changed it while it was open. Each holds it until it ends. */
+  List<Long> plans = List.of();
+
   long holder;
   long epoch;
   List<Listing> listings = List.of();
@@ -299,6 +307,14 @@ final class Entry {
     leftOld = false;
   }
 
+  /** The repair that its steps are charged to, or 0 for a plain live effect. */
+  long payer() {
+    if (!listings.isEmpty()) {
+      return listings.getLast().repair();
+    }
+    return movedBy == 0 ? causedBy : movedBy;
+  }
+
   boolean isUnsure() {
     return unsureSinceMicros != 0;
   }
@@ -359,7 +375,7 @@ final class Entry {
     heldOperation = number;
     answer = receiversAnswer;
     newAsOfMicros = 0;
-    question = question == Cause.LEFT_BEFORE ? question : null;
+    question = question == Cause.LEFT_BEFORE || question == Cause.ASKED_BEFORE ? question : null;
   }
 
   /**

@@ -36,7 +36,10 @@ final class EntryCodec {
           (out, entry) -> new EntryCodec(entry.id).write(out, entry),
           in -> new EntryCodec(ID.reader().apply(in)).read(in));
 
-  private static final int FORMAT = 6;
+  private static final int FORMAT = 7;
+
+  /** It lacks its payer, its claim and the plans that hold it. */
+  private static final int SIXTH_FORMAT = 6;
 
   /** It lacks the effects that it replaces. */
   private static final int FIFTH_FORMAT = 5;
@@ -114,6 +117,8 @@ final class EntryCodec {
     out.count(entry.resumes).number(entry.unsureSinceMicros);
     out.list(entry.detours, (o, goal) -> effect(o, goal.orElse(null)));
     out.list(entry.givers, MOVE.writer()).optional(entry.taker, ID.writer());
+    out.number(entry.causedBy).optional(entry.claim, Permits.Claim.CODEC.writer());
+    out.list(entry.plans, Encoder::number);
   }
 
   private Entry read(Decoder in) {
@@ -191,6 +196,11 @@ final class EntryCodec {
     if (format > FIFTH_FORMAT) {
       entry.givers = in.list(MOVE.reader());
       entry.taker = in.optional(ID.reader());
+    }
+    if (format > SIXTH_FORMAT) {
+      entry.causedBy = in.number();
+      entry.claim = in.optional(Permits.Claim.CODEC.reader());
+      entry.plans = in.list(Decoder::number);
     }
     return entry;
   }

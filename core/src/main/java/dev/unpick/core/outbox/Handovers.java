@@ -175,6 +175,7 @@ final class Handovers {
 
   void take(Handover handover, Round round, long now) {
     Entry holding = handover.holding();
+    holding.causedBy = round.repair;
     Entry taker = book.findOrDelivered(handover.taker());
     if (holding.held == null && holding.operation == null) {
       if (taker.stage != Stage.SETTLED) {

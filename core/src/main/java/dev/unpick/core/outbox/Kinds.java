@@ -6,6 +6,7 @@ import dev.unpick.model.Catalog;
 import dev.unpick.model.Json;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.Amount;
+import dev.unpick.model.api.Sum;
 import dev.unpick.model.history.Releases;
 import dev.unpick.model.history.Releases.Activation;
 import dev.unpick.model.history.Run;
@@ -20,6 +21,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
@@ -167,6 +169,18 @@ final class Kinds {
     } catch (RuntimeException | Error _) {
       return Amount.UNKNOWN;
     }
+  }
+
+  /**
+   * By currency, the money that moves when one effect takes the place of another. Sums cancel only
+   * within one kind and reference.
+   */
+  Map<String, Sum> worthOf(Position action, Run.@Nullable Effect from, Run.@Nullable Effect to) {
+    Amount before = from == null ? null : amountOf(action, from);
+    Amount after = to == null ? null : amountOf(action, to);
+    return Review.haveTwoAddressees(from, to)
+        ? Sum.byName(Stream.of(Amount.change(before, null), Amount.change(null, after)))
+        : Amount.change(before, after);
   }
 
   private <P extends Record> Amount amountOf(Catalog release, EffectKind<P> kind, String payload) {

@@ -89,7 +89,9 @@ final class Lanes {
 
   Lane of(EffectKind<?> kind, Run.Effect effect) {
     int partition =
-        target(kind, effect.payload(), 0) instanceof Attempt.Inside inside ? inside.partition() : 0;
+        target(kind, effect.payload(), 0, 0) instanceof Attempt.Inside inside
+            ? inside.partition()
+            : 0;
     var name = new Name(kind.name(), partition);
     Lane lane = byName.get(name);
     if (lane == null) {
@@ -99,7 +101,7 @@ final class Lanes {
     return lane;
   }
 
-  Attempt.Target target(EffectKind<?> kind, String payload, long inDoubtSinceMicros) {
+  Attempt.Target target(EffectKind<?> kind, String payload, long inDoubtSinceMicros, long payer) {
     return switch (kind.route()) {
       case EffectKind.Outside<?> outside -> new Attempt.Outside(outside.connector());
       case EffectKind.Inside<?> inside -> {
@@ -109,7 +111,7 @@ final class Lanes {
                 ? ""
                 : Results.parse(payload).path(inside.endpoint().keyField()).asText();
         yield new Attempt.Inside(
-            receiver.partitionOf(key), inside.endpoint().name(), inDoubtSinceMicros);
+            receiver.partitionOf(key), inside.endpoint().name(), inDoubtSinceMicros, payer);
       }
     };
   }

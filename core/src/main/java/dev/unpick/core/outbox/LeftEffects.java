@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Tells a service of its effects that a person has left wrong, and of each change to those. */
 final class LeftEffects {
   private static final String TOLD = "#told-";
+  private static final String RIGHT = "#right";
 
   /**
    * The last time that the service was told of an effect.
@@ -46,32 +47,35 @@ final class LeftEffects {
     if (entry.stage != Stage.SETTLED || entry.decisions.isEmpty()) {
       return;
     }
-    Notice last = Objects.requireNonNullElse(notices.get(entry.id), new Notice(0, "", "", ""));
+    // What one party has too much is no payment to another, so each is told of by itself.
+    boolean hasTwo = Review.haveTwoAddressees(entry.held, entry.wanted);
+    tell(entry, entry.id, entry.held, hasTwo ? null : entry.wanted);
+    var other = new EffectId(entry.id.action(), entry.id.name() + RIGHT);
+    tell(entry, other, null, hasTwo ? entry.wanted : null);
+  }
+
+  private void tell(
+      Entry entry, EffectId id, Run.@Nullable Effect sent, Run.@Nullable Effect right) {
+    Notice last = Objects.requireNonNullElse(notices.get(id), new Notice(0, "", "", ""));
+    boolean isRight = Objects.equals(sent, right);
     Run.Effect about =
-        entry.isRight()
-            ? new Run.Effect(entry.id.name(), last.kind, last.reference, "")
-            : entry.subject();
+        isRight
+            ? new Run.Effect(id.name(), last.kind, last.reference, "")
+            : Objects.requireNonNull(sent == null ? right : sent);
     EffectKind<?> kind = kinds.latest(about.kind());
     if (kind == null || kind.leftHandler().isEmpty()) {
       return;
     }
-    ObjectNode news = Json.MAPPER.createObjectNode().put("id", entry.id.toString());
-    news.set("sent", payloadOf(entry.held));
-    news.set("right", payloadOf(entry.wanted));
+    ObjectNode news = Json.MAPPER.createObjectNode().put("id", id.toString());
+    news.set("sent", payloadOf(sent));
+    news.set("right", payloadOf(right));
     var next =
         new Notice(
-            last.number + 1,
-            about.kind(),
-            about.reference(),
-            entry.isRight() ? "" : Json.write(news));
-    if (!next.news.equals(last.news)) {
-      notices.put(entry.id, next);
+            last.number + 1, about.kind(), about.reference(), isRight ? "" : Json.write(news));
+    if (!next.news.equals(last.news) || !next.reference.equals(last.reference)) {
+      notices.put(id, next);
       results.notify(
-          kind.leftHandler().orElseThrow(),
-          entry,
-          about,
-          entry.id.name() + TOLD + next.number,
-          news);
+          kind.leftHandler().orElseThrow(), entry, about, id.name() + TOLD + next.number, news);
     }
   }
 

@@ -20,7 +20,7 @@ record NoHost(Releases releases) implements Outbox.Host {
 
   @Override
   public void runResult(
-      Origin.Result origin, String key, String handler, String input, boolean again) {
+      Origin.Result origin, String key, String handler, String input, boolean again, long payer) {
     throw readOnly();
   }
 

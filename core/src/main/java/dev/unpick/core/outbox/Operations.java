@@ -126,6 +126,22 @@ final class Operations {
     return compose(release, kind, new Operation(Step.REVERSE, number, part, right), difference);
   }
 
+  /** As {@link Outbox.Host#holder}, and with the plans that have no draft just now. */
+  long holderOf(Entry entry, long earlier) {
+    long holder = host.holder(entry.position(), earlier);
+    for (int i = 0; holder == 0 && i < entry.plans.size(); i++) {
+      holder = host.holder(entry.position(), entry.plans.get(i));
+    }
+    return holder;
+  }
+
+  /** Asks for the permits of all that may share an entry's correction. */
+  void claimWith(Entry carrier) {
+    for (EffectId id : book.gathered(carrier.addressee(), MAX_MERGED)) {
+      var _ = reconciler.mayBeCorrected(book.get(id));
+    }
+  }
+
   void presumeKey(Entry carrier) {
     int number = Objects.requireNonNull(carrier.operation).number;
     PresumedKeys.presume(carrier, number, carrier.key(settings.cluster(), number));
@@ -159,7 +175,7 @@ final class Operations {
       if (!id.equals(carrier.id)
           && new Kinds.Declared(release, kind).equals(kinds.of(member))
           && reconciler.mayBeCorrected(member)
-          && host.holder(member.position(), member.holder) == 0
+          && holderOf(member, member.holder) == 0
           && carrier.detours.isEmpty()
           && member.isUnsure() == carrier.isUnsure()
           && messages.add(reconciler.heldKey(member))) {

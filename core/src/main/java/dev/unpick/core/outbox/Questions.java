@@ -19,8 +19,10 @@ import org.jspecify.annotations.Nullable;
 final class Questions {
   private final Reconciler reconciler;
   private final Kinds kinds;
+  private final Operations operations;
 
-  Questions(Reconciler reconciler, Kinds kinds) {
+  Questions(Reconciler reconciler, Kinds kinds, Operations operations) {
+    this.operations = operations;
     this.kinds = kinds;
     this.reconciler = reconciler;
   }
@@ -73,10 +75,66 @@ final class Questions {
         sent == null ? null : sent.payload(),
         right == null ? null : right.payload(),
         open ? note(entry, carrier, cause) : closingNote(entry, listing),
+        cause == null ? "" : steps(entry),
         cause,
         open || entry.listings.getLast().equals(listing) ? resolutions(entry) : List.of(),
         entry.decisions,
         entry.linkedTo == null ? null : new EffectId(entry.id.action(), entry.linkedTo));
+  }
+
+  /**
+   * Whether the step in question is about a wrong effect, and the right one is to be sent after it.
+   */
+  boolean holdsUpAnother(Entry entry) {
+    if (entry.leftOld || entry.wanted == null || entry.isRight()) {
+      return false;
+    }
+    Operation open = entry.operation;
+    if (entry.held == null) {
+      return open != null && entry.hasOutgrown(open);
+    }
+    if (Review.haveTwoAddressees(entry.held, entry.wanted)) {
+      return true;
+    }
+    if (open != null) {
+      return open.step != Operation.Step.CORRECT && !open.isAdjustment();
+    }
+    return entry.linkedTo == null && entry.holdsAnothers();
+  }
+
+  /** Which step a question is about, and which would follow it. */
+  private String steps(Entry entry) {
+    if (entry.operation == null && entry.isRight()) {
+      return "";
+    }
+    Run.Effect right = entry.wanted;
+    if (entry.leftOld && right != null) {
+      return "This is about sending " + name(right);
+    }
+    Operation open = entry.operation;
+    String step;
+    Run.Effect after;
+    if (entry.held == null) {
+      step = "sending %s";
+      after = entry.subject();
+    } else if (open == null ? operations.adjusts(entry) : open.isAdjustment()) {
+      step = "adjusting %s";
+      after = right;
+    } else if (reconciler.isCorrected(entry)) {
+      step = "correcting %s";
+      after = entry.corrected();
+    } else {
+      step = "taking back %s in full";
+      after = null;
+    }
+    boolean isLast = Objects.equals(right, open == null ? after : open.target);
+    return "This is about "
+        + step.formatted(name(entry.subject()))
+        + (right == null || isLast ? "" : ". The right one follows: " + name(right));
+  }
+
+  private static String name(Run.Effect effect) {
+    return "the %s for %s".formatted(effect.kind(), effect.reference());
   }
 
   /** An adjustment takes back only a part of what was sent. */
@@ -134,6 +192,8 @@ final class Questions {
           case FAILED_LATER -> "The compensation failed after it was confirmed";
           case KIND_MISSING -> "No release on this node declares its kind and receiver";
           case LEFT_BEFORE -> "A person had left it as it is, and a repair has changed it since";
+          case ASKED_BEFORE ->
+              "An earlier step was refused or has failed, and a repair has changed it since";
           case RECEIVER_UNKNOWN ->
               "An earlier release sent it to one of %s, and did not note which"
                   .formatted(kinds.receiversInDoubt(carrier).keySet());

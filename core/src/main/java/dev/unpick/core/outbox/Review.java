@@ -6,6 +6,7 @@ import dev.unpick.model.api.Lead;
 import dev.unpick.model.history.Run;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which of a partition's changed effects hang on something that is still open.
@@ -25,6 +26,10 @@ public record Review(
 
   public static String addresseeOf(Run.Effect effect) {
     return effect.kind() + " " + effect.reference();
+  }
+
+  public static boolean haveTwoAddressees(Run.@Nullable Effect one, Run.@Nullable Effect other) {
+    return one != null && other != null && !addresseeOf(one).equals(addresseeOf(other));
   }
 
   /** What an effect can hang on. */

@@ -2,6 +2,7 @@ package dev.unpick.core.query;
 
 import dev.unpick.core.history.Listings;
 import dev.unpick.core.outbox.EffectView;
+import dev.unpick.core.outbox.Review;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
@@ -169,6 +170,7 @@ final class Affected {
       if (matches(filter, subject.kind(), planned)
           || matches(filter, subject.kind(), Status.PENDING)) {
         var id = new EffectId(new ActionId(evidence.parts.id(), touch.position()), subject.name());
+        Run.Effect held = evidence.outbox.balances().holding(id, wrong);
         items.add(
             new OutsideEffect(
                 id.toString(),
@@ -180,9 +182,11 @@ final class Affected {
                 subject.reference(),
                 Status.PENDING,
                 planned,
-                wrong == null ? null : evidence.parse(wrong.payload()),
+                held == null ? null : evidence.parse(held.payload()),
                 right == null ? null : evidence.parse(right.payload()),
-                ""));
+                right != null && Review.haveTwoAddressees(subject, right)
+                    ? "The right one is the %s for %s".formatted(right.kind(), right.reference())
+                    : ""));
       }
     }
   }

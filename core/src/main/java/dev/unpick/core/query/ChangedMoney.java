@@ -1,8 +1,9 @@
 package dev.unpick.core.query;
 
 import dev.unpick.core.history.Listings;
-import dev.unpick.core.outbox.EffectView;
+import dev.unpick.core.outbox.Balances;
 import dev.unpick.core.outbox.Outbox;
+import dev.unpick.core.outbox.Review;
 import dev.unpick.core.replay.Differences;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Position;
@@ -11,7 +12,6 @@ import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.Query;
 import dev.unpick.model.api.Sum;
 import dev.unpick.model.history.Run;
-import dev.unpick.model.history.Status;
 import dev.unpick.model.view.RepairCost;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,40 +50,53 @@ final class ChangedMoney {
   }
 
   private void add(Touch touch, Run.@Nullable Effect wrong, Run.@Nullable Effect right) {
-    Outbox outbox = evidence.outbox;
-    Amount before = outbox.amountOf(touch.position(), wrong);
-    Amount after = outbox.amountOf(touch.position(), right);
     Run.Effect effect = Objects.requireNonNull(wrong == null ? right : wrong);
     var id = new EffectId(new ActionId(evidence.parts.id(), touch.position()), effect.name());
-    String service = evidence.parts.service().name();
-    Amount.change(before, after)
+    long repair = touch.revision().repair();
+    boolean isPublished = !touch.isDraft() && evidence.outbox.views().find(repair, id) != null;
+    if (Review.haveTwoAddressees(wrong, right)) {
+      addChange(id, wrong, null, isPublished);
+      addChange(id, null, right, isPublished);
+    } else {
+      addChange(id, wrong, right, isPublished);
+    }
+    if (isPublished) {
+      Balances balances = evidence.outbox.balances();
+      balances
+          .toGo(id, repair)
+          .forEach((currency, sum) -> addSums(effect, currency, Sum.ZERO, sum, Sum.ZERO));
+      balances
+          .left(id, repair)
+          .forEach((currency, sum) -> addSums(effect, currency, Sum.ZERO, Sum.ZERO, sum));
+    }
+  }
+
+  private void addChange(
+      EffectId id, Run.@Nullable Effect wrong, Run.@Nullable Effect right, boolean isPublished) {
+    Outbox outbox = evidence.outbox;
+    Position position = id.action().position();
+    Run.Effect effect = Objects.requireNonNull(wrong == null ? right : wrong);
+    outbox
+        .balances()
+        .between(position, wrong, right)
         .forEach(
             (currency, change) -> {
-              EffectView view =
-                  touch.isDraft() ? null : outbox.views().find(touch.revision().repair(), id);
-              boolean isOpen =
-                  view == null
-                      || view.status() == Status.PENDING
-                      || view.status() == Status.AWAITING_DECISION;
-              boolean isLeft = !isOpen && outbox.isLeftWrong(id);
-              kinds.add(
-                  new RepairCost.OfKind(
-                      service,
-                      effect.kind(),
-                      currency,
-                      change,
-                      isOpen ? change : Sum.ZERO,
-                      isLeft ? change : Sum.ZERO,
-                      Sum.ZERO));
+              addSums(effect, currency, change, isPublished ? Sum.ZERO : change, Sum.ZERO);
               items.add(
                   new RepairCost.Item(
                       id.toString(),
-                      service,
+                      evidence.parts.service().name(),
                       effect.kind(),
                       effect.reference(),
                       currency,
-                      Amount.in(currency, before),
-                      Amount.in(currency, after)));
+                      Amount.in(currency, outbox.amountOf(position, wrong)),
+                      Amount.in(currency, outbox.amountOf(position, right))));
             });
+  }
+
+  private void addSums(Run.Effect effect, String currency, Sum changed, Sum toGo, Sum left) {
+    String service = evidence.parts.service().name();
+    kinds.add(
+        new RepairCost.OfKind(service, effect.kind(), currency, changed, toGo, left, Sum.ZERO));
   }
 }

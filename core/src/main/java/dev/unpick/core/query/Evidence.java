@@ -139,7 +139,9 @@ final class Evidence {
                 word ->
                     "%s said %s: %s"
                         .formatted(word.principal(), Words.lower(word.resolution()), word.reason()))
-            .reduce(view.note(), (note, word) -> note.isEmpty() ? word : note + ". " + word));
+            .reduce(
+                view.steps().isEmpty() ? view.note() : view.note() + ". " + view.steps(),
+                (note, word) -> note.isEmpty() ? word : note + ". " + word));
   }
 
   JsonNode parse(String json) {

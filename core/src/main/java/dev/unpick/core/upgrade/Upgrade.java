@@ -23,8 +23,11 @@ public final class Upgrade {
   /** These too meet what the earlier steps have written. */
   private static final List<Conversion> FROM_THIRD = List.of(new EpochPhases());
 
+  /** The fifth format only adds members and tables. */
+  private static final List<Conversion> FROM_FOURTH = List.of();
+
   private static final List<List<Conversion>> BY_FORMAT =
-      List.of(FROM_FIRST, FROM_SECOND, FROM_THIRD);
+      List.of(FROM_FIRST, FROM_SECOND, FROM_THIRD, FROM_FOURTH);
 
   private Upgrade() {}
 

@@ -62,7 +62,7 @@ final class OutboxBenchmark implements Outbox.Host {
     measure(
         name + " live",
         () -> {
-          inBatches(LIVE_BATCH, n -> outbox.requested(wrong.get(n), now), this::exchange);
+          inBatches(LIVE_BATCH, n -> outbox.requested(wrong.get(n), 0, now), this::exchange);
           drain();
         });
     measure(
@@ -168,7 +168,7 @@ final class OutboxBenchmark implements Outbox.Host {
 
   @Override
   public void runResult(
-      Origin.Result origin, String key, String handler, String input, boolean again) {}
+      Origin.Result origin, String key, String handler, String input, boolean again, long payer) {}
 
   @Override
   public String inputOf(Position result) {

@@ -158,7 +158,7 @@ final class Rig implements Outbox.Host {
     var id = new EffectId(new ActionId(1, position), "it");
     var origin = new Origin.Request("ann", List.of(), "", 0);
     actions.put(id, new Action(position, now, origin, "17", "order", 1, run(effect)));
-    outbox.requested(action(id), now);
+    outbox.requested(action(id), 0, now);
     commit();
     return id;
   }
@@ -204,11 +204,22 @@ final class Rig implements Outbox.Host {
   /** Lets time pass, and returns the attempts that are then committed. */
   List<Attempt> after(Duration duration) {
     now += duration.toNanos() / 1000;
+    grantAll();
     outbox.pump(now);
+    while (grantAll()) {
+      outbox.pump(now);
+    }
     commit();
     var attempts = List.copyOf(dispatched);
     dispatched.clear();
     return attempts;
+  }
+
+  /** Does as a coordinator with no limits would. Returns whether anything was asked of it. */
+  private boolean grantAll() {
+    Map<Long, Claimed> asked = outbox.permits().asked();
+    asked.forEach((payer, all) -> outbox.permits().grant(Map.of(payer, all.number())));
+    return !asked.isEmpty();
   }
 
   List<Attempt> soon() {
@@ -347,7 +358,7 @@ final class Rig implements Outbox.Host {
 
   @Override
   public void runResult(
-      Origin.Result origin, String key, String handler, String input, boolean again) {
+      Origin.Result origin, String key, String handler, String input, boolean again, long payer) {
     resultsToRun.add(origin);
     resultInputs.add(input);
   }

@@ -76,6 +76,7 @@ record AdoptedOrders(MemoryCluster cluster, Replicas replicas, Repairs repairs) 
         null,
         List.of(),
         null,
+        null,
         null);
   }
 }

@@ -96,6 +96,7 @@ record Lapsed(
         effect.group("sent"),
         effect.group("right"),
         note,
+        "",
         DOUBTS.keySet().stream().filter(note::startsWith).findAny().map(DOUBTS::get).orElse(null),
         List.of(),
         List.of(),

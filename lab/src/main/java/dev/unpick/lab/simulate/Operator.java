@@ -1,5 +1,6 @@
 package dev.unpick.lab.simulate;
 
+import dev.unpick.model.api.Amount;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Question;
 import dev.unpick.model.api.RepairView;
@@ -244,7 +245,21 @@ final class Operator {
           && (repair.appliedAt == Repairs.NEVER || isLimited)) {
         boolean outdated = !triedToApply.add(id) && !isLimited;
         order(
-            outdated ? new Control.Discard(author(), id) : new Control.Apply(author(), id, null),
+            outdated
+                ? new Control.Discard(author(), id)
+                : new Control.Apply(
+                    author(),
+                    id,
+                    null,
+                    null,
+                    null,
+                    repair.view.moneyLimit() == null
+                        ? null
+                        : Map.of(
+                            SumsAreExact.CURRENCY,
+                            BigDecimal.valueOf(Long.MAX_VALUE),
+                            Amount.UNKNOWN.currency(),
+                            BigDecimal.valueOf(Long.MAX_VALUE))),
             _ -> {});
       }
     }

@@ -67,7 +67,7 @@ record SumsAreExact(Application application, Replicas replicas) implements Check
         .filter(effect -> effect.kind().equals("posting"))
         .collect(
             Collectors.toMap(
-                Run.Effect::name,
+                effect -> List.of(effect.name(), effect.reference()),
                 effect -> Json.read(effect.payload(), JsonNode.class).path("amount").asLong()));
   }
 

@@ -266,6 +266,7 @@ class EffectCheckTest {
             sent == null ? null : Json.write(mail(sent)),
             Json.write(mail(right)),
             "",
+            "",
             cause,
             List.of(),
             List.of(),

@@ -53,8 +53,10 @@ public record Attempt(
    * A handler. Submit {@link #invocation} to the partition, and report {@link #answered}.
    *
    * @param inDoubtSinceMicros see {@link Command.Posting}
+   * @param payer likewise
    */
-  public record Inside(int partition, String handler, long inDoubtSinceMicros) implements Target {}
+  public record Inside(int partition, String handler, long inDoubtSinceMicros, long payer)
+      implements Target {}
 
   public boolean isRetry() {
     return number % (1 << COUNT_BITS) > 1;
@@ -67,7 +69,8 @@ public record Attempt(
             effect.action(),
             amends.isEmpty() ? effect.action().position().clock() : 0,
             amends,
-            inside.inDoubtSinceMicros());
+            inside.inDoubtSinceMicros(),
+            inside.payer());
     return new Command.Invoke(
         Caller.EFFECTS, key, inside.handler(), payload, List.of(), false, posting);
   }

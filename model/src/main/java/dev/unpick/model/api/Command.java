@@ -95,8 +95,10 @@ public sealed interface Command
    * @param clock the versions that have been active since this clock value may take it
    * @param amends the keys of the postings that it takes back
    * @param inDoubtSinceMicros the wall time since which an earlier attempt may have run, or 0
+   * @param payer the repair that its handler's outside effects are charged to, or 0
    */
-  record Posting(ActionId sender, long clock, List<String> amends, long inDoubtSinceMicros) {}
+  record Posting(
+      ActionId sender, long clock, List<String> amends, long inDoubtSinceMicros, long payer) {}
 
   /**
    * A direct edit.
@@ -159,7 +161,12 @@ public sealed interface Command
    */
   record SaveTopology(ClusterTopology topology) implements Command {}
 
-  /** Asks whether an order about outside effects, known by a hash, may be carried out now. */
-  record Endorse(Control.Author author, long subject, int effects, boolean mayBeMoney)
+  /**
+   * Asks whether an order about outside effects, known by a hash, may be carried out now.
+   *
+   * @param questions a hash of what its author was asked
+   */
+  record Endorse(
+      Control.Author author, long subject, long questions, int effects, boolean mayBeMoney)
       implements Command {}
 }

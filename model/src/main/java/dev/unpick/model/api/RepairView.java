@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * @param reversals the later repairs that have ended or restored some of its rulings, oldest first
  * @param outage null unless silent partitions hold it up
  * @param turn null unless another repair is publishing while it is open, or it has overtaken one
+ * @param needed null unless it has ended, and what it has caused since is past its approval. It
+ *     then has all of that, with what has left
  */
 public record RepairView(
     long id,
@@ -48,7 +50,8 @@ public record RepairView(
     @Nullable Draft draft,
     List<Reversal> reversals,
     @Nullable Outage outage,
-    @Nullable Turn turn) {
+    @Nullable Turn turn,
+    @Nullable Total needed) {
 
   /** Whether its outside effects wait for an answer. */
   public boolean waitsForAnswer() {
@@ -64,20 +67,9 @@ public record RepairView(
     return Sum.byName(shares.stream().map(share -> share.tally().money()));
   }
 
-  /** The gross sums that a limit does not allow, each with its currency. */
-  public static List<String> pastLimit(
-      List<Share> shares, @Nullable Map<String, BigDecimal> limit) {
-    return limit == null
-        ? List.of()
-        : moneyOf(shares).entrySet().stream()
-            .filter(
-                sum ->
-                    sum.getValue()
-                            .gross()
-                            .compareTo(limit.getOrDefault(sum.getKey(), BigDecimal.ZERO))
-                        > 0)
-            .map(sum -> sum.getKey() + " " + sum.getValue().gross().toPlainString())
-            .toList();
+  /** What an approval has to allow. */
+  public Total total() {
+    return needed == null ? Total.of(partitions) : needed;
   }
 
   public List<Question> openQuestions() {
@@ -140,7 +132,8 @@ public record RepairView(
         draft,
         reversals,
         outage,
-        turn);
+        turn,
+        needed);
   }
 
   /** A repair's stage. */
@@ -168,22 +161,59 @@ public record RepairView(
     }
   }
 
+  /** Some outside effects, and by currency the money that they move. */
+  public record Total(long outside, Map<String, Sum> money) {
+    public static Total of(List<Share> shares) {
+      return new Total(
+          shares.stream().mapToLong(it -> it.tally().outsideCount()).sum(), moneyOf(shares));
+    }
+
+    /** The gross sums that a limit does not allow, each with its currency. */
+    public List<String> past(@Nullable Map<String, BigDecimal> limit) {
+      return limit == null
+          ? List.of()
+          : money.entrySet().stream()
+              .filter(
+                  sum ->
+                      sum.getValue()
+                              .gross()
+                              .compareTo(limit.getOrDefault(sum.getKey(), BigDecimal.ZERO))
+                          > 0)
+              .map(sum -> sum.getKey() + " " + sum.getValue().gross().toPlainString())
+              .toList();
+    }
+  }
+
   public record Order(String command, String principal, String reason, long atMicros) {}
 
   /**
    * A plan's counts, which an approval can quote.
    *
    * @param after stands for the repairs that were published before it was drafted
+   * @param money by currency. It is null if an earlier release showed the plan
    */
   public record Draft(
-      long after, long undone, long reExecuted, long awaitingDecision, long outside) {
+      long after,
+      long undone,
+      long reExecuted,
+      long awaitingDecision,
+      long outside,
+      @Nullable Map<String, Sum> money) {
     /** Whether it would change more, and live traffic is not all that can have caused that. */
     public boolean hasOutgrown(Draft seen) {
       return after != seen.after
           && (undone > seen.undone
               || reExecuted > seen.reExecuted
               || awaitingDecision > seen.awaitingDecision
-              || outside > seen.outside);
+              || outside > seen.outside
+              || movesMoreThan(seen.money));
+    }
+
+    private boolean movesMoreThan(@Nullable Map<String, Sum> seen) {
+      return money != null
+          && seen != null
+          && money.entrySet().stream()
+              .anyMatch(it -> it.getValue().exceeds(seen.getOrDefault(it.getKey(), Sum.ZERO)));
     }
   }
 

@@ -27,6 +27,12 @@ public record Sum(BigDecimal net, BigDecimal gross) {
     return new Sum(net.negate(), gross.negate());
   }
 
+  /** Whether its gains, or its losses, are greater than another's. */
+  public boolean exceeds(Sum other) {
+    return gross.add(net).compareTo(other.gross.add(other.net)) > 0
+        || gross.subtract(net).compareTo(other.gross.subtract(other.net)) > 0;
+  }
+
   @JsonIgnore
   public boolean isZero() {
     return gross.signum() == 0 && net.signum() == 0;

@@ -84,7 +84,7 @@ final class CounterMachine implements Machine {
       case "hold" -> onHold.run();
       case "tell" -> outputs.add(new Output.Send(Integer.parseInt(input), new byte[] {1}));
       case "dispatch" -> {
-        var target = new Attempt.Inside(Integer.parseInt(input), "add", 0);
+        var target = new Attempt.Inside(Integer.parseInt(input), "add", 0, 0);
         var effect = new EffectId(ACTION, "effect");
         outputs.add(
             new Output.Dispatch(

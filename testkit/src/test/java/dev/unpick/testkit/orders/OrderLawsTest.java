@@ -159,7 +159,7 @@ final class OrderLawsTest {
   /** Returns false for a revocation that is done, which only a new order ends. */
   private static boolean takeBack(Story story, RepairView repair, Step step) {
     if (story.depot.unpick.show(repair).state() == RepairView.State.NEEDS_APPROVAL) {
-      story.depot.unpick.stop(repair);
+      story.depot.stopAndApprove(repair);
     } else if (isRevocation(step.kind)) {
       return false;
     } else {

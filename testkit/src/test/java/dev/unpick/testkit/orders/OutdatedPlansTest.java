@@ -42,7 +42,10 @@ final class OutdatedPlansTest {
     RepairView grown = unpick.await(shown, RepairView.State.PLANNED);
 
     assertThatThrownBy(() -> applyAsShown(shown)).hasMessageContaining("grow since you read it");
-    depot.assertOwed(905);
+    assertThat(depot.owed()).isEqualTo(905);
+    assertThat(depot.card().stream().mapToLong(it -> it).sum())
+        .as("the plan holds the new charge")
+        .isEqualTo(5);
     unpick.finish(applyAsShown(grown));
     depot.assertOwed(0);
   }

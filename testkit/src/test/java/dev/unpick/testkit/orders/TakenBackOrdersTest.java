@@ -75,7 +75,7 @@ final class TakenBackOrdersTest {
     depot.deploy(Depot.ledger(3));
     unpick.patch(Depot.CHARGE, 1, 3);
 
-    unpick.stop(revocation);
+    depot.stopAndApprove(revocation);
 
     depot.assertOwed(1002);
   }
@@ -237,7 +237,7 @@ final class TakenBackOrdersTest {
     unpick.revoke("bot");
     assertThat(depot.owed()).isEqualTo(70);
 
-    unpick.stop(mistake);
+    depot.stopAndApprove(mistake);
 
     depot.assertOwed(1);
   }

@@ -1,0 +1,72 @@
+package dev.unpick.core.outbox;
+
+import dev.unpick.model.Position;
+import dev.unpick.model.api.EffectId;
+import dev.unpick.model.api.Sum;
+import dev.unpick.model.history.Run;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** How far receivers are from what is right, in money by currency. Changes nothing. */
+public final class Balances {
+  private final OutboxStore book;
+  private final Kinds kinds;
+  private final Family family;
+
+  Balances(OutboxStore book, Kinds kinds, Family family) {
+    this.book = book;
+    this.kinds = kinds;
+    this.family = family;
+  }
+
+  /** See {@link Kinds#worthOf}. */
+  public Map<String, Sum> between(
+      Position action, Run.@Nullable Effect from, Run.@Nullable Effect to) {
+    return kinds.worthOf(action, from, to);
+  }
+
+  /**
+   * What an effect's receiver has, or is about to get. An earlier repair may not have got through.
+   */
+  public Run.@Nullable Effect holding(EffectId id, Run.@Nullable Effect recorded) {
+    Entry entry = book.find(id);
+    return entry == null || entry.listings.isEmpty() ? recorded : entry.held;
+  }
+
+  /** What is pending or awaits a decision, of a repair's change to an effect. */
+  public Map<String, Sum> toGo(EffectId id, long repair) {
+    return sum(id, repair, true);
+  }
+
+  /** What a person has left undone of it. */
+  public Map<String, Sum> left(EffectId id, long repair) {
+    return sum(id, repair, false);
+  }
+
+  private Map<String, Sum> sum(EffectId id, long repair, boolean open) {
+    Entry entry = book.find(id);
+    return entry == null
+        ? Map.of()
+        : Sum.byName(family.of(entry).stream().map(member -> lacking(member, repair, open)));
+  }
+
+  private Map<String, Sum> lacking(Entry entry, long repair, boolean open) {
+    Entry.Listing listing = entry.listing(repair);
+    if (listing == null
+        || listing.isOpen() != open
+        || (!open && !entry.isLeftAlone())
+        || entry.listingsFrom(repair).stream()
+            .anyMatch(
+                it ->
+                    Objects.equals(it.right(), entry.held)
+                        || (it.repair() != repair && it.takenBack() != null))) {
+      return Map.of();
+    }
+    // What an earlier repair did not get through is that one's.
+    int place = entry.listings.indexOf(listing);
+    boolean follows = place > 0 && listing.takenBack() == null;
+    Run.Effect from = follows ? entry.listings.get(place - 1).right() : entry.held;
+    return between(entry.position(), from, listing.right());
+  }
+}

@@ -1,0 +1,11 @@
+# A small plan sent an earlier refused refund
+
+**Found** by an outside check of orders and outside effects, by a model. EUR 8,989 left under a limit of 2.
+
+**Cause.** A later repair dropped the question, and the plan compared two replays.
+
+**Fix.** The question is asked anew, and a plan shows what the receiver holds.
+
+**Test.** `PayeesTest.aRefusedRefundStaysWithAPersonThroughALaterRepair`.
+
+**Not checked.** No test was run without the fix, and the first case was not run again on real nodes.

@@ -1,0 +1,11 @@
+# A follow-up escaped every limit
+
+**Found** by an outside check of orders and outside effects, by a model. A rebooking's fee of EUR 90,000 left under a limit of 10.
+
+**Cause.** Follow-ups had no limits.
+
+**Fix.** Each is charged to the approval that caused it, through [permits](N1205-stop-sends-withheld-effects.md).
+
+**Test.** `PermitsTest.aFollowUpIsChargedToTheApprovalThatCausedIt`.
+
+**Not checked.** No test was run without the fix, and the first case was not run again on real nodes.

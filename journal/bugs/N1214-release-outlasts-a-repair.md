@@ -1,0 +1,11 @@
+# A release outlasted a later repair
+
+**Found** by an outside check of orders and outside effects, by a model. A doubtful charge left at once.
+
+**Cause.** Any open listing of a released repair sufficed.
+
+**Fix.** A release covers the epochs that were done by then.
+
+**Test.** None yet.
+
+**Not checked.** No test was run without the fix, and the first case was not run again on real nodes.

@@ -1,0 +1,123 @@
+package dev.unpick.testkit;
+
+import static dev.unpick.model.api.RepairView.State.DONE;
+import static dev.unpick.model.api.RepairView.State.NEEDS_APPROVAL;
+import static dev.unpick.model.api.RepairView.State.PLANNED;
+import static dev.unpick.testkit.Purchases.euros;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.unpick.model.api.Control;
+import dev.unpick.model.api.Outcome;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.history.Ruling;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** All that an approval causes to leave stays within it, and a plan's holds last. */
+final class PermitsTest {
+  private final Purchases shop = new Purchases();
+  private final TestCluster unpick = shop.unpick;
+
+  private void overcharge(String kind) {
+    shop.item("tea", "EUR", 100);
+    unpick.as("bot").set(shop.price, "tea", 200L);
+    shop.buy("ann", "tea", kind);
+  }
+
+  private RepairView revocation(String principal, boolean apply) {
+    return unpick.order(
+        new Control.Revoke(
+            unpick.author(), List.of(new Ruling.Revoke(principal, 0, Long.MAX_VALUE)), apply));
+  }
+
+  @Test
+  void aFollowUpIsChargedToTheApprovalThatCausedIt() {
+    unpick
+        .receivers()
+        .behave(
+            shop.label,
+            it ->
+                Outcome.done(
+                    "{\"fee\":%d}".formatted(it.payload().contains("200") ? 1 : 9_000_001)));
+    overcharge("label");
+
+    RepairView repair = shop.apply("olga", unpick.plan("bot"), null, euros(10));
+    unpick.cluster().groups().forEach(Group::restart);
+    shop.runFor(10);
+
+    assertThat(shop.cents(shop.transfer)).containsExactly(1L);
+    assertThat(unpick.show(repair).state()).isEqualTo(NEEDS_APPROVAL);
+    assertThatThrownBy(() -> shop.apply("olga", repair, null, null))
+        .hasMessageContaining("EUR 90001.00 gross");
+    assertThat(shop.apply("olga", repair, null, euros(90_001)).settled()).isTrue();
+    assertThat(shop.cents(shop.transfer)).containsExactly(1L, -1L, 9_000_001L);
+  }
+
+  @Test
+  void soIsWhatAPostingsHandlerPays() {
+    overcharge("posting");
+
+    RepairView repair = shop.apply("olga", unpick.plan("bot"), 1L, null);
+
+    assertThat(shop.cents(shop.transfer)).containsExactly(200L);
+    assertThat(shop.apply("olga", repair, 3L, null).state()).isEqualTo(DONE);
+    assertThat(shop.cents(shop.transfer)).containsExactly(200L, -200L, 100L);
+  }
+
+  @Test
+  void andWhatACallPaysThatWasChangedOnItsWay() {
+    shop.item("tea", "EUR", 10_000_000);
+    unpick.as("bot").set(shop.price, "tea", 1L);
+    unpick.settleAfterEachWrite(false);
+    Group customs = unpick.cluster().partitionOf("customs", "foreigner");
+    customs.stop(0);
+    shop.buy("foreigner", "tea", "transfer");
+
+    RepairView repair = shop.apply("olga", revocation("bot", false), null, euros(5));
+    customs.start();
+    shop.runFor(10);
+
+    assertThat(shop.cents(shop.transfer)).isEmpty();
+    shop.apply("olga", unpick.show(repair), null, euros(100_000));
+    assertThat(shop.cents(shop.transfer)).containsExactly(10_000_000L);
+  }
+
+  @Test
+  void aStopSendsNothingThatWasWithheld() {
+    shop.item("tea", "EUR", 100);
+    unpick.as("bot", "model=v7").set(shop.price, "tea", 200L);
+    shop.buy("ann", "tea", "transfer");
+    RepairView withheld = shop.apply("olga", revocation("bot", false), 0L, null);
+    shop.apply("olga", revocation("model=v7", false), 0L, null);
+
+    unpick.order(new Control.Stop(unpick.author(), withheld.id()));
+    shop.runFor(10);
+
+    assertThat(shop.cents(shop.transfer)).containsExactly(200L);
+    RepairView takeBack = unpick.order(new Control.Show(3));
+    assertThat(takeBack.state()).isEqualTo(NEEDS_APPROVAL);
+    shop.apply("olga", takeBack, 1L, null);
+    assertThat(shop.cents(shop.transfer)).containsExactly(200L, -200L, 100L);
+  }
+
+  @Test
+  void aPlanHoldsUnsentPaymentsWhileItHasNoDraft() {
+    shop.transfer.limitedTo(4);
+    overcharge("transfer");
+    unpick.settleAfterEachWrite(false);
+    for (int i = 0; i < 400; i++) {
+      shop.buy("ann", "tea", "transfer");
+    }
+    unpick.await(revocation("bot", false), PLANNED);
+    shop.runFor(1);
+    int sent = shop.cents(shop.transfer).size();
+
+    for (int i = 0; i < 8; i++) {
+      revocation("idle" + i, false);
+    }
+    shop.runFor(20);
+
+    assertThat(shop.cents(shop.transfer)).hasSize(sent).hasSizeLessThan(400);
+  }
+}
