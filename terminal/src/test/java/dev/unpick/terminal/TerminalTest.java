@@ -67,7 +67,8 @@ class TerminalTest {
         new RepairView.Outage(
             List.of("billing/0"), true, List.of("shop.orders.total", "post.parcels")),
         null,
-        null);
+        null,
+        List.of());
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.unpick.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Status;
 import dev.unpick.model.view.EffectFilter;
 import dev.unpick.model.view.OutsideCount;
@@ -112,37 +113,28 @@ final class CorrectOnceTest {
   }
 
   @Test
-  void nothingGoesOnWaitingForADecisionThatLapsesAfterTheReview() {
-    unpick.as("bot").set(shop.price, "tea", 10_000L);
-    Actor clerk = unpick.as("clerk");
-    for (int product = 400; product >= 0; product--) {
-      clerk.read(shop.price, "tea");
-      clerk.upsert(
-          shop.price.table(),
-          product == 0 ? "tea" : "p" + product,
-          Map.of(shop.price.name(), 10_001));
-    }
-    runDays(20);
-    unpick.as("web").call(shop.open, new Refunds.Return("ann", "r1"));
-    unpick.as("web").call(shop.approve, new Refunds.Return("ann", "r1"));
-    shop.overcredit("ann");
-    unpick.as("cron").call(shop.pay, new Refunds.Customer("ann"));
+  void whatWaitsForAForgottenDecisionNeverLeavesByItself() {
+    shop.overpay("ann");
     unpick.revoke("bot");
-    assertThat(pending()).isNotEmpty();
-    unpick
-        .cluster()
-        .setConditions(
-            new Conditions() {
-              @Override
-              public long tickDelay(int group) {
-                return 200_000;
-              }
-            });
 
-    runDays(19);
+    runDays(39);
 
-    assertThat(unpick.decisions()).isEmpty();
-    assertThat(pending()).isEmpty();
+    assertThat(shop.payments("ann")).containsExactly(20_000L);
+    shop.answer("undo");
+    assertThat(shop.payments("ann")).containsExactly(20_000L, -20_000L, 1000L);
+  }
+
+  @Test
+  void aReleaseDoesNotCoverALaterRepairsChange() {
+    unpick.as("temp").call(shop.credit, new Refunds.Amount("ann", 7));
+    shop.overpay("ann");
+    unpick.revoke("bot");
+    RepairView later = unpick.plan("temp");
+    shop.operator.release(1, new ReleaseOrder("urgent", null, null));
+
+    unpick.apply(later);
+
+    assertThat(shop.payments("ann")).containsExactly(20_007L);
   }
 
   private void runDays(int days) {

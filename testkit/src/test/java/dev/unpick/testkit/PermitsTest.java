@@ -120,4 +120,29 @@ final class PermitsTest {
 
     assertThat(shop.cents(shop.transfer)).hasSize(sent).hasSizeLessThan(400);
   }
+
+  @Test
+  void aLimitCountsEffectsWhoseDoubtWasSettledAfterTheDraft() {
+    unpick.receivers().behave(shop.transfer, _ -> Outcome.unknown("No answer"));
+    overcharge("transfer");
+    shop.buy("ann", "tea", "transfer");
+    RepairView plan = unpick.plan("bot");
+    unpick.receivers().behave(shop.transfer, _ -> Outcome.done(""));
+    shop.answer("happened");
+
+    assertThat(shop.apply("olga", plan, 1L, null).state()).isEqualTo(NEEDS_APPROVAL);
+    assertThat(shop.cents(shop.transfer)).doesNotContain(-200L);
+  }
+
+  @Test
+  void aRepairNamesItsFollowUps() {
+    unpick
+        .receivers()
+        .behave(
+            shop.label,
+            it -> Outcome.done("{\"fee\":%d}".formatted(it.payload().contains("200") ? 2 : 1)));
+    overcharge("label");
+
+    assertThat(unpick.revoke("bot").followUps()).containsExactly(2L);
+  }
 }

@@ -13,8 +13,12 @@ import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Outcome;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Ruling;
+import dev.unpick.model.view.QuestionItem;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An approval or an answer counts only for what its author saw. Over EUR 50 it takes two. */
 final class WhatApproversSawTest {
@@ -107,6 +111,112 @@ final class WhatApproversSawTest {
     shop.answer("bob", shop.onlyGroup(), "leave");
 
     assertThatAwaitsAnother("bob", "send");
+  }
+
+  @Test
+  void theFirstOfTwoWordsIsOnRecord_andIsListedIfItsAuthorIsRevoked() {
+    unpick.receivers().behave(shop.charge, _ -> Outcome.refused("No"));
+    shop.apply("bob", shop.apply("cy", unpick.plan("bot"), null, null), null, null);
+    assertThatAwaitsAnother("ann", "leave");
+    shop.answer("bob", shop.onlyGroup(), "leave");
+
+    assertThat(standingOrdersOf("ann"))
+        .singleElement()
+        .asString()
+        .contains("resolve leave, if another");
+  }
+
+  @Test
+  void aRevokedOperatorsAnswersAndOrdersAreListed() {
+    unpick.receivers().behave(shop.charge, _ -> Outcome.refused("No"));
+    shop.apply("bob", shop.apply("ann", unpick.plan("bot"), null, null), null, null);
+    assertThatAwaitsAnother("ann", "happened");
+    shop.answer("bob", shop.onlyGroup(), "happened");
+    unpick.order(new Control.Unblock(new Control.Author("bob", "Harmless", ""), "bot"));
+    unpick.cluster().coordinator().restart();
+
+    assertThat(standingOrdersOf("bob"))
+        .hasSize(3)
+        .contains("Repair 1: apply by bob: Read it", "Repair 2: unblock by bob: Harmless")
+        .anyMatch(it -> it.contains("resolve happened"));
+  }
+
+  private List<String> standingOrdersOf(String operator) {
+    return unpick.revoke(operator).openQuestions().stream()
+        .flatMap(it -> unpick.listed(it).stream())
+        .map(QuestionItem::note)
+        .toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void liveTrafficAndAnUnrelatedRepairVoidNoApproval(boolean trafficComesFirst) {
+    RepairView plan = shop.apply("ann", unpick.plan("bot"), null, null);
+    if (trafficComesFirst) {
+      shop.buy("cy", "tea", "charge");
+    }
+    unpick.revoke("idle");
+    unpick.await(plan, PLANNED);
+    shop.buy("dee", "tea", "charge");
+
+    assertThat(shop.apply("bob", unpick.show(plan), null, null).state()).isEqualTo(DONE);
+  }
+
+  @Test
+  void aPlanThatWasAppliedInAnOutageSaysAfterwardsThatOneIsEnough() {
+    Group away = unpick.cluster().partitionOf("customs", "any");
+    away.stop(0);
+    RepairView plan = unpick.startRevoking("idle");
+    shop.runFor(10);
+    assertThat(unpick.show(plan).hasLapsed()).isTrue();
+
+    away.start();
+    shop.runFor(10);
+
+    assertThat(unpick.show(plan).hasLapsed()).isFalse();
+    assertThat(shop.apply(unpick.author().principal(), unpick.show(plan), null, null).state())
+        .isEqualTo(DONE);
+  }
+
+  @Test
+  void oneOperatorCannotPassThePolicyInPieces() {
+    assertThat(refundTwentyEuros("a", "ann").state()).isEqualTo(DONE);
+    assertThat(refundTwentyEuros("b", "ann").state()).isEqualTo(DONE);
+    unpick.cluster().coordinator().restart();
+
+    RepairView third = refundTwentyEuros("c", "ann");
+
+    assertThat(third.state()).isEqualTo(PLANNED);
+    assertThat(shop.apply("bob", third, null, null).state()).isEqualTo(DONE);
+    assertThat(refundTwentyEuros("d", "bob").state()).isEqualTo(DONE);
+    unpick.cluster().timeline().jump(Duration.ofHours(26));
+    assertThat(refundTwentyEuros("e", "ann").state()).isEqualTo(DONE);
+  }
+
+  private RepairView refundTwentyEuros(String item, String operator) {
+    shop.item(item, "EUR", 100);
+    unpick.as("pricer-" + item).set(shop.price, item, 2100L);
+    shop.buy("cy", item, "charge");
+    return shop.apply(operator, unpick.plan("pricer-" + item), null, null);
+  }
+
+  @Test
+  void whatTwoHaveAppliedTakesTwoToStop() {
+    RepairView plan = shop.apply("ann", unpick.plan("bot"), 1L, null);
+    shop.buy("cy", "tea", "charge");
+    assertThat(shop.apply("bob", unpick.show(plan), null, null).state()).isEqualTo(NEEDS_APPROVAL);
+
+    stop("ann", plan);
+    stop("ann", plan);
+    assertThat(unpick.get(shop.price, "tea")).isEqualTo(100);
+
+    stop("cy", plan);
+    assertThat(unpick.get(shop.price, "tea")).isEqualTo(10_000);
+  }
+
+  private void stop(String operator, RepairView repair) {
+    unpick.order(new Control.Stop(new Control.Author(operator, "A mistake", ""), repair.id()));
+    shop.runFor(10);
   }
 
   private void assertThatAwaitsAnother(String operator, String choice) {

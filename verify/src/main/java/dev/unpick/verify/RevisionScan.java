@@ -62,6 +62,10 @@ final class RevisionScan {
                   for (String name : changedEffects(before, revision.run())) {
                     var effect = new EffectId(id, name);
                     countEffect(effect, outbox.views().find(repair, effect));
+                    outbox
+                        .views()
+                        .offshootsOf(repair, effect)
+                        .forEach(it -> countEffect(it.id(), it));
                   }
                 }
                 before = revision.run();
@@ -80,7 +84,8 @@ final class RevisionScan {
   }
 
   private synchronized void countAction(Revised entry, Revision revision) {
-    actions.merge(revision.status(), 1L, Long::sum);
+    int resolving = entry.resolving(entry.revisions().indexOf(revision));
+    actions.merge(entry.revisions().get(resolving).status(), 1L, Long::sum);
     withoutCode += revision.awaitsCode() ? 1 : 0;
     if (entry.revisions().getLast().repair() != repair) {
       replaced++;

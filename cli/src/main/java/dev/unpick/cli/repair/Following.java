@@ -105,6 +105,14 @@ public record Following(Terminal terminal, Connection connection, long id) {
       steps.add("unpick repair effects " + id + " --outside --status pending");
       steps.add("unpick repair release " + id + " --reason TEXT");
     }
+    List<Long> waiting =
+        toTheEnd
+            ? summary.repair().followUps().stream().filter(this::awaitsPerson).toList()
+            : List.of();
+    for (long followUp : waiting) {
+      terminal.say("\nIts follow-up, repair %d, awaits a person.".formatted(followUp));
+      steps.add("unpick repair show " + followUp);
+    }
     if (summary.repair().hasLapsed()) {
       terminal.say("\nIt needs another approval. " + summary.repair().orders().getLast().reason());
     }
@@ -113,7 +121,17 @@ public record Following(Terminal terminal, Connection connection, long id) {
     }
     return new Outcome(
         summary,
-        toTheEnd && (effectsWait || effectsAreHeld || !summary.repair().openQuestions().isEmpty()));
+        toTheEnd
+            && (effectsWait
+                || effectsAreHeld
+                || !waiting.isEmpty()
+                || !summary.repair().openQuestions().isEmpty()));
+  }
+
+  private boolean awaitsPerson(long followUp) {
+    return !connection.repair(followUp).openQuestions().isEmpty()
+        || connection.listings().outsideCounts(followUp).stream()
+            .anyMatch(it -> it.count(Status.AWAITING_DECISION) > 0 || it.waiting() > 0);
   }
 
   /** Empty until the repair is published, and while a partition does not answer. */
@@ -165,7 +183,9 @@ public record Following(Terminal terminal, Connection connection, long id) {
         if (!repair.waitsForAnswer()) {
           steps.add(apply);
         }
-        steps.add("unpick repair stop " + id + " --reason TEXT");
+        if (repair.needed() == null) {
+          steps.add("unpick repair stop " + id + " --reason TEXT");
+        }
       }
       case DONE -> {
         if (asks) {

@@ -36,7 +36,8 @@ class ShownPlansTest {
         List.of(),
         null,
         null,
-        null);
+        null,
+        List.of());
   }
 
   @Test

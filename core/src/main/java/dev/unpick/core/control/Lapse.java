@@ -3,9 +3,9 @@ package dev.unpick.core.control;
 import dev.unpick.model.codec.Codec;
 
 /**
- * What partitions must know so that nobody's silence keeps history for ever.
+ * What partitions must know of decisions and lists whose history has expired.
  *
- * @param before whatever still waits for a person before this clock value lapses
+ * @param before a decision about an action before this clock value can no longer be answered
  * @param repair the one whose question lists what lapses
  * @param listsFrom open questions need the lists that have changed since this clock value
  */

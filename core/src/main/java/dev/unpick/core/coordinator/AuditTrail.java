@@ -15,6 +15,7 @@ import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Tables;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -59,7 +60,7 @@ final class AuditTrail {
         });
   }
 
-  private AuditEntry add(AuditCommand.Note note, long now) {
+  AuditEntry add(AuditCommand.Note note, long now) {
     Control.Author author = note.author();
     long order = Hashes.of(0, Json.write(note));
     Long earlier = author.idempotencyKey().isEmpty() ? null : numbersByOrder.get(order);
@@ -91,7 +92,14 @@ final class AuditTrail {
     return Objects.requireNonNullElse(verifications.get(repair), List.<Long>of()).stream();
   }
 
-  private AuditEntry entry(long number) {
+  /** It holds one entry at a time. */
+  void forEach(Consumer<AuditEntry> visitor) {
+    for (long number = 1; number <= count.get(); number++) {
+      visitor.accept(Objects.requireNonNull(entries.read(number)));
+    }
+  }
+
+  AuditEntry entry(long number) {
     return Objects.requireNonNull(entries.get(number));
   }
 

@@ -4,25 +4,22 @@ import dev.unpick.core.control.Lapse;
 import dev.unpick.core.control.Report;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.api.Control;
-import dev.unpick.model.api.Query;
 import dev.unpick.model.topology.Safeguards;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
- * Moves the horizon, before which history is not repairable. What waits for a person holds it back
- * for a time of grace, and then lapses.
+ * Moves the horizon, before which history is not repairable. What waits for a person holds it back,
+ * since any later action may depend on the answer.
  */
 final class Expiry {
   private static final Control.Author AUTHOR =
-      new Control.Author("$unpick", "Old history was being kept past its limit", "");
+      new Control.Author(
+          "$unpick", "A partition went back to decisions whose history has expired", "");
 
   /** The horizon moves in this many steps over one period of retention. */
   private static final int STEPS = 720;
-
-  /** Lapses are rarer, since each is a repair with a question, and has all plans drafted again. */
-  private static final int LAPSE_STEPS = 30;
 
   private final RepairStore repairStore;
   private final Reports reports;
@@ -47,10 +44,9 @@ final class Expiry {
     return new Lapse(state.lapsedBefore, state.lapsedBy, state.listsFrom);
   }
 
-  Query.Overdue overdue() {
-    return new Query.Overdue(
-        TimeUnit.MICROSECONDS.toSeconds(overdueMicros),
-        TimeUnit.MICROSECONDS.toSeconds(graceMicros()));
+  /** How far history is being kept past its retention. */
+  long overdueSeconds() {
+    return TimeUnit.MICROSECONDS.toSeconds(overdueMicros);
   }
 
   /** Call it between repairs, once every partition has reported the last one done. */
@@ -75,21 +71,19 @@ final class Expiry {
     if (horizon > firstClock && horizon - state.horizon > retentionMicros / STEPS) {
       moveTo(horizon);
     }
-    if (allAreHeard
-        && overdueMicros > graceMicros()
-        && due - graceMicros() - state.lapsedBefore > retentionMicros / LAPSE_STEPS) {
+    long pinned = reports.least(Report::pinClock);
+    if (allAreHeard && pinned > 0 && pinned < state.horizon && state.lapsedBefore < state.horizon) {
       Repair repair = repairStore.create(Repair.Kind.FOLLOW_UP, List.of(), AUTHOR, now);
 
       repairStore.approve(repair);
-      repairStore.amend().lapsedBefore = due - graceMicros();
+      repairStore.amend().lapsedBefore = state.horizon;
       repairStore.amend().lapsedBy = repair.id;
     }
   }
 
   private long pinClock(CoordinatorState state) {
-    long ofPlans = repairStore.open().isEmpty() ? Long.MAX_VALUE : state.lapsedBefore;
-    long ofQuestions =
-        Math.max(state.lapsedBefore, repairStore.questions().pinClock(state.lapsedBefore));
+    long ofPlans = repairStore.open().isEmpty() ? Long.MAX_VALUE : state.horizon;
+    long ofQuestions = repairStore.questions().pinClock();
     return Math.min(reports.least(Report::pinClock), Math.min(ofPlans, ofQuestions));
   }
 
@@ -97,9 +91,5 @@ final class Expiry {
     repairStore.amend().horizon = horizon;
     repairStore.amend().listsFrom = repairStore.questions().expireBefore(horizon);
     repairStore.open().forEach(repairStore::redraft);
-  }
-
-  private long graceMicros() {
-    return safeguards.get().retentionMicros() / 4;
   }
 }

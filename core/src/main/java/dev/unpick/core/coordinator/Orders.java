@@ -26,6 +26,7 @@ final class Orders {
 
   private final RepairStore repairStore;
   private final SecondApproval second;
+  private final StandingOrders standing;
   private final PrincipalOrders principals;
   private final RepairOrders courses;
   private final VerdictOrders verdicts;
@@ -38,11 +39,13 @@ final class Orders {
       RepairStore repairStore,
       Reversals reversals,
       SecondApproval second,
+      StandingOrders standing,
       OrderPositions moments,
       Catalog catalog,
       Function<Repair, RepairView> views) {
     this.repairStore = repairStore;
     this.second = second;
+    this.standing = standing;
     known =
         staging.table(
             Spaces.CONTROL,
@@ -56,6 +59,16 @@ final class Orders {
 
   /** Returns the repair that it has made or changed. */
   Repair take(Control order, long now) {
+    long last = repairStore.coordinatorState().lastRepair;
+    Repair repair = carryOut(order, now);
+    if (repair.id > last) {
+      standing.ask(repairStore, repair, now);
+    }
+    standing.note(repair);
+    return repair;
+  }
+
+  private Repair carryOut(Control order, long now) {
     return switch (order) {
       case Control.Revoke c -> once(c.asGiven(), c.author(), () -> principals.revoke(c, now));
       case Control.Reinstate c -> once(c, c.author(), () -> principals.reinstate(c, now));

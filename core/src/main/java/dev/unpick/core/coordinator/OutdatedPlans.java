@@ -12,7 +12,20 @@ import org.jspecify.annotations.Nullable;
 record OutdatedPlans(RepairStore repairStore) {
   /** Call it for each open repair in each step. */
   void review(Repair repair, @Nullable RepairProgress course, long now) {
-    if (repairStore.mayHaveOutgrown(repair) && course != null && course.hasCaughtUp()) {
+    RepairView.Draft approved = repair.approvedDraft;
+    if (approved == null
+        || course == null
+        || !course.hasCaughtUp()
+        || repair.epoch() < repairStore.coordinatorState().lastDone) {
+      return;
+    }
+    boolean awaitsAnother = repair.phase() == Phase.PLAN && !repair.approvers.isEmpty();
+    if (approved.after() == repairStore.coordinatorState().lastDone) {
+      if (awaitsAnother || repair.phase() == Phase.QUEUED) {
+        // Only live traffic has added to it. This is stored when the draft is dropped.
+        repair.approvedDraft = course.draft();
+      }
+    } else if (awaitsAnother || repairStore.mayHaveOutgrown(repair)) {
       compare(repair, course.draft(), now);
     }
   }
@@ -79,20 +92,18 @@ record OutdatedPlans(RepairStore repairStore) {
     }
   }
 
-  private void compare(Repair queued, RepairView.Draft draft, long now) {
-    if (draft.hasOutgrown(Objects.requireNonNull(queued.approvedDraft))) {
-      String why =
-          "Another repair made it grow after it was approved. Read it, and apply it again.";
-      queued.record("lapse", because(why), now);
-      queued.approvedDraft = null;
-      queued.approvers.clear();
-      queued.outsideLimit = null;
-
-      repairStore.move(queued, Phase.PLAN);
-    } else {
-      queued.approvedDraft = draft;
-      repairStore.save(queued);
+  private void compare(Repair repair, RepairView.Draft draft, long now) {
+    if (draft.hasOutgrown(Objects.requireNonNull(repair.approvedDraft))) {
+      String why = "It has grown while another repair was published. Read it, and apply it again.";
+      repair.record("lapse", because(why), now);
+      repair.approvers.clear();
+      repair.outsideLimit = null;
+      if (repair.phase() == Phase.QUEUED) {
+        repairStore.move(repair, Phase.PLAN);
+      }
     }
+    repair.approvedDraft = draft;
+    repairStore.save(repair);
   }
 
   private static Control.Author because(String reason) {

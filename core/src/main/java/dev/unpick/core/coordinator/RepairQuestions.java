@@ -55,8 +55,6 @@ final class RepairQuestions {
   /** Negative if it has to be worked out again. */
   private long pinClock = -1;
 
-  private long pinnedAfter;
-
   private record OfRepair(long repair, List<StoredQuestion> questions) {}
 
   RepairQuestions(Staging staging, RepairStore repairStore) {
@@ -224,13 +222,11 @@ final class RepairQuestions {
         && !RepairProgress.exceedsApproval(repair, repair.shares);
   }
 
-  /** History from here on is needed by an open question that has not lapsed. */
-  long pinClock(long lapsedBefore) {
+  /** History from here on is needed by an open question. */
+  long pinClock() {
     openByRepair();
-    if (pinClock < 0 || pinnedAfter != lapsedBefore) {
-      pinnedAfter = lapsedBefore;
-      pinClock =
-          firstClock(it -> it.kind() != Question.Kind.LAPSED && it.askedMicros() >= lapsedBefore);
+    if (pinClock < 0) {
+      pinClock = firstClock(it -> it.kind() != Question.Kind.LAPSED);
     }
     return pinClock;
   }

@@ -5,6 +5,7 @@ import dev.unpick.core.state.Staging;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
 import java.util.List;
 
 /** Builds the coordinator's indexes for a store from before them. */
@@ -13,7 +14,7 @@ public final class StoredRepairs {
 
   /** It holds one repair at a time. */
   public static void index(Staging staging) {
-    var deciders = new Deciders(staging);
+    var deciders = new AuthorIndex(staging, Tables.Control.REPAIRS_BY_DECIDER);
     var doneByEpoch = Redos.doneByEpoch(staging);
     byte[] stored;
     for (long id = 1; (stored = staging.store().get(Spaces.REPAIRS, Keys.of(id))) != null; id++) {

@@ -24,7 +24,7 @@ record Waits(
     Function<Repair, @Nullable RepairProgress> courses) {
   private static final int HOLDERS_NAMED = 4;
 
-  Query.RepairWaits answer(Query.ShowRepairWaits query, Query.Overdue history, long now) {
+  Query.RepairWaits answer(Query.ShowRepairWaits query, long overdueSeconds, long now) {
     var waits = new ArrayList<OfRepair>();
     for (Repair repair : repairStore.open()) {
       RepairProgress course = courses.apply(repair);
@@ -69,7 +69,7 @@ record Waits(
       Repair repair = repairStore.find(id);
       ages.put(id, repair == null || repair.phase().isOpen() ? 0 : age(repair, now));
     }
-    return new Query.RepairWaits(waits, ages, history);
+    return new Query.RepairWaits(waits, ages, overdueSeconds);
   }
 
   private String describe(Map<Integer, String> holders) {

@@ -60,7 +60,7 @@ public final class BacklogReport {
             .distinct()
             .toList();
     boolean withRepairs = groups.contains(Catalog.COORDINATOR);
-    var waits = new Query.RepairWaits(List.of(), Map.of(), new Query.Overdue(0, 0));
+    var waits = new Query.RepairWaits(List.of(), Map.of(), 0);
     if (withRepairs || !makers.isEmpty()) {
       var ask = new Leaders.Ask(Catalog.COORDINATOR, new Query.ShowRepairWaits(makers));
       Reply reply = partitions.tryAll(List.of(ask)).getFirst();
@@ -74,11 +74,10 @@ public final class BacklogReport {
     repairs.forEach(this::judge);
     if (withRepairs) {
       note(
-          waits.history().seconds(),
+          waits.overdueSeconds(),
           FORGOTTEN,
           "History has been kept past its retention",
-          "whatever holds it by waiting for a person lapses at "
-              + span(waits.history().limitSeconds()));
+          "disks fill until the oldest decision, question or plan is answered");
     }
     var backlogs = new ArrayList<Backlogs.OfPartition>();
     for (var each : queues.entrySet()) {

@@ -74,9 +74,11 @@ public final class Inspection implements Inspector {
     return Summaries.withExamples(partitions, partitions.repair(repair));
   }
 
-  /** A summary without examples. It asks only the coordinator, so it is cheap to poll. */
+  /**
+   * A summary as published, without examples. It asks only the coordinator, so it is cheap to poll.
+   */
   public RepairSummary counts(long repair) {
-    return Summaries.of(partitions, partitions.repair(repair), List.of(), List.of());
+    return Summaries.of(partitions, partitions.repair(repair), List.of(), List.of(), Map.of());
   }
 
   @Override
@@ -149,7 +151,8 @@ public final class Inspection implements Inspector {
   }
 
   public RepairView release(long repair, ReleaseOrder order, Control.Author author) {
-    return Releasing.carryOut(partitions, author, repair, order);
+    return Releasing.carryOut(
+        partitions, author.through(inbox.viewer.caller().via()), repair, order);
   }
 
   private static boolean counts(Map<String, ?> byName, @Nullable String name) {
@@ -248,7 +251,7 @@ public final class Inspection implements Inspector {
 
   /** The caller checks that the author is an operator. */
   public RepairView patch(Control.Author author, PatchOrder order) {
-    return Patching.carryOut(partitions, author, order);
+    return Patching.carryOut(partitions, author.through(inbox.viewer.caller().via()), order);
   }
 
   @Override

@@ -147,7 +147,11 @@ record Resolving(
     if (ids.size() > MOST_IDS_ON_RECORD) {
       what += ", and " + (ids.size() - MOST_IDS_ON_RECORD) + " more";
     }
-    var note = new AuditCommand.Note(author, "resolve", order.choice() + extent + ": " + what);
+    var note =
+        new AuditCommand.Note(
+            author.through(inbox.viewer.caller().via()),
+            "resolve",
+            order.choice() + extent + ": " + what);
     partitions.askAll(List.of(new Leaders.Ask(Catalog.COORDINATOR, note)), Reply.Audit.class);
   }
 

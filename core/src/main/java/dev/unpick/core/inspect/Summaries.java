@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 
@@ -20,6 +21,9 @@ import java.util.TreeMap;
 final class Summaries {
   private static final int EXAMPLES_PER_SERVICE = 5;
   private static final Tally.Actions NO_ACTIONS = new Tally.Actions(0, 0, 0);
+
+  private static final Tally.Actions NOW_UNDONE = new Tally.Actions(1, 0, -1);
+  private static final Tally.Actions NOW_RE_EXECUTED = new Tally.Actions(0, 1, -1);
 
   private Summaries() {}
 
@@ -39,14 +43,45 @@ final class Summaries {
         silent.add(partitions.catalog.groupName(affected.get(i)));
       }
     }
-    return of(partitions, repair, examples, silent);
+    return of(partitions, repair, examples, silent, settled(partitions, repair, silent));
+  }
+
+  /** By service and handler, what answers have changed in the counts since they were published. */
+  private static Map<String, Map<String, Tally.Actions>> settled(
+      Partitions partitions, RepairView repair, List<String> silent) {
+    var changes = new TreeMap<String, Map<String, Tally.Actions>>();
+    List<Integer> askers =
+        repair.partitions().stream()
+            .filter(it -> repair.doneMicros() != 0 && it.uncounted() == null)
+            .filter(
+                it ->
+                    it.tally().actions().values().stream()
+                        .anyMatch(counts -> counts.awaitingDecision() > 0))
+            .map(RepairView.Share::partition)
+            .filter(it -> !silent.contains(partitions.catalog.groupName(it)))
+            .toList();
+    new Gathering(partitions)
+        .readAll(
+            askers,
+            Integer.MAX_VALUE,
+            cursor -> new Query.CountSettled(repair.id(), cursor),
+            Query.Settlements.class,
+            (partition, it) ->
+                changes
+                    .computeIfAbsent(partitions.service(partition), _ -> new TreeMap<>())
+                    .merge(
+                        it.handler(),
+                        it.isUndone() ? NOW_UNDONE : NOW_RE_EXECUTED,
+                        Summaries::plus));
+    return changes;
   }
 
   static RepairSummary of(
       Partitions partitions,
       RepairView repair,
       List<AffectedAction> examples,
-      List<String> silent) {
+      List<String> silent,
+      Map<String, Map<String, Tally.Actions>> settled) {
     var services = new ArrayList<RepairSummary.Impact>();
     var flows = new ArrayList<RepairSummary.Flow>();
     for (Deployment deployment : partitions.catalog.services()) {
@@ -56,7 +91,8 @@ final class Summaries {
               .filter(share -> partitions.service(share.partition()).equals(service))
               .map(RepairView.Share::tally)
               .toList();
-      RepairSummary.Impact impact = impact(service, tallies, examples);
+      RepairSummary.Impact impact =
+          impact(service, tallies, examples, settled.getOrDefault(service, Map.of()));
       if (impact.actions().total() > 0) {
         services.add(impact);
       }
@@ -83,8 +119,11 @@ final class Summaries {
   }
 
   private static RepairSummary.Impact impact(
-      String service, List<Tally> tallies, List<AffectedAction> examples) {
-    var handlers = new TreeMap<String, Tally.Actions>();
+      String service,
+      List<Tally> tallies,
+      List<AffectedAction> examples,
+      Map<String, Tally.Actions> settled) {
+    var handlers = new TreeMap<>(settled);
     var outside = new TreeMap<String, Tally.Outside>();
     for (Tally tally : tallies) {
       tally.actions().forEach((name, counts) -> handlers.merge(name, counts, Summaries::plus));

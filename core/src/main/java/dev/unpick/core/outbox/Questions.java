@@ -36,11 +36,6 @@ final class Questions {
     return view(entry, last != null && last.isOpen() ? last : null, entry.subject());
   }
 
-  /** Shows what the receiver has by now, or may have. What a repair took back is not among that. */
-  EffectView standing(Entry entry) {
-    return view(entry, null, entry.subject());
-  }
-
   /** Shows an entry as one repair lists it. */
   EffectView view(Entry entry, Entry.Listing listing) {
     return view(entry, listing, listing.subject());

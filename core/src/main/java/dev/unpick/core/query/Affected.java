@@ -79,6 +79,28 @@ final class Affected {
         : Listings.bit(status) | Listings.bit(Status.AWAITING_DECISION);
   }
 
+  Query.Settlements settled(Query.CountSettled query) {
+    var repair = new Query.Repair(query.repair(), false);
+    var items = new ArrayList<Query.Settled>();
+    String next =
+        evidence.budget.walk(
+            Budget.position(query.cursor(), Position.START),
+            at -> evidence.next(repair, at, Listings.bit(Status.AWAITING_DECISION)),
+            items,
+            Integer.MAX_VALUE,
+            at -> {
+              Touch touch = evidence.touch(repair, at);
+              if (touch != null
+                  && touch.revision().awaitsDecision()
+                  && !touch.resolution().awaitsDecision()) {
+                items.add(
+                    new Query.Settled(
+                        touch.action().handler(), touch.resolution().status() == Status.UNDONE));
+              }
+            });
+    return new Query.Settlements(items, next);
+  }
+
   /** The first action of each handler and of each status. */
   Query.Effects examples(Query.Repair repair) {
     var masks = new LinkedHashSet<Long>();

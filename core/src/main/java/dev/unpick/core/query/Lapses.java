@@ -1,8 +1,6 @@
 package dev.unpick.core.query;
 
 import dev.unpick.core.control.Lapse;
-import dev.unpick.core.outbox.EffectView;
-import dev.unpick.core.outbox.Outbox;
 import dev.unpick.core.partition.EarlierFailures;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.model.ActionId;
@@ -13,22 +11,20 @@ import dev.unpick.model.history.Revised;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves what has waited too long for a person to a question's list, in words that need no history.
- * No value changes.
+ * A partition can go back to a decision that was answered, and whose action has since expired. No
+ * order can reach that action, so it is moved to a question's list. No value changes.
  */
-public record Lapses(Parts parts, Outbox outbox) {
+public record Lapses(Parts parts) {
   private static final int AT_ONCE = 128;
   private static final int MOST_CHARACTERS = 2000;
 
   /** Does a part of the work. */
-  public void tick(Lapse lapse, long now) {
+  public void tick(Lapse lapse) {
     if (lapse.repair() == 0) {
       return;
     }
     var question = new Question.Key(lapse.repair(), Question.Kind.LAPSED, "");
-    for (EffectView effect : outbox.lapse(lapse.before(), AT_ONCE, now)) {
-      parts.questions().add(question, effect.id().action(), describe(effect));
-    }
+
     for (int done = 0; done < AT_ONCE; done++) {
       Position position = parts.listings().nextUndecided(Position.START);
       if (position == null || position.clock() >= lapse.before()) {
@@ -43,7 +39,7 @@ public record Lapses(Parts parts, Outbox outbox) {
     Revised stored = parts.history().get(position);
     Doubt doubt = stored == null ? null : EarlierFailures.question(stored, parts).doubt();
     if (stored == null || doubt == null) {
-      // The partition has gone back to before an earlier lapse, and the horizon has not.
+
       return "It was in doubt. The details have expired";
     }
     return "%s of %s was in doubt (%s). %s. Its input: %s"
@@ -53,18 +49,6 @@ public record Lapses(Parts parts, Outbox outbox) {
             DecisionCause.of(doubt.cause()),
             shortened(doubt.detail().isEmpty() ? doubt.subject() : doubt.detail()),
             shortened(stored.current().input()));
-  }
-
-  private static String describe(EffectView effect) {
-    return "The %s for %s (%s) is left as it is. Sent: %s. Right: %s. %s"
-        .formatted(
-            effect.kind(),
-            effect.reference(),
-            effect.id(),
-            shortened(effect.sent()),
-            shortened(effect.right()),
-            effect.note())
-        .strip();
   }
 
   private static String shortened(@Nullable String text) {

@@ -40,6 +40,7 @@ public final class Queries {
       case Query.ListEffects list -> new Affected(evidence).actions(list);
       case Query.ListExamples list -> new Affected(evidence).examples(list.repair());
       case Query.ListOutside list -> new Affected(evidence).outside(list);
+      case Query.CountSettled count -> new Affected(evidence).settled(count);
       case Query.CountOutside count -> new Affected(evidence).outsideCounts(count.repair());
       case Query.SumCost sum -> new ChangedMoney(evidence).sum(sum);
       case Query.SumUndecided sum -> undecidedMoney.answer(evidence, sum);

@@ -40,11 +40,6 @@ record Touch(Revised revised, int index, boolean isDraft) {
 
   /** What the repair of that revision does to the action. */
   Touch resolving() {
-    for (int later = index; later < revised.revisions().size(); later++) {
-      if (!revised.revisions().get(later).awaitsDecision()) {
-        return new Touch(revised, later, isDraft);
-      }
-    }
-    return this;
+    return new Touch(revised, revised.resolving(index), isDraft);
   }
 }

@@ -1,5 +1,6 @@
 package dev.unpick.core.upgrade;
 
+import dev.unpick.core.coordinator.StandingOrders;
 import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.ValueFormat;
 import dev.unpick.model.Catalog;
@@ -23,8 +24,13 @@ public final class Upgrade {
   /** These too meet what the earlier steps have written. */
   private static final List<Conversion> FROM_THIRD = List.of(new EpochPhases());
 
-  /** The fifth format only adds members and tables. */
-  private static final List<Conversion> FROM_FOURTH = List.of();
+  private static final List<Conversion> FROM_FOURTH =
+      List.of(
+          (group, _, staging) -> {
+            if (group == Catalog.COORDINATOR) {
+              StandingOrders.index(staging);
+            }
+          });
 
   private static final List<List<Conversion>> BY_FORMAT =
       List.of(FROM_FIRST, FROM_SECOND, FROM_THIRD, FROM_FOURTH);

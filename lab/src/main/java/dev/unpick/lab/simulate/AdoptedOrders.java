@@ -77,6 +77,7 @@ record AdoptedOrders(MemoryCluster cluster, Replicas replicas, Repairs repairs) 
         List.of(),
         null,
         null,
-        null);
+        null,
+        List.of());
   }
 }

@@ -25,7 +25,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Supplier;
 
 /**
  * No reversal or correction leaves while an open decision could change its effect again, and
@@ -43,9 +42,9 @@ final class CompensationsWait implements Checker {
 
   /**
    * By each repair's place in the order of publishing, what hangs on the decisions that were open
-   * when it was done, and have not lapsed since.
+   * when it was done.
    */
-  private final TreeMap<Long, Supplier<Hanging>> hanging = new TreeMap<>();
+  private final TreeMap<Long, Hanging> hanging = new TreeMap<>();
 
   private final Set<String> keys = new HashSet<>();
   private final Map<String, Long> leftFor = new HashMap<>();
@@ -70,14 +69,11 @@ final class CompensationsWait implements Checker {
       history.putAll(own);
       own.keySet().forEach(position -> partitions.put(position, store));
     }
-    Hanging found = hangingIn(history, partitions);
-    long first = history.isEmpty() ? Long.MAX_VALUE : history.firstKey().clock();
-    hanging.put(
-        repair.order(),
-        () -> first < Lapsed.dueBefore(cluster) ? hangingIn(history, partitions) : found);
+    hanging.put(repair.order(), hangingIn(history, partitions));
   }
 
-  private Hanging hangingIn(Map<Position, Revised> history, Map<Position, Store> partitions) {
+  private static Hanging hangingIn(
+      Map<Position, Revised> history, Map<Position, Store> partitions) {
     var found = new Hanging(new HashSet<>(), new HashSet<>());
     var cellsInDoubt = new HashMap<List<Object>, Long>();
     history.forEach(
@@ -86,7 +82,6 @@ final class CompensationsWait implements Checker {
           Revision standing = action.standing();
           boolean isOpen =
               standing.awaitsDecision()
-                  && !Lapsed.isListed(cluster, store, repairs.views(), position)
                   && !standing.restoresIncompleteRow()
                   && !action.action().isPosting();
           Position parent =
@@ -154,7 +149,6 @@ final class CompensationsWait implements Checker {
     require(
         life.doneAt == Repairs.NEVER
             || hanging.tailMap(life.view.order()).values().stream()
-                .map(Supplier::get)
                 .anyMatch(
                     then ->
                         !(isPublishing ? then.byCalls : then.byAnything)

@@ -1,6 +1,5 @@
 package dev.unpick.lab.simulate;
 
-import dev.unpick.core.outbox.EffectView;
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.lab.standin.OutsideAudit;
 import dev.unpick.lab.standin.Received;
@@ -36,7 +35,7 @@ final class EffectsHappenOnce implements Checker, Consumer<Oracle.Effect> {
   private final Catalog heard;
   private final Checker changes;
   private final List<Decision> left = new ArrayList<>();
-  private final List<EffectView> lapsed = new ArrayList<>();
+
   private final MemoryCluster cluster;
   private final Replicas replicas;
   private final Repairs repairs;
@@ -55,7 +54,7 @@ final class EffectsHappenOnce implements Checker, Consumer<Oracle.Effect> {
     heard = application.asHeard();
     changes =
         application.changesKinds()
-            ? new EffectsOutliveDeployments(application, cluster, replicas, rollout, left, lapsed)
+            ? new EffectsOutliveDeployments(application, cluster, replicas, rollout, left)
             : new Checker() {};
     this.cluster = cluster;
     this.replicas = replicas;
@@ -116,36 +115,6 @@ final class EffectsHappenOnce implements Checker, Consumer<Oracle.Effect> {
     if (question.repair() != 0) {
       words.add(Map.entry(effect, question.repair()));
     }
-  }
-
-  /** Nobody answered in time, and a question says so. */
-  void lapsed(EffectView effect, @Nullable Decision question) {
-    lapsed.add(effect);
-    if (question != null) {
-      left.add(question);
-    }
-    if (isRevisedSince(effect)) {
-      audit.resolved(effect.id());
-    } else {
-      audit.lapsed(effect);
-    }
-  }
-
-  /** History can outlast a lapse by a day. A note says what was right when it was written. */
-  private boolean isRevisedSince(EffectView note) {
-    ActionId id = note.id().action();
-    Revised action = Replicas.history(replicas.stores().get(id.partition() - 1)).get(id.position());
-    return action != null
-        && action.revisions().stream()
-            .anyMatch(it -> orderOf(it.repair()) > orderOf(note.repair()));
-  }
-
-  private long orderOf(long repair) {
-    return repairs.views().stream()
-        .filter(it -> it.id() == repair)
-        .mapToLong(RepairView::order)
-        .findAny()
-        .orElse(0);
   }
 
   /** Who said so stays in its repair's listing, also once its action has expired. */

@@ -28,8 +28,6 @@ import java.util.function.BooleanSupplier;
 /** One seed: traffic, orders and faults for a while, then healing, and then it must all end. */
 final class Simulation {
   /** How long after healing every repair must be done and every client answered. */
-  private static final int LAPSE_HOURS = 240;
-
   private static final Duration PATIENCE = Duration.ofSeconds(60);
 
   private static final Duration POLL = Duration.ofMillis(100);
@@ -123,7 +121,7 @@ final class Simulation {
                 ? new AdoptedOrders(cluster, replicas, repairs)
                 : null);
     var saved = new NoSavedWriteIsLost(cluster);
-    lapsed = new Lapsed(cluster);
+    lapsed = new Lapsed(cluster, losses);
     var listed = new QuestionsAreListed(inspector, replicas, rollout, lapsed);
     var verified =
         new RightRepairsVerify(new Dice(seed, "verify"), application.catalog(), cluster, repairs);
@@ -326,7 +324,7 @@ final class Simulation {
       effects.allowForLosses();
     }
     lapsed.read(reviewer.inspector());
-    lapsed.effects().forEach(it -> effects.lapsed(it, lapsed.asked().get(it.id().toString())));
+
     checkers.forEach(Checker::ended);
     Report report = replay.report();
     return new Coverage(
@@ -467,10 +465,8 @@ final class Simulation {
         cluster.timeline().runFor(A_WHILE);
       }
     }
-    int hours = dice.oneOf(-24, 2, 48, LAPSE_HOURS);
-    if (hours == LAPSE_HOURS) {
-      lapsed.remember(reviewer.inspector());
-    }
+    int hours = dice.oneOf(-24, 2, 48, 240);
+
     cluster.timeline().jump(cluster.settings().retention().plusHours(hours));
     if (amidOrders) {
       cluster.timeline().runFor(A_WHILE);

@@ -57,7 +57,7 @@ public final class OutsideAudit implements Consumer<Oracle.Effect> {
 
   private final OutsideHistory history = new OutsideHistory();
   private final Set<EffectId> changed = new LinkedHashSet<>();
-  private final List<EffectView> lapsed = new ArrayList<>();
+
   private final Set<EffectId> resolved = new HashSet<>();
   private final Map<String, List<OpenQuestions.LostChange>> lost = new HashMap<>();
 
@@ -101,11 +101,6 @@ public final class OutsideAudit implements Consumer<Oracle.Effect> {
     resolved.add(effect);
   }
 
-  /** Notes what a person is told of an effect that nobody answered for in time. */
-  public void lapsed(EffectView effect) {
-    lapsed.add(effect);
-  }
-
   /**
    * Compares the receivers and the listings with what the oracle has just shown.
    *
@@ -118,7 +113,7 @@ public final class OutsideAudit implements Consumer<Oracle.Effect> {
       List<RepairView> repairs,
       List<Received> outside) {
     var received = new ArrayList<>(outside);
-    var asked = new ArrayList<>(lapsed);
+    var asked = new ArrayList<EffectView>();
     var decisions = new EnumMap<Cause, Long>(Cause.class);
     var pending = new ArrayList<EffectView>();
     for (int partition = 1; partition <= stores.size(); partition++) {

@@ -70,6 +70,9 @@ public sealed interface Query extends Command {
   /** A few unlike effects, with details. Answered with {@link Effects}. */
   record ListExamples(Repair repair) implements Query {}
 
+  /** Answered with {@link Settlements}. */
+  record CountSettled(long repair, @Nullable String cursor) implements Query {}
+
   /** Answered with {@link Outside}. */
   record ListOutside(Repair repair, EffectFilter filter, Paging paging) implements Query {}
 
@@ -241,11 +244,8 @@ public sealed interface Query extends Command {
   record Waiting(long count, long seconds, long repair) {}
 
   /** The unfinished repairs, and how long ago each that was asked about ended or had an order. */
-  record RepairWaits(List<Backlogs.OfRepair> waits, Map<Long, Long> seconds, Overdue history)
+  record RepairWaits(List<Backlogs.OfRepair> waits, Map<Long, Long> seconds, long overdueSeconds)
       implements Answer {}
-
-  /** How far history is being kept past its retention, and from how far on decisions lapse. */
-  record Overdue(long seconds, long limitSeconds) {}
 
   record Stands(Standing standing) implements Answer {}
 
@@ -281,6 +281,12 @@ public sealed interface Query extends Command {
   /** All that a search has found in the partition so far. */
   record Undecided(long search, SearchStep.Result result, List<RepairCost.OfKind> kinds)
       implements Answer {}
+
+  /** What has become of an action that a repair had left for a person. */
+  record Settled(String handler, boolean isUndone) {}
+
+  record Settlements(List<Settled> items, @Nullable String next)
+      implements Answer, Listing<Settled> {}
 
   record OutsideCounts(List<OutsideCount> items) implements Answer {}
 

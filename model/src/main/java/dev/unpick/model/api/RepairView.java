@@ -6,6 +6,7 @@ import java.math.BigDecimal;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param turn null unless another repair is publishing while it is open, or it has overtaken one
  * @param needed null unless it has ended, and what it has caused since is past its approval. It
  *     then has all of that, with what has left
+ * @param followUps the automatic repairs that have applied the results of its outside effects
  */
 public record RepairView(
     long id,
@@ -51,7 +53,12 @@ public record RepairView(
     List<Reversal> reversals,
     @Nullable Outage outage,
     @Nullable Turn turn,
-    @Nullable Total needed) {
+    @Nullable Total needed,
+    List<Long> followUps) {
+
+  public RepairView {
+    followUps = Objects.requireNonNullElse(followUps, List.of()); // Earlier exports lack it.
+  }
 
   /** Whether its outside effects wait for an answer. */
   public boolean waitsForAnswer() {
@@ -133,7 +140,8 @@ public record RepairView(
         reversals,
         outage,
         turn,
-        needed);
+        needed,
+        followUps);
   }
 
   /** A repair's stage. */

@@ -89,4 +89,16 @@ public record Revised(Action action, List<Revision> revisions, @Nullable List<Wr
     Run now = current();
     return now.isCancelled() || !now.input().equals(action.run().input());
   }
+
+  /**
+   * The place of a revision, or if that awaits a decision, of the first later one that does not.
+   */
+  public int resolving(int index) {
+    for (int later = index; later < revisions.size(); later++) {
+      if (!revisions.get(later).awaitsDecision()) {
+        return later;
+      }
+    }
+    return index;
+  }
 }

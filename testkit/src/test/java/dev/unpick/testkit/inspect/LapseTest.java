@@ -2,13 +2,14 @@ package dev.unpick.testkit.inspect;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.unpick.core.inspect.Viewer;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.api.Outcome;
 import dev.unpick.model.api.Question;
 import dev.unpick.model.api.RepairView;
-import dev.unpick.model.view.Amendment;
-import dev.unpick.model.view.AmendmentOrder;
+import dev.unpick.model.history.Status;
+import dev.unpick.model.view.DecisionFilter;
+import dev.unpick.model.view.DecisionGroup;
+import dev.unpick.model.view.DecisionOrder;
 import dev.unpick.model.view.QuestionItem;
 import dev.unpick.testkit.Group;
 import dev.unpick.testkit.TestCluster;
@@ -19,63 +20,50 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
-/** What nobody answers holds history for a quarter of its retention more, and no longer. */
+/** What waits for a person stays answerable, however long that takes. */
 final class LapseTest {
   private final TestCluster test = Teashop.open();
 
   @Test
-  void aForgottenDecisionIsWarnedOfAndThenListedWhileHistoryGoes() {
+  void aForgottenDecisionKeepsOnlyTheHistoryFromItsTimeOn_untilItIsAnswered() {
+    damage("earlier");
+    runDays(2);
     Teashop.spoil(test, 3);
-    ActionId remark = Teashop.remark(test, "clerk", 1);
+    Teashop.remark(test, "clerk", 1);
     test.revoke("pricer");
-    damage("kept");
-    damage("expired");
-
-    runDays(36);
-    assertThat(test.decisions()).hasSize(1);
-    assertThat(Teashop.inspect(test).backlogs().troubles())
-        .anyMatch(line -> line.contains("144 h") && line.contains("lapses at 180 h"));
-    assertThat(isRepairable("kept")).isTrue();
-
-    runDays(3);
-    assertThat(isRepairable("expired")).isFalse();
-    assertThat(test.decisions()).isEmpty();
-    assertThat(test.get(Teashop.NOTE, "1")).isEqualTo("costs 9900");
-
-    int repairs = test.repairs().size();
     damage("later");
-    test.cluster().groups().forEach(Group::restart);
-    runDays(31);
-    assertThat(isRepairable("later")).as("the question holds no history").isFalse();
-    runDays(10);
-    assertThat(test.repairs()).hasSize(repairs + 1);
-    assertThat(lapsed()).map(QuestionItem::action).containsExactly(remark);
-    assertThat(lapsed().getFirst().note()).contains("costs 9900");
-    test.questions().forEach(test::close);
-    assertThat(Teashop.inspect(test).backlogs().troubles()).isEmpty();
+
+    runDays(45);
+
+    assertThat(Teashop.inspect(test).backlogs().troubles())
+        .anyMatch(line -> line.contains("kept past its retention"));
+    assertThat(test.decisions()).hasSize(1);
+    assertThat(isRepairable("earlier")).isFalse();
+    answer("undo");
+    assertThat(test.get(Teashop.NOTE, "1")).isNotEqualTo("costs 9900");
+    runDays(1);
+    assertThat(isRepairable("later")).isFalse();
   }
 
   @Test
-  void forgottenEffectsAreLeftAndListedAndNothingIsSent() {
+  void forgottenEffectsAreNotSentUntilAPersonSaysSo() {
     Teashop.spoil(test, 300);
     test.receivers().behave(Teashop.INVOICE, _ -> Outcome.refused("The books are closed"));
     test.revoke("pricer");
-    assertThat(openDecisions()).isEqualTo(300);
     AtomicInteger attempts = acceptInvoices();
-    damage("expired");
 
     runDays(39);
 
-    assertThat(isRepairable("expired")).isFalse();
     assertThat(attempts).hasValue(0);
-    assertThat(openDecisions()).isZero();
-    assertThat(lapsed())
-        .hasSize(300)
-        .allSatisfy(item -> assertThat(item.note()).contains("invoice", "9900", "110"));
+    assertThat(openDecisions()).isEqualTo(300);
+    answer("send");
+    assertThat(Teashop.inspect(test).outsideCounts(1))
+        .singleElement()
+        .satisfies(it -> assertThat(it.count(Status.COMPENSATED)).isEqualTo(300));
   }
 
   @Test
-  void aForgottenPlanSaysWhatItNoLongerReachesAndWhatItHeldIsNotSent() {
+  void aForgottenPlanStillRepairsAllThatItReached() {
     test.receivers().behave(Teashop.INVOICE, _ -> Outcome.notSent("Connection refused", 0));
     Teashop.spoil(test, 2);
     RepairView plan = test.plan("pricer");
@@ -84,25 +72,33 @@ final class LapseTest {
     runDays(39);
 
     assertThat(attempts).hasValue(0);
-    assertThat(lapsed()).hasSize(2);
-    assertThat(test.show(plan).expiredBeforeMicros()).isPositive();
     test.apply(plan);
-    assertThat(test.get(Teashop.TOTAL, "1")).isEqualTo(9900);
-    assertThat(attempts).hasValue(0);
+    assertThat(test.get(Teashop.TOTAL, "1")).isEqualTo(110);
   }
 
   @Test
-  void soDoesAPlanOfAmendments() {
-    Teashop.spoil(test, 2);
-    Amendment undo = Amendment.undo(Teashop.remark(test, "clerk", 1));
-    test.cluster()
-        .inspector(Viewer.operator("olga"))
-        .amend(test.author(), new AmendmentOrder(List.of(undo), "Rude", null, false));
-    RepairView plan = test.repairs().getFirst();
+  void aDecisionThatAResumeBringsBackWithoutItsHistoryIsListed_andHoldsNothing() {
+    Teashop.spoil(test, 3);
+    ActionId remark = Teashop.remark(test, "clerk", 1);
+    test.revoke("pricer");
+    Group partition = test.cluster().group(remark.partition());
+    Group.Point unanswered = partition.point();
+    answer("keep");
+    runDays(33);
 
-    runDays(39);
+    partition.resumeFrom(unanswered);
+    partition.start();
+    runDays(1);
 
-    assertThat(test.show(plan).expiredBeforeMicros()).isPositive();
+    assertThat(lapsed()).map(QuestionItem::action).containsExactly(remark);
+    assertThat(openDecisions()).isZero();
+  }
+
+  private void answer(String choice) {
+    var operator = Teashop.inspect(test);
+    DecisionGroup group = operator.decisionGroups(DecisionFilter.OPEN).getFirst();
+    operator.decide(DecisionOrder.ofGroup(choice, "At last", group.id()).asSeen(group.seen()));
+    test.advance(Duration.ofSeconds(10));
   }
 
   private AtomicInteger acceptInvoices() {

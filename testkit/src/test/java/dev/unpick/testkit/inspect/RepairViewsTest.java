@@ -10,6 +10,7 @@ import dev.unpick.model.ActionId;
 import dev.unpick.model.api.Refusal;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Tally;
+import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.Status;
 import dev.unpick.model.view.AffectedAction;
 import dev.unpick.model.view.CellName;
@@ -192,5 +193,20 @@ class RepairViewsTest {
           .hasMessageContaining("cursor");
     }
     assertThatThrownBy(() -> inspector.summary(repair + 9)).isInstanceOf(Refusal.class);
+  }
+
+  @Test
+  void aSummaryCountsAnAnsweredDecisionAsItsListingDoes() {
+    TestCluster own = Teashop.open();
+    Teashop.spoil(own, 3);
+    ActionId remark = Teashop.remark(own, "clerk", 1);
+    Teashop.remark(own, "clerk", 2);
+    long repair = own.revoke("pricer").id();
+    Tally.Actions before = Teashop.inspect(own).summary(repair).actions();
+
+    own.decide(new Ruling.Verdict(remark, Ruling.Choice.UNDO, "", 0));
+
+    assertThat(Teashop.inspect(own).summary(repair).actions())
+        .isEqualTo(new Tally.Actions(before.undone() + 1, before.reExecuted(), 1));
   }
 }
