@@ -112,7 +112,7 @@ final class RepairQuestionTest {
         .as("only the last list's number")
         .hasSize(1);
     unpick.revoke("operator");
-    assertThat(unpick.questions()).isEmpty();
+    assertThat(unpick.questions()).map(Question::kind).containsExactly(Question.Kind.ORDERS_STAND);
   }
 
   /**
