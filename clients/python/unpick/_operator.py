@@ -12,6 +12,8 @@ if TYPE_CHECKING:
 Repair = dict[str, Any]
 _MOVING = ("waiting", "drafting", "applying", "stopping")
 
+_NO_LIMIT = 2**31 - 1
+
 
 class Operator:
     """Orders answer with their repair at once, as the HTTP API gives it. A name may be a label, as "model=v7"."""
@@ -45,7 +47,8 @@ class Operator:
     def apply(self, plan: Repair, reason: str, *, outside_limit: int | None) -> Repair:
         """Approves a plan as it was read, for at most so many outside effects. None is any number."""
         seen = {"ordersSeen": len(plan["orders"]), "draftSeen": plan.get("draft")}
-        return self.order(f"repairs/{plan['id']}/apply", reason, outsideLimit=outside_limit, **seen)
+        limit = _NO_LIMIT if outside_limit is None else outside_limit
+        return self.order(f"repairs/{plan['id']}/apply", reason, outsideLimit=limit, **seen)
 
     def discard(self, plan: Repair, reason: str) -> Repair:
         return self.order(f"repairs/{plan['id']}/discard", reason, ordersSeen=len(plan["orders"]))

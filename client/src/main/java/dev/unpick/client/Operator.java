@@ -8,6 +8,7 @@ import dev.unpick.client.wire.NodeList;
 import dev.unpick.client.wire.Orders;
 import dev.unpick.client.wire.Webhooks;
 import dev.unpick.model.api.AuditEntry;
+import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.view.AmendmentOrder;
 import dev.unpick.model.view.Page;
@@ -15,6 +16,7 @@ import dev.unpick.model.view.Paging;
 import dev.unpick.model.view.RestoreStatus;
 import java.net.URLEncoder;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -67,7 +69,10 @@ public final class Operator {
   /** The limit is the most outside effects that may be sent or compensated; null for any number. */
   public CompletableFuture<RepairView> apply(
       long repair, String reason, @Nullable Long outsideLimit) {
-    return apply(repair, new Orders.Apply(reason, outsideLimit, null));
+    return apply(
+        repair,
+        new Orders.Apply(
+            reason, Objects.requireNonNullElse(outsideLimit, Control.Apply.NO_LIMIT), null));
   }
 
   public CompletableFuture<RepairView> apply(long repair, Orders.Apply approval) {

@@ -60,8 +60,7 @@ export function moneyLimit(repair) {
     ([currency, parts]) => {
       const gross = parts.reduce((total, [, sum]) => total + sum.gross, 0);
       const input = h("input", { name: currency, type: "number", min: 0, step: "any" });
-      const empty = repair.moneyLimit ? `keeps the limit of ${repair.moneyLimit[currency] ?? 0}` : "for no limit";
-      const hint = `It now moves ${gross.toLocaleString("en")} gross. Empty ${empty}.`;
+      const hint = `It now moves ${gross.toLocaleString("en")} gross. If empty, a limit that somebody has set stays, or else it is in proportion to the most outside effects.`;
       return { input, element: field(`Most ${currency}`, input, hint) };
     },
   );

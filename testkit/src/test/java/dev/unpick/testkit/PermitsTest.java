@@ -25,14 +25,7 @@ final class PermitsTest {
     shop.buy("ann", "tea", kind);
   }
 
-  private RepairView revocation(String principal, boolean apply) {
-    return unpick.order(
-        new Control.Revoke(
-            unpick.author(), List.of(new Ruling.Revoke(principal, 0, Long.MAX_VALUE)), apply));
-  }
-
-  @Test
-  void aFollowUpIsChargedToTheApprovalThatCausedIt() {
+  private void bookALabelWhoseRebookingCostsMore() {
     unpick
         .receivers()
         .behave(
@@ -41,6 +34,17 @@ final class PermitsTest {
                 Outcome.done(
                     "{\"fee\":%d}".formatted(it.payload().contains("200") ? 1 : 9_000_001)));
     overcharge("label");
+  }
+
+  private RepairView revocation(String principal, boolean apply) {
+    return unpick.order(
+        new Control.Revoke(
+            unpick.author(), List.of(new Ruling.Revoke(principal, 0, Long.MAX_VALUE)), apply));
+  }
+
+  @Test
+  void aFollowUpIsChargedToTheApprovalThatCausedIt() {
+    bookALabelWhoseRebookingCostsMore();
 
     RepairView repair = shop.apply("olga", unpick.plan("bot"), null, euros(10));
     unpick.cluster().groups().forEach(Group::restart);
@@ -135,13 +139,28 @@ final class PermitsTest {
   }
 
   @Test
+  void anApprovalThatNamesNoLimitHasOneInProportionToItsPlan_whichAnotherRenews() {
+    bookALabelWhoseRebookingCostsMore();
+
+    RepairView repair = applyWithDefaults(unpick.plan("bot"));
+
+    assertThat(repair.state()).isEqualTo(NEEDS_APPROVAL);
+    assertThat(repair.outsideLimit()).isEqualTo(21);
+    assertThat(repair.moneyLimit().get("EUR")).isEqualByComparingTo("21");
+    assertThat(shop.cents(shop.transfer)).containsExactly(1L);
+    assertThat(applyWithDefaults(repair).settled()).isTrue();
+    assertThat(shop.cents(shop.transfer)).containsExactly(1L, -1L, 9_000_001L);
+  }
+
+  private RepairView applyWithDefaults(RepairView plan) {
+    unpick.order(new Control.Apply(unpick.author(), plan.id(), null, null, null, null, true));
+    shop.runFor(10);
+    return unpick.show(plan);
+  }
+
+  @Test
   void aRepairNamesItsFollowUps() {
-    unpick
-        .receivers()
-        .behave(
-            shop.label,
-            it -> Outcome.done("{\"fee\":%d}".formatted(it.payload().contains("200") ? 2 : 1)));
-    overcharge("label");
+    bookALabelWhoseRebookingCostsMore();
 
     assertThat(unpick.revoke("bot").followUps()).containsExactly(2L);
   }

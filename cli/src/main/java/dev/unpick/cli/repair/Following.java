@@ -22,8 +22,6 @@ import java.util.stream.Collectors;
 
 /** Takes an operator through a repair: its progress, its summary, and what to type next. */
 public record Following(Terminal terminal, Connection connection, long id) {
-  /** A plan follows live traffic, so an approval leaves it this much room, and a tenth more. */
-  private static final long OUTSIDE_HEADROOM = 20;
 
   public record Outcome(@JsonValue RepairSummary summary, boolean awaitsPerson)
       implements TerminalCommand.Judged {
@@ -37,15 +35,8 @@ public record Following(Terminal terminal, Connection connection, long id) {
     }
   }
 
-  /** A limit that still suffices is kept. */
   static long limitFor(RepairView repair) {
-    Long standing = repair.outsideLimit();
-    long count = repair.total().outside();
-    return standing != null && count <= standing ? standing : limitFor(count);
-  }
-
-  static long limitFor(long outsideCount) {
-    return outsideCount + outsideCount / 10 + OUTSIDE_HEADROOM;
+    return repair.defaultLimit(repair.total());
   }
 
   /** It also returns if an outage keeps a plan from being finished, and notes who is missing. */

@@ -7,6 +7,7 @@ import dev.unpick.cli.access.Connection;
 import dev.unpick.cli.access.PageOptions;
 import dev.unpick.cli.access.ReasonOption;
 import dev.unpick.client.wire.Orders;
+import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Tally;
 import dev.unpick.model.history.Status;
@@ -169,10 +170,13 @@ public final class RepairCommand {
         names = "--max",
         paramLabel = "CURRENCY=AMOUNT",
         description =
-            "The same past this much gross money, as in EUR=5000.00. Repeat it for each currency.")
+            "The same past this much gross money, as in EUR=5000.00. Repeat it for each currency."
+                + " Default: in proportion to --limit.")
     private @Nullable Map<String, BigDecimal> money;
 
-    @Option(names = "--no-limit", description = "Allow any number of outside effects.")
+    @Option(
+        names = "--no-limit",
+        description = "Allow any number of outside effects, and set no default for --max.")
     private boolean unlimited;
 
     @Option(names = "--no-wait", description = "Return once the approval is saved.")
@@ -191,10 +195,8 @@ public final class RepairCommand {
         limit = Following.limitFor(following.awaitDraft());
         warnIfDraftIsPartial(terminal, connection.missing());
       }
-      if (unlimited
-          && plan.outsideLimit() != null
-          && plan.state() != RepairView.State.NEEDS_APPROVAL) {
-        limit = (long) Integer.MAX_VALUE; // Leaving it out would keep the earlier one.
+      if (unlimited) {
+        limit = Control.Apply.NO_LIMIT;
       }
       var approval =
           new Orders.Apply(reason, limit, shown.ordersSeen(plan), shown.draftSeen(plan), money);
@@ -206,7 +208,7 @@ public final class RepairCommand {
     private void warnIfDraftIsPartial(Terminal terminal, Set<String> missing) {
       if (!missing.isEmpty()) {
         terminal.warn(
-            "The plan cannot be finished without %s. You will be asked again if it comes to more than %s outside effects."
+            "The plan cannot be finished without %s. You will be asked again if it comes to more than %s outside effects, or to much more money."
                 .formatted(Words.some(List.copyOf(missing)), limit));
         missing.clear();
       }

@@ -97,6 +97,7 @@ public sealed interface Control extends Command {
    * @param outsideLimit the most outside effects that it may send or compensate; null for any
    * @param moneyLimit by currency, the most gross money. One that is left out allows none number
    * @param ordersSeen how many orders the plan had when its approver read it; null if not known
+   * @param withDefaults whether a limit that is left out is set a little above what the plan has
    * @param draftSeen its {@link RepairView#draft} then. The approval is refused, or lapses, if
    *     another repair makes the plan outgrow that
    */
@@ -106,8 +107,22 @@ public sealed interface Control extends Command {
       @Nullable Long outsideLimit,
       @Nullable Integer ordersSeen,
       RepairView.@Nullable Draft draftSeen,
-      @Nullable Map<String, BigDecimal> moneyLimit)
+      @Nullable Map<String, BigDecimal> moneyLimit,
+      boolean withDefaults)
       implements Control {
+    /** As a limit on outside effects, it also lifts a default limit in money. */
+    public static final long NO_LIMIT = Integer.MAX_VALUE;
+
+    public Apply(
+        Author author,
+        long repair,
+        @Nullable Long outsideLimit,
+        @Nullable Integer ordersSeen,
+        RepairView.@Nullable Draft draftSeen,
+        @Nullable Map<String, BigDecimal> moneyLimit) {
+      this(author, repair, outsideLimit, ordersSeen, draftSeen, moneyLimit, false);
+    }
+
     public Apply(
         Author author,
         long repair,

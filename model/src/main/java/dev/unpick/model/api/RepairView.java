@@ -3,10 +3,12 @@ package dev.unpick.model.api;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.unpick.model.history.Ruling;
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,6 +79,13 @@ public record RepairView(
   /** What an approval has to allow. */
   public Total total() {
     return needed == null ? Total.of(partitions) : needed;
+  }
+
+  /** The limit on outside effects of an approval that names none. One that still suffices stays. */
+  public long defaultLimit(Total approved) {
+    return outsideLimit != null && approved.outside <= outsideLimit
+        ? outsideLimit
+        : approved.outsideWithRoom();
   }
 
   public List<Question> openQuestions() {
@@ -174,6 +183,24 @@ public record RepairView(
     public static Total of(List<Share> shares) {
       return new Total(
           shares.stream().mapToLong(it -> it.tally().outsideCount()).sum(), moneyOf(shares));
+    }
+
+    /** A plan follows live traffic, so an approval leaves it a tenth more, and twenty. */
+    public long outsideWithRoom() {
+      return outside + outside / 10 + 20;
+    }
+
+    /** The gross sums that so many effects would come to, if they were like these. */
+    public Map<String, BigDecimal> scaledTo(long effects) {
+      var sums = new TreeMap<String, BigDecimal>();
+      money.forEach(
+          (currency, sum) ->
+              sums.put(
+                  currency,
+                  sum.gross()
+                      .multiply(BigDecimal.valueOf(effects))
+                      .divide(BigDecimal.valueOf(Math.max(1, outside)), RoundingMode.UP)));
+      return sums;
     }
 
     /** The gross sums that a limit does not allow, each with its currency. */

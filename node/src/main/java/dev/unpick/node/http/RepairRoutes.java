@@ -107,7 +107,8 @@ final class RepairRoutes {
             order.outsideLimit(),
             order.ordersSeen(),
             order.draftSeen(),
-            order.moneyLimit()));
+            order.moneyLimit(),
+            true));
   }
 
   private RepairView discard(Exchange exchange) {

@@ -1,0 +1,85 @@
+package dev.unpick.core.coordinator;
+
+import dev.unpick.model.api.Control;
+import dev.unpick.model.api.RepairView;
+import java.math.BigDecimal;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The limits that an approval stands for, with those that it leaves out.
+ *
+ * @param limited the repair whose limits they become
+ */
+record AskedLimits(Control.Apply command, RepairView view, Repair limited) {
+  /** Only somebody who has seen a limit raises it. */
+  ApprovalLimits limits() {
+    var asked = new ApprovalLimits(outside(), money());
+    return hasMissedAnApproval() ? asked.lowerOf(ApprovalLimits.of(limited)) : asked;
+  }
+
+  boolean isMoneyDefault() {
+    return command.moneyLimit() == null && (limited.moneyLimit == null || limited.moneyIsDefault);
+  }
+
+  private @Nullable Long outside() {
+    if (command.outsideLimit() != null) {
+      return isUnlimited() ? null : command.outsideLimit();
+    }
+    RepairView.Total basis = basisOfDefaults();
+    if (basis != null && (waits() || limited.outsideLimit == null)) {
+      return view.defaultLimit(basis);
+    }
+    return waits() ? null : limited.outsideLimit;
+  }
+
+  private @Nullable Map<String, BigDecimal> money() {
+    Map<String, BigDecimal> standing = limited.moneyLimit;
+    if (!isMoneyDefault()) {
+      return command.moneyLimit() == null ? standing : command.moneyLimit();
+    }
+    if (isUnlimited()) {
+      return null;
+    }
+    RepairView.Total basis = basisOfDefaults();
+    if (basis == null || (standing != null && basis.past(standing).isEmpty())) {
+      return standing;
+    }
+    return basis.scaledTo(Math.max(basis.outsideWithRoom(), Objects.requireNonNull(outside())));
+  }
+
+  /** Null if there are to be none, or nothing has been drafted that its author could have read. */
+  private RepairView.@Nullable Total basisOfDefaults() {
+    if (!command.withDefaults()) {
+      return null;
+    }
+    boolean isPlan = limited.phase() == Phase.PLAN;
+    if (waits() || (isPlan && (view.draft() != null || view.lacksOnlyTheAbsent()))) {
+      return view.total();
+    }
+    RepairView.Draft seen = command.draftSeen();
+    return isPlan && seen != null && seen.money() != null
+        ? new RepairView.Total(seen.outside(), seen.money())
+        : null;
+  }
+
+  private boolean isUnlimited() {
+    return command.outsideLimit() != null && command.outsideLimit() >= Control.Apply.NO_LIMIT;
+  }
+
+  private boolean waits() {
+    return view.state() == RepairView.State.NEEDS_APPROVAL;
+  }
+
+  private boolean hasMissedAnApproval() {
+    Integer seen = command.ordersSeen();
+    return seen != null
+        && view.orders().stream()
+            .skip(Math.max(seen, 0))
+            .anyMatch(
+                it ->
+                    it.command().equals("apply")
+                        && !it.principal().equals(command.author().principal()));
+  }
+}
