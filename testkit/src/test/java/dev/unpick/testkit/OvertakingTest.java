@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import dev.unpick.core.control.Overtaking;
+import dev.unpick.core.inspect.Viewer;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Json;
@@ -15,6 +16,8 @@ import dev.unpick.model.api.Reply;
 import dev.unpick.model.api.Turn;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.view.Amendment;
+import dev.unpick.model.view.EffectFilter;
+import dev.unpick.model.view.Paging;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -85,14 +88,14 @@ class OvertakingTest extends SlowRepair {
   }
 
   @Test
-  void itWaitsIfTheLargeOneHasPublishedAnActionThatBothChange() {
+  void itWaitsIfTheLargeOnesFrontierHasPassedAnActionThatBothChange() {
     spoilOnePurchase();
     frontierStopsHere();
     RepairView large = startLarge();
 
     assertWaits(unpick.startRevoking("small"), large, Turn.Reason.SHARED_VALUE);
 
-    assertThat(unpick.get(OWED, "tea")).isEqualTo(10);
+    assertThat(unpick.get(OWED, "tea")).isEqualTo(500);
     finishAll();
     assertThat(unpick.get(OWED, "tea")).isEqualTo(6);
   }
@@ -100,7 +103,7 @@ class OvertakingTest extends SlowRepair {
   /** A partition gets a new leader on the way, unless its number is -1. */
   @ParameterizedTest
   @CsvSource({"-1, 0", "1, 6", "1, 12", "1, 18", "1, 24", "2, 9", "2, 15", "2, 21", "2, 27"})
-  void otherwiseItGoesFirst_andTheLargeOneDraftsThatAgain(int restarted, int millis) {
+  void andIfTheLargeOneHasOnlyDraftedIt(int restarted, int millis) {
     frontierStopsHere();
     spoilOnePurchase();
     RepairView large = startLarge();
@@ -111,15 +114,15 @@ class OvertakingTest extends SlowRepair {
       cluster.group(restarted).restart();
     }
 
-    assertOvertakes(small, large);
-    assertThat(unpick.get(OWED, "tea")).isEqualTo(300);
+    assertWaits(small, large, Turn.Reason.SHARED_VALUE);
+    assertThat(unpick.get(OWED, "tea")).isEqualTo(500);
     finishAll();
     assertThat(unpick.get(TOTAL, "tea")).isEqualTo(6);
     assertThat(unpick.get(OWED, "tea")).isEqualTo(6);
   }
 
   @Test
-  void alsoACallThatOnlyTheSmallOneHadChanged() {
+  void orForACallThatOnlyTheSmallOneHadChanged() {
     unpick.as("ann").set(PRICE, "tea", 0L);
     frontierStopsHere();
     unpick.as("large").set(PRICE, "tea", 100L);
@@ -127,21 +130,21 @@ class OvertakingTest extends SlowRepair {
     unpick.as("ann").call(BUY, new In("tea", 0));
     RepairView large = startLarge();
 
-    assertOvertakes(unpick.startRevoking("small"), large);
+    assertWaits(unpick.startRevoking("small"), large, Turn.Reason.SHARED_VALUE);
 
-    assertThat(unpick.get(OWED, "tea")).isEqualTo(300);
+    assertThat(unpick.get(OWED, "tea")).isZero();
     finishAll();
     assertThat(unpick.get(OWED, "tea")).isZero();
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void andALookUpThatOnlyTheSmallOneMakes(boolean settled) {
+  void orALookUpThatOnlyTheSmallOneMakes(boolean settled) {
     if (!settled) {
       frontierStopsHere();
     }
     unpick.as("large").set(PRICE, "tea", 100L);
-    unpick.as("large").call(MOVE, new In("tea", 1)); // A key with a counter switches last.
+    unpick.as("large").call(MOVE, new In("tea", 1));
     ActionId copy = unpick.as("ann").call(COPY, new In("tea", 0)).action();
     frontierStopsHere();
     RepairView large = startLarge();
@@ -149,14 +152,14 @@ class OvertakingTest extends SlowRepair {
     RepairView small =
         startAmending(Amendment.replace(copy, Json.MAPPER.createObjectNode().put("number", 1)));
 
-    assertOvertakesUnless(settled, small, large);
+    assertWaits(small, large, Turn.Reason.SHARED_VALUE);
     finishAll();
     assertThat(unpick.get(OWED, "tea")).isEqualTo(2);
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void andACallThatOnlyTheLargeOneMakes(boolean settled) {
+  void orACallThatOnlyTheLargeOneMakes(boolean settled) {
     if (!settled) {
       frontierStopsHere();
     }
@@ -167,14 +170,14 @@ class OvertakingTest extends SlowRepair {
     frontierStopsHere();
     RepairView large = startLarge();
 
-    assertOvertakesUnless(settled, unpick.startRevoking("small"), large);
+    assertWaits(unpick.startRevoking("small"), large, Turn.Reason.SHARED_VALUE);
 
     finishAll();
     assertThat(unpick.get(OWED, "jam")).isEqualTo(2);
   }
 
   @Test
-  void andAnAnswerThatOnlyTheLargeOneCites() {
+  void orAnAnswerThatOnlyTheLargeOneCites() {
     frontierStopsHere();
     Reply.Done quote = unpick.as("small").call(QUOTE, new In("tea", 0));
     unpick.as("large").cite(requireNonNull(quote.receipt())).call(BILL, new In("tea", 2));
@@ -182,7 +185,7 @@ class OvertakingTest extends SlowRepair {
     holdUpTheSlowService();
     RepairView large = after(unpick.order(new Control.Reinstate(unpick.author(), "large", true)));
 
-    assertOvertakes(unpick.startRevoking("small"), large);
+    assertWaits(unpick.startRevoking("small"), large, Turn.Reason.SHARED_VALUE);
 
     finishAll();
     assertThat(unpick.decisions()).hasSize(1);
@@ -195,12 +198,21 @@ class OvertakingTest extends SlowRepair {
     frontierStopsHere();
     RepairView large = startLarge();
     ActionId call =
-        unpick.revised().keySet().stream()
+        cluster
+            .inspector(Viewer.operator("operator"))
+            .effects(large.id(), new EffectFilter(null, null, null, true, false), Paging.first(100))
+            .items()
+            .stream()
+            .map(it -> it.action().id())
             .filter(it -> it.partition() == BANK)
             .findFirst()
             .orElseThrow();
 
-    assertWaits(startAmending(Amendment.undo(call)), large, Turn.Reason.SHARED_VALUE);
+    var undo = List.of(new Ruling.Verdict(call, Ruling.Choice.UNDO, "", 0));
+    assertWaits(
+        unpick.order(new Control.Decide(unpick.author(), null, undo)),
+        large,
+        Turn.Reason.SHARED_VALUE);
 
     finishAll();
     assertThat(unpick.exists(BILLS, "jam")).isFalse();
@@ -264,14 +276,14 @@ class OvertakingTest extends SlowRepair {
     unpick.as("ann").call(BUY, new In("tea", 0));
     RepairView large = startLarge();
 
-    assertOvertakes(unpick.startRevoking("small"), large);
+    assertWaits(unpick.startRevoking("small"), large, Turn.Reason.SHARED_VALUE);
 
     finishAll();
     assertThat(unpick.get(OWED, "tea")).isEqualTo(6);
   }
 
   @Test
-  void aNewCoordinatorTakesAllOfTheLargeOneForSettled() {
+  void itWaitsUnderANewCoordinatorToo() {
     frontierStopsHere();
     spoilOnePurchase();
     RepairView large = startLarge();
@@ -308,9 +320,11 @@ class OvertakingTest extends SlowRepair {
   }
 
   @Test
-  void theLargeOnesFrontierStandsStillUntilItHasTakenTheSmallOneIn() {
+  void theLargeOneEndsLast_thoughItsWorkEndsDuringTheVote() {
     frontierStopsHere();
-    spoilOnePurchase();
+    unpick.as("large").set(PRICE, "jam", 100L);
+    unpick.as("small").set(COUNT, "tea", 5L);
+    unpick.as("ann").call(BUY, new In("tea", 0));
     endTheBacklogDuringAVote(startLarge());
   }
 
