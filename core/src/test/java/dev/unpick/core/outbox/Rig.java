@@ -11,6 +11,7 @@ import dev.unpick.model.Deployment;
 import dev.unpick.model.Json;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.Attempt;
+import dev.unpick.model.api.Claimed;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.OutboxCommand;

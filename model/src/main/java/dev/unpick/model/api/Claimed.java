@@ -1,6 +1,5 @@
-package dev.unpick.core.outbox;
+package dev.unpick.model.api;
 
-import dev.unpick.model.api.Sum;
 import dev.unpick.model.codec.Codec;
 import java.math.BigDecimal;
 import java.util.Map;
@@ -38,7 +37,7 @@ public record Claimed(long number, long count, Map<String, Sum> money) {
         Sum.byName(Stream.of(money, other.money)));
   }
 
-  Claimed retracted() {
+  public Claimed retracted() {
     var less = new TreeMap<String, Sum>();
     money.forEach((currency, sum) -> less.put(currency, sum.retracted()));
     return new Claimed(number, -count, less);
