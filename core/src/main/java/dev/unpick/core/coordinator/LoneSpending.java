@@ -1,8 +1,8 @@
 package dev.unpick.core.coordinator;
 
-import dev.unpick.core.outbox.Claimed;
 import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.StateTable;
+import dev.unpick.model.api.Claimed;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
