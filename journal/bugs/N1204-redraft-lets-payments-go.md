@@ -6,6 +6,6 @@
 
 **Fix.** An entry keeps the plans that have changed it.
 
-**Test.** `PermitsTest.aPlanHoldsUnsentPaymentsWhileItHasNoDraft`.
+**Test.** `PermitsTest.aPlanHoldsUnsentPaymentsWhileItHasNoDraft`. Its first version passed on the old code too, and was replaced.
 
-**Not checked.** No test was run without the fix, and the first case was not run again on real nodes.
+**Checked.** The test fails without the fix, and the first case is right on real nodes.

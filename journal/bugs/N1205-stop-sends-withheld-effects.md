@@ -6,6 +6,8 @@
 
 **Fix.** Each move that a repair causes is claimed in `Permits`, and granted by `Accounts` within that repair's approval. That costs a round trip to the coordinator, and a take-back may need an approval.
 
+**What failed.** At first a question ended a permit, so the rest of its move was charged twice and a done repair asked again. `RandomPaymentsTest` found that.
+
 **Test.** `PermitsTest.aStopSendsNothingThatWasWithheld`.
 
-**Not checked.** No test was run without the fix, and the first case was not run again on real nodes.
+**Checked.** The test fails without the fix, and the first case is right on real nodes.

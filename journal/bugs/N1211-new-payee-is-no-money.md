@@ -8,4 +8,4 @@
 
 **Test.** `PayeesTest.aNewPayeeIsMoneyThatMoves`.
 
-**Not checked.** No test was run without the fix, and the first case was not run again on real nodes.
+**Checked.** The test fails without the fix, and the first case is right on real nodes.

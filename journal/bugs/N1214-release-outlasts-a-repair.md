@@ -6,6 +6,6 @@
 
 **Fix.** A release covers the epochs that were done by then.
 
-**Test.** None yet.
+**Test.** `CorrectOnceTest.aReleaseDoesNotCoverALaterRepairsChange`.
 
-**Not checked.** No test was run without the fix, and the first case was not run again on real nodes.
+**Checked.** The test fails without the fix, and the first case is right on real nodes.

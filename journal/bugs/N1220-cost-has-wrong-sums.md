@@ -4,8 +4,8 @@
 
 **Cause.** It compared two replays.
 
-**Fix.** `Balances` starts from what receivers hold. The signed report still omits a bounced refund.
+**Fix.** `Balances` starts from what receivers hold. The signed report counts a bounced refund too.
 
 **Test.** `PayeesTest.aRefundThatBouncedIsStillToGo` and `whatIsStillToGoStartsFromWhatTheReceiverHolds`.
 
-**Not checked.** No test was run without the fix, and the first case was not run again on real nodes.
+**Checked.** The test fails without the fix, and the first case is right on real nodes.

@@ -6,6 +6,6 @@
 
 **Fix.** It is noted too.
 
-**Test.** None yet.
+**Test.** `WhatApproversSawTest.theFirstOfTwoWordsIsOnRecord_andIsListedIfItsAuthorIsRevoked`.
 
-**Not checked.** No test was run without the fix, and the first case was not run again on real nodes.
+**Checked.** The test fails without the fix, and the first case is right on real nodes.

@@ -38,6 +38,7 @@ import dev.unpick.cli.transfer.ExportCommand;
 import dev.unpick.cli.transfer.ImportCommand;
 import dev.unpick.node.config.ProcessLocale;
 import dev.unpick.terminal.CommandProvider;
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ServiceLoader;
@@ -120,6 +121,7 @@ public final class Unpick {
         .forEach(jar -> jar.commands().forEach(root::addSubcommand));
     root.getCommandSpec().usageMessage().footer(SCRIPT_OPTIONS);
     return root.registerConverter(QualifiedName.class, parsing(QualifiedName::parse))
+        .registerConverter(BigDecimal.class, parsing(Unpick::amount))
         .registerConverter(Instant.class, parsing(Times::moment))
         .registerConverter(Duration.class, parsing(Times::span))
         .setCaseInsensitiveEnumValuesAllowed(true)
@@ -137,5 +139,13 @@ public final class Unpick {
         throw new TypeConversionException(e.getMessage());
       }
     };
+  }
+
+  private static BigDecimal amount(String text) {
+    try {
+      return new BigDecimal(text);
+    } catch (NumberFormatException e) {
+      throw new IllegalArgumentException("Write an amount as in 25000.00, with no commas", e);
+    }
   }
 }

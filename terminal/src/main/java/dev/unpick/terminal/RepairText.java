@@ -259,7 +259,14 @@ public final class RepairText {
           kind.count(Status.COMPENSATED),
           kind.count(Status.AWAITING_DECISION));
     }
-    return table.toString();
+    return table
+        + kinds.stream()
+            .filter(it -> it.leftWrong() > 0)
+            .map(
+                it ->
+                    "\n  Of %s.%s, a person has left %s wrong."
+                        .formatted(it.service(), it.kind(), Words.number(it.leftWrong())))
+            .collect(Collectors.joining());
   }
 
   private static String outside(RepairSummary summary) {

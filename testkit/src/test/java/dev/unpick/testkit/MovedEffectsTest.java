@@ -20,7 +20,6 @@ import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
-import dev.unpick.testsupport.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -208,7 +207,7 @@ final class MovedEffectsTest {
     unpick.advance(Duration.ofSeconds(5));
 
     assertThat(seen()).containsExactly("SEND 2");
-    KnownBug.stillBreaks(() -> assertThat(questions()).isOne());
+    assertThat(questions()).isOne();
   }
 
   @Test

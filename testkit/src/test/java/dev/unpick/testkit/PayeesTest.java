@@ -137,9 +137,10 @@ final class PayeesTest {
     shop.answer("leave");
     shop.answer("leave");
 
-    assertThat(unpick.get(shop.debt, "ann/other")).isEqualTo(500_000);
-    assertThat(unpick.get(shop.debt, "ann/supplier")).isEqualTo(-500_000);
+    assertThat(shop.debtOf("other")).isEqualTo(500_000);
+    assertThat(shop.debtOf("supplier")).isEqualTo(-500_000);
     assertThat(cost(1).left().gross()).isEqualByComparingTo("10000");
+    assertThat(shop.operator("olga").outsideCounts(1).getFirst().leftWrong()).isOne();
   }
 
   @Test

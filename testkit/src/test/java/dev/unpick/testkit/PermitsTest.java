@@ -107,22 +107,17 @@ final class PermitsTest {
 
   @Test
   void aPlanHoldsUnsentPaymentsWhileItHasNoDraft() {
-    shop.transfer.limitedTo(4);
+    unpick.receivers().behave(shop.transfer, _ -> Outcome.notSent("Later", 20_000_000));
     overcharge("transfer");
-    unpick.settleAfterEachWrite(false);
-    for (int i = 0; i < 400; i++) {
-      shop.buy("ann", "tea", "transfer");
-    }
     unpick.await(revocation("bot", false), PLANNED);
-    shop.runFor(1);
-    int sent = shop.cents(shop.transfer).size();
+    unpick.receivers().behave(shop.transfer, _ -> Outcome.done(""));
 
     for (int i = 0; i < 8; i++) {
       revocation("idle" + i, false);
     }
-    shop.runFor(20);
+    shop.runFor(40);
 
-    assertThat(shop.cents(shop.transfer)).hasSize(sent).hasSizeLessThan(400);
+    assertThat(shop.cents(shop.transfer)).isEmpty();
   }
 
   @Test
@@ -156,6 +151,18 @@ final class PermitsTest {
     unpick.order(new Control.Apply(unpick.author(), plan.id(), null, null, null, null, true));
     shop.runFor(10);
     return unpick.show(plan);
+  }
+
+  @Test
+  void aMoveThatAQuestionInterruptsIsChargedOnce() {
+    overcharge("transfer");
+    unpick.receivers().behave(shop.transfer, _ -> Outcome.unknown("No answer"));
+    shop.apply("olga", unpick.plan("bot"), 1L, euros(1));
+    unpick.receivers().behave(shop.transfer, _ -> Outcome.done(""));
+
+    shop.answer("lost");
+
+    assertThat(shop.cents(shop.transfer)).containsExactly(200L, -200L, 100L);
   }
 
   @Test

@@ -6,12 +6,14 @@ import dev.unpick.core.Settings;
 import dev.unpick.core.inspect.Inspection;
 import dev.unpick.core.inspect.Viewer;
 import dev.unpick.model.Catalog;
+import dev.unpick.model.Hashes;
 import dev.unpick.model.api.ApprovalPolicy;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.DecisionGroup;
 import dev.unpick.model.view.DecisionOrder;
+import dev.unpick.model.view.Page;
 import dev.unpick.sdk.Context;
 import dev.unpick.sdk.EffectKind;
 import dev.unpick.sdk.Endpoint;
@@ -40,7 +42,12 @@ final class Purchases {
 
   record Booked(String customer, long fee) {}
 
-  record Left(String customer, String reference, @Nullable Payment sent, @Nullable Payment right) {}
+  record Left(
+      String customer,
+      String id,
+      String reference,
+      @Nullable Payment sent,
+      @Nullable Payment right) {}
 
   private final Table items = Table.of("shop", "item");
   final Field<Long> price = items.integer("price");
@@ -53,13 +60,15 @@ final class Purchases {
 
   private final Table bans = Table.of("customs", "ban");
   private final Table debts = Table.of("bank", "debt");
-  final Field<Long> debt = debts.integer("cents");
+  private final Field<Long> debt = debts.integer("cents");
+  private final Field<String> debtor = debts.text("party");
   private final Endpoint<Left> left = new Endpoint<>("bank", "left", Left.class, "customer");
 
-  final EffectKind<Payment> cash = kind("cash");
+  final EffectKind<Payment> cash = kind("cash").onLeft(left);
   final EffectKind<Payment> transfer = kind("transfer").reversedBy(Payment::opposite).onLeft(left);
   final EffectKind<Payment> charge =
       kind("charge")
+          .onLeft(left)
           .reversedBy(Payment::opposite)
           .adjustedBy((sent, right) -> new Payment(right.currency, right.cents - sent.cents));
 
@@ -140,8 +149,9 @@ final class Purchases {
   }
 
   private void book(Context on, Left in) {
-    on.row(debts, in.customer + "/" + in.reference)
+    on.row(debts, in.customer + "/" + Long.toHexString(Hashes.of(0, in.id)))
         .upsert()
+        .set(debtor, in.reference)
         .set(debt, (in.sent == null ? 0 : in.sent.cents) - (in.right == null ? 0 : in.right.cents));
   }
 
@@ -157,6 +167,14 @@ final class Purchases {
 
   List<Long> cents(EffectKind<Payment> kind) {
     return unpick.receivers().sent(kind).stream().map(Payment::cents).toList();
+  }
+
+  /** What a party has too much, by the word of {@code onLeft}. */
+  long debtOf(String party) {
+    return Page.all(paging -> operator("olga").exportRows("bank", "debt", paging)).stream()
+        .filter(row -> row.fields().path("party").asText().equals(party))
+        .mapToLong(row -> row.fields().path("cents").asLong())
+        .sum();
   }
 
   /** Approves a repair as it was read, and gives the cluster time to act. */

@@ -195,6 +195,9 @@ final class Entry {
   /** Whose word it awaits, if it is one of those. */
   @Nullable EffectId taker;
 
+  /** What it has handed to that one. Earlier formats lack it. */
+  Run.@Nullable Effect given;
+
   List<EffectView.Decision> decisions = List.of();
 
   // Where the book has filed it, so that the book can take it out again.

@@ -119,6 +119,7 @@ final class EntryCodec {
     out.list(entry.givers, MOVE.writer()).optional(entry.taker, ID.writer());
     out.number(entry.causedBy).optional(entry.claim, Permits.Claim.CODEC.writer());
     out.list(entry.plans, Encoder::number);
+    effect(out, entry.taker == null ? null : entry.given);
   }
 
   private Entry read(Decoder in) {
@@ -201,6 +202,7 @@ final class EntryCodec {
       entry.causedBy = in.number();
       entry.claim = in.optional(Permits.Claim.CODEC.reader());
       entry.plans = in.list(Decoder::number);
+      entry.given = effect(in);
     }
     return entry;
   }

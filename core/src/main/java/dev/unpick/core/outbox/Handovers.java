@@ -7,6 +7,7 @@ import dev.unpick.model.api.EffectId;
 import dev.unpick.model.history.Run;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -140,6 +141,7 @@ final class Handovers {
     if (!round.byPayload) {
       noteWithheld(giver, round);
     }
+    Operation unconfirmed = giver.held == null ? giver.operation : null;
     Entry holding = strip(giver);
     holding.told =
         ConfirmedCorrection.about(told, holding.held == null ? "" : reconciler.heldKey(holding));
@@ -162,6 +164,8 @@ final class Handovers {
     boolean mayTake = giver.listingsFrom(round.repair).stream().anyMatch(it -> it.right() != null);
     if (!round.byPayload && !isOnlyAWord && giver.isRight() && !mayTake) {
       giver.taker = match.taker();
+      giver.given = Objects.requireNonNullElse(holding.held, holding.subject());
+      giver.heldOperation = unconfirmed == null ? giver.heldOperation : unconfirmed.number;
       addGiver(holding, round, round.repair);
     }
     reconciler.reconcile(giver, now);

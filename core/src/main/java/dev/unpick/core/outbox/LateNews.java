@@ -3,8 +3,11 @@ package dev.unpick.core.outbox;
 import dev.unpick.core.outbox.Entry.Move;
 import dev.unpick.core.outbox.NettingMessage.News;
 import dev.unpick.model.api.Attempt;
+import dev.unpick.model.api.EffectId;
 import dev.unpick.model.history.Status;
 import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
 
 /**
  * Brings what is heard of an old step to the effect that it concerns now. A sender or a person
@@ -41,7 +44,10 @@ record LateNews(
     /** That effect is the one that sends this news. */
     TAKEN_OVER,
     /** That effect awaits a decision. */
-    ASKED
+    ASKED,
+    /** A giver asks whether anybody still holds what it sent under the key. */
+    WHO_HOLDS,
+    NOBODY_HOLDS
   }
 
   /** The receiver has carried out an attempt at an operation that its entry no longer has. */
@@ -66,6 +72,74 @@ record LateNews(
     start(Kind.FAILED, key, about, listing.repair(), now);
   }
 
+  /** Has the givers ask whose takers may have lost what they were handed. */
+  void askTakers(long now) {
+    for (EffectId id : reconciler.replacedEffects.toAsk(now)) {
+      Entry giver = book.findOrDelivered(id);
+      if (giver.taker == null) {
+        reconciler.replacedEffects.heard(id);
+      } else {
+        var about = new Entry(id);
+        about.movedBy = giver.movedBy;
+        start(Kind.WHO_HOLDS, reconciler.heldKey(giver), about, giver.movedBy, now);
+      }
+    }
+  }
+
+  private void answerGiver(News question, Kind answer, EffectId holder) {
+    Entry giver = question.about();
+    var move = new Move(giver.id, RETURNED, giver.movedBy);
+    passOn(new News(answer, question.key(), move, new Entry(holder)), move);
+  }
+
+  private void sayWhoHolds(Entry origin, News question) {
+    for (Entry member : reconciler.family.of(origin)) {
+      if (member.givers.stream().anyMatch(it -> it.to().equals(question.about().id))) {
+        answerGiver(
+            question, member.stage == Stage.PARKED ? Kind.ASKED : Kind.TAKEN_OVER, member.id);
+        return;
+      }
+    }
+    for (Entry member : reconciler.family.of(origin)) {
+      if (member.held != null && reconciler.heldKey(member).equals(question.key())) {
+        answerGiver(question, Kind.STANDS, member.id);
+        return;
+      }
+    }
+    boolean isTakenBack =
+        reconciler.family.of(origin).stream()
+            .anyMatch(
+                member ->
+                    member.listings.stream()
+                        .anyMatch(
+                            it ->
+                                it.takenBack() != null
+                                    && reconciler.takenBackKey(member, it).equals(question.key())));
+    answerGiver(question, isTakenBack ? Kind.TAKEN_BACK : Kind.NOBODY_HOLDS, origin.id);
+  }
+
+  /** Of those that have handed one key on, only the last takes it back. */
+  private boolean isLaterGiver(Entry entry, News question) {
+    return !entry.id.equals(question.about().id)
+        && entry.taker != null
+        && reconciler.heldKey(entry).equals(question.key());
+  }
+
+  private void reclaim(Entry giver, News news, long now) {
+    if (giver.taker == null || giver.movedBy != news.move().repair()) {
+      return;
+    }
+    giver.taker = null;
+    giver.held = Objects.requireNonNullElse(giver.given, giver.listings.getLast().subject());
+    giver.question = Cause.MAYBE_SENT;
+    giver.moved = "";
+    Entry origin = reconciler.family.originOf(giver);
+    origin.moves = new TreeMap<>(origin.moves);
+    origin.moves.remove(news.key());
+    book.save(origin);
+    reconciler.reconcile(giver, now);
+  }
+
   private void start(Kind kind, String key, Entry about, long repair, long now) {
     hear(new News(kind, key, new Move(about.id, NO_MOVE_YET, repair), about), now);
     mailboxes.seal();
@@ -78,10 +152,17 @@ record LateNews(
       boolean asks = news.kind() == Kind.NOT_LOST || news.kind() == Kind.FAILED;
       if (news.move().pass() != RETURNED && asks) {
         passOn(news, new Move(news.about().id, RETURNED, 0));
+      } else if (news.kind() == Kind.WHO_HOLDS) {
+        answerGiver(news, Kind.NOBODY_HOLDS, news.move().to());
       }
       return;
     }
     Entry origin = reconciler.family.originOf(entry);
+    if (news.kind() == Kind.WHO_HOLDS
+        && reconciler.family.of(origin).stream().anyMatch(it -> isLaterGiver(it, news))) {
+      answerGiver(news, Kind.STANDS, entry.id);
+      return;
+    }
     Move next = origin.moves.get(news.key());
     if (next != null && next.pass() > news.move().pass()) {
       passOn(news, next);
@@ -95,6 +176,8 @@ record LateNews(
       case STANDS -> followTaker(entry, news, Status.RE_EXECUTED, now);
       case TAKEN_OVER -> followTaker(entry, news, Status.PENDING, now);
       case ASKED -> followTaker(entry, news, Status.AWAITING_DECISION, now);
+      case WHO_HOLDS -> sayWhoHolds(origin, news);
+      case NOBODY_HOLDS -> reclaim(entry, news, now);
       case FAILED -> {
         Entry.Listing listing = news.about().listings.getFirst();
         long repair = news.move().pass() == RETURNED ? listing.repair() : news.move().repair();
@@ -108,6 +191,9 @@ record LateNews(
       giver.taker = news.about().id;
       listings.replaced(giver, status);
       reconciler.reconcile(giver, now);
+      if (news.move().pass() == RETURNED) {
+        reconciler.replacedEffects.heard(giver.id);
+      }
     }
   }
 

@@ -77,6 +77,7 @@ final class Netting {
     // News follows its handover, which is certain to have been taken once no round is under way.
     if (rounds.due() == null) {
       mailboxes.read(Mailboxes.NEWS, message -> mayGoOn() && hear(message, now));
+      lateNews.askTakers(now);
     }
     mailboxes.seal();
     return ended;

@@ -182,7 +182,9 @@ final class Questions {
           case COMPENSATION_THREW -> "The service failed to make the compensation";
           case REFUSED -> "The receiver refused" + step;
           case OUTCOME_UNKNOWN ->
-              step.isEmpty() ? "Delivery unknown" : "It arrived. Delivery of" + step + " unknown";
+              step.isEmpty()
+                  ? "Delivery unknown"
+                  : "The original arrived. Delivery of" + step + " unknown";
           case UNREACHABLE -> "Every attempt" + (step.isEmpty() ? "" : " at" + step) + " failed";
           case FAILED_LATER -> "The compensation failed after it was confirmed";
           case KIND_MISSING -> "No release on this node declares its kind and receiver";

@@ -1,21 +1,51 @@
 package dev.unpick.core.outbox;
 
 import dev.unpick.core.outbox.NettingMessage.News;
-import dev.unpick.model.history.Status;
+import dev.unpick.model.api.EffectId;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * An effect that another action's replaces has handed over what it sent, and is open until that
- * taker, in any partition, says what became of it. Without that word it may stand, and so counts as
- * re-executed.
+ * taker, in any partition, says what became of it. After a loss it asks, and takes back what nobody
+ * holds.
  */
-record ReplacedEffects(Listings listings, Rounds rounds, Mailboxes mailboxes) {
-  /** Whether a giver waits on. It stops if the word may have been lost. */
+final class ReplacedEffects {
+  private static final long ASK_AGAIN_MICROS = 1_000_000;
+  private static final int ASKED_AT_ONCE = 256;
+
+  private final Rounds rounds;
+  private final Mailboxes mailboxes;
+
+  /** The givers whose handover or word may be lost. A new leader finds them again. */
+  private final Set<EffectId> inDoubt = new LinkedHashSet<>();
+
+  private long askedAt;
+
+  ReplacedEffects(Rounds rounds, Mailboxes mailboxes) {
+    this.rounds = rounds;
+    this.mailboxes = mailboxes;
+  }
+
   boolean awaitsTaker(Entry giver) {
-    if (giver.isUnsure() || rounds.isAbandoned(giver.epoch)) {
-      listings.replaced(giver, Status.RE_EXECUTED);
+    if (giver.taker != null && (giver.isUnsure() || rounds.isAbandoned(giver.epoch))) {
+      inDoubt.add(giver.id);
     }
     return giver.taker != null;
+  }
+
+  /** Some of the givers that should now ask who holds what they sent. */
+  List<EffectId> toAsk(long now) {
+    if (inDoubt.isEmpty() || now - askedAt < ASK_AGAIN_MICROS) {
+      return List.of();
+    }
+    askedAt = now;
+    return inDoubt.stream().limit(ASKED_AT_ONCE).toList();
+  }
+
+  void heard(EffectId giver) {
+    inDoubt.remove(giver);
   }
 
   void takenBack(Entry taker) {

@@ -241,7 +241,8 @@ final class Affected {
                         evidence.parts.service().name(),
                         kind,
                         statuses,
-                        evidence.outbox.holds().count(repair, kind))));
+                        evidence.outbox.holds().count(repair, kind),
+                        evidence.outbox.holds().countLeftWrong(repair, kind))));
     return new Query.OutsideCounts(counts);
   }
 }

@@ -484,7 +484,7 @@ class PeoplesWordsTest {
   }
 
   @Test
-  void norDoesItWaitForAWordThatMayBeLost() {
+  void afterALossItAsksItsTaker_andWaitsOnIfThatStillHoldsIt() {
     EffectId bots = rig.delivered(effect(CHARGE, "ann", "999"));
     EffectId clerks = rig.request(null);
     rig.repair(bots, null);
@@ -493,6 +493,12 @@ class PeoplesWordsTest {
 
     rig.outbox.abandonNetting(rig.repair);
 
+    assertThat(rig.soon()).isEmpty();
+    assertThat(rig.soon()).isEmpty();
+    assertThat(rig.view(bots).status()).isEqualTo(Status.AWAITING_DECISION);
+    assertThat(rig.outbox.views().awaitingDecisionCount()).isOne();
+    rig.resolve(Resolution.LEAVE, rig.view(clerks));
+    rig.resolve(Resolution.LEAVE, rig.view(clerks));
     assertThat(rig.soon()).isEmpty();
     assertThat(rig.view(bots).status()).isEqualTo(Status.RE_EXECUTED);
   }

@@ -358,7 +358,8 @@ class FieldReportsTest extends Scenario {
     assertThat(inbox("ann")).containsExactly("Pay 12", "Not Pay 12: Pay 10");
     assertThat(effectsAwaitingDecision())
         .extracting(EffectView::note)
-        .containsExactly("It arrived. Delivery of its correction unknown: The line went dead");
+        .containsExactly(
+            "The original arrived. Delivery of its correction unknown: The line went dead");
   }
 
   /** The same report. */

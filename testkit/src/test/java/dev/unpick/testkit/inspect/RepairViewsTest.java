@@ -103,7 +103,8 @@ class RepairViewsTest {
           .doesNotHaveDuplicates();
     }
     assertThat(inspector.outsideCounts(plan.id()))
-        .containsExactly(new OutsideCount("books", "invoice", Map.of(Status.COMPENSATED, 900L), 0));
+        .containsExactly(
+            new OutsideCount("books", "invoice", Map.of(Status.COMPENSATED, 900L), 0, 0));
   }
 
   private static List<ActionId> ids(List<AffectedAction> effects) {

@@ -1,0 +1,9 @@
+# An effect that was left wrong counted only as `re-executed`
+
+**Found** by a reading of the manual and the journal, by a model. Counts by status overstated what was repaired.
+
+**Cause.** The statuses have no word for it.
+
+**Fix.** `outside/counts` has `leftWrong`, and `repair show` prints it. It counts what is left from this release on. Kept actions, the console and the signed report are as before.
+
+**Test.** `PayeesTest.aWrongPayeeThatIsLeftIsTwoDebts`.
