@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import dev.unpick.core.Settings;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
+import dev.unpick.model.Position;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Archive;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.view.Amendment;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Service;
@@ -360,6 +362,64 @@ final class CoordinatorGoesBackTest {
 
     unpick.advance(Duration.ofSeconds(2));
     assertBothHold("a2b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRevocationWhoseStopWasLostIsStopped_andCanBeOrderedAgain(boolean byANewLeader) {
+    RepairView repair = withholdARevocation();
+    if (byANewLeader) {
+      shop.coordinator.restart();
+    }
+    unpick.await(
+        unpick.order(new Control.Stop(unpick.author(), repair.id())), RepairView.State.STOPPED);
+    unpick.settle();
+    resume();
+    unpick.advance(Duration.ofSeconds(2));
+
+    assertThat(unpick.show(repair).state()).isEqualTo(RepairView.State.STOPPED);
+    assertThat(unpick.show(repair).orders().getLast().command()).isEqualTo("lost");
+    assertBothHold("a12bP");
+    unpick.revoke("first");
+    assertBothHold("a2b");
+  }
+
+  @Test
+  void oneWhoseLastApprovalWasLostIsNot() {
+    RepairView repair = withholdARevocation();
+    unpick.apply(repair);
+    unpick.revoke("second");
+    resume();
+    unpick.advance(Duration.ofSeconds(2));
+
+    assertThat(unpick.apply(repair).state()).isEqualTo(RepairView.State.DONE);
+    assertThat(unpick.receivers().standing(TillAndLedger.PAYMENT)).isEmpty();
+    assertBothHold("ab");
+  }
+
+  private RepairView withholdARevocation() {
+    shop.sell("first", "P");
+    shop.ledger.holdRepair(true);
+    var all = List.of(new Ruling.Revoke("first", 0, Long.MAX_VALUE));
+    RepairView repair = unpick.order(new Control.Revoke(unpick.author(), all, false));
+    unpick.order(new Control.Apply(unpick.author(), repair.id(), 0L));
+    shop.ledger.holdRepair(false);
+    unpick.await(repair, RepairView.State.NEEDS_APPROVAL);
+    unpick.settle();
+    point = shop.coordinator.point();
+    return repair;
+  }
+
+  @Test
+  void aRevocationAsksAboutTheRepairsWhoseAuthorsAreLost() {
+    Position sale = new Archive(shop.till.store()).actions(0, 1).getFirst().position();
+    unpick.amend(Amendment.undo(new ActionId(shop.till.number(), sale)));
+    resume();
+    unpick.advance(Duration.ofSeconds(2));
+
+    assertThat(unpick.revoke("deputy").questions())
+        .map(it -> it.kind() + " " + it.count())
+        .containsExactly("unknown-author 1");
   }
 
   private void resume() {
