@@ -2,6 +2,7 @@ package dev.unpick.core.query;
 
 import dev.unpick.core.history.Listings;
 import dev.unpick.core.outbox.EffectView;
+import dev.unpick.core.outbox.Review;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
@@ -76,6 +77,28 @@ final class Affected {
     return status == null || status == Status.PENDING
         ? Cells.ALL
         : Listings.bit(status) | Listings.bit(Status.AWAITING_DECISION);
+  }
+
+  Query.Settlements settled(Query.CountSettled query) {
+    var repair = new Query.Repair(query.repair(), false);
+    var items = new ArrayList<Query.Settled>();
+    String next =
+        evidence.budget.walk(
+            Budget.position(query.cursor(), Position.START),
+            at -> evidence.next(repair, at, Listings.bit(Status.AWAITING_DECISION)),
+            items,
+            Integer.MAX_VALUE,
+            at -> {
+              Touch touch = evidence.touch(repair, at);
+              if (touch != null
+                  && touch.revision().awaitsDecision()
+                  && !touch.resolution().awaitsDecision()) {
+                items.add(
+                    new Query.Settled(
+                        touch.action().handler(), touch.resolution().status() == Status.UNDONE));
+              }
+            });
+    return new Query.Settlements(items, next);
   }
 
   /** The first action of each handler and of each status. */
@@ -169,6 +192,7 @@ final class Affected {
       if (matches(filter, subject.kind(), planned)
           || matches(filter, subject.kind(), Status.PENDING)) {
         var id = new EffectId(new ActionId(evidence.parts.id(), touch.position()), subject.name());
+        Run.Effect held = evidence.outbox.balances().holding(id, wrong);
         items.add(
             new OutsideEffect(
                 id.toString(),
@@ -180,9 +204,11 @@ final class Affected {
                 subject.reference(),
                 Status.PENDING,
                 planned,
-                wrong == null ? null : evidence.parse(wrong.payload()),
+                held == null ? null : evidence.parse(held.payload()),
                 right == null ? null : evidence.parse(right.payload()),
-                ""));
+                right != null && Review.haveTwoAddressees(subject, right)
+                    ? "The right one is the %s for %s".formatted(right.kind(), right.reference())
+                    : ""));
       }
     }
   }
@@ -215,7 +241,8 @@ final class Affected {
                         evidence.parts.service().name(),
                         kind,
                         statuses,
-                        evidence.outbox.holds().count(repair, kind))));
+                        evidence.outbox.holds().count(repair, kind),
+                        evidence.outbox.holds().countLeftWrong(repair, kind))));
     return new Query.OutsideCounts(counts);
   }
 }
