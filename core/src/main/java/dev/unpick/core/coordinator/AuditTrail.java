@@ -15,6 +15,7 @@ import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Tables;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -60,7 +61,7 @@ final class AuditTrail {
         });
   }
 
-  private AuditEntry add(AuditCommand.Note note, long now) {
+  AuditEntry add(AuditCommand.Note note, long now) {
     return add(note, Hashes.of(0, Json.write(note)), now);
   }
 
@@ -71,6 +72,7 @@ final class AuditTrail {
   }
 
   private AuditEntry add(AuditCommand.Note note, long order, long now) {
+
     Control.Author author = note.author();
     Long earlier = author.idempotencyKey().isEmpty() ? null : numbersByOrder.get(order);
     if (earlier != null) {
@@ -101,7 +103,14 @@ final class AuditTrail {
     return Objects.requireNonNullElse(verifications.get(repair), List.<Long>of()).stream();
   }
 
-  private AuditEntry entry(long number) {
+  /** It holds one entry at a time. */
+  void forEach(Consumer<AuditEntry> visitor) {
+    for (long number = 1; number <= count.get(); number++) {
+      visitor.accept(Objects.requireNonNull(entries.read(number)));
+    }
+  }
+
+  AuditEntry entry(long number) {
     return Objects.requireNonNull(entries.get(number));
   }
 

@@ -33,6 +33,7 @@ public enum DecisionCause {
   KIND_MISSING("Is of a kind whose code is missing. It goes on by itself if that comes"),
   REPLACES_LEFT("Is right, but the wrong one that it replaces was left standing"),
   LEFT_BEFORE("Was left as it is, and a repair has changed it since"),
+  ASKED_BEFORE("A repair has changed it while an earlier step was in question"),
   RECEIVER_UNKNOWN("Went to one of several receivers, and the record does not say which"),
   MAYBE_FAILED("May have been corrected by a message that has since failed"),
   NOT_LOST("Was called lost, but has been carried out after all"),
@@ -60,7 +61,8 @@ public enum DecisionCause {
       new Option(
           "replace",
           "With the input {\"as\": \"changes\"}, columns that it saved unchanged are repaired. With"
-              + " {\"as\": \"adds\"}, its changes to numbers also count as differences.");
+              + " {\"as\": \"adds\"}, its changes to numbers also count as differences. With"
+              + " {\"as\": \"rows\"}, the rows that it updated stand whole, as it left them.");
   private static final Option UNDO =
       new Option(
           "undo",
@@ -172,6 +174,7 @@ public enum DecisionCause {
           UNREACHABLE,
           FAILED_LATER,
           LEFT_BEFORE,
+          ASKED_BEFORE,
           MAYBE_FAILED,
           NOT_LOST,
           MAYBE_SENT,
