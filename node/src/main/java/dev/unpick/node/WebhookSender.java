@@ -13,6 +13,7 @@ import dev.unpick.model.api.WebhookCommand;
 import dev.unpick.model.webhook.DeliveryQueue;
 import dev.unpick.model.webhook.Subscription;
 import dev.unpick.model.webhook.WebhookEndpoint;
+import dev.unpick.node.auth.Sealer;
 import dev.unpick.node.replica.Groups;
 import dev.unpick.node.replica.PeriodicTasks;
 import java.time.Duration;
@@ -39,11 +40,13 @@ final class WebhookSender implements AutoCloseable {
   private final String self;
   private final Catalog catalog;
   private final Groups groups;
+  private final Sealer sealer;
   private final Set<String> busy = ConcurrentHashMap.newKeySet();
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().name("webhooks").factory());
 
-  WebhookSender(String cluster, String self, Catalog catalog, Groups groups) {
+  WebhookSender(String cluster, String self, Catalog catalog, Groups groups, Sealer sealer) {
+    this.sealer = sealer;
     this.cluster = cluster;
     this.self = self;
     this.catalog = catalog;
@@ -97,7 +100,19 @@ final class WebhookSender implements AutoCloseable {
 
   private DeliveryQueue sendOne(WebhookEndpoint endpoint, DeliveryQueue queue) {
     DeliveryQueue.Event event = queue.due(now()).orElseThrow();
-    try (var connector = new WebhookConnector(endpoint)) {
+    Optional<String> url = sealer.open(endpoint.url());
+    Optional<String> secret = sealer.open(endpoint.secret());
+    if (url.isEmpty() || secret.isEmpty()) {
+      return queue.failed(
+          event,
+          "It was added under another peers.secret. Put that back, or add the webhook anew",
+          0,
+          now());
+    }
+    var opened =
+        new WebhookEndpoint(
+            endpoint.name(), url.get(), endpoint.origin(), endpoint.events(), secret.get());
+    try (var connector = new WebhookConnector(opened)) {
       Outcome outcome = connector.send(event);
       return switch (outcome.kind()) {
         case DONE -> queue.delivered(event);

@@ -20,6 +20,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -274,11 +275,14 @@ final class Calls {
   }
 
   /** No repair is done while a replay-only call still waits behind a live one. */
-  void checkAllRan(boolean liveCallsMayBeInFlight) {
+  void checkAllRan(@Nullable BiConsumer<Position, Call> inFlight) {
     for (ArrayDeque<Sent> waiting : lanes.values()) {
       for (Sent sent : waiting) {
         // A lost call is not run again if a repair has withdrawn it.
-        boolean isDue = !liveCallsMayBeInFlight && (lost == null || sent.input != null);
+        boolean isDue = inFlight == null && (lost == null || sent.input != null);
+        if (inFlight != null && sent.input != null) {
+          inFlight.accept(sent.parent, sent.call);
+        }
         findings.add(
             BROKEN_CALL,
             sent.followers.size() + (isDue ? 1 : 0),

@@ -4,6 +4,7 @@ import dev.unpick.model.Catalog;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.RepairView;
+import dev.unpick.model.history.Call;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.store.Store;
@@ -14,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -76,7 +78,7 @@ public final class Oracle {
   private Consumer<List<String>> firstErrors = _ -> {};
   private @Nullable Consumer<String> everyError;
   private boolean thorough;
-  private boolean callsInFlight;
+  private @Nullable BiConsumer<Position, Call> callsInFlight;
   private long fromClock;
   private List<Store> baseline;
   private Set<Long> unfinishedRepairs = Set.of();
@@ -156,7 +158,12 @@ public final class Oracle {
 
   /** Allows for live calls that have been sent and have not run yet. */
   public Oracle withCallsInFlight() {
-    callsInFlight = true;
+    return withCallsInFlight((_, _) -> {});
+  }
+
+  /** The same, and shows a listener each with its caller, perhaps twice. */
+  public Oracle withCallsInFlight(BiConsumer<Position, Call> listener) {
+    callsInFlight = listener;
     return this;
   }
 

@@ -5,6 +5,8 @@ import static dev.unpick.oracle.Findings.Kind.WRONG_CELL;
 import static dev.unpick.oracle.Findings.Kind.WRONG_STATUS;
 
 import dev.unpick.model.ActionId;
+import dev.unpick.model.Position;
+import dev.unpick.model.history.Call;
 import dev.unpick.model.history.Revised;
 import dev.unpick.oracle.PartitionReplay.Played;
 import java.util.ArrayList;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +56,8 @@ final class ParallelReplay {
   }
 
   /** Stops at the first window with a finding. */
-  Report check(Consumer<Oracle.Effect> effects, boolean callsInFlight) {
+  Report check(
+      Consumer<Oracle.Effect> effects, @Nullable BiConsumer<Position, Call> callsInFlight) {
     List<Audit> audits = partitions.stream().map(PartitionReplay::audit).toList();
     Calls calls = survey.newCalls(findings, null);
     var serial = new Replay(survey.newSerials(), calls, audits.getFirst(), effects);

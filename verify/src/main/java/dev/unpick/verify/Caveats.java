@@ -8,11 +8,13 @@ import java.util.List;
 import java.util.Locale;
 
 /** Puts into words what a verification has not shown. */
-record Caveats(ClusterCopy copy, RepairView repair, RevisionScan own, Report replay) {
+record Caveats(
+    ClusterCopy copy, RepairView repair, RevisionScan own, Report replay, long waitingCalls) {
   private static final List<String> ALWAYS_TRUSTED =
       List.of(
           "The stores hold the requests and the orders as they were given",
           "An action whose input and reads are unchanged had the results that it recorded",
+          "The cluster's jars, which ran in this checker's process, left it alone",
           "Receivers did what they confirmed, and only once",
           "Unpick's own code decodes the stores, the orders and the effects' statuses");
 
@@ -29,6 +31,8 @@ record Caveats(ClusterCopy copy, RepairView repair, RevisionScan own, Report rep
       long counted = repair.partitions().stream().mapToLong(it -> it.tally().actionCount()).sum();
       add(gaps, counted - own.actionCount(), "Actions of this repair that have expired");
     }
+    add(gaps, own.withoutCode, "Actions whose code the nodes said was missing");
+    add(gaps, waitingCalls, "Calls from before this repair that have not run");
     add(gaps, own.expiredEffects, "Outside effects whose statuses have expired");
     add(
         gaps,
@@ -54,7 +58,7 @@ record Caveats(ClusterCopy copy, RepairView repair, RevisionScan own, Report rep
         trusted,
         exempt(Oracle.Exemption.UNKEPT_CODE),
         "Actions whose code release 0.3.0 did not keep");
-    add(trusted, own.withoutCode, "Actions whose code the nodes said was missing");
+
     add(
         trusted,
         copy.lastRepairOfEarlierRelease(),

@@ -24,6 +24,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -176,6 +177,11 @@ public final class ClusterCopy {
   /** Whether the coordinator may have lost orders that have changed what is retained. */
   public boolean mayHaveLostOrders() {
     return archive.wentBackMicros() > firstClock();
+  }
+
+  /** By partition. One that is not there has lost nothing, unless the coordinator has too. */
+  Map<Integer, Long> lostAfter() {
+    return archive.lostAfter();
   }
 
   synchronized boolean mayRepeatWork(long repair) {

@@ -9,6 +9,7 @@ import dev.unpick.model.store.Store;
 import dev.unpick.oracle.LostHistory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** What resumes have lost, as far as the stores show it: the callers that are not on record. */
@@ -18,12 +19,16 @@ final class RecordedLosses implements LostHistory {
   private final ClusterCopy copy;
   private final List<Store> stores;
   private final long firstClock;
+  private final Map<Integer, Long> lostAfter;
+  private final boolean lossesAreKnown;
   private final List<Action> orphans = new ArrayList<>();
 
   RecordedLosses(ClusterCopy copy) {
     this.copy = copy;
     stores = copy.partitions();
     firstClock = copy.firstClock();
+    lostAfter = copy.lostAfter();
+    lossesAreKnown = !copy.mayHaveLostOrders();
     for (Store store : stores) {
       var archive = new Archive(store);
       Stream.iterate(
@@ -41,13 +46,19 @@ final class RecordedLosses implements LostHistory {
     Position root = action.name();
     Store store = stores.get(root.partition() - 1);
     synchronized (store) {
-      return root.clock() >= firstClock && store.record(root.clock()) == null;
+      return root.clock() >= firstClock
+          && mayBeLost(root.partition(), root)
+          && store.record(root.clock()) == null;
     }
   }
 
   @Override
   public boolean mayHaveShown(Reads.Remote read) {
-    return true;
+    return mayBeLost(read.partition(), read.point());
+  }
+
+  private boolean mayBeLost(int partition, Position at) {
+    return !lossesAreKnown || at.clock() > lostAfter.getOrDefault(partition, Long.MAX_VALUE);
   }
 
   @Override

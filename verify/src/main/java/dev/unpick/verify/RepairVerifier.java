@@ -1,11 +1,13 @@
 package dev.unpick.verify;
 
+import dev.unpick.model.Position;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.oracle.Oracle;
 import dev.unpick.oracle.Report;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
@@ -61,7 +63,16 @@ public final class RepairVerifier {
   /** Runs that oracle. */
   public Verification verify(Oracle oracle) {
     var own = new RevisionScan(copy, repair.id());
-    Report now = oracle.check();
+    var waiting = new HashSet<Map.Entry<Position, Integer>>();
+    Report now =
+        oracle
+            .withCallsInFlight(
+                (caller, call) -> {
+                  if (caller.clock() < repair.createdMicros()) {
+                    waiting.add(Map.entry(caller, call.index()));
+                  }
+                })
+            .check();
     // Later repairs may have changed what starting rows of the same copy rest on.
     boolean startIsSure = copy.firstClock() == 0 || !baseline.equals(copy);
     boolean isWhole =
@@ -87,7 +98,7 @@ public final class RepairVerifier {
       throw new VerifyException(
           "The replay differs, but a resume of the coordinator may have lost orders that it needs");
     }
-    var caveats = new Caveats(copy, repair, own, now);
+    var caveats = new Caveats(copy, repair, own, now, waiting.size());
     List<String> gaps = caveats.gaps(startIsSure, unchecked);
     Verification.Result ifClean =
         gaps.isEmpty() ? Verification.Result.VERIFIED : Verification.Result.INCOMPLETE;

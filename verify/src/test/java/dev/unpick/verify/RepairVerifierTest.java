@@ -1,13 +1,19 @@
 package dev.unpick.verify;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.unpick.core.Settings;
 import dev.unpick.model.ActionId;
+import dev.unpick.model.Catalog;
 import dev.unpick.model.Json;
 import dev.unpick.model.Position;
 import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Command;
+import dev.unpick.model.api.Control;
+import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.codec.HistoryCodec;
 import dev.unpick.model.codec.Keys;
@@ -15,7 +21,9 @@ import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Bundle;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;
+import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.Status;
+import dev.unpick.model.history.VerdictLog;
 import dev.unpick.model.store.Archive;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.MemoryStore;
@@ -23,15 +31,22 @@ import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
 import dev.unpick.model.view.Amendment;
 import dev.unpick.oracle.Forgery;
+import dev.unpick.oracle.GivenOrder;
+import dev.unpick.oracle.Oracle;
 import dev.unpick.oracle.Scratch;
+import dev.unpick.sdk.Endpoint;
+import dev.unpick.sdk.Handler;
+import dev.unpick.sdk.Service;
 import dev.unpick.testkit.Group;
 import dev.unpick.testkit.TestCluster;
+import dev.unpick.testsupport.KnownBug;
 import dev.unpick.verify.Verification.Result;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -309,5 +324,139 @@ final class RepairVerifierTest {
     unpick.advance(Duration.ofSeconds(5));
 
     assertThat(verify(shop.copy(), null).result()).isEqualTo(Result.VERIFIED);
+  }
+
+  @Test
+  void aCallThatHasNotRunSinceBeforeTheRepairIsAGap() {
+    var pack = new Endpoint<>("depot", "pack", Shop.Order.class, "customer");
+    var catalog =
+        new Catalog()
+            .add(
+                Service.named("shop")
+                    .handler(Handler.of(shop.buy, 1, (it, in) -> it.call("pack", pack, in)))
+                    .build(),
+                1)
+            .add(Service.named("depot").build(), 1);
+    var other = TestCluster.of(catalog, Settings.defaults("test"));
+    other.as("ann").call(shop.buy, new Shop.Order("bob", "tea"));
+    other.revoke("bot");
+    List<Store> withoutTheCall =
+        List.of(
+            other.cluster().group(0).store(), other.cluster().group(1).store(), new MemoryStore());
+
+    assertThat(verify(new ClusterCopy(other.now(), catalog, withoutTheCall), null).gaps())
+        .containsExactly("Calls from before this repair that have not run: 1");
+  }
+
+  @Test
+  void aLossExcusesOnlyItsRedoForRevisingAnActionTwice() {
+    repair();
+    Group list = unpick.cluster().group(Shop.LIST);
+    list.resumeFrom(list.point());
+    list.start();
+    unpick.advance(Duration.ofSeconds(5));
+
+    assertThat(failed(verify(forge(Shop.SHOP, it -> it.plus(it.standing())), null)))
+        .contains("actions");
+  }
+
+  /** It revised actions to no effect. */
+  @Test
+  void aTakeBackOfRelease4IsNoError() {
+    repair();
+    RepairView amended =
+        unpick.amend(Amendment.undo(shop.ann.set(shop.price, "salt", 6L).action()));
+    long back = unpick.finish(unpick.order(new Control.Reopen(unpick.author(), amended.id()))).id();
+    ClusterCopy copy =
+        forge(
+            Shop.SHOP, it -> it.plus(Revision.of(back, it.offered(), it.verdicts(), it.current())));
+    var verifier = new RepairVerifier(copy, 1, null);
+
+    assertThat(verifier.oracle().check().changedOutsideClosure()).isEqualTo(1);
+    assertThat(verifier.oracle().upgradedAfter(back).check().examples()).isEmpty();
+  }
+
+  /** It ended an amendment with an order to run. */
+  @Test
+  void norIsOneOfRelease3() {
+    ActionId salt = shop.ann.set(shop.price, "salt", 6L).action();
+    RepairView amended =
+        unpick.amend(
+            Amendment.replace(salt, Json.read("{\"fields\":{\"price\":7}}", ObjectNode.class)));
+    unpick.finish(unpick.order(new Control.Reopen(unpick.author(), amended.id())));
+    var run = Ruling.Verdict.run(salt);
+    var log = new VerdictLog(List.of(new VerdictLog.Entry(2, VerdictLog.Entry.WHOLE, run)));
+    ClusterCopy copy =
+        forge(
+            Shop.LIST,
+            it ->
+                new Revised(
+                    it.action(),
+                    List.of(
+                        it.revisions().getFirst(), Revision.of(2, it.offered(), log, it.current())),
+                    null));
+    List<RepairView> withoutRulings =
+        copy.repairs().stream()
+            .map(
+                it -> {
+                  ObjectNode view = Json.MAPPER.valueToTree(it);
+                  view.putArray("rulings");
+                  return Json.MAPPER.convertValue(view, RepairView.class);
+                })
+            .toList();
+
+    assertThat(
+            Oracle.of(copy.catalog(), copy.partitions(), withoutRulings)
+                .withOrders(
+                    it ->
+                        it.id() == 2
+                            ? List.of(new GivenOrder(run, false, List.of(), 0, 0))
+                            : copy.orders(it))
+                .upgradedAfter(2)
+                .check()
+                .examples())
+        .isEmpty();
+  }
+
+  /** Changes the record of a partition's first revised action. */
+  private ClusterCopy forge(int partition, UnaryOperator<Revised> change) {
+    return shop.copy(
+        partition,
+        store -> {
+          Revised forged = change.apply(firstRevised(store));
+          Position position = forged.action().position();
+          return List.of(
+              Forgery.forgetting(store, position),
+              new Batch.Put(
+                  Spaces.REVISED, Keys.of(position), HistoryCodec.REVISED.encode(forged)));
+        });
+  }
+
+  @Test
+  void aWrongCellIsReportedAfterAResumeOfTheCoordinatorThatLostOnlyAPlan() {
+    repair();
+    loseOrders(() -> unpick.plan("ann"));
+
+    assertThat(failed(verify(shop.copyWith(shop.price, "salt", 6), null))).contains("state");
+  }
+
+  @Test
+  void alsoIfItLostARepair() {
+    repair();
+    loseOrders(() -> unpick.revoke("idle"));
+
+    KnownBug.stillBreaks(
+        () ->
+            assertThatCode(() -> failed(verify(shop.copyWith(shop.price, "salt", 6), null)))
+                .doesNotThrowAnyException());
+  }
+
+  private void loseOrders(Runnable orders) {
+    Group coordinator = unpick.cluster().coordinator();
+    Group.Point before = coordinator.point();
+    orders.run();
+    coordinator.resumeFrom(before);
+    coordinator.start();
+    unpick.cluster().timeline().runFor(Duration.ofSeconds(5));
   }
 }

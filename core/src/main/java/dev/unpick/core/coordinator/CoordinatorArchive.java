@@ -6,8 +6,11 @@ import dev.unpick.model.history.VerdictLog;
 import dev.unpick.model.store.Store;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** What no query shows of a coordinator's store, for tools that read a copy of it. */
 public final class CoordinatorArchive {
@@ -44,6 +47,21 @@ public final class CoordinatorArchive {
   /** Whether a repair also does again what a resume or a restore may have lost. */
   public boolean redoes(long repair) {
     return repairs.findOrThrow(repair).redo != null;
+  }
+
+  /** By partition, a clock value up to which no redo was told of a loss. */
+  public Map<Integer, Long> lostAfter() {
+    var earliest = new TreeMap<Integer, Long>();
+    LongStream.rangeClosed(1, lastRepair())
+        .mapToObj(repairs::findOrThrow)
+        .flatMap(it -> Stream.ofNullable(it.redo))
+        .forEach(
+            redo ->
+                redo.losses()
+                    .forEach(
+                        (partition, lost) ->
+                            earliest.merge(partition, lost.afterClock(), Math::min)));
+    return earliest;
   }
 
   /** Whether it redoes others, or a lost history may have published under its number. */

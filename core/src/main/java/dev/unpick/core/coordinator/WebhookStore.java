@@ -62,7 +62,7 @@ final class WebhookStore {
   private Subscription add(Control.Author author, WebhookEndpoint endpoint, long now) {
     requireUnrevoked(author);
     String name = endpoint.name();
-    Long order = Hashes.of(0, Json.write(List.of(author, endpoint.url(), endpoint.events())));
+    Long order = Hashes.of(0, Json.write(List.of(author, endpoint.origin(), endpoint.events())));
     Subscription known = byName.get(name);
     if (known != null) {
       require(

@@ -50,6 +50,7 @@ final class Campaign {
   private Coverage covered = Coverage.NONE;
   private boolean onlyOutages;
   private boolean onlyOvertaking;
+  private boolean onlyLosses;
   private long finished;
   private long failures;
 
@@ -89,6 +90,12 @@ final class Campaign {
     return this;
   }
 
+  /** Gives every seed its run in which groups go back in time, and no other. */
+  Campaign onlyLosses() {
+    onlyLosses = true;
+    return this;
+  }
+
   List<Set<Feature>> runsOf(long seed) {
     var runs = new ArrayList<>(Simulation.runsOf(seed));
     var outages = new Dice(seed, "long outages");
@@ -106,7 +113,11 @@ final class Campaign {
       runs.add(Feature.withChangingKinds(runs.getFirst()));
     }
     var losses = new Dice(seed, "losses");
-    if (losses.percent(PERCENT_WITH_LOSSES)) {
+    boolean hasLosses = losses.percent(PERCENT_WITH_LOSSES);
+    if (onlyLosses) {
+      return List.of(Feature.withLosses(runs.getFirst(), losses));
+    }
+    if (hasLosses) {
       runs.add(Feature.withLosses(runs.getFirst(), losses));
     }
     if (outages.percent(PERCENT_WITH_OUTAGES)) {
@@ -161,7 +172,8 @@ final class Campaign {
       String repeat =
           "./unpick lab simulate --seeds 1 --seed "
               + seed
-              + (onlyOutages ? " --outages" : onlyOvertaking ? " --overtaking" : "");
+              + (onlyOutages ? " --outages" : onlyOvertaking ? " --overtaking" : "")
+              + (onlyLosses ? " --losses" : "");
       failed.put(seed, new Failure(seed, checker, detail + "\n  features: " + features, repeat));
     }
   }

@@ -29,6 +29,7 @@ final class OnlyTheClosureChanges implements Checker {
   OnlyTheClosureChanges(Replicas replicas, Repairs repairs) {
     this.replicas = replicas;
     this.repairs = repairs;
+    done = (int) repairs.views().stream().filter(it -> it.doneMicros() != 0).count();
   }
 
   @Override
@@ -41,7 +42,7 @@ final class OnlyTheClosureChanges implements Checker {
   @Override
   public void committed(int partition, Batch batch) {
     batch.records().forEach(record -> lastClocks.put(partition, record.clock()));
-    Position point = Position.after(lastClocks.getOrDefault(partition, 0L));
+    Position point = Position.after(lastClocks.computeIfAbsent(partition, replicas::lastClock));
     for (Batch.Put put : batch.puts()) {
       if (put.space() == Spaces.ROWS) {
         byte[] stored = replicas.stores().get(partition - 1).get(Spaces.ROWS, put.key());

@@ -19,8 +19,13 @@ final class PublishedHistoryIsFinal implements Checker {
   private final Repairs repairs;
   private final Map<ActionId, List<Revision>> published = new HashMap<>();
 
-  PublishedHistoryIsFinal(Repairs repairs) {
+  PublishedHistoryIsFinal(Replicas replicas, Repairs repairs) {
     this.repairs = repairs;
+    for (int partition = 1; partition <= replicas.stores().size(); partition++) {
+      for (Revised action : Replicas.history(replicas.stores().get(partition - 1)).values()) {
+        published.put(new ActionId(partition, action.action().position()), action.revisions());
+      }
+    }
   }
 
   @Override

@@ -62,6 +62,15 @@ final class Replicas {
         batch.id(), batch.follows(), all, batch.clears(), batch.records(), batch.expireBefore());
   }
 
+  /** That of a partition's last live action, or 0. */
+  long lastClock(int partition) {
+    return history(stores.get(partition - 1)).descendingKeySet().stream()
+        .filter(Position::isLive)
+        .mapToLong(Position::clock)
+        .findFirst()
+        .orElse(0);
+  }
+
   /** From partition 1 on. */
   List<MemoryStore> stores() {
     return stores;

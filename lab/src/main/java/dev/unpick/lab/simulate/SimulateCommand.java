@@ -35,6 +35,9 @@ public final class SimulateCommand extends TerminalCommand {
   @Option(names = "--overtaking", description = "Play only runs in which repairs overtake others.")
   private boolean overtaking;
 
+  @Option(names = "--losses", description = "Play only runs with a resume or a restore.")
+  private boolean losses;
+
   @Override
   protected Object run(Terminal terminal) {
     if (seeds < 1 || threads < 1 || maxFailures < 1) {
@@ -42,7 +45,11 @@ public final class SimulateCommand extends TerminalCommand {
     }
     var campaign = new Campaign(firstSeed, seeds, maxFailures);
     Campaign.Result result =
-        (outages ? campaign.onlyOutages() : overtaking ? campaign.onlyOvertaking() : campaign)
+        (outages
+                ? campaign.onlyOutages()
+                : overtaking
+                    ? campaign.onlyOvertaking()
+                    : losses ? campaign.onlyLosses() : campaign)
             .run(threads, terminal::progress);
     int shown = 0;
     for (Campaign.Failure failure : result.failed()) {

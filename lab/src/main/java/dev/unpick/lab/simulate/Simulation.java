@@ -24,6 +24,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** One seed: traffic, orders and faults for a while, then healing, and then it must all end. */
 final class Simulation {
@@ -84,7 +86,12 @@ final class Simulation {
   private final Outages outages;
   private final OutagesHoldUpLittle promptness;
   private final List<Checker> afterLoss;
+  private final Supplier<List<Checker>> watchers;
   private List<Checker> checkers;
+
+  /** Whether a loss may have yet to be noticed, or redone. */
+  private boolean recovering;
+
   private long publishedInOutages;
   private long handlerSteps;
   private long allowedSteps = SPARE_STEPS;
@@ -138,32 +145,34 @@ final class Simulation {
             effects,
             listed,
             verified);
-    checkers =
-        List.of(
-            losses,
-            saved,
-            new PublishedHistoryIsFinal(repairs),
-            new OnlyTheClosureChanges(replicas, repairs),
-            new RevokedAgentsAreBlocked(repairs, replicas),
-            new SlipsAreToldFromEarlierWork(cluster, repairs),
-            new LimitsHold(cluster, repairs),
-            new LiveWritesContinue(repairs, application.releases().getFirst()),
-            new PlansTakeNoNumbers(application.catalog(), repairs, cluster.timeline()::now),
-            new CausesSortFirst(),
-            new SumsAreExact(application, replicas),
-            rollout,
-            replay,
-            effects,
-            new CellsSwitchWhole(cluster, replicas, repairs),
-            promptness,
-            new StatusesOnlyMoveForward(cluster, repairs),
-            waits,
-            new SourcesAreWhole(cluster, inspector, replicas),
-            orders,
-            new FixesByHandAreListed(application, cluster, inspector, replicas, repairs),
-            listed,
-            new ReportsAreExact(cluster, inspector, replicas, repairs),
-            verified);
+    watchers =
+        () ->
+            List.of(
+                losses,
+                saved,
+                new PublishedHistoryIsFinal(replicas, repairs),
+                new OnlyTheClosureChanges(replicas, repairs),
+                new RevokedAgentsAreBlocked(repairs, replicas),
+                new SlipsAreToldFromEarlierWork(cluster, repairs),
+                new LimitsHold(cluster, repairs),
+                new LiveWritesContinue(repairs, application.releases().getFirst()),
+                new PlansTakeNoNumbers(application.catalog(), repairs, cluster.timeline()::now),
+                new CausesSortFirst(),
+                new SumsAreExact(application, replicas),
+                rollout,
+                replay,
+                effects,
+                new CellsSwitchWhole(cluster, replicas, repairs),
+                promptness,
+                new StatusesOnlyMoveForward(cluster, repairs),
+                waits,
+                new SourcesAreWhole(cluster, inspector, replicas),
+                orders,
+                new FixesByHandAreListed(application, cluster, inspector, replicas, repairs),
+                listed,
+                new ReportsAreExact(cluster, inspector, replicas, repairs),
+                verified);
+    checkers = watchers.get();
     clients =
         new Clients(new Dice(seed, "clients"), features, application, cluster, this::answered);
     desk = new Desk(new Dice(seed, "desk"), features, cluster, orders);
@@ -173,7 +182,7 @@ final class Simulation {
     cluster.setConditions(weather);
     cluster.setReceiver(
         attempt -> {
-          if (!losses.any()) {
+          if (!recovering) {
             waits.attempted(attempt);
           }
           return receivers.attempt(attempt);
@@ -236,7 +245,7 @@ final class Simulation {
     }
     if (group == Catalog.COORDINATOR) {
       repairs.committed(batch).stream()
-          .filter(_ -> !losses.any())
+          .filter(_ -> !recovering)
           .forEach(done -> checkers.forEach(checker -> checker.repairDone(done)));
     } else {
       Batch whole = replicas.committed(group, batch);
@@ -252,7 +261,10 @@ final class Simulation {
     }
   }
 
-  /** From now on only the end is judged, since a repair can be done before a loss is noticed. */
+  /**
+   * Until all is at rest again little is judged, since a repair can be done before a loss is
+   * noticed.
+   */
   private void wentBack(Group group) {
     if (group.number() == Catalog.COORDINATOR) {
       repairs.wentBack();
@@ -260,6 +272,7 @@ final class Simulation {
       replicas.wentBack(group);
     }
     checkers = afterLoss;
+    recovering = true;
     long lastClock =
         group.log().stream()
             .flatMap(batch -> batch.records().stream())
@@ -298,6 +311,11 @@ final class Simulation {
       liveThroughOutages(stormMicros, deploysInOutage);
     }
     storm(stormMicros);
+    if (recovering) {
+      recovering = false;
+      checkers = Stream.concat(afterLoss.stream(), watchers.get().stream()).distinct().toList();
+      storm(stormMicros / 2);
+    }
     for (int i = dice.oneOf(0, 0, 1, 3) + (features.contains(Feature.REVOKED_DECIDERS) ? 3 : 0);
         i > 0;
         i--) {

@@ -19,6 +19,7 @@ public final class Credentials {
 
   private final String cluster;
   private final Path secrets;
+  private final Sealer sealer;
   private volatile Keys keys;
   private volatile long nextEarlyReload = System.nanoTime();
   private volatile boolean unreadable;
@@ -31,6 +32,7 @@ public final class Credentials {
     this.cluster = cluster;
     this.secrets = secrets;
     keys = load(KeyRing.open(secrets));
+    sealer = new Sealer(secrets);
   }
 
   /**
@@ -58,6 +60,10 @@ public final class Credentials {
   public synchronized void trust(ExternalTokens tokens) {
     external = tokens;
     keys = load(keys.ring());
+  }
+
+  public Sealer sealer() {
+    return sealer;
   }
 
   public Tokens tokens() {

@@ -85,7 +85,7 @@ public final class HttpApi implements AutoCloseable {
     oidc.map(OidcClient::start).ifPresent(credentials::trust);
     metrics.watchOidc(() -> oidc.flatMap(OidcClient::trouble).isPresent());
     new SignOnRoutes(oidc, credentials, audit).mount(routes);
-    new WebhookRoutes(groups).mount(routes);
+    new WebhookRoutes(groups, credentials.sealer()).mount(routes);
     new AdminRoutes(cluster, groups, audit).mount(routes);
     new StatusRoutes(
             self.name(),

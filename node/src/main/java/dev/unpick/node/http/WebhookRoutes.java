@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.unpick.client.RefusedException;
 import dev.unpick.client.wire.Webhooks;
 import dev.unpick.model.Catalog;
+import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.api.WebhookCommand;
 import dev.unpick.model.webhook.DeliveryQueue;
@@ -12,16 +13,18 @@ import dev.unpick.model.webhook.EventType;
 import dev.unpick.model.webhook.Subscription;
 import dev.unpick.model.webhook.WebhookEndpoint;
 import dev.unpick.node.auth.Permission;
+import dev.unpick.node.auth.Sealer;
 import dev.unpick.node.replica.Groups;
 import java.net.URI;
 import java.security.SecureRandom;
 import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.regex.Pattern;
 
 /** Adds, lists and removes webhooks. */
-record WebhookRoutes(Groups groups) {
+record WebhookRoutes(Groups groups, Sealer sealer) {
   private static final Pattern NAME = Pattern.compile("[A-Za-z][\\w-]{0,62}");
   private static final int MAX_URL_CHARS = 2000;
   private static final int SECRET_BYTES = 32;
@@ -52,12 +55,18 @@ record WebhookRoutes(Groups groups) {
     var endpoint =
         new WebhookEndpoint(
             order.name(),
-            url.toASCIIString(),
+            sealer.seal(url.toASCIIString()),
             url.getScheme() + "://" + url.getRawAuthority(),
             events.stream().distinct().toList(),
-            "whsec_" + Base64.getEncoder().encodeToString(key));
+            sealer.seal("whsec_" + Base64.getEncoder().encodeToString(key)));
     var command = new WebhookCommand.AddWebhook(exchange.author(order.reason()), endpoint);
-    return new Webhooks.Added(order.name(), ask(exchange, command).getFirst().endpoint().secret());
+    WebhookEndpoint stored = ask(exchange, command).getFirst().endpoint();
+    // The coordinator cannot tell a repeat by its URL.
+    if (!sealer.open(stored.url()).equals(Optional.of(url.toASCIIString()))) {
+      throw new RefusedException(
+          Reply.refuse(Problem.CONFLICT, "There is a webhook " + order.name() + " already"));
+    }
+    return new Webhooks.Added(order.name(), sealer.open(stored.secret()).orElseThrow());
   }
 
   private static URI checked(String text) {
