@@ -4,6 +4,7 @@
   <parent><groupId>dev.unpick</groupId><artifactId>unpick-parent</artifactId><version>0.5.0</version></parent>
   <artifactId>unpick-verify</artifactId>
   <dependencies>
+    <dependency><groupId>dev.unpick</groupId><artifactId>unpick-testsupport</artifactId><version>${project.version}</version><scope>test</scope></dependency>
     <dependency><groupId>dev.unpick</groupId><artifactId>unpick-oracle</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>dev.unpick</groupId><artifactId>unpick-node</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>dev.unpick</groupId><artifactId>unpick-testkit</artifactId><version>${project.version}</version><scope>test</scope></dependency>

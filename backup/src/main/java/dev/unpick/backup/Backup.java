@@ -137,6 +137,10 @@ public final class Backup implements AutoCloseable {
   }
 
   private static Cut plan(Incarnation source, long micros) {
+    if (source.isVoid(micros)) {
+      throw new BackupException(
+          "A clock was set back, so two states have that commit time. Try a later one");
+    }
     return new CutPlanner(source, micros, CutPlanner.Purpose.CLUSTER).plan();
   }
 

@@ -81,10 +81,9 @@ final class BaseUpload implements Runnable {
       Path local = snapshot.checkpoint().directory().resolve(file.name());
       keys.put(file.name(), known != null ? known : target.putStoreFile(id, local));
     }
+    throwIfCancelled();
     if (beginsChain) {
-      // The store may have been another, or have answered falsely, when this upload began.
-      Progress stored = Incarnation.merge(target.heads()).getOrDefault(group.number(), before);
-      target.addGap(before.through() > 0 ? before.through() : stored.through(), time);
+      target.addGap(before.through() > 0 ? before.through() : storedThrough(), time);
     }
     if (earlier == null && !bases.isEmpty()) {
       damagedSince(bases.getLast()).ifPresent(since -> target.addGap(since - 1, time));
@@ -92,6 +91,12 @@ final class BaseUpload implements Runnable {
     var base = new Base(id, increment, keys);
     target.putBase(base);
     return base;
+  }
+
+  /** The store may have been another, or have answered falsely, when this upload began. */
+  private long storedThrough() {
+    long head = Incarnation.merge(target.heads()).getOrDefault(group.number(), before).through();
+    return target.bases(group.number()).stream().mapToLong(Base.Id::time).reduce(head, Math::max);
   }
 
   private boolean isCurrent(Base.Id base) {

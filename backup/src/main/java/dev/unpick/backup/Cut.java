@@ -43,7 +43,13 @@ public final class Cut {
   private static final long BYTES_PER_GROUP = 192 << 20;
 
   /** The base is null if the chunks begin with the group's first batch. */
-  record Group(int number, Base.@Nullable Id base, List<LogFile.Located> chunks) {}
+  record Group(int number, Base.@Nullable Id base, List<LogFile.Located> chunks) {
+    boolean leadsTo(Base.Id other) {
+      return base == null
+          ? other.chain() == 0
+          : other.chain() == base.chain() && other.time() >= base.time();
+    }
+  }
 
   /**
    * A cut on the local disk.
@@ -129,19 +135,21 @@ public final class Cut {
         Incarnation.REQUESTS,
         group ->
             source.bases(group.number()).stream()
-                .filter(
-                    it ->
-                        it.time() <= micros
-                            && (group.base() == null || it.time() >= group.base().time()))
+                .filter(it -> it.time() <= micros && group.leadsTo(it))
                 .forEach(base -> new Scrub(source, micros, micros).check(source.base(base))));
   }
 
   /** Fills an empty folder with every group's store, exactly as it was. */
   public Restored restoreInto(Path folder) {
+    return restoreInto(folder, (_, _) -> {});
+  }
+
+  /** The same, with a last step as for {@link #restoreStores}. */
+  public Restored restoreInto(Path folder, BiConsumer<Integer, Store> finish) {
     var stores = new TreeMap<Integer, Path>();
     groups.forEach(it -> stores.put(it.number(), folder.resolve("group-" + it.number())));
     restoreFiles(folder);
-    restoreStores(stores, (_, _) -> {});
+    restoreStores(stores, finish);
     return new Restored(time(), stores, folder);
   }
 

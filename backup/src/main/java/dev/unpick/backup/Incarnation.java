@@ -32,11 +32,11 @@ import java.util.zip.CheckedOutputStream;
  * <pre>
  * heads/NODE                        the latest progress of the groups that it has led
  * nodes/NODE                        empty; it shows that a head is missing
- * clocks/TIME-LEAD-NODE             empty; a {@link WallTimes.Note}
+ * clocks/TIME-LEAD-WATCH-NODE       empty; a {@link WallTimes.Note}
  * log/HOUR/TIME-OFFSET-BYTES-NODE   a {@link LogFile}
  * bases/GROUP/TIME-CHAIN            a {@link Base}
  * stores/GROUP/TIME-NAME            a file of a store, first needed by the base of that time
- * gaps/AFTER-BEFORE                 empty; the times between cannot be restored
+ * gaps/AFTER-BEFORE[-void]          empty; the times between cannot be restored
  * files/CHECKSUM-NAME               a layout or a release
  * </pre>
  *
@@ -61,11 +61,11 @@ public final class Incarnation {
       Map.of(
           "heads", forms(NODE),
           "nodes", forms(NODE),
-          "clocks", forms("#-#-" + NODE),
+          "clocks", forms("#-#-#-" + NODE),
           "log", forms("#", "#-#-#-" + NODE),
           "bases", forms("#", "#-#"),
           "stores", forms("#", "#-.+"),
-          "gaps", forms("#-#"),
+          "gaps", forms("#-#(-void)?"),
           "files", forms("#-[\\w-]+\\.(zip|json)"));
 
   /** The time is that of the node's last log file. */
@@ -140,6 +140,23 @@ public final class Incarnation {
     }
   }
 
+  /** A gap in which even an unbroken chain proves nothing. */
+  void addVoid(Window times) {
+    store.put(
+        key(
+            "gaps",
+            sortable(times.earliestMicros() - 1)
+                + "-"
+                + sortable(times.latestMicros() + 1)
+                + "-void"),
+        new byte[0]);
+  }
+
+  boolean isVoid(long time) {
+    return list(key("gaps")).stream()
+        .anyMatch(gap -> gap.endsWith("-void") && number(gap, 0) < time && time < number(gap, 1));
+  }
+
   /** After its first head. */
   void enrol(String node) {
     store.put(key("nodes", node), new byte[0]);
@@ -152,7 +169,7 @@ public final class Incarnation {
   /** Oldest first. */
   List<WallTimes.Note> clockNotes() {
     return list(key("clocks")).stream()
-        .map(it -> new WallTimes.Note(number(it, 0), number(it, 1), rest(it, 2)))
+        .map(it -> new WallTimes.Note(number(it, 0), number(it, 1), number(it, 2), rest(it, 3)))
         .toList();
   }
 
@@ -396,7 +413,14 @@ public final class Incarnation {
 
   private String keyOf(WallTimes.Note note) {
     return key(
-        "clocks", sortable(note.commitMicros()) + "-" + note.leadMicros() + "-" + note.node());
+        "clocks",
+        sortable(note.commitMicros())
+            + "-"
+            + note.leadMicros()
+            + "-"
+            + note.watch()
+            + "-"
+            + note.node());
   }
 
   private String keyOf(Base.Id base) {

@@ -38,6 +38,9 @@ public interface LedGroup {
   /** Reads those of this node. */
   Clocks clocks();
 
+  /** Puts this node's later commit times above one. A restart forgets those that no batch has. */
+  void passTime(long commitMicros);
+
   /** Zero, or when the group was last resumed. Only logs of one lineage fit together. */
   long lineage();
 

@@ -26,6 +26,10 @@ final class LogWriter implements AutoCloseable {
   private final OutputStream file;
   private final List<LogFile.Chunk> chunks = new ArrayList<>();
   private final Encoder scratch = new Encoder();
+
+  /** Times at which a group was said to be idle, and that it has used after all. */
+  final List<Window> reused = new ArrayList<>();
+
   private long offset;
   private boolean hasLeftSome;
 
@@ -49,6 +53,9 @@ final class LogWriter implements AutoCloseable {
       return Optional.empty();
     }
     hasLeftSome |= !isWhole;
+    if (chunk.firstMicros <= from.through()) {
+      reused.add(new Window(chunk.firstMicros, from.through()));
+    }
     chunks.add(
         new LogFile.Chunk(
             group.number(),
@@ -83,6 +90,7 @@ final class LogWriter implements AutoCloseable {
     final long limit = offset < FILE_BYTES ? CHUNK_BYTES : SMALL_CHUNK_BYTES;
     final long endIndex;
     LedGroup.Point last;
+    long firstMicros = Long.MAX_VALUE;
     long bytes;
 
     ChunkWriter(LedGroup.Point from, long endIndex) throws IOException {
@@ -103,6 +111,7 @@ final class LogWriter implements AutoCloseable {
           throw new UncheckedIOException(e);
         }
         bytes += encoded.length;
+        firstMicros = Math.min(firstMicros, time.micros());
         last = new LedGroup.Point(index, batch.id(), time);
       }
       return index < endIndex && bytes < limit;

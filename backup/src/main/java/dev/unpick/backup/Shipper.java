@@ -62,7 +62,11 @@ public final class Shipper {
   private @Nullable LogFile lastLog;
 
   private boolean isEnrolled;
-  private WallTimes.@Nullable Note lastNote;
+  private final ClockLog clocks;
+
+  /** Until it has put a file, the time of the last that it found of its own. */
+  private long foundLogTime;
+
   private long basesNeededFrom;
 
   /**
@@ -73,6 +77,7 @@ public final class Shipper {
     this.backup = backup;
     target = backup.incarnation(incarnation);
     this.node = node;
+    clocks = new ClockLog(node);
     this.scratch = scratch;
     this.uploads = uploads;
   }
@@ -87,7 +92,12 @@ public final class Shipper {
       throws IOException {
     retain(Set.copyOf(led));
     placeIsTaken = false;
-    if (led.isEmpty() || brief.origin == 0) {
+    if (led.isEmpty()) {
+      clocks.interrupt();
+      return false;
+    }
+    clocks.watch(led.getFirst().clocks());
+    if (brief.origin == 0) {
       return false;
     }
     placeIsTaken = !backup.claim(brief.origin);
@@ -98,6 +108,13 @@ public final class Shipper {
     if (lastLog != null && !target.has(lastLog)) {
       goBackWithStore(lastLog);
     }
+    if (lastLog == null) {
+      long found = target.headFromLog(node).time();
+      if (found != foundLogTime && !shipments.isEmpty()) {
+        forget();
+      }
+      foundLogTime = found;
+    }
     if (basesNeededFrom != brief.basesNeededFrom) {
       basesNeededFrom = brief.basesNeededFrom;
       soundFiles.clear();
@@ -105,14 +122,15 @@ public final class Shipper {
     if (!shipments.keySet().containsAll(led)) {
       takeOver(led, deployed.groups());
     }
-    LedGroup.Clocks clocks = led.getFirst().clocks();
+    led.getFirst().passTime(lastTime);
+    clocks.watch(led.getFirst().clocks());
     var ends = new LinkedHashMap<LedGroup, CompletableFuture<LedGroup.End>>();
     led.forEach(group -> ends.put(group, group.end()));
     if (!ownsPlace(ends)) {
       retain(Set.of());
       return false;
     }
-    noteClocks(clocks);
+    clocks.sendTo(target);
     uploadFiles(deployed, files);
     Path path = scratch.resolve("log");
     try (var file = new LogWriter(path)) {
@@ -127,6 +145,7 @@ public final class Shipper {
         lastTime =
             written.values().stream().mapToLong(Progress::through).reduce(lastTime + 1, Math::max);
         LogFile log = file.finish(lastTime, node, deployed, List.copyOf(written.values()));
+        file.reused.forEach(target::addVoid);
         target.putLog(log, path);
         lastLog = log;
         written.forEach(this::advance);
@@ -159,17 +178,8 @@ public final class Shipper {
     retain(Set.of());
     soundFiles.clear();
     lastLog = null;
-    lastNote = null;
+    clocks.interrupt();
     isEnrolled = false;
-  }
-
-  private void noteClocks(LedGroup.Clocks clocks) {
-    long lead = clocks.leadMicros() < WallTimes.TOLERANCE_MICROS ? 0 : clocks.leadMicros();
-    if (lastNote == null || Math.abs(lead - lastNote.leadMicros()) >= WallTimes.TOLERANCE_MICROS) {
-      var note = new WallTimes.Note(clocks.commitMicros(), lead, node);
-      target.putClockNote(note);
-      lastNote = note;
-    }
   }
 
   /** A group that the backup's coordinator has not announced would hold the latest time back. */

@@ -42,7 +42,7 @@ final class FakeCluster implements AutoCloseable {
   long lineage;
   long now = Instant.parse("2027-01-01T00:00:00Z").toEpochMilli() * 1000;
   private final Path folder;
-  private final CommitClock clock = new CommitClock();
+  private CommitClock clock = new CommitClock();
   private final Shipper[] shippers = new Shipper[NODES.size()];
   private final Queue<Runnable> uploads = new ArrayDeque<>();
   private final Random random = new Random(1);
@@ -70,6 +70,18 @@ final class FakeCluster implements AutoCloseable {
     }
     shippers[node] =
         new Shipper(backup, incarnation.name(), NODES.get(node), newFolder(), uploads::add);
+  }
+
+  void restartWithClock(int node, Duration error) {
+    ahead[node] = TimeUnit.MICROSECONDS.convert(error);
+    restart(node);
+  }
+
+  void restartAllWithClocks(Duration error) {
+    clock = new CommitClock();
+    groups.forEach(group -> clock.observe(group.last.time().micros()));
+    restartWithClock(0, error);
+    restartWithClock(1, error);
   }
 
   void pass(Duration time) {
@@ -220,6 +232,11 @@ final class FakeCluster implements AutoCloseable {
       @Override
       public int number() {
         return number;
+      }
+
+      @Override
+      public void passTime(long commitMicros) {
+        clock.observe(commitMicros);
       }
 
       @Override

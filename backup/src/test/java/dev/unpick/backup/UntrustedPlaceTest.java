@@ -4,12 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.unpick.storage.file.Folders;
+import dev.unpick.testsupport.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -140,19 +141,19 @@ class UntrustedPlaceTest {
 
   @Test
   void aClockThatJumpsPrunesNothing_andLaterTimesKeepTheirMeaning() throws IOException {
-    cluster.ahead[0] = TimeUnit.DAYS.toMicros(29);
+    cluster.restartWithClock(0, Duration.ofDays(29));
     work(cluster);
     cluster.backup.prune(cluster.incarnation, Duration.ofDays(7));
     assertRestores(early);
 
-    cluster.ahead[0] = 0;
+    cluster.restartWithClock(0, Duration.ZERO);
     work(cluster);
     assertWallTimePartsTwoWrites();
   }
 
   @Test
   void oneFastClockMovesNoRestoreIntoThePast() throws IOException {
-    cluster.ahead[0] = TimeUnit.MINUTES.toMicros(2);
+    cluster.restartWithClock(0, Duration.ofMinutes(2));
     work(cluster);
 
     assertWallTimePartsTwoWrites();
@@ -170,6 +171,104 @@ class UntrustedPlaceTest {
 
     cluster.assertRestores(cluster.backup.cut(Incarnation.FIRST, null));
     assertThatThrownBy(cluster.backup::latestCut).hasMessageContaining("side by side");
+  }
+
+  @Test
+  void writesAfterAFastClockWasSetRightAreRestored() throws IOException {
+    cluster.restartAllWithClocks(Duration.ofHours(1));
+    cluster.shipAll();
+    cluster.restartAllWithClocks(Duration.ZERO);
+
+    assertLatestHas(work(cluster));
+    assertWallTimePartsTwoWrites();
+  }
+
+  @Test
+  void aSlowStartHidesNoEarlierTime() throws IOException {
+    long wall = cluster.now + 1_000_000;
+    long later = work(cluster);
+    for (Duration error : List.of(Duration.ofDays(-1), Duration.ZERO)) {
+      cluster.restartAllWithClocks(error);
+      work(cluster);
+    }
+
+    assertThat(cluster.backup.cutByWall(null, Window.instant(wall)).micros())
+        .isBetween(early, later - 2000);
+  }
+
+  @Test
+  void oneSlowClockOfTwoBringsNoLaterWriteIn() throws IOException {
+    cluster.pass(Duration.ofMinutes(1));
+    cluster.restartWithClock(1, Duration.ofSeconds(-30));
+    long wanted = work(cluster);
+    long wall = cluster.now + 1_000_000;
+    for (int later = 0; later < 30; later++) {
+      work(cluster);
+    }
+
+    assertThat(cluster.backup.cutByWall(null, Window.instant(wall)).micros())
+        .isBetween(wanted, wall);
+  }
+
+  @Test
+  void clocksThatNeverAgreedLeaveATimeOpen() throws IOException {
+    try (var other =
+        new FakeCluster(
+            folder.resolve("other"),
+            new WatchedStore(folder.resolve("place")),
+            Incarnation.FIRST)) {
+      other.restartWithClock(1, Duration.ofSeconds(-10));
+      work(other);
+      Instant wall = Window.instant(other.now + 1_000_000);
+      for (int later = 0; later < 15; later++) {
+        work(other);
+      }
+
+      assertThatThrownBy(() -> other.backup.cutByWall(null, wall))
+          .hasMessageContaining("--commit-time");
+    }
+  }
+
+  @Test
+  void aClockThatGoesAheadWhileTheStoreIsAwayIsNoted() throws IOException {
+    Path away = Files.move(store.root, folder.resolve("away"));
+    cluster.restartWithClock(0, Duration.ofMinutes(2));
+    long wanted = cluster.groups.getFirst().write(10);
+    List.of(0, 1)
+        .forEach(
+            node -> assertThatThrownBy(() -> cluster.ship(node)).hasMessageContaining("no folder"));
+    long wall = cluster.now + 1_000_000;
+    cluster.pass(Duration.ofSeconds(20));
+    Files.move(away, store.root);
+    long unwanted = work(cluster);
+
+    assertThat(cluster.backup.cutByWall(null, Window.instant(wall)).micros())
+        .isBetween(wanted, unwanted - 2);
+  }
+
+  @Test
+  void aShareThatIsBackBeforeAnyLogWasPutLosesNothing() throws IOException {
+    cluster.groups.forEach(FakeCluster.Group::dropLog);
+    Path share = Files.move(store.root, folder.resolve("share"));
+    Folders.create(store.root);
+    cluster.ship(0);
+    cluster.ship(1);
+    cluster.uploadBases();
+    Folders.delete(store.root);
+    Files.move(share, store.root);
+
+    assertLatestHas(work(cluster));
+    assertRestores(early);
+  }
+
+  @Test
+  void aServiceThatIsDownKeepsNoOthersWritesOutOfTheBackup() throws IOException {
+    cluster.pass(Duration.ofMinutes(1));
+    long write = cluster.groups.getFirst().write(10);
+    cluster.ship(0);
+
+    KnownBug.stillBreaks(
+        () -> assertThat(cluster.backup.latestCut().micros()).isGreaterThanOrEqualTo(write));
   }
 
   private void assertWallTimePartsTwoWrites() throws IOException {

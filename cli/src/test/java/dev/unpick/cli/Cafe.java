@@ -15,6 +15,9 @@ import java.util.Map;
 
 /** The service that the commands are tried on. */
 public final class Cafe implements ServiceProvider {
+  /** A system property, which a handler sets in the process that verifies it. */
+  static final String REPLAYED_HERE = "cafe.replayed";
+
   private static final Table MENU = Table.of("cafe", "menu");
   private static final Field<Long> PRICE = MENU.integer("price");
   private static final Table TAB = Table.of("cafe", "tab");
@@ -68,6 +71,9 @@ public final class Cafe implements ServiceProvider {
 
   /** It charges by tens, and so loops for ever on any other price. */
   private static void order(Context context, Order order) {
+    if (Thread.currentThread().getName().startsWith("verify")) {
+      System.setProperty(REPLAYED_HERE, "true");
+    }
     long price = context.lookUp(MENU, order.item()).get(PRICE);
     long charged = 0;
     while (charged != price) {

@@ -8,6 +8,7 @@ import dev.unpick.node.Node;
 import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.ClusterFile;
 import dev.unpick.node.services.Fuel;
+import dev.unpick.testsupport.KnownBug;
 import dev.unpick.testsupport.Ports;
 import dev.unpick.verify.SigningKey;
 import java.io.IOException;
@@ -110,6 +111,13 @@ class VerifyCommandTest {
             .at("/report/verification");
 
     assertThat(found.get("replayedActions").asInt()).isEqualTo(6);
+  }
+
+  @Test
+  void theClustersCodeDoesNotRunBesideTheSigningKey() {
+    verify(0, "apart.json", "1");
+
+    KnownBug.stillBreaks(() -> assertThat(System.getProperty(Cafe.REPLAYED_HERE)).isNull());
   }
 
   @Test

@@ -40,7 +40,8 @@ final class DoubtPassesOnTest {
       EffectKind.through("carrier", "label", Order.class)
           .deduplicatedFor(Duration.ofDays(1))
           .onResult(booked);
-  private final EffectKind<Order> posting = EffectKind.into(post, "posting");
+  private final EffectKind<Order> posting =
+      EffectKind.into(post, "posting").reversedBy(_ -> new Order("a"));
   private final TestCluster unpick =
       TestCluster.of(
           new Catalog()
@@ -185,6 +186,32 @@ final class DoubtPassesOnTest {
     var olga = unpick.cluster().inspector(Viewer.operator("olga"));
     Decision asked = Page.<Decision>all(it -> olga.decisions(DecisionFilter.OPEN, it)).getFirst();
     olga.decide(DecisionOrder.of("lost", "checked", List.of(asked.id())).asSeen(asked.seen()));
+
+    assertPaidOnceAndAsked("bank");
+  }
+
+  @Test
+  void norDoesTheReversalThatALostRepairHadPosted() {
+    unpick.as("bot").call(sell, new Order("sale"));
+    assertThat(wires("sale")).isOne();
+    List<Group.Point> backup = unpick.cluster().groups().stream().map(Group::point).toList();
+    unpick.revoke("bot");
+    assertThat(wires("a")).isOne();
+
+    unpick.cluster().groups().forEach(it -> it.resumeFrom(backup.get(it.number())));
+    unpick.cluster().groups().forEach(Group::start);
+    unpick.advance(Duration.ofMinutes(2));
+    unpick.revoke("bot");
+    var olga = unpick.cluster().inspector(Viewer.operator("olga"));
+    for (int round = 0; round < 2; round++) {
+      unpick.advance(Duration.ofSeconds(3));
+      Page.<Decision>all(it -> olga.decisions(DecisionFilter.OPEN, it)).stream()
+          .filter(it -> it.group().endsWith(":posting"))
+          .forEach(
+              it ->
+                  olga.decide(
+                      DecisionOrder.of("send", "checked", List.of(it.id())).asSeen(it.seen())));
+    }
 
     assertPaidOnceAndAsked("bank");
   }

@@ -38,6 +38,7 @@ import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
+import dev.unpick.testsupport.KnownBug;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -408,6 +409,51 @@ final class RestoreTest {
     assertThat(unpick.exists(ACCOUNTS, "bob")).isFalse();
     assertThat(((Reply.Restored) unpick.cluster().call(coordinator, SHOW)).status().revocations())
         .isEmpty();
+  }
+
+  @Test
+  void oneOrderDoesNotPassForAnotherThatWasLost() {
+    Group coordinator = unpick.cluster().coordinator();
+    var first = new RestoreStatus.LaterRevocation("bot", false, 5L, 9L, null, 0);
+    var second = new RestoreStatus.LaterRevocation("bot", false, 20L, 30L, null, 0);
+    coordinator.stop(0);
+    coordinator.markRestored(coordinator.commitTime(), first, second);
+    coordinator.start();
+
+    unpick.order(
+        new Control.Revoke(unpick.author(), List.of(new Ruling.Revoke("bot", 5, 9)), false));
+
+    assertThat(((Reply.Restored) unpick.cluster().call(coordinator, SHOW)).status().revocations())
+        .containsExactly(second);
+  }
+
+  @Test
+  void noIdIsIssuedAgain_thoughPositionsAreFarAheadOfTheClocks() {
+    Group bank = unpick.cluster().partitionOf("bank", "ann");
+    bank.skew(Duration.ofMinutes(9));
+    unpick.as("clerk").call(RAISE, new Sum("ann", 1));
+    bank.skew(Duration.ZERO);
+    var timeline = unpick.cluster().timeline();
+    long cut = bank.commitTime();
+    var ids = new ArrayList<ActionId>();
+    for (int restore = 0; restore < 2; restore++) {
+      timeline.runFor(Duration.of(10_000_000 - timeline.now() % 10_000_000, ChronoUnit.MICROS));
+      restoreTo(cut);
+      ids.add(unpick.as("clerk").call(RAISE, new Sum("ann", 2 + restore)).action());
+    }
+
+    KnownBug.stillBreaks(() -> assertThat(ids).doesNotHaveDuplicates());
+  }
+
+  @Test
+  void aVoidThatOnlyALostRepairHadSentIsAskedAbout() {
+    request("pay", "day-1");
+    backUp();
+    unpick.revoke("clerk");
+    restore();
+    assertThat(unpick.receivers().standing(WIRE)).isEmpty();
+
+    KnownBug.stillBreaks(() -> assertThat(open()).isNotEmpty());
   }
 
   private static void payAtLevel(Context context, Sum level) {

@@ -3,6 +3,7 @@ package dev.unpick.verify;
 import dev.unpick.backup.Backup;
 import dev.unpick.backup.Cut;
 import dev.unpick.backup.Window;
+import dev.unpick.core.upgrade.Upgrade;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.RepairView;
 import java.nio.file.Path;
@@ -73,8 +74,10 @@ record BackupCuts(Backup backup, @Nullable String incarnation, long repair) {
     var repairs = new ArrayList<RepairView>();
     cut.restoreStores(
         Map.of(Catalog.COORDINATOR, folder),
-        (_, store) ->
-            repairs.addAll(ClusterCopy.repairsIn(store, cut.deployed().groups() - 1, cut.time())));
+        (group, store) -> {
+          Upgrade.convertCopy(group, store);
+          repairs.addAll(ClusterCopy.repairsIn(store, cut.deployed().groups() - 1, cut.time()));
+        });
     return repairs;
   }
 }

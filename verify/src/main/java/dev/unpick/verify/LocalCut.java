@@ -1,6 +1,7 @@
 package dev.unpick.verify;
 
 import dev.unpick.backup.Cut;
+import dev.unpick.core.upgrade.Upgrade;
 import dev.unpick.model.Catalog;
 import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.LayoutRecord;
@@ -48,7 +49,7 @@ final class LocalCut implements AutoCloseable {
   }
 
   static LocalCut restore(Cut cut, Path folder) throws IOException {
-    Cut.Restored restored = cut.restoreInto(Folders.create(folder));
+    Cut.Restored restored = cut.restoreInto(Folders.create(folder), Upgrade::convertCopy);
     return new LocalCut(
         restored.time(), restored.stores().values(), restored.files(), cut.deployed().release());
   }

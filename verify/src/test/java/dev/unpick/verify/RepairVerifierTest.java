@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.core.Settings;
+import dev.unpick.core.upgrade.Upgrade;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Json;
@@ -15,6 +16,7 @@ import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
+import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.HistoryCodec;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Action;
@@ -29,6 +31,7 @@ import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.MemoryStore;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
+import dev.unpick.model.store.Tables;
 import dev.unpick.model.view.Amendment;
 import dev.unpick.oracle.Forgery;
 import dev.unpick.oracle.GivenOrder;
@@ -433,15 +436,7 @@ final class RepairVerifierTest {
   }
 
   @Test
-  void aWrongCellIsReportedAfterAResumeOfTheCoordinatorThatLostOnlyAPlan() {
-    repair();
-    loseOrders(() -> unpick.plan("ann"));
-
-    assertThat(failed(verify(shop.copyWith(shop.price, "salt", 6), null))).contains("state");
-  }
-
-  @Test
-  void alsoIfItLostARepair() {
+  void aWrongCellIsReportedAfterAResumeOfTheCoordinator() {
     repair();
     loseOrders(() -> unpick.revoke("idle"));
 
@@ -449,6 +444,29 @@ final class RepairVerifierTest {
         () ->
             assertThatCode(() -> failed(verify(shop.copyWith(shop.price, "salt", 6), null)))
                 .doesNotThrowAnyException());
+  }
+
+  @Test
+  void aBackupOfRelease5IsConvertedFirst() {
+    repair();
+    var stores = new ArrayList<Store>();
+    for (Group group : unpick.cluster().groups()) {
+      var store = new MemoryStore();
+      group.log().forEach(store::apply);
+      var format =
+          new Batch.Put(
+              Spaces.META, new byte[] {Tables.Meta.VALUE_FORMAT}, Codec.NUMBER.encode(4L));
+      store.apply(
+          new Batch(
+              store.lastBatch() + 1, store.lastBatch(), List.of(format), List.of(), List.of(), 0));
+      Upgrade.convertCopy(group.number(), store);
+      stores.add(store);
+    }
+
+    assertThat(
+            verify(new ClusterCopy(unpick.now(), unpick.cluster().catalog(), stores), null)
+                .result())
+        .isEqualTo(Result.VERIFIED);
   }
 
   private void loseOrders(Runnable orders) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.unpick.storage.file.Folders;
+import dev.unpick.testsupport.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -52,6 +53,14 @@ class ObjectStoreTest {
       })
   void aMistakenUrlIsRefused(String url) {
     assertThatThrownBy(() -> BucketUrl.parse(url)).hasMessageContaining("HOST/BUCKET");
+  }
+
+  @Test
+  void soIsPlainHttpToAnotherMachine() {
+    KnownBug.stillBreaks(
+        () ->
+            assertThatThrownBy(() -> BucketUrl.parse("http://s3.example.com/bucket"))
+                .isInstanceOf(IllegalArgumentException.class));
   }
 
   private void keepsObjects(ObjectStore store) throws IOException {

@@ -23,12 +23,17 @@ final class CutOptions {
       description = "Which of those that `backup list` shows, if several ran side by side.")
   private @Nullable String incarnation;
 
+  @Option(
+      names = "--commit-time",
+      description = "Take --at as a commit time, and not by the nodes' clocks.")
+  private boolean isCommitTime;
+
   boolean areGiven() {
     return at != null || incarnation != null;
   }
 
   Cut of(Backup backup, Terminal terminal) {
-    Cut cut = backup.cutByWall(incarnation, at);
+    Cut cut = isCommitTime ? backup.cut(incarnation, at) : backup.cutByWall(incarnation, at);
     long seconds = at == null ? cut.shortfall().toSeconds() : 0;
     if (seconds >= USUAL_LAG_SECONDS) {
       terminal.warn(

@@ -33,8 +33,7 @@ public final class OrderedRevocations {
   public OrderedRevocations(Store coordinator) {
     var repairs = new RepairStore(new Staging(coordinator, 0, 1));
     log = new RevocationCopy(coordinator).open();
-    open =
-        repairs.open().stream().flatMap(it -> it.rulingsOf(Ruling.Revoke.class).stream()).toList();
+    open = repairs.openRevocations();
     repairs.active(_ -> true).forEach(it -> active.put(it.id, it.orders));
     Repair last = repairs.find(repairs.coordinatorState().lastRepair);
     lastCreatedMicros = last == null ? 0 : last.createdMicros;

@@ -42,7 +42,7 @@ final class RestoredOrders {
     }
     repairStore.revocations().append(blocked);
     repairStore.discard(record);
-    restore.blockedBy(record.id);
+
     lost.others()
         .forEach(it -> repairStore.questions().add(LossQuestions.of(record.id), null, it, now));
   }

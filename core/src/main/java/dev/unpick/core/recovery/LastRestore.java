@@ -14,6 +14,7 @@ import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.api.RestoreCommand;
 import dev.unpick.model.codec.Codec;
+import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
@@ -22,6 +23,7 @@ import dev.unpick.model.view.Page;
 import dev.unpick.model.view.RestoreStatus;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /**
  * What a restore leaves in each group's store. The first leader takes it for a resume, and outside
@@ -115,29 +117,6 @@ public final class LastRestore {
     return taken;
   }
 
-  /** The restore's own blocks do not count as orders that were given again. */
-  public void blockedBy(long repair) {
-    RestoreStatus last = status.get();
-    status.set(
-        new RestoreStatus(
-            last.cutMicros(),
-            last.restoredMicros(),
-            last.held(),
-            last.revocations().stream()
-                .map(
-                    it ->
-                        it.applied()
-                            ? it
-                            : new RestoreStatus.LaterRevocation(
-                                it.principal(),
-                                false,
-                                it.sinceMicros(),
-                                it.untilMicros(),
-                                it.only(),
-                                repair))
-                .toList()));
-  }
-
   public boolean holdsEffects() {
     return status.get().held();
   }
@@ -152,26 +131,28 @@ public final class LastRestore {
             : new Page<>(List.of(), null));
   }
 
-  /** For the coordinator. */
-  public Reply submit(RestoreCommand command, Revocations current) {
+  /** For the coordinator, which also gives the revocations of its open repairs. */
+  public Reply submit(RestoreCommand command, Revocations current, List<Ruling.Revoke> planned) {
     take(command);
     RestoreStatus last = status.get();
     List<RestoreStatus.LaterRevocation> open =
         last.revocations().stream()
-            .filter(it -> !isOrderedAgain(it, current.of(it.principal())))
+            .filter(it -> !isOrderedAgain(it, current.of(it.principal()), planned))
             .toList();
     return new Reply.Restored(
         new RestoreStatus(last.cutMicros(), last.restoredMicros(), last.held(), open),
         new Page<>(List.of(), null));
   }
 
-  private static boolean isOrderedAgain(RestoreStatus.LaterRevocation lost, PrincipalState state) {
-    if (!lost.applied()) {
-      return state.lastRevokedBy() > lost.earlierRepair();
-    }
-    return state.inForce().stream()
-        .filter(it -> it.repair() > lost.earlierRepair() || it.revocation().lastClock() == null)
-        .map(PrincipalState.InForce::revocation)
+  private static boolean isOrderedAgain(
+      RestoreStatus.LaterRevocation lost, PrincipalState state, List<Ruling.Revoke> planned) {
+    return Stream.concat(
+            state.inForce().stream()
+                .filter(
+                    it -> it.repair() > lost.earlierRepair() || it.revocation().lastClock() == null)
+                .map(PrincipalState.InForce::revocation),
+            planned.stream()
+                .filter(it -> !lost.applied() && it.principal().equals(lost.principal())))
         .anyMatch(
             it ->
                 it.sinceMicros() <= requireNonNullElse(lost.sinceMicros(), 0L)

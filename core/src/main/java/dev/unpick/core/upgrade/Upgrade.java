@@ -1,5 +1,7 @@
 package dev.unpick.core.upgrade;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.ValueFormat;
 import dev.unpick.model.Catalog;
@@ -34,6 +36,17 @@ public final class Upgrade {
   /** The last repair that an earlier release recorded in a coordinator's store, or 0. */
   public static long lastEarlierRepair(Store store) {
     return RepairPhases.converted(new Staging(store, 0, 1)).get();
+  }
+
+  /**
+   * Converts a copy from a backup. Those began with the fourth format, whose steps need no code.
+   */
+  public static void convertCopy(int group, Store store) {
+    while (ValueFormat.isOutdated(store) && ValueFormat.of(store) > THIRD) {
+      var staging = new Staging(store, 0, 1);
+      stage(group, new Catalog(), staging);
+      store.apply(requireNonNull(staging.seal()));
+    }
   }
 
   /** Adds the next step to the open batch. A format's last step raises the store's format. */

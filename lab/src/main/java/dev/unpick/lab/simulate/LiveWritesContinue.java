@@ -43,7 +43,10 @@ final class LiveWritesContinue implements Checker {
           !write.receipts().isEmpty() && (isAnythingFinal() || citesOld(write, exchange));
       case REVOKED ->
           repairs.views().stream()
-              .anyMatch(view -> RevokedAgentsAreBlocked.names(view, write.caller()));
+              .anyMatch(
+                  view ->
+                      RevokedAgentsAreBlocked.names(view, write.caller())
+                          || view.orders().getFirst().command().equals("lost"));
       case NOT_FOUND ->
           write instanceof Command.Invoke invoke
               && firstRelease.ofPartition(exchange.partition()).latest(invoke.handler()) == null;

@@ -166,7 +166,7 @@ final class Simulation {
                 promptness,
                 new StatusesOnlyMoveForward(cluster, repairs),
                 waits,
-                new SourcesAreWhole(cluster, inspector, replicas),
+                new SourcesAreWhole(cluster, inspector, replicas, losses),
                 orders,
                 new FixesByHandAreListed(application, cluster, inspector, replicas, repairs),
                 listed,

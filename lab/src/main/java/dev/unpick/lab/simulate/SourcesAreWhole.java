@@ -32,9 +32,11 @@ final class SourcesAreWhole implements Checker {
   private final MemoryCluster cluster;
   private final Inspector inspector;
   private final Replicas replicas;
+  private final Losses losses;
   private final List<NavigableMap<Position, Revised>> histories = new ArrayList<>();
 
-  SourcesAreWhole(MemoryCluster cluster, Inspector inspector, Replicas replicas) {
+  SourcesAreWhole(MemoryCluster cluster, Inspector inspector, Replicas replicas, Losses losses) {
+    this.losses = losses;
     this.cluster = cluster;
     this.inspector = inspector;
     this.replicas = replicas;
@@ -82,6 +84,7 @@ final class SourcesAreWhole implements Checker {
       case Origin.Called call -> right.add(new ActionId(call.source(), call.parent()));
       case Origin.Result result -> right.add(new ActionId(id.partition(), result.action()));
     }
+    right.removeIf(cause -> losses.has(cause.position()));
     Reads reads = revised.current().reads();
     reads.rows().forEach(read -> addWriters(right, id, read.row(), read.mask()));
     reads.guards().forEach(guard -> addWriters(right, id, guard.row(), Cells.bit(guard.cell())));

@@ -22,7 +22,7 @@ final class LagMeter {
 
   final ChainAudit audit;
   private long auditedNanos = System.nanoTime();
-  private boolean isKnownSound;
+  private volatile boolean isKnownSound;
 
   /** The latest restorable time, by the clock. */
   private long endMicros;
@@ -62,6 +62,9 @@ final class LagMeter {
               .toList();
       if (!found.equals(latest)) {
         advancedNanos = System.nanoTime();
+      }
+      if (found.isPresent() != latest.isPresent()) {
+        isKnownSound = false; // As when a share comes or goes.
       }
       latest = found;
     } catch (BackupException _) {

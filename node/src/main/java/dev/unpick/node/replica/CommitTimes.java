@@ -90,6 +90,11 @@ final class CommitTimes {
     }
 
     @Override
+    public void passTime(long commitMicros) {
+      clock.observe(commitMicros);
+    }
+
+    @Override
     public long lineage() {
       return lineage;
     }

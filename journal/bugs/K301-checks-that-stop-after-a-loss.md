@@ -1,0 +1,8 @@
+# K301: checks stopped for good after a loss (also K302 and K305)
+
+- **Found by** a reading of the manual and the journal, by a model.
+- **How it showed:** No run showed it.
+- **Cause:** One loss turned off the check of revisions, and most of the simulator.
+- **Fix:** Only a redo may revise twice, unless the coordinator went back. Once at rest, the simulator plays another storm under all checkers. `verify` accepts a missing caller only in a partition that had a loss, and reports missing code and older calls that never ran as gaps.
+- **Test:** `RepairVerifierTest.aLossExcusesOnlyItsRedoForRevisingAnActionTwice`, `aCallThatHasNotRunSinceBeforeTheRepairIsAGap`, and `lab simulate --losses`.
+- **Open:** After a loss only a receiver's final balance is compared. `verify` does not judge whether an effect's status is true.
