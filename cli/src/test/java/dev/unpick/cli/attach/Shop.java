@@ -137,6 +137,17 @@ final class Shop implements AutoCloseable {
     }
   }
 
+  /** As {@code psql -c} does, where the driver would send each statement by itself. */
+  void inWholeQueries(String role, String... queries) throws SQLException {
+    try (var connection =
+        DriverManager.getConnection(
+            url.replace("user=test", "sslmode=disable&preferQueryMode=simple"), role, "")) {
+      for (String query : queries) {
+        new Sql(connection).script(query);
+      }
+    }
+  }
+
   /** Reports all that there is, and undoes nothing. */
   void feed() throws SQLException {
     for (int idle = 0; idle < 4; idle = feeder.work() ? 0 : idle + 1) {

@@ -2,6 +2,10 @@ package dev.unpick.cli.attach;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.unpick.model.api.Control;
+import dev.unpick.model.history.Ruling;
+import dev.unpick.testsupport.KnownBug;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -144,5 +148,76 @@ class ValuesTest extends OnPostgres {
     shop.settle();
     assertThat(shop.asked("wrong-row")).isEmpty();
     assertThat(shop.faults()).isEmpty();
+  }
+
+  @Test
+  void aStaleSaveOfAnyUndoneValueIsAskedAbout() throws Exception {
+    attach(ITEMS);
+    for (int price = 200; price < 300; price++) {
+      shop.as("bot", "update items set price = %d where id = 1".formatted(price));
+    }
+    shop.revoke("bot");
+
+    shop.as("clerk", "update items set price = 280 where id = 1");
+    shop.settle();
+
+    assertThat(shop.asked("wrong-row")).hasSize(1);
+  }
+
+  @Test
+  void keysMayShiftInOneStatement() throws Exception {
+    attach(
+        "create table slots (hour int primary key deferrable, free boolean); insert into slots"
+            + " select generate_series(1, 3), true");
+    shop.as("bot", "update slots set hour = hour + 1");
+    shop.settle();
+
+    shop.revoke("bot");
+
+    KnownBug.stillBreaks(
+        () -> assertThat(shop.rows("slots")).containsExactly("(1,t)", "(2,t)", "(3,t)"));
+  }
+
+  @Test
+  void aStaleSaveIsAskedAboutDaysLater() throws Exception {
+    attach(ITEMS);
+    shop.as("bot", BAD_PRICE);
+    shop.revoke("bot");
+
+    shop.as("clerk", BAD_PRICE);
+    shop.admin.script("update unpick.inbox set at = at + interval '3 days'");
+    shop.settle();
+
+    assertThat(shop.asked("wrong-row")).hasSize(1);
+  }
+
+  @Test
+  void eachOfSeveralPreparedStatementsAssignsItsOwnColumns() throws Exception {
+    attach(ITEMS);
+    shop.as("bot", BAD_PRICE);
+    shop.inWholeQueries(
+        "clerk",
+        "prepare a as update items set price = $1 where id = 2",
+        "prepare b as update items set note = $1 where id = 1",
+        "execute a(4); execute b('x')");
+
+    shop.revoke("bot");
+
+    assertThat(shop.rows("items")).containsExactly("(1,2.50,100,x)", "(2,4.00,50,bun)");
+  }
+
+  @Test
+  void aDatabaseWhoseClockIsAheadKeepsItsTimes() throws Exception {
+    attach(ITEMS);
+    shop.as("bot", BAD_PRICE);
+    long since = shop.unpick.now().plusSeconds(19).getEpochSecond();
+    shop.admin.run("update unpick.inbox set at = to_timestamp(?)", since + 1);
+    shop.feed();
+    shop.unpick.advance(Duration.ofSeconds(30));
+
+    var range = new Ruling.Revoke("bot", since * 1_000_000, Long.MAX_VALUE);
+    shop.order(new Control.Revoke(shop.unpick.author(), List.of(range), true));
+
+    assertThat(shop.rows("items")).contains("(1,2.50,100,tea)");
   }
 }

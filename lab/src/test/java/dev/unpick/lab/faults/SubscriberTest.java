@@ -9,6 +9,7 @@ import dev.unpick.sdk.Table;
 import java.io.Writer;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import org.junit.jupiter.api.Test;
@@ -32,7 +33,7 @@ final class SubscriberTest {
   }
 
   private static FeedPage page(boolean reset, FeedPage.Row... rows) {
-    return new FeedPage(List.of(rows), "cursor", reset, false, false, List.of());
+    return new FeedPage(List.of(rows), "cursor", reset, false, false, List.of(), Map.of());
   }
 
   private long wrongAfter(FeedPage page) {
