@@ -42,11 +42,9 @@ final class LiveWritesContinue implements Checker {
       case STALE_RECEIPT ->
           !write.receipts().isEmpty() && (isAnythingFinal() || citesOld(write, exchange));
       case REVOKED ->
-          repairs.views().stream()
-              .anyMatch(
-                  view ->
-                      RevokedAgentsAreBlocked.names(view, write.caller())
-                          || view.orders().getFirst().command().equals("lost"));
+          repairs.anyIsLost()
+              || repairs.views().stream()
+                  .anyMatch(view -> RevokedAgentsAreBlocked.names(view, write.caller()));
       case NOT_FOUND ->
           write instanceof Command.Invoke invoke
               && firstRelease.ofPartition(exchange.partition()).latest(invoke.handler()) == null;

@@ -60,6 +60,9 @@ final class OnlyTheClosureChanges implements Checker {
 
   @Override
   public void ended() {
+    if (repairs.anyIsLost()) {
+      return; // Nobody knows where its revisions belong among the others.
+    }
     List<String> wrong = values.wrong(replicas.stores(), repairs.views());
     require(wrong.isEmpty(), () -> wrong.size() + " times, first " + wrong.getFirst() + repairs);
   }

@@ -63,6 +63,13 @@ final class Repairs {
     return repair.orders().getFirst().principal().startsWith("$");
   }
 
+  /** Whether the coordinator has lost orders that partitions had obeyed. */
+  boolean anyIsLost() {
+    return views().stream()
+        .flatMap(it -> it.orders().stream())
+        .anyMatch(it -> it.command().equals("lost"));
+  }
+
   boolean anyOpen() {
     return lives.values().stream().anyMatch(Life::isOpen);
   }

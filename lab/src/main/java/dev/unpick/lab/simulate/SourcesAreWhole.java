@@ -84,7 +84,7 @@ final class SourcesAreWhole implements Checker {
       case Origin.Called call -> right.add(new ActionId(call.source(), call.parent()));
       case Origin.Result result -> right.add(new ActionId(id.partition(), result.action()));
     }
-    right.removeIf(cause -> losses.has(cause.position()));
+
     Reads reads = revised.current().reads();
     reads.rows().forEach(read -> addWriters(right, id, read.row(), read.mask()));
     reads.guards().forEach(guard -> addWriters(right, id, guard.row(), Cells.bit(guard.cell())));
@@ -105,6 +105,7 @@ final class SourcesAreWhole implements Checker {
         addWriters(right, new ActionId(read.partition(), read.point()), read.row(), read.mask());
       }
     }
+    right.removeIf(source -> losses.has(source.position()));
     return right;
   }
 

@@ -51,6 +51,9 @@ final class StateEqualsSerialReplay implements Checker {
       check(oracle().withCallsInFlight());
       return;
     }
+    if (adopted != null && losses.any()) {
+      return; // Adopted orders belong to no one repair. The one ahead is judged when it is done.
+    }
     Set<Long> ahead = Set.of(Objects.requireNonNull(repair.turn()).ahead());
     require(oracle().onEffect(_ -> {}).withCallsInFlight().beside(ahead).check());
     require(oracle().checkEarlier(Map.of(repair.id(), Position.END)));
