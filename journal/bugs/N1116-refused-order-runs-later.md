@@ -3,6 +3,6 @@
 - **Found by.** An outside check of clients' records, by a model.
 - **How it showed.** A reinstatement was refused because of a plan. Its first copy ran after that plan was applied, and brought the bad price back.
 - **Cause.** Clients take a `conflict` as final, but the coordinator kept no refusal under its key.
-- **Fix.** It keeps them. A decision that its node refuses is noted too, when the node asks about earlier tries.
+- **Fix.** It keeps them. A node that refuses a patch, a release or a decision about actions tells the coordinator first.
 - **Test.** `RepeatedOrdersTest.aLateCopyOfARefusedOrderIsRefusedToo`.
 - **Cost.** A program that repeats a refused order must use a new key.

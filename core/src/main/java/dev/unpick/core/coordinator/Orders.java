@@ -85,6 +85,13 @@ final class Orders {
               c,
               c.author(),
               () -> repairStore.create(List.of(c.patch()), "patch", c.author(), now));
+      case Control.Refuse c ->
+          once(
+              c,
+              c.author(),
+              () -> {
+                throw new Refusal(Problem.CONFLICT, c.why());
+              });
       case Control.Show _, Control.ListRepairs _ ->
           throw new IllegalArgumentException("It is no order: " + order);
     };
@@ -106,10 +113,12 @@ final class Orders {
       requireUnrevoked(author);
       return effect.get();
     }
-    String key = "key " + Json.write(List.of(author.principal(), author.idempotencyKey()));
+    String key = keyOf(author);
     String keyAndContent = key + Hashes.of(0, Json.write(command));
     // A node expands a group into verdicts, and a retry's expansion differs. With none, it asks.
-    boolean asks = command instanceof Control.Decide decide && decide.verdicts().isEmpty();
+    boolean asks =
+        command instanceof Control.Refuse
+            || (command instanceof Control.Decide decide && decide.verdicts().isEmpty());
     Long first = known.get(asks ? key : keyAndContent);
     if (first != null) {
       return repairStore.findOrThrow(first);
@@ -121,9 +130,10 @@ final class Orders {
         "This idempotency key was used for a different command");
     if (asks) {
       // Its node now refuses it.
-      conflicts.put(key, "Its decisions were not open as it described them");
+      conflicts.put(key, "This order was refused");
       return effect.get();
     }
+    requireUnrefused(author);
     Repair repair = unlessRefused(command instanceof Control.Decide ? key : keyAndContent, effect);
     known.put(key, repair.id);
     known.put(keyAndContent, repair.id);
@@ -132,11 +142,7 @@ final class Orders {
 
   /** Clients take a conflict as the last word on all their attempts. */
   private Repair unlessRefused(String order, Supplier<Repair> effect) {
-    String conflict = conflicts.get(order);
-    require(
-        conflict == null,
-        Problem.CONFLICT,
-        conflict + ". That was this idempotency key's answer, so use another to try again");
+    requireUnrefused(order);
     try {
       return effect.get();
     } catch (Refusal e) {
@@ -145,6 +151,23 @@ final class Orders {
       }
       throw e;
     }
+  }
+
+  /** For an order that is only put on record here, before its node carries it out. */
+  void requireUnrefused(Control.Author author) {
+    requireUnrefused(keyOf(author));
+  }
+
+  private void requireUnrefused(String order) {
+    String conflict = conflicts.get(order);
+    require(
+        conflict == null,
+        Problem.CONFLICT,
+        conflict + ". That was this idempotency key's answer, so use another to try again");
+  }
+
+  private static String keyOf(Control.Author author) {
+    return "key " + Json.write(List.of(author.principal(), author.idempotencyKey()));
   }
 
   /** Otherwise a revoked operator could discard its own repair, or reinstate itself. */

@@ -94,6 +94,15 @@ final class Partitions {
     return new Page<>(page.items(), page.next());
   }
 
+  /**
+   * Throws a conflict that also holds for the order's other tries, unless one has made a repair.
+   */
+  RepairView refuseForGood(Control.Author author, String why) {
+    return ask(Catalog.COORDINATOR, new Control.Refuse(author, why), Reply.Repairs.class)
+        .repairs()
+        .getFirst();
+  }
+
   <A> A ask(int group, Command command, Class<A> answer) {
     return askAll(List.of(new Leaders.Ask(group, command)), answer).getFirst();
   }

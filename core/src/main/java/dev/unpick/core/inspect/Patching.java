@@ -25,9 +25,8 @@ final class Patching {
     if (answers.stream()
         .anyMatch(
             each -> each.pending() || each.activation().fingerprint() != active.fingerprint())) {
-      throw new Refusal(
-          Problem.CONFLICT,
-          "New code is still being deployed to " + order.service() + ". Finish that first");
+      return partitions.refuseForGood(
+          author, "New code is still being deployed to " + order.service() + ". Finish that first");
     }
     String name = order.service() + "." + order.handler();
     int version = active.versionOf(order.handler());
@@ -38,8 +37,8 @@ final class Patching {
               .formatted(name, new TreeSet<>(active.versions().keySet())));
     }
     if (version != order.to()) {
-      throw new Refusal(
-          Problem.CONFLICT,
+      return partitions.refuseForGood(
+          author,
           "The active version of %s is %d. Deploy version %d first"
               .formatted(name, version, order.to()));
     }

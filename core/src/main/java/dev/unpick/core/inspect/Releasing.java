@@ -5,8 +5,6 @@ import dev.unpick.model.api.AuditCommand;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.OutboxCommand;
-import dev.unpick.model.api.Problem;
-import dev.unpick.model.api.Refusal;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.view.ReleaseOrder;
@@ -32,8 +30,8 @@ final class Releasing {
     }
     RepairView view = partitions.repair(repair);
     if (view.order() == 0 && !Partitions.mayBeLost(view)) {
-      throw new Refusal(
-          Problem.CONFLICT, "Repair " + repair + " has published nothing, so nothing of it waits");
+      return partitions.refuseForGood(
+          author, "Repair " + repair + " has published nothing, so nothing of it waits");
     }
     var shares = new TreeMap<Integer, List<EffectId>>();
     if (ids == null) {

@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Nodes and groups as the planner sees them, a second at a time. Members change as a Raft leader
- * changes them: a newcomer is filled, then votes, and only then does another leave. Each round
- * checks the planner's promises against the true state.
+ * changes them: a newcomer is filled, then votes, and only then does another leave, unless that is
+ * down. Each round checks the planner's promises against the true state.
  */
 final class ModelCluster {
   static final long GRACE_MILLIS = 60_000;
@@ -87,7 +87,9 @@ final class ModelCluster {
         members.retainAll(to);
         ordered = null;
       } else if (--copySeconds <= 0) {
-        members.addAll(joining);
+        if (!members.removeIf(it -> !to.contains(it) && !isUp(it))) {
+          members.addAll(joining);
+        }
       }
     }
 

@@ -211,4 +211,9 @@ public sealed interface Control extends Command {
 
   /** Newest first, without their verdicts. */
   record ListRepairs(long beforeRepair, int limit) implements Control {}
+
+  /**
+   * A node refuses an order as a conflict. If another try has made a repair, that is the answer.
+   */
+  record Refuse(Author author, String why) implements Control {}
 }

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -139,8 +140,8 @@ final class Membership {
   }
 
   /**
-   * Newcomers come first. A leader that is leaving hands over for its own removal: after a power
-   * cut it might have the only log that can win, and by that log be unable to stand.
+   * Newcomers are filled first. A leader that is leaving hands over for its own removal: after a
+   * power cut it might have the only log that can win, and by that log be unable to stand.
    */
   private void stepTowards(List<String> wanted, Members now, Followers followers) {
     List<String> voters = new ArrayList<>(now.voters());
@@ -173,8 +174,11 @@ final class Membership {
     } else if (matched >= roundEnd && roundTicks > ROUND_TICKS) {
       beginRound();
     } else if (matched >= roundEnd) {
-      voters.add(newcomer);
-      propose(Members.of(voters));
+      // Beside a dead voter, the newcomer's vote would be needed for every majority.
+      Optional<String> dead =
+          leaving.stream().filter(it -> !it.equals(self) && followers.isSilent(it)).findFirst();
+      dead.ifPresentOrElse(voters::remove, () -> voters.add(newcomer));
+      propose(new Members(voters, dead.isPresent() ? List.of(newcomer) : List.of()));
     }
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.replication.LogStatus.Disk;
 import dev.unpick.replication.raft.SimulatedCluster.Replica;
+import dev.unpick.testsupport.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -289,5 +290,41 @@ class MoveSimulationTest extends SimulatedGroup {
     cluster.runUntil(
         "another leads", () -> cluster.leaders().stream().anyMatch(it -> !it.name.equals(hung)));
     assertThat(status(hung).disk()).isEqualTo(Disk.HUNG);
+  }
+
+  @Test
+  void aNewcomerThatDiesAsItReplacesADeadVoterHaltsNothing() throws IOException {
+    found(1);
+    cluster.kill("c");
+    write(1);
+    network.runFor(20_000);
+    start("d", "abd");
+    cluster.runUntil("d may follow", () -> status("d").disk() == Disk.CATCHING_UP);
+    Replica leader = leader();
+    var _ = leader.log.changeMembers(placed);
+    for (int i = 0; i < 30_000 && !leader.log.status().members().contains("d"); i++) {
+      network.runFor(1);
+    }
+    assertThat(leader.log.status().members()).contains("d");
+
+    cluster.kill("d");
+    network.runFor(5000);
+
+    write(1);
+  }
+
+  @Test
+  void aLeaderWhoseDiskIsOnlySlowGivesWay() throws IOException {
+    found(1);
+    String slow = leader().name;
+    network.diskMillis.put(slow, 2000);
+
+    for (int second = 0; second < 60; second++) {
+      var _ = leader().write();
+      network.runFor(1000);
+    }
+
+    String after = leader().name;
+    KnownBug.stillBreaks(() -> assertThat(after).isNotEqualTo(slow));
   }
 }

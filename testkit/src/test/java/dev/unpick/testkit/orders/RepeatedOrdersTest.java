@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Control;
+import dev.unpick.model.api.Outcome;
+import dev.unpick.model.api.Refusal;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.view.Amendment;
 import dev.unpick.model.view.AmendmentOrder;
@@ -13,13 +15,16 @@ import dev.unpick.model.view.Decided;
 import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.DecisionGroup;
 import dev.unpick.model.view.DecisionOrder;
+import dev.unpick.model.view.ReleaseOrder;
 import dev.unpick.testkit.Actor;
 import dev.unpick.testkit.TestCluster;
+import dev.unpick.testsupport.KnownBug;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 
 /** An order is a repeat only if it would change nothing, and a question takes one answer. */
@@ -198,5 +203,33 @@ final class RepeatedOrdersTest {
     depot.assertOwed(0);
     unpick.reinstate("bot");
     depot.assertOwed(5);
+  }
+
+  @Test
+  void soIsThatOfOneWhichItsNodeRefused() {
+    depot.charge("bot", 5);
+    RepairView plan = unpick.plan("bot");
+    var author = new Control.Author("operator", "a test", "once");
+    ThrowingCallable release =
+        () -> depot.operator.release(plan.id(), new ReleaseOrder("a test", null, null), author);
+    assertThatThrownBy(release).hasMessageContaining("has published nothing");
+    unpick.apply(plan);
+
+    assertThatThrownBy(release).hasMessageContaining("was refused");
+  }
+
+  @Test
+  void andThatOfAnAnswerAboutOutsideEffects() {
+    unpick.receivers().behave(Depot.CARD, _ -> Outcome.refused("No funds"));
+    depot.charge("till", 5);
+    DecisionOrder leave =
+        DecisionOrder.ofGroup(
+            "leave", "a test", depot.operator.decisionGroups(DecisionFilter.OPEN).getFirst().id());
+    depot.operator.decide(leave);
+    ThrowingCallable copy = () -> depot.operator.decide(leave.withKey("once"));
+    assertThatThrownBy(copy).hasMessageContaining("decided nothing");
+    depot.charge("till", 6);
+
+    KnownBug.stillBreaks(() -> assertThatThrownBy(copy).isInstanceOf(Refusal.class));
   }
 }

@@ -1,0 +1,118 @@
+package dev.unpick.replication.raft;
+
+import static dev.unpick.testsupport.KnownBug.stillBreaks;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.unpick.replication.CommittedTerm;
+import dev.unpick.replication.LogHistory;
+import dev.unpick.replication.Position;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.apache.commons.io.FileUtils;
+import org.junit.jupiter.api.Test;
+
+/** The known issues of groups whose replicas cannot see that they have been left behind. */
+class UnseenRollbacksTest extends SimulatedGroup {
+  @Test
+  void aGroupFromSnapshotsOfWholeDisksKnowsThatItHasLostWrites() throws IOException {
+    found(1);
+    Path snapshots = backUp("abc");
+    finishMove();
+    write(3);
+    for (String name : names("abc")) {
+      cluster.cutPower(name);
+    }
+    putBackUnseen(snapshots, "abc");
+    cluster.goBackTo(1);
+
+    finishMove();
+
+    stillBreaks(() -> assertThat(leader().log.doubtedTerm()).isPositive());
+  }
+
+  @Test
+  void aMachineFromAnImageOfItsMemoryElectsNoOldLog() throws IOException {
+    found(1);
+    cluster.kill("c");
+    Path image = Files.createDirectory(root.resolve("image"));
+    for (String folder : List.of("b", "shared-b", "marks-b")) {
+      FileUtils.copyDirectoryToDirectory(
+          Files.createDirectories(root.resolve(folder)).toFile(), image.toFile());
+    }
+    write(3);
+    names("ab").forEach(cluster::kill);
+    putBackUnseen(image, "b");
+    moveAll(List.of("marks-b"), image, root);
+    cluster.forked = true;
+
+    start("bc", "abc");
+    network.runFor(5000);
+
+    stillBreaks(() -> assertThat(cluster.leaders()).isEmpty());
+  }
+
+  @Test
+  void afterEveryMachineRebootsAMajorityServes() throws IOException {
+    found(1);
+    for (String name : names("abc")) {
+      cluster.cutPower(name);
+    }
+
+    start("ab", "abc");
+    network.runFor(10_000);
+
+    stillBreaks(() -> assertThat(cluster.leaders()).hasSize(1));
+  }
+
+  @Test
+  void aMajorityThatWasDeclaredGoneServesNothing() throws IOException {
+    resumeFromCAndStartTheOthersWithoutIt();
+
+    stillBreaks(() -> assertThat(cluster.leaders()).isEmpty());
+  }
+
+  @Test
+  void aForkedGroupAcknowledgesNothingThatTheChoiceCouldDestroy() throws IOException {
+    resumeFromCAndStartTheOthersWithoutIt();
+    write(1);
+
+    start("c", "abc");
+    network.runFor(10_000);
+
+    assertThat(cluster.fork().needsChoiceFor("a")).isTrue();
+    stillBreaks(() -> assertThat(cluster.leaders()).isEmpty());
+  }
+
+  @Test
+  void aLogWithNoReignsDoesNotPassForOneWhoseTermItHas() throws IOException {
+    found(1);
+    LogHistory own = leader().log.history();
+    CommittedTerm reign = own.reigns().getLast();
+
+    var earlier = new LogHistory(0, new Position(reign.start().term(), 1000), List.of());
+
+    stillBreaks(() -> assertThat(own.fits(earlier)).isFalse());
+  }
+
+  private void resumeFromCAndStartTheOthersWithoutIt() throws IOException {
+    found(1);
+    cluster.forked = true;
+    names("ab").forEach(cluster::kill);
+    network.runFor(5000);
+    cluster.resume(1);
+    write(1);
+    cluster.kill("c");
+    start("ab", "abc");
+    network.runFor(5000);
+  }
+
+  /** Unlike a copy of its files, a snapshot of a disk leaves no sign in the folder. */
+  private void putBackUnseen(Path copies, String nodes) throws IOException {
+    restore(copies, nodes);
+    for (String name : names(nodes)) {
+      Files.delete(cluster.folder(name).resolve("original"));
+    }
+  }
+}
