@@ -6,3 +6,4 @@
 - **Fix.** It keeps them. A node that refuses a patch, a release or a decision about actions tells the coordinator first.
 - **Test.** `RepeatedOrdersTest.aLateCopyOfARefusedOrderIsRefusedToo`.
 - **Cost.** A program that repeats a refused order must use a new key.
+- **Open.** Answers about outside effects go to the partitions, which keep no refusals: `RepeatedOrdersTest.andThatOfAnAnswerAboutOutsideEffects`.
