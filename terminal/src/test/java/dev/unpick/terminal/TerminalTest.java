@@ -66,7 +66,9 @@ class TerminalTest {
         List.of(),
         new RepairView.Outage(
             List.of("billing/0"), true, List.of("shop.orders.total", "post.parcels")),
-        null);
+        null,
+        null,
+        List.of());
   }
 
   @Test

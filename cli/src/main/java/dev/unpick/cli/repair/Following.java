@@ -16,12 +16,12 @@ import dev.unpick.terminal.TerminalCommand;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** Takes an operator through a repair: its progress, its summary, and what to type next. */
 public record Following(Terminal terminal, Connection connection, long id) {
-  /** A plan follows live traffic, so an approval leaves it this much room, and a tenth more. */
-  private static final long OUTSIDE_HEADROOM = 20;
 
   public record Outcome(@JsonValue RepairSummary summary, boolean awaitsPerson)
       implements TerminalCommand.Judged {
@@ -35,8 +35,8 @@ public record Following(Terminal terminal, Connection connection, long id) {
     }
   }
 
-  static long limitFor(long outsideCount) {
-    return outsideCount + outsideCount / 10 + OUTSIDE_HEADROOM;
+  static long limitFor(RepairView repair) {
+    return repair.defaultLimit(repair.total());
   }
 
   /** It also returns if an outage keeps a plan from being finished, and notes who is missing. */
@@ -96,6 +96,14 @@ public record Following(Terminal terminal, Connection connection, long id) {
       steps.add("unpick repair effects " + id + " --outside --status pending");
       steps.add("unpick repair release " + id + " --reason TEXT");
     }
+    List<Long> waiting =
+        toTheEnd
+            ? summary.repair().followUps().stream().filter(this::awaitsPerson).toList()
+            : List.of();
+    for (long followUp : waiting) {
+      terminal.say("\nIts follow-up, repair %d, awaits a person.".formatted(followUp));
+      steps.add("unpick repair show " + followUp);
+    }
     if (summary.repair().hasLapsed()) {
       terminal.say("\nIt needs another approval. " + summary.repair().orders().getLast().reason());
     }
@@ -104,7 +112,17 @@ public record Following(Terminal terminal, Connection connection, long id) {
     }
     return new Outcome(
         summary,
-        toTheEnd && (effectsWait || effectsAreHeld || !summary.repair().openQuestions().isEmpty()));
+        toTheEnd
+            && (effectsWait
+                || effectsAreHeld
+                || !waiting.isEmpty()
+                || !summary.repair().openQuestions().isEmpty()));
+  }
+
+  private boolean awaitsPerson(long followUp) {
+    return !connection.repair(followUp).openQuestions().isEmpty()
+        || connection.listings().outsideCounts(followUp).stream()
+            .anyMatch(it -> it.count(Status.AWAITING_DECISION) > 0 || it.waiting() > 0);
   }
 
   /** Empty until the repair is published, and while a partition does not answer. */
@@ -134,7 +152,12 @@ public record Following(Terminal terminal, Connection connection, long id) {
                 .flatMap(impact -> impact.outside().values().stream())
                 .anyMatch(kind -> kind.awaitingDecision() > 0);
     String apply =
-        "unpick repair apply %d --limit %d".formatted(id, limitFor(summary.outsideCount()));
+        "unpick repair apply %d --limit %d".formatted(id, limitFor(repair))
+            + (repair.total().past(repair.moneyLimit()).isEmpty()
+                ? ""
+                : repair.total().past(Map.of()).stream()
+                    .map(it -> " --max " + it.replace(' ', '='))
+                    .collect(Collectors.joining()));
     var steps = new ArrayList<String>();
     repair.openQuestions().forEach(question -> steps.add(DecisionCommand.toShow(question)));
     switch (repair.lacksOnlyTheAbsent() ? RepairView.State.PLANNED : repair.state()) {
@@ -151,7 +174,9 @@ public record Following(Terminal terminal, Connection connection, long id) {
         if (!repair.waitsForAnswer()) {
           steps.add(apply);
         }
-        steps.add("unpick repair stop " + id + " --reason TEXT");
+        if (repair.needed() == null) {
+          steps.add("unpick repair stop " + id + " --reason TEXT");
+        }
       }
       case DONE -> {
         if (asks) {

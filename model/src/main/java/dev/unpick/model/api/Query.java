@@ -70,6 +70,9 @@ public sealed interface Query extends Command {
   /** A few unlike effects, with details. Answered with {@link Effects}. */
   record ListExamples(Repair repair) implements Query {}
 
+  /** Answered with {@link Settlements}. */
+  record CountSettled(long repair, @Nullable String cursor) implements Query {}
+
   /** Answered with {@link Outside}. */
   record ListOutside(Repair repair, EffectFilter filter, Paging paging) implements Query {}
 
@@ -241,11 +244,8 @@ public sealed interface Query extends Command {
   record Waiting(long count, long seconds, long repair) {}
 
   /** The unfinished repairs, and how long ago each that was asked about ended or had an order. */
-  record RepairWaits(List<Backlogs.OfRepair> waits, Map<Long, Long> seconds, Overdue history)
+  record RepairWaits(List<Backlogs.OfRepair> waits, Map<Long, Long> seconds, long overdueSeconds)
       implements Answer {}
-
-  /** How far history is being kept past its retention, and from how far on decisions lapse. */
-  record Overdue(long seconds, long limitSeconds) {}
 
   record Stands(Standing standing) implements Answer {}
 
@@ -281,6 +281,12 @@ public sealed interface Query extends Command {
   /** All that a search has found in the partition so far. */
   record Undecided(long search, SearchStep.Result result, List<RepairCost.OfKind> kinds)
       implements Answer {}
+
+  /** What has become of an action that a repair had left for a person. */
+  record Settled(String handler, boolean isUndone) {}
+
+  record Settlements(List<Settled> items, @Nullable String next)
+      implements Answer, Listing<Settled> {}
 
   record OutsideCounts(List<OutsideCount> items) implements Answer {}
 
@@ -318,6 +324,8 @@ public sealed interface Query extends Command {
    * @param group the id of its group, which says what may be chosen
    * @param changes the patch as its verdict takes it, if that differs from the one that was given
    * @param saw what its verdict stores, if a patch was given and the action is a fact
+   * @param parts if it is one of a database transaction's several actions, the ids of all, or none
+   *     while some are yet to be recorded
    */
   record Open(
       String id,
@@ -327,9 +335,21 @@ public sealed interface Query extends Command {
       long askedBy,
       String group,
       @Nullable String changes,
-      @Nullable Snapshot saw) {
+      @Nullable Snapshot saw,
+      @Nullable List<String> parts) {
     public Open(String id, long clock, long seen, long onlyAskedBy, long askedBy, String group) {
-      this(id, clock, seen, onlyAskedBy, askedBy, group, null, null);
+      this(id, clock, seen, onlyAskedBy, askedBy, group, null, null, null);
+    }
+
+    public Open among(List<String> all) {
+      return all.size() == 1
+          ? this
+          : new Open(id, clock, seen, onlyAskedBy, askedBy, group, changes, saw, all);
+    }
+
+    /** The actions that an undo of it takes back. */
+    public List<String> undoneTogether() {
+      return parts == null ? List.of(id) : parts;
     }
 
     /** In place of a repair, for a live call that failed. */
@@ -342,8 +362,10 @@ public sealed interface Query extends Command {
 
   record Decisions(List<Decision> items) implements Answer {}
 
-  /** The verdicts for one or more of the first amendments. */
-  record Checked(List<Ruling.Verdict> verdicts) implements Answer {}
+  /**
+   * The verdicts for one or more of the first amendments, and those for their transactions' parts.
+   */
+  record Checked(List<Ruling.Verdict> verdicts, List<Ruling.Verdict> parts) implements Answer {}
 
   /**
    * Where a path goes on: at an action, or at the last repaired write of some cells before a point.
