@@ -16,6 +16,8 @@ import dev.unpick.model.history.Ruling;
 import dev.unpick.model.view.Decision;
 import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.DecisionOrder;
+import dev.unpick.model.view.EffectFilter;
+import dev.unpick.model.view.OutsideEffect;
 import dev.unpick.model.view.Page;
 import dev.unpick.testkit.Purchases.Payment;
 import java.math.BigDecimal;
@@ -28,6 +30,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -107,8 +111,7 @@ final class RandomPaymentsTest {
     attempts.add(attempt);
     carriedOut.add(acts);
     if (acts) {
-      balances.merge(
-          attempt.reference(), Json.read(attempt.payload(), Payment.class).cents(), Long::sum);
+      balances.merge(attempt.reference(), centsOf(attempt), Long::sum);
     }
     if (!fails) {
       return Outcome.done("");
@@ -159,13 +162,13 @@ final class RandomPaymentsTest {
   private void approve(RepairView read) {
     RepairView plan = read;
     boolean isFresh = read.state() == RepairView.State.PLANNED;
-    var before = new TreeMap<>(balances);
+    int before = attempts.size();
     for (int approvals = 1; plan.state() != RepairView.State.DONE; approvals++) {
       assertThat(approvals).isLessThan(6);
       BigDecimal shown = plan.total().money().getOrDefault("EUR", Sum.ZERO).gross();
       plan = shop.apply(approvals % 2 == 1 ? "ann" : "bob", plan, null, Map.of("EUR", shown));
       // A reversal that is not followed by its new payment moves more than the whole change would.
-      long moved = troublePercent > 0 ? 0 : movedSince(before);
+      long moved = troublePercent > 0 ? 0 : movedFor(plan, before);
       assertThat(moved)
           .as("past the limit")
           .isLessThanOrEqualTo(shown.movePointRight(2).longValueExact());
@@ -174,10 +177,25 @@ final class RandomPaymentsTest {
     }
   }
 
-  private long movedSince(Map<String, Long> before) {
-    return PAYEES.stream()
-        .mapToLong(it -> Math.abs(balances.getOrDefault(it, 0L) - before.getOrDefault(it, 0L)))
+  /** A repair can also end a question, and so free what an earlier approval has paid for. */
+  private long movedFor(RepairView repair, int firstAttempt) {
+    var all = new EffectFilter(null, null, null, null, false);
+    var actions =
+        Page.all(paging -> shop.operator("ann").outside(repair.id(), all, paging)).stream()
+            .map(OutsideEffect::action)
+            .toList();
+    return IntStream.range(firstAttempt, attempts.size())
+        .mapToObj(attempts::get)
+        .filter(it -> actions.contains(it.effect().action()))
+        .collect(Collectors.toMap(Attempt::reference, RandomPaymentsTest::centsOf, Long::sum))
+        .values()
+        .stream()
+        .mapToLong(Math::abs)
         .sum();
+  }
+
+  private static long centsOf(Attempt attempt) {
+    return Json.read(attempt.payload(), Payment.class).cents();
   }
 
   private List<Decision> questions() {

@@ -52,6 +52,21 @@ final class WhatApproversSawTest {
   }
 
   @Test
+  void norDoTheyCoverAnotherPayee() {
+    shop.item("invoice", "EUR", 500_000);
+    unpick.as("typist").set(shop.payee, "invoice", "shown");
+    unpick.as("forger").set(shop.payee, "invoice", "wrong");
+    shop.buy("bob", "invoice", "transfer");
+    RepairView read = unpick.plan("forger");
+
+    unpick.revoke("typist");
+    unpick.await(read, PLANNED);
+
+    assertThatThrownBy(() -> shop.apply("ann", read, null, null))
+        .hasMessageContaining("Read it again");
+  }
+
+  @Test
   void aRepeatedApprovalKeepsItsLimits() {
     RepairView plan = shop.apply("ann", unpick.plan("bot"), 6L, euros(500));
 

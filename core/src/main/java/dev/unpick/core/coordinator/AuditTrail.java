@@ -61,7 +61,7 @@ final class AuditTrail {
         });
   }
 
- AuditEntry add(AuditCommand.Note note, long now) {
+  AuditEntry add(AuditCommand.Note note, long now) {
     return add(note, Hashes.of(0, Json.write(note)), now);
   }
 

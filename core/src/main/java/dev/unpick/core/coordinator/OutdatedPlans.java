@@ -94,7 +94,9 @@ record OutdatedPlans(RepairStore repairStore) {
 
   private void compare(Repair repair, RepairView.Draft draft, long now) {
     if (draft.hasOutgrown(Objects.requireNonNull(repair.approvedDraft))) {
-      String why = "It has grown while another repair was published. Read it, and apply it again.";
+      String why =
+          "It has grown or changed while another repair was published. Read it, and apply it"
+              + " again.";
       repair.record("lapse", because(why), now);
       repair.approvers.clear();
       repair.outsideLimit = null;

@@ -27,6 +27,7 @@ final class Tallies {
   private long published;
   private long wouldSucceed;
   private long relapses;
+  private int addressees;
 
   Tallies(Staging staging, int space) {
     stored = staging.register(space, Tables.Epoch.TALLIES, ControlCodec.TALLY, Tally.EMPTY);
@@ -40,6 +41,7 @@ final class Tallies {
     published = tally.published();
     wouldSucceed = tally.wouldSucceed();
     relapses = tally.relapses();
+    addressees = tally.addressees();
   }
 
   void count(String handler, Visits.Counts more) {
@@ -57,6 +59,7 @@ final class Tallies {
   void count(Forecasts.Forecast forecast, int sign) {
     Tally.Outside sum = outside.getOrDefault(forecast.kind(), NO_EFFECTS);
     Tally.Outside fate = forecast.fate();
+    addressees += sign * forecast.addressees();
     outside.put(
         forecast.kind(),
         new Tally.Outside(
@@ -103,7 +106,8 @@ final class Tallies {
             wouldSucceed,
             relapses,
             Sum.byName(Stream.of(money)),
-            Sum.byName(Stream.of(counters)));
+            Sum.byName(Stream.of(counters)),
+            addressees);
     if (!tally.equals(stored.get())) {
       stored.set(tally);
     }

@@ -226,6 +226,7 @@ public record RepairView(
    *
    * @param after stands for the repairs that were published before it was drafted
    * @param money by currency. It is null if an earlier release showed the plan
+   * @param addressees stands for those whom its outside effects concern. It is null likewise
    */
   public record Draft(
       long after,
@@ -233,15 +234,24 @@ public record RepairView(
       long reExecuted,
       long awaitingDecision,
       long outside,
-      @Nullable Map<String, Sum> money) {
-    /** Whether it would change more, and live traffic is not all that can have caused that. */
+      @Nullable Map<String, Sum> money,
+      @Nullable Integer addressees) {
+    /**
+     * Whether it would change more or reach others, and live traffic is not all that can have
+     * caused that.
+     */
     public boolean hasOutgrown(Draft seen) {
       return after != seen.after
           && (undone > seen.undone
               || reExecuted > seen.reExecuted
               || awaitingDecision > seen.awaitingDecision
               || outside > seen.outside
-              || movesMoreThan(seen.money));
+              || movesMoreThan(seen.money)
+              || (outside == seen.outside && concernsOthersThan(seen.addressees)));
+    }
+
+    private boolean concernsOthersThan(@Nullable Integer seen) {
+      return addressees != null && seen != null && !addressees.equals(seen);
     }
 
     private boolean movesMoreThan(@Nullable Map<String, Sum> seen) {
