@@ -6,6 +6,6 @@
 
 **Fix.** `Balances` starts from what receivers hold. The signed report counts a bounced refund too.
 
-**Test.** `PayeesTest.aRefundThatBouncedIsStillToGo` and `whatIsStillToGoStartsFromWhatTheReceiverHolds`.
+**Test.** `PayeesTest.aRefundThatBouncedIsStillToGo` and `whatIsStillToGoStartsFromWhatTheReceiverHolds`. `RepairVerifierTest.aCompensationThatHasFailedSinceIsCountedToo`.
 
 **Checked.** The test fails without the fix, and the first case is right on real nodes.

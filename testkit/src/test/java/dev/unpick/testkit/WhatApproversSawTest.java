@@ -67,6 +67,23 @@ final class WhatApproversSawTest {
   }
 
   @Test
+  void aFollowUpThatNeedsASecondOperatorSaysSo() {
+    unpick.receivers().behave(shop.label, _ -> Outcome.done("{\"fee\":1}"));
+    shop.item("box", "EUR", 100);
+    unpick.as("packer").set(shop.price, "box", 200L);
+    shop.buy("cy", "box", "label");
+    unpick.receivers().behave(shop.label, _ -> Outcome.done("{\"fee\":9001}"));
+    RepairView repair = shop.apply("ann", unpick.plan("packer"), null, null);
+
+    repair = shop.apply("ann", repair, null, null);
+
+    assertThat(repair.orders().getLast().reason()).contains("two operators must apply it");
+    assertThat(shop.cents(shop.transfer)).containsExactly(1L);
+    shop.apply("bob", repair, null, null);
+    assertThat(shop.cents(shop.transfer)).containsExactly(1L, -1L, 9001L);
+  }
+
+  @Test
   void aRepeatedApprovalKeepsItsLimits() {
     RepairView plan = shop.apply("ann", unpick.plan("bot"), 6L, euros(500));
 

@@ -3,6 +3,7 @@ package dev.unpick.verify;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.unpick.core.inspect.Viewer;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Json;
 import dev.unpick.model.Position;
@@ -22,6 +23,7 @@ import dev.unpick.model.store.MemoryStore;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
 import dev.unpick.model.view.Amendment;
+import dev.unpick.model.view.DecisionOrder;
 import dev.unpick.oracle.Forgery;
 import dev.unpick.oracle.Scratch;
 import dev.unpick.testkit.Group;
@@ -71,6 +73,20 @@ final class RepairVerifierTest {
     assertThat(found.replayedActions()).isEqualTo(12);
     assertThat(found.actions()).isEqualTo(Map.of(Status.UNDONE, 1L, Status.RE_EXECUTED, 2L));
     assertThat(found.effects()).isEqualTo(Map.of(Status.COMPENSATED, 1L));
+  }
+
+  @Test
+  void aCompensationThatHasFailedSinceIsCountedToo() {
+    repair();
+    String effect = unpick.receivers().log().getLast().effect().toString();
+
+    unpick
+        .cluster()
+        .inspector(Viewer.operator("olga"))
+        .decide(DecisionOrder.of("failed", "It bounced", List.of(effect)));
+
+    assertThat(verify(shop.copy(), null).effects())
+        .isEqualTo(Map.of(Status.COMPENSATED, 1L, Status.AWAITING_DECISION, 1L));
   }
 
   @Test
