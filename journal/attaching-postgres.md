@@ -106,7 +106,7 @@ The trigger's cost is mostly that of having one. With no adapter running, on 15,
 ## Left open
 
 - The target was 90,000 transactions in 30 s, and it takes about 75.
-- A transaction of over 4,000 cells is several actions. A revocation undoes them together, but a decision is about one. The design was for them to share rulings, which needs a verdict on one action to reach earlier ones.
+- A transaction of over 4,000 cells is several actions. They are undone together, [with two exceptions](bugs/K214-large-transactions.md).
 - A refused undo leaves Unpick's cells right and the database's wrong, so later writes there go on being asked about.
 - An application that saves whole rows keeps a bad value standing through its first save, so its questions come one round at a time.
 - The simulator and `lab faults` have no attached service.

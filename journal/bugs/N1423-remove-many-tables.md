@@ -5,4 +5,4 @@
 - **Found by** an outside check of attached databases, by a model.
 - **Cause.** One transaction locked every trigger.
 - **Fix.** It takes a table at a time.
-- **Test.** The project has none yet.
+- **Test.** `SessionsAndLocksTest.aRemovalTakesMoreTablesThanOneTransactionCanLock`.

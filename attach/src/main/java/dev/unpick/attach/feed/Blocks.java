@@ -65,7 +65,7 @@ final class Blocks {
     if (!principals.equals(enforced)) {
       names = storable(principals.stream().map(Principals::nameOf).toList());
       List<String> pools = sql.texts("select unnest(pools) from unpick.installation");
-      define();
+      define(storable(principals.stream().map(Principals::startOf).toList()));
       roles = Stream.concat(names.stream(), pools.stream()).toList();
       awaited = names.isEmpty() ? new HashSet<>() : new HashSet<>(writers().keySet());
       enforced = principals;
@@ -117,7 +117,7 @@ final class Blocks {
   }
 
   /** Only a superuser can be a replica, as an undo is, so that exempts no agent. */
-  private void define() throws SQLException {
+  private void define(List<String> starts) throws SQLException {
     String check =
         """
         case when current_setting('session_replication_role') = 'replica' and session_user = %2$L then session_user::text
@@ -133,7 +133,7 @@ final class Blocks {
                     + " return "
                     + (names.isEmpty() ? "session_user::text" : check),
                 names,
-                names.stream().map(name -> name + "~").toList())
+                starts)
             .getFirst());
   }
 

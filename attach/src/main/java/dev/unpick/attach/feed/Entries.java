@@ -15,7 +15,6 @@ import dev.unpick.model.attach.RowName;
 import dev.unpick.model.attach.Shape;
 import dev.unpick.model.attach.Sync;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -27,17 +26,13 @@ final class Entries {
 
   private Entries() {}
 
-  static Sync.Entry of(Commit commit, Layouts layouts) {
-    var parents = new LinkedHashSet<RowName>();
+  static Sync.Entry of(Commit commit, List<RowName> parents) {
     var rows = new ArrayList<RowChange>();
     for (Edit edit : commit.edits()) {
       Layout table = edit.layout();
       boolean reads = !commit.isUndo() && !edit.onlyAdds();
       if (table.hasKey() || !commit.isUndo()) {
         rows.add(table.hasKey() ? change(edit, reads) : copy(edit));
-      }
-      if (reads) {
-        parents.addAll(layouts.parentsOf(edit).keySet());
       }
     }
     List<String> principals = commit.isUndo() ? List.of("") : Principals.behind(commit);
@@ -51,7 +46,7 @@ final class Entries {
         principals.subList(1, principals.size()),
         receipts(commit),
         rows,
-        List.copyOf(parents),
+        parents,
         commit.beganMicros() == 0 ? null : commit.beganMicros());
   }
 

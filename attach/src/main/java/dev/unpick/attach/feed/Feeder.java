@@ -7,6 +7,8 @@ import dev.unpick.attach.journal.Edit;
 import dev.unpick.attach.journal.Journal;
 import dev.unpick.attach.journal.Layout;
 import dev.unpick.attach.journal.Packer;
+import dev.unpick.attach.setup.Sessions;
+import dev.unpick.attach.undo.Parents;
 import dev.unpick.model.attach.CellChange;
 import dev.unpick.model.attach.Shape;
 import dev.unpick.model.attach.Sync;
@@ -60,6 +62,7 @@ public final class Feeder {
     this.partition = partition;
     journal = new Journal(sql, packer.layouts());
     this.blocker = blocker;
+    Sessions.pinText(sql);
     state = partition.apply(Sync.asking(id));
     if (journal.hasLost(new Sync.Mark(state.number(), state.micros()))
         || journal.hasLost(state.reached())) {
@@ -105,7 +108,7 @@ public final class Feeder {
           shapes.computeIfAbsent(layout.id(), _ -> Entries.shapeOf(layout, packer.layouts()));
         }
       }
-      Sync.Entry entry = Entries.of(commit, packer.layouts());
+      Sync.Entry entry = Entries.of(commit, new Parents(sql, packer.layouts()).of(commit));
       entries.add(entry);
       cells += entry.parents().size() + entry.via().size();
       cells += 1 + entry.rows().stream().mapToInt(row -> row.cells().size() + 1).sum();

@@ -184,9 +184,9 @@ public final class InboxReader {
     cells += edit.layout().columns().size() + 1;
     chars += edit.chars();
     edits.add(edit);
-    layouts
-        .parentsOf(edit)
-        .forEach((row, table) -> parentCells += parents.add(row) ? table.columns().size() + 1 : 0);
+    for (Reference parent : layouts.parentsOf(edit)) {
+      parentCells += parents.add(parent.spelled()) ? parent.table().columns().size() + 1 : 0;
+    }
   }
 
   private void end(boolean last) throws SQLException {

@@ -47,8 +47,12 @@ public record Layout(long id, long rel, long generation, Body body) {
   /**
    * A foreign key, with its slots in the order of the other table's primary key. Format 1 gave a
    * partitioned table no name.
+   *
+   * @param sought if its values need not spell that key: the other table's slots that they equal,
+   *     in their order
    */
-  public record Parent(@Nullable String name, List<Integer> slots) {}
+  public record Parent(
+      @Nullable String name, List<Integer> slots, @Nullable List<Integer> sought) {}
 
   public String name() {
     return body.name;

@@ -3,11 +3,10 @@ package dev.unpick.attach.journal;
 import static java.util.Objects.requireNonNull;
 
 import dev.unpick.model.Json;
-import dev.unpick.model.attach.RowName;
 import dev.unpick.postgres.Sql;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -54,14 +53,14 @@ public final class Layouts {
     return byRel.get(rel);
   }
 
-  /** The rows to which a changed row referred, before or after, each with its table. */
-  public Map<RowName, Layout> parentsOf(Edit edit) {
-    var parents = new LinkedHashMap<RowName, Layout>();
+  /** What a changed row referred to, before or after. */
+  public List<Reference> parentsOf(Edit edit) {
+    var parents = new ArrayList<Reference>();
     for (Layout.Parent key : edit.layout().body().parents()) {
       Layout parent = key.name() == null ? null : byName.get(key.name());
       for (Image row : edit.images()) {
         if (parent != null && key.slots().stream().allMatch(slot -> row.get(slot) != null)) {
-          parents.put(new RowName(parent.generation(), Values.key(row, key.slots())), parent);
+          parents.add(new Reference(parent, key, row));
         }
       }
     }

@@ -6,6 +6,7 @@ import dev.unpick.model.Limits;
 import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Roles and labels can be any text. One that is no principal's name goes by its bytes. */
@@ -27,6 +28,20 @@ public final class Principals {
   public static String nameOf(String principal) {
     return BYTES.matcher(principal).matches()
         ? new String(HexFormat.of().parseHex(principal.substring(ENCODED.length())), UTF_8)
+        : principal;
+  }
+
+  /**
+   * What the names of a principal and of its delegates start with, if {@code ~} is put after each.
+   */
+  public static String startOf(String principal) {
+    if (principal.length() < Limits.KEY_CHARS) {
+      return nameOf(principal) + "~";
+    }
+    // One that was cut stands for every longer name, and may end inside a byte or a character.
+    Matcher bytes = BYTES.matcher(principal);
+    return bytes.lookingAt() && bytes.end() >= principal.length() - 1
+        ? nameOf(bytes.group()).replaceFirst("\ufffd$", "")
         : principal;
   }
 

@@ -116,6 +116,13 @@ record Tokens(List<String> all) {
   @Nullable Tokens onlyStatement() {
     List<Tokens> statements = split(";");
     statements.removeIf(each -> each.all.isEmpty() || HARMLESS.contains(each.all.getFirst()));
+    // That is how the trigger gives one EXECUTE.
+    if (statements.stream()
+        .map(each -> each.all.getFirst())
+        .toList()
+        .equals(List.of("do", "prepare", "execute"))) {
+      return statements.get(1).after("as");
+    }
     return statements.size() == 1 ? statements.getFirst() : null;
   }
 

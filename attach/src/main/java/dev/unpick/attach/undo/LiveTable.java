@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import dev.unpick.attach.journal.Image;
+import dev.unpick.attach.journal.Inbox;
 import dev.unpick.attach.journal.Layout;
 import dev.unpick.attach.setup.Sessions;
 import dev.unpick.model.attach.RowName;
@@ -36,7 +37,9 @@ final class LiveTable {
         from pg_opclass join pg_am m on m.oid = opcmethod
           join pg_amop on (amopfamily, amoplefttype, amoprighttype) = (opcfamily, opcintype, opcintype)
           join pg_operator o on o.oid = amopopr
-        where opcdefault and amname = 'btree' and amopstrategy = 3 and opcintype in (table bases) limit 1), 'operator(pg_catalog.=)')
+        where opcdefault and amname = 'btree' and amopstrategy = 3 and opcintype in (table bases) limit 1), 'operator(pg_catalog.=)'),
+        coalesce((select '::' || e.oid::regtype from pg_type d join pg_type e on e.oid = d.typbasetype
+          where d.oid = atttypid and e.typtype = 'e'), '')
       from pg_attribute where attrelid = ?::oid
       """;
 
@@ -51,6 +54,9 @@ final class LiveTable {
 
   private final Map<String, String> types = new HashMap<>();
   private final Map<String, String> equalities = new HashMap<>();
+
+  /** A domain over an enum has no operator of its own. */
+  private final Map<String, String> casts = new HashMap<>();
 
   LiveTable(Sql sql, Layout layout) throws SQLException {
     this.sql = sql;
@@ -69,6 +75,7 @@ final class LiveTable {
         COLUMNS,
         row -> {
           types.put(row.getString(1), row.getString(2));
+          casts.put(row.getString(1), row.getString(4));
           equalities.put(row.getString(1), row.getString(3));
         },
         layout.rel());
@@ -84,6 +91,27 @@ final class LiveTable {
     for (Image row : images(query, arrays(key, rows))) {
       found.put(layout.nameOf(row), row);
     }
+    return found;
+  }
+
+  /** The rows that have the values of some images, as the columns' types compare them. */
+  List<RowName> find(List<Layout.Column> columns, Collection<Image> rows) throws SQLException {
+    List<Layout.Column> key = layout.keyColumns();
+    String text = Inbox.legible(sql).formatted("unpick.image(t.%s)");
+    String keys =
+        key.stream().map(it -> text.formatted(Sql.quote(it.name()))).collect(joining(", "));
+    var found = new ArrayList<RowName>();
+    forEach(
+        "select %s from only %s t where exists (select from %s where %s)"
+            .formatted(keys, name, values(columns), same(columns)),
+        row -> {
+          Image image = Image.unknown(0);
+          for (int at = 0; at < key.size(); at++) {
+            image.set(key.get(at).slot(), row.getString(at + 1));
+          }
+          found.add(layout.nameOf(image));
+        },
+        arrays(columns, rows));
     return found;
   }
 
@@ -181,8 +209,15 @@ final class LiveTable {
   }
 
   private String sameKey() {
-    return layout.keyColumns().stream()
-        .map(it -> "t.%s %s v.%1$s".formatted(Sql.quote(it.name()), equalityOf(it.name())))
+    return same(layout.keyColumns());
+  }
+
+  private String same(List<Layout.Column> columns) {
+    return columns.stream()
+        .map(
+            it ->
+                "t.%s %s v.%1$s"
+                    .formatted(Sql.quote(it.name()) + casts.get(it.name()), equalityOf(it.name())))
         .collect(joining(" and "));
   }
 

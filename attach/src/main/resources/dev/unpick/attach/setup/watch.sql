@@ -32,10 +32,15 @@ create or replace function unpick.describe(rel oid) returns jsonb language sql s
       where attrelid = rel and attnum > 0 and not attisdropped order by attnum),
     'key', array(select unnest(conkey) - 1 from pg_constraint where conrelid = rel and contype = 'p'),
     'parents', array(
-      select jsonb_build_object('name', (select t.names[1] from (${TABLES}) t where t.oid = f.confrelid),
-        'slots', array(select f.conkey[array_position(f.confkey, k)] - 1 from unnest(p.conkey) k))
+      select jsonb_build_object('name', (select t.names[1] from (${TABLES}) t where t.oid = f.confrelid))
+        || case when f.confkey @> p.conkey and not exists (
+            select from pg_attribute left join pg_collation c on c.oid = attcollation
+            where attrelid = f.confrelid and attnum = any (p.conkey) and (not collisdeterministic
+              or atttypid <> all ('{bool,int2,int4,int8,text,varchar,uuid,bytea,date,timestamp,timestamptz}'::regtype[])))
+          then jsonb_build_object('slots', array(select f.conkey[array_position(f.confkey, k)] - 1 from unnest(p.conkey) k))
+          else jsonb_build_object('slots', array(select unnest(f.conkey) - 1), 'sought', array(select unnest(f.confkey) - 1)) end
       from pg_constraint f join pg_constraint p on p.conrelid = f.confrelid and p.contype = 'p'
-      where f.conrelid = rel and f.contype = 'f' and f.confkey @> p.conkey
+      where f.conrelid = rel and f.contype = 'f'
         and (select relkind from pg_class where oid = f.confrelid) = 'r' order by f.conname),
     'reacts', exists (select from pg_rewrite where ev_class = rel) or exists (
       select from pg_trigger where tgrelid = rel and not tgisinternal and tgtype & 16 <> 0 and tgname <> '!unpick'))

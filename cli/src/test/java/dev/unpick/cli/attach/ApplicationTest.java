@@ -3,6 +3,7 @@ package dev.unpick.cli.attach;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.unpick.attach.journal.Principals;
 import dev.unpick.attach.setup.Installation;
 import dev.unpick.model.Json;
 import dev.unpick.postgres.Sql;
@@ -150,5 +151,14 @@ class ApplicationTest extends OnPostgres {
         "commit");
     shop.revoke("bot");
     assertThat(shop.admin.number("select count(*) from items")).isEqualTo(2);
+  }
+
+  @Test
+  void aNameThatIsTooLongForAPrincipalIsBlockedToo() throws Exception {
+    attach(ITEMS);
+    String name = "an " + "\u00e9".repeat(200);
+    shop.revoke(Principals.of(name));
+    assertThatThrownBy(() -> shop.as("pool", "set unpick.principal = '" + name + "'", BAD_PRICE))
+        .hasMessageContaining("is revoked");
   }
 }

@@ -8,6 +8,7 @@ import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.attach.Sync;
 import dev.unpick.testkit.Group;
+import dev.unpick.testsupport.KnownBug;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -151,5 +152,18 @@ class LifecycleTest extends OnPostgres {
     shop.unpick.cluster().timeline().runFor(Duration.ofSeconds(2));
     shop.restartAdapter();
     shop.settle();
+  }
+
+  @Test
+  void anUndoThatOnlyTheDatabaseStillKnowsOfMakesNoRowWrong() throws Exception {
+    attach(ITEMS);
+    shop.as("bot", BAD_PRICE);
+    List<Group.Point> backup = backUp();
+    shop.revoke("bot");
+    restore(backup);
+    shop.as("clerk", "update items set note = 'a' where id = 1");
+    shop.settle();
+    assertThat(shop.rows("items")).contains("(1,2.50,100,a)");
+    KnownBug.stillBreaks(() -> assertThat(shop.asked("wrong-row")).isEmpty());
   }
 }

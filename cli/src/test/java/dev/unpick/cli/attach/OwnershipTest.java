@@ -12,6 +12,7 @@ import dev.unpick.attach.setup.Verifier;
 import dev.unpick.model.attach.Sync;
 import dev.unpick.model.attach.Synced;
 import dev.unpick.postgres.Sql;
+import dev.unpick.testsupport.KnownBug;
 import java.io.InputStream;
 import java.sql.DriverManager;
 import java.util.List;
@@ -100,6 +101,15 @@ class OwnershipTest extends OnPostgres {
     assertThat(shop.connect("clerk").run("insert into events values (1)")).isOne();
     assertThatThrownBy(() -> shop.as("bot", "insert into events values (1)"))
         .hasMessageContaining("is revoked");
+    KnownBug.Demand truncating =
+        () ->
+            assertThatThrownBy(() -> shop.as("bot", "truncate rest"))
+                .hasMessageContaining("is revoked");
+    if (shop.admin.number("show server_version_num") < 160_000) {
+      KnownBug.stillBreaks(truncating);
+    } else {
+      truncating.check();
+    }
   }
 
   @Test

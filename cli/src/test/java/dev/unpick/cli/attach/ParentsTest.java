@@ -9,6 +9,7 @@ import dev.unpick.model.view.Decision;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Work in a row that refers to a wrong one awaits a decision. */
@@ -98,5 +99,30 @@ class ParentsTest extends OnPostgres {
     }
     assertThat(shop.admin.number("select count(*) from lines where id > 0")).isZero();
     assertThat(shop.rows("lines")).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"text, unique, tea", "citext, primary key, TEA", "citext, unique, TEA"})
+  void theForeignKeyNeedNotSpellTheParentsKey(String type, String constraint, String code)
+      throws Exception {
+    attach(
+        """
+        create extension citext; create table items (id int %s, code %s %s, price int);
+        insert into items values (1, 'tea', 1), (2, 'bun', 2);
+        create table lines (id int primary key, code %2$s references items (code))
+        """
+            .formatted(constraint.equals("unique") ? "primary key" : "", type, constraint));
+    shop.as("bot", BAD_PRICE);
+    shop.as(
+        "clerk",
+        "insert into lines values (1, '" + code + "')",
+        "insert into lines values (2, 'bun')");
+    shop.revoke("bot");
+    assertThat(shop.asked("wrong-row")).hasSize(1);
+
+    shop.as("clerk", "insert into lines values (3, 'bun')");
+    shop.admin.script("drop table items cascade");
+    shop.revoke("clerk");
+    assertThat(shop.rows("lines")).isEmpty();
   }
 }

@@ -69,7 +69,10 @@ class SecondDatabaseTest extends OnPostgres {
     String schema =
         "create type mood as enum ('calm', 'cross'); create table t (id int primary key, %s); insert into t select generate_series(5, %d)"
             .formatted(
-                IntStream.range(0, 5).mapToObj(_ -> newColumn()).collect(joining(", ")), ROWS - 1);
+                IntStream.range(0, 5)
+                    .mapToObj(at -> newColumn(TYPES.get((5 * seed + at) % TYPES.size())))
+                    .collect(joining(", ")),
+                ROWS - 1);
     attach(schema);
     try (var connection = DriverManager.getConnection(server.newDatabase())) {
       var judge = new Sql(connection);
@@ -163,7 +166,7 @@ class SecondDatabaseTest extends OnPostgres {
 
   private String migration() {
     if (columns.size() < 4 || random.nextInt(3) == 0) {
-      return "alter table t add " + newColumn();
+      return "alter table t add " + newColumn(any(TYPES));
     }
     Column old = columns.removeLast();
     if (random.nextBoolean()) {
@@ -173,9 +176,9 @@ class SecondDatabaseTest extends OnPostgres {
     return "alter table t rename " + old.name + " to c" + names;
   }
 
-  private String newColumn() {
-    columns.add(new Column("c" + ++names, any(TYPES)));
-    return "c" + names + " " + columns.getLast().type.name;
+  private String newColumn(Type type) {
+    columns.add(new Column("c" + ++names, type));
+    return "c" + names + " " + type.name;
   }
 
   private <T> T any(List<T> choices) {

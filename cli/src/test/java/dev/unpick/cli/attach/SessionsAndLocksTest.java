@@ -46,21 +46,22 @@ class SessionsAndLocksTest extends OnPostgres {
   }
 
   @Test
-  void norDoesAQueueForItsRow() throws Exception {
-    attach(ITEMS);
-    shop.as("bot", BAD_PRICE);
+  void norDoRowsThatAreNeverAllFree() throws Exception {
+    attach(ITEMS + "insert into items select generate_series(3, 12)");
+    shop.as("bot", "update items set price = 250");
     var over = new AtomicBoolean();
     var clerks = new ArrayList<Future<?>>();
     try (var threads = Executors.newCachedThreadPool()) {
-      for (int count = 0; count < 4; count++) {
+      for (int id = 1; id <= 12; id++) {
+        String sale =
+            "begin; select from items where id = %d for update; select pg_sleep(0.2 + random() / 5); commit"
+                .formatted(id);
         Sql clerk = shop.connect("clerk");
         clerks.add(
             threads.submit(
                 () -> {
                   while (!over.get()) {
-                    clerk.script(
-                        "begin; select from items where id = 1 for update; select pg_sleep(0.1);"
-                            + " commit");
+                    clerk.script(sale);
                   }
                   return true;
                 }));

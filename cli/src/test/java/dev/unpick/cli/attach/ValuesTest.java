@@ -297,4 +297,38 @@ class ValuesTest extends OnPostgres {
         .endsWith(wrong + " -> " + right);
     assertThat(summary).doesNotContain("5 -> 0");
   }
+
+  @Test
+  void aPreparedStatementMayAdd() throws Exception {
+    attach(ITEMS);
+    shop.as("bot", "update items set stock = 0");
+    shop.as(
+        "clerk",
+        "prepare sell (int) as update items set stock = stock - 1 where id = $1",
+        "execute sell (1)");
+    shop.revoke("bot");
+    assertThat(shop.rows("items")).contains("(1,2.50,99,tea)");
+  }
+
+  @Test
+  void aKeyMayBeOfADomainOverAnEnum() throws Exception {
+    attach(
+        "create type state as enum ('new'); create domain stage as state; create table t (id stage"
+            + " primary key, n int); insert into t values ('new', 1)");
+    shop.as("bot", "update t set n = 2");
+    shop.revoke("bot");
+    assertThat(shop.rows("t")).containsExactly("(new,1)");
+  }
+
+  @Test
+  void aStaleSaveIsAskedAboutAfterAnUndoThatSwappedUniqueValues() throws Exception {
+    attach(ITEMS + "alter table items add unique (stock)");
+    shop.as(
+        "bot", "update items set stock = -stock; update items set stock = 150 + stock", BAD_PRICE);
+    shop.as("clerk", "update items set price = price + 1 where id = 1");
+    shop.revoke("bot");
+    shop.as("clerk", "update items set price = 251 where id = 1");
+    shop.settle();
+    assertThat(shop.asked("wrong-row")).hasSize(1);
+  }
 }
