@@ -52,6 +52,38 @@ final class WhatApproversSawTest {
   }
 
   @Test
+  void norDoTheyCoverAnotherPayee() {
+    shop.item("invoice", "EUR", 500_000);
+    unpick.as("typist").set(shop.payee, "invoice", "shown");
+    unpick.as("forger").set(shop.payee, "invoice", "wrong");
+    shop.buy("bob", "invoice", "transfer");
+    RepairView read = unpick.plan("forger");
+
+    unpick.revoke("typist");
+    unpick.await(read, PLANNED);
+
+    assertThatThrownBy(() -> shop.apply("ann", read, null, null))
+        .hasMessageContaining("Read it again");
+  }
+
+  @Test
+  void aFollowUpThatNeedsASecondOperatorSaysSo() {
+    unpick.receivers().behave(shop.label, _ -> Outcome.done("{\"fee\":1}"));
+    shop.item("box", "EUR", 100);
+    unpick.as("packer").set(shop.price, "box", 200L);
+    shop.buy("cy", "box", "label");
+    unpick.receivers().behave(shop.label, _ -> Outcome.done("{\"fee\":9001}"));
+    RepairView repair = shop.apply("ann", unpick.plan("packer"), null, null);
+
+    repair = shop.apply("ann", repair, null, null);
+
+    assertThat(repair.orders().getLast().reason()).contains("two operators must apply it");
+    assertThat(shop.cents(shop.transfer)).containsExactly(1L);
+    shop.apply("bob", repair, null, null);
+    assertThat(shop.cents(shop.transfer)).containsExactly(1L, -1L, 9001L);
+  }
+
+  @Test
   void aRepeatedApprovalKeepsItsLimits() {
     RepairView plan = shop.apply("ann", unpick.plan("bot"), 6L, euros(500));
 
