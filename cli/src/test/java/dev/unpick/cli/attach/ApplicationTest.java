@@ -3,6 +3,7 @@ package dev.unpick.cli.attach;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.unpick.attach.journal.Principals;
 import dev.unpick.attach.setup.Installation;
 import dev.unpick.model.Json;
 import dev.unpick.postgres.Sql;
@@ -115,5 +116,49 @@ class ApplicationTest extends OnPostgres {
     shop.revoke("bot");
     assertThat(Json.write(shop.unpick.listed(shop.unpick.questions().getFirst())))
         .contains("clerk, pool, test");
+  }
+
+  @Test
+  void soAreThoseWhoMustSetARoleFirst() throws Exception {
+    attach(
+        ITEMS
+            + "revoke all on items from public; grant all on items to bot; create role web; grant"
+            + " select on items to web; create user gateway noinherit in role web");
+    shop.as("bot", BAD_PRICE);
+    shop.revoke("bot");
+    assertThat(Json.write(shop.unpick.listed(shop.unpick.questions().getFirst())))
+        .contains("bot, gateway, test");
+  }
+
+  @Test
+  void aColumnMayNameOneOfTheDatabasesObjects() throws Exception {
+    attach(ITEMS + "alter table items add source regclass default 'items'");
+    shop.as("bot", BAD_PRICE);
+    shop.revoke("bot");
+    assertThat(shop.rows("items")).contains("(1,2.50,100,tea,items)");
+    assertThat(shop.faults()).isEmpty();
+  }
+
+  @Test
+  void aNameThatALargeTransactionTakesLateRevokesAllOfIt() throws Exception {
+    attach(ITEMS);
+    shop.as(
+        "pool",
+        "begin",
+        "insert into items select generate_series(3, 1000)",
+        "set local unpick.principal = 'bot'",
+        BAD_PRICE,
+        "commit");
+    shop.revoke("bot");
+    assertThat(shop.admin.number("select count(*) from items")).isEqualTo(2);
+  }
+
+  @Test
+  void aNameThatIsTooLongForAPrincipalIsBlockedToo() throws Exception {
+    attach(ITEMS);
+    String name = "an " + "\u00e9".repeat(200);
+    shop.revoke(Principals.of(name));
+    assertThatThrownBy(() -> shop.as("pool", "set unpick.principal = '" + name + "'", BAD_PRICE))
+        .hasMessageContaining("is revoked");
   }
 }

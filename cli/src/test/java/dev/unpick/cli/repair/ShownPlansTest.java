@@ -35,7 +35,9 @@ class ShownPlansTest {
         null,
         List.of(),
         null,
-        null);
+        null,
+        null,
+        List.of());
   }
 
   @Test

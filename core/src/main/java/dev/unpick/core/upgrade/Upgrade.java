@@ -1,5 +1,8 @@
 package dev.unpick.core.upgrade;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.unpick.core.coordinator.StandingOrders;
 import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.ValueFormat;
 import dev.unpick.model.Catalog;
@@ -23,8 +26,13 @@ public final class Upgrade {
   /** These too meet what the earlier steps have written. */
   private static final List<Conversion> FROM_THIRD = List.of(new EpochPhases());
 
-  /** The fifth format only adds members and tables. */
-  private static final List<Conversion> FROM_FOURTH = List.of();
+  private static final List<Conversion> FROM_FOURTH =
+      List.of(
+          (group, _, staging) -> {
+            if (group == Catalog.COORDINATOR) {
+              StandingOrders.index(staging);
+            }
+          });
 
   private static final List<List<Conversion>> BY_FORMAT =
       List.of(FROM_FIRST, FROM_SECOND, FROM_THIRD, FROM_FOURTH);
@@ -34,6 +42,17 @@ public final class Upgrade {
   /** The last repair that an earlier release recorded in a coordinator's store, or 0. */
   public static long lastEarlierRepair(Store store) {
     return RepairPhases.converted(new Staging(store, 0, 1)).get();
+  }
+
+  /**
+   * Converts a copy from a backup. Those began with the fourth format, whose steps need no code.
+   */
+  public static void convertCopy(int group, Store store) {
+    while (ValueFormat.isOutdated(store) && ValueFormat.of(store) > THIRD) {
+      var staging = new Staging(store, 0, 1);
+      stage(group, new Catalog(), staging);
+      store.apply(requireNonNull(staging.seal()));
+    }
   }
 
   /** Adds the next step to the open batch. A format's last step raises the store's format. */

@@ -24,12 +24,12 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** One seed: traffic, orders and faults for a while, then healing, and then it must all end. */
 final class Simulation {
   /** How long after healing every repair must be done and every client answered. */
-  private static final int LAPSE_HOURS = 240;
-
   private static final Duration PATIENCE = Duration.ofSeconds(60);
 
   private static final Duration POLL = Duration.ofMillis(100);
@@ -84,7 +84,12 @@ final class Simulation {
   private final Outages outages;
   private final OutagesHoldUpLittle promptness;
   private final List<Checker> afterLoss;
+  private final Supplier<List<Checker>> watchers;
   private List<Checker> checkers;
+
+  /** Whether a loss may have yet to be noticed, or redone. */
+  private boolean recovering;
+
   private long publishedInOutages;
   private long handlerSteps;
   private long allowedSteps = SPARE_STEPS;
@@ -124,7 +129,7 @@ final class Simulation {
                 ? new AdoptedOrders(cluster, replicas, repairs)
                 : null);
     var saved = new NoSavedWriteIsLost(cluster);
-    lapsed = new Lapsed(cluster);
+    lapsed = new Lapsed(cluster, losses);
     var listed = new QuestionsAreListed(inspector, replicas, rollout, lapsed);
     var verified =
         new RightRepairsVerify(new Dice(seed, "verify"), application.catalog(), cluster, repairs);
@@ -138,32 +143,34 @@ final class Simulation {
             effects,
             listed,
             verified);
-    checkers =
-        List.of(
-            losses,
-            saved,
-            new PublishedHistoryIsFinal(repairs),
-            new OnlyTheClosureChanges(replicas, repairs),
-            new RevokedAgentsAreBlocked(repairs, replicas),
-            new SlipsAreToldFromEarlierWork(cluster, repairs),
-            new LimitsHold(cluster, repairs),
-            new LiveWritesContinue(repairs, application.releases().getFirst()),
-            new PlansTakeNoNumbers(application.catalog(), repairs, cluster.timeline()::now),
-            new CausesSortFirst(),
-            new SumsAreExact(application, replicas),
-            rollout,
-            replay,
-            effects,
-            new CellsSwitchWhole(cluster, replicas, repairs),
-            promptness,
-            new StatusesOnlyMoveForward(cluster, repairs),
-            waits,
-            new SourcesAreWhole(cluster, inspector, replicas),
-            orders,
-            new FixesByHandAreListed(application, cluster, inspector, replicas, repairs),
-            listed,
-            new ReportsAreExact(cluster, inspector, replicas, repairs),
-            verified);
+    watchers =
+        () ->
+            List.of(
+                losses,
+                saved,
+                new PublishedHistoryIsFinal(replicas, repairs),
+                new OnlyTheClosureChanges(replicas, repairs),
+                new RevokedAgentsAreBlocked(repairs, replicas),
+                new SlipsAreToldFromEarlierWork(cluster, repairs),
+                new LimitsHold(cluster, repairs),
+                new LiveWritesContinue(repairs, application.releases().getFirst()),
+                new PlansTakeNoNumbers(application.catalog(), repairs, cluster.timeline()::now),
+                new CausesSortFirst(),
+                new SumsAreExact(application, replicas),
+                rollout,
+                replay,
+                effects,
+                new CellsSwitchWhole(cluster, replicas, repairs),
+                promptness,
+                new StatusesOnlyMoveForward(cluster, repairs),
+                waits,
+                new SourcesAreWhole(cluster, inspector, replicas, losses),
+                orders,
+                new FixesByHandAreListed(application, cluster, inspector, replicas, repairs),
+                listed,
+                new ReportsAreExact(cluster, inspector, replicas, repairs),
+                verified);
+    checkers = watchers.get();
     clients =
         new Clients(new Dice(seed, "clients"), features, application, cluster, this::answered);
     desk = new Desk(new Dice(seed, "desk"), features, cluster, orders);
@@ -173,7 +180,7 @@ final class Simulation {
     cluster.setConditions(weather);
     cluster.setReceiver(
         attempt -> {
-          if (!losses.any()) {
+          if (!recovering) {
             waits.attempted(attempt);
           }
           return receivers.attempt(attempt);
@@ -236,7 +243,7 @@ final class Simulation {
     }
     if (group == Catalog.COORDINATOR) {
       repairs.committed(batch).stream()
-          .filter(_ -> !losses.any())
+          .filter(_ -> !recovering)
           .forEach(done -> checkers.forEach(checker -> checker.repairDone(done)));
     } else {
       Batch whole = replicas.committed(group, batch);
@@ -252,7 +259,10 @@ final class Simulation {
     }
   }
 
-  /** From now on only the end is judged, since a repair can be done before a loss is noticed. */
+  /**
+   * Until all is at rest again little is judged, since a repair can be done before a loss is
+   * noticed.
+   */
   private void wentBack(Group group) {
     if (group.number() == Catalog.COORDINATOR) {
       repairs.wentBack();
@@ -260,6 +270,7 @@ final class Simulation {
       replicas.wentBack(group);
     }
     checkers = afterLoss;
+    recovering = true;
     long lastClock =
         group.log().stream()
             .flatMap(batch -> batch.records().stream())
@@ -298,6 +309,11 @@ final class Simulation {
       liveThroughOutages(stormMicros, deploysInOutage);
     }
     storm(stormMicros);
+    if (recovering) {
+      recovering = false;
+      checkers = Stream.concat(afterLoss.stream(), watchers.get().stream()).distinct().toList();
+      storm(stormMicros / 2);
+    }
     for (int i = dice.oneOf(0, 0, 1, 3) + (features.contains(Feature.REVOKED_DECIDERS) ? 3 : 0);
         i > 0;
         i--) {
@@ -327,7 +343,7 @@ final class Simulation {
       effects.allowForLosses();
     }
     lapsed.read(reviewer.inspector());
-    lapsed.effects().forEach(it -> effects.lapsed(it, lapsed.asked().get(it.id().toString())));
+
     checkers.forEach(Checker::ended);
     Report report = replay.report();
     return new Coverage(
@@ -468,10 +484,8 @@ final class Simulation {
         cluster.timeline().runFor(A_WHILE);
       }
     }
-    int hours = dice.oneOf(-24, 2, 48, LAPSE_HOURS);
-    if (hours == LAPSE_HOURS) {
-      lapsed.remember(reviewer.inspector());
-    }
+    int hours = dice.oneOf(-24, 2, 48, 240);
+
     cluster.timeline().jump(cluster.settings().retention().plusHours(hours));
     if (amidOrders) {
       cluster.timeline().runFor(A_WHILE);
