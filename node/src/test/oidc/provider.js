@@ -26,7 +26,6 @@ const provider = new Provider(`http://127.0.0.1:${port}`, {
     ...["pricing.bots", "stray.strangers", "ann~helper.bots"].map(agent),
   ],
   claims: { openid: ["sub"], email: ["email", "email_verified"], profile: ["groups"] },
-  conformIdTokenClaims: false,
   findAccount: (_, accountId) => {
     const [name, group] = accountId.split(".");
     const email = { email: `${name}@example.com`, email_verified: name !== "unverified" };

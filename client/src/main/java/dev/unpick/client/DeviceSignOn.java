@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class DeviceSignOn implements AutoCloseable {
   private static final int CONNECT_MILLIS = 2000;
   private static final int ANSWER_MILLIS = 25_000;
+  private static final int MOST_FAILED_POLLS = 3;
   private static final int SLOW_DOWN_SECONDS = 5;
 
   private final Vertx vertx = Vertx.vertx(HttpClients.vertxOptions(1));
@@ -45,13 +46,21 @@ public final class DeviceSignOn implements AutoCloseable {
   public SignOn.Finished await(SignOn.Started started) throws InterruptedException {
     var finish = new SignOn.Finish(started.secret(), null, null);
     long pause = started.pollSeconds();
+    int failures = 0;
     while (true) {
-      Thread.sleep(Duration.ofSeconds(pause));
-      SignOn.Finished answer = askAny("/v1/sign-on/finish", finish, SignOn.Finished.class);
-      if (answer.token() != null) {
-        return answer;
+      Thread.sleep(Duration.ofSeconds(pause << failures));
+      try {
+        SignOn.Finished answer = askAny("/v1/sign-on/finish", finish, SignOn.Finished.class);
+        if (answer.token() != null) {
+          return answer;
+        }
+        failures = 0;
+        pause += answer.slowDown() ? SLOW_DOWN_SECONDS : 0;
+      } catch (RefusedException e) {
+        if (!e.problem().retryable() || ++failures > MOST_FAILED_POLLS) {
+          throw e;
+        }
       }
-      pause += answer.slowDown() ? SLOW_DOWN_SECONDS : 0;
     }
   }
 

@@ -65,7 +65,7 @@ final class AuditTrail {
   }
 
   private AuditEntry name(AuditCommand.NameAccount naming, long now) {
-    var author = new Control.Author(naming.name(), "Its first sign-on", naming.account());
+    var author = new Control.Author(naming.name(), "It is new here", naming.account());
     var note = new AuditCommand.Note(author, "account", naming.account());
     return add(note, Hashes.of(1, naming.account()), now);
   }

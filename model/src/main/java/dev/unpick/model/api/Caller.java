@@ -13,11 +13,20 @@ public record Caller(String principal, List<String> via) {
   /** How the name of a grant begins. */
   public static final String GRANT = "grant:";
 
+  /** What parts a delegate's own name from its delegator's. */
+  public static final String DELEGATED = "~";
+
   /** Outside effects that go into a service. Only it may invoke internal handlers. */
   public static final Caller EFFECTS = of("$effects");
 
   public static Caller of(String principal) {
     return new Caller(principal, List.of());
+  }
+
+  /** The principal at the start of a delegate's name, or else the name itself. */
+  public static String rootOf(String principal) {
+    int mark = principal.indexOf(DELEGATED);
+    return mark < 0 ? principal : principal.substring(0, mark);
   }
 
   /** Whether this principal, or one that it has its authority from, is among some. */

@@ -1,21 +1,24 @@
 package dev.unpick.node.auth;
 
+import static dev.unpick.model.api.Caller.DELEGATED;
+
 import dev.unpick.client.RefusedException;
 import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Labels;
 import dev.unpick.model.api.Problem;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Handler;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
 
 /** What a token says. No identity can name one of Unpick's own principals, which start with $. */
 public record Identity(Caller caller, Role role, Scope scope, Instant expires) {
   private static final int MAX_PRINCIPAL_CHARS = 255;
-  private static final String DELEGATED = "~";
   private static final int MAX_VIA = 16;
 
   public Identity {
@@ -51,6 +54,24 @@ public record Identity(Caller caller, Role role, Scope scope, Instant expires) {
       throw new IllegalArgumentException("A token's lifetime must be above zero");
     }
     return new Identity(Caller.of(principal), role, Scope.EVERYTHING, Instant.now().plus(lifetime));
+  }
+
+  /**
+   * The principal for any name that a provider gives. One that is no principal's, or could pass for
+   * a delegate's or a grant's, goes by its bytes, or by their digest if those are too many.
+   */
+  public static String nameFor(String text) {
+    if (text.isEmpty()
+        || (isPrincipal(text)
+            && !text.contains(DELEGATED)
+            && Stream.of("hex:", "sha256:", Caller.GRANT).noneMatch(text::startsWith))) {
+      return text;
+    }
+    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+    String name = "hex:" + HexFormat.of().formatHex(bytes);
+    return name.length() <= MAX_PRINCIPAL_CHARS
+        ? name
+        : "sha256:" + HexFormat.of().formatHex(ExternalTokens.digest(text));
   }
 
   public static void checkPrincipal(String name) {

@@ -35,7 +35,9 @@ final class TokenReader {
   /** Only headers that have come with a right signature. */
   private final Map<String, Key> byHeader = new ConcurrentHashMap<>();
 
-  record Claims(Identity identity, Instant notBefore, OctetSequenceKey key) {}
+  /** The provider's key, by its thumbprint, has signed this token or one that it was granted by. */
+  record Claims(
+      Identity identity, Instant notBefore, OctetSequenceKey key, @Nullable String providersKey) {}
 
   private record Key(OctetSequenceKey key, Hmac hmac) {}
 
@@ -100,6 +102,7 @@ final class TokenReader {
     List<String> labels = List.of();
     String subject = null;
     String role = null;
+    String providersKey = null;
     Scope scope = Scope.EVERYTHING;
     @Nullable Instant expires = null;
     Instant notBefore = Instant.MIN;
@@ -113,6 +116,7 @@ final class TokenReader {
           case "scope" -> scope = Scope.parse(in.string());
           case "via" -> via = strings(in);
           case "labels" -> labels = strings(in);
+          case "pkey" -> providersKey = in.string();
           case "exp" -> expires = time(in);
           case "nbf" -> notBefore = time(in);
           default -> in.skip();
@@ -127,7 +131,8 @@ final class TokenReader {
       throw refuse("needs the claims sub, role and exp");
     }
     var identity = new Identity(new Caller(subject, via), Role.parse(role), scope, expires);
-    return new Claims(labels.isEmpty() ? identity : identity.labelled(labels), notBefore, key);
+    return new Claims(
+        labels.isEmpty() ? identity : identity.labelled(labels), notBefore, key, providersKey);
   }
 
   private static List<String> strings(JsonScanner in) {

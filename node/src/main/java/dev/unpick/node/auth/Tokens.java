@@ -56,20 +56,22 @@ public final class Tokens {
 
   public String mint(Identity identity) {
     // Only operators need a date, and every byte of the others travels with each write.
-    return mint(identity, ring.keys().getLast(), identity.role() == Role.OPERATOR);
+    return mint(identity, ring.keys().getLast(), identity.role() == Role.OPERATOR, null);
   }
 
   /** For somebody who does not hold the keys, and so must not pass for {@link #madeAt} now. */
   public String mintUndated(Identity identity) {
-    return mint(identity, ring.keys().getLast(), false);
+    return mint(identity, ring.keys().getLast(), false, null);
   }
 
   /** A grant has the key of the token that asked for it, so that retiring that key ends both. */
   public String mintGrant(Identity delegate, String callersToken) {
-    return mint(delegate, claimsOf(callersToken).key(), false);
+    TokenReader.Claims callers = claimsOf(callersToken);
+    return mint(delegate, callers.key(), false, callers.providersKey());
   }
 
-  private String mint(Identity identity, OctetSequenceKey key, boolean dated) {
+  private String mint(
+      Identity identity, OctetSequenceKey key, boolean dated, @Nullable String providersKey) {
     List<String> via = Labels.without(identity.caller().via());
     List<String> labels = identity.labels();
     var claims =
@@ -82,6 +84,7 @@ public final class Tokens {
             .claim(
                 "scope",
                 identity.scope().equals(Scope.EVERYTHING) ? null : identity.scope().toString())
+            .claim("pkey", providersKey)
             .claim("via", via.isEmpty() ? null : via)
             .claim("labels", labels.isEmpty() ? null : labels);
     var token =
@@ -175,7 +178,8 @@ public final class Tokens {
     }
     if (external != null && ExternalTokens.mayInclude(token)) {
       ExternalTokens.Claims claims = external.read(token.strip());
-      return new TokenReader.Claims(claims.identity(), claims.notBefore(), ring.keys().getLast());
+      return new TokenReader.Claims(
+          claims.identity(), claims.notBefore(), ring.keys().getLast(), claims.signer());
     }
     int hash = token.hashCode();
     Verified known = recent[hash & (RECENT_TOKENS - 1)];
@@ -183,6 +187,10 @@ public final class Tokens {
     if (known == null || known.token.hashCode() != hash || !known.token.equals(token)) {
       known = new Verified(token, reader.read(token.strip()));
       recent[hash & (RECENT_TOKENS - 1)] = known;
+    }
+    String providersKey = known.claims.providersKey();
+    if (providersKey != null && (external == null || !external.hasKey(providersKey))) {
+      throw refuse("was granted under a key that the provider has retired");
     }
     return known.claims;
   }

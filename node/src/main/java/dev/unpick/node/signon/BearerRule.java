@@ -6,6 +6,7 @@ import dev.unpick.model.api.Problem;
 import dev.unpick.node.auth.Identity;
 import dev.unpick.node.auth.Role;
 import dev.unpick.node.config.OidcConfig;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +30,9 @@ record BearerRule(OidcConfig config) {
               + " token for oidc.audience");
     }
     String name = holder.principal();
-    if (!isAgent && !name.equals(claims.getSubject()) && !name.equals(party)) {
+    if (!isAgent
+        && Stream.of(claims.getSubject(), party)
+            .noneMatch(it -> it instanceof String text && name.equals(Identity.nameFor(text)))) {
       throw new RefusedException(
           Problem.UNAUTHENTICATED,
           "The token names its holder by a claim that can change. Sign on with unpick login"

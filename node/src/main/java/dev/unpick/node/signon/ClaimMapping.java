@@ -12,7 +12,9 @@ import dev.unpick.node.config.OidcConfig;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** Finds the principal, the role and the scope in a provider's claims. */
 final class ClaimMapping {
@@ -35,7 +37,19 @@ final class ClaimMapping {
     }
   }
 
-  Identity identify(JsonNode claims, Instant expires) {
+  /** Whether a claim that the settings name is missing. */
+  boolean needsMoreThan(JsonNode claims) {
+    return groupOf(claims)
+        .map(
+            group ->
+                Stream.concat(
+                    Stream.ofNullable(group.principalClaim()),
+                    requireNonNullElse(group.labelClaims(), List.<String>of()).stream()))
+        .orElseGet(() -> Stream.of(groupsClaim))
+        .anyMatch(name -> claim(claims, name).isMissingNode());
+  }
+
+  private Optional<OidcConfig.Group> groupOf(JsonNode claims) {
     JsonNode held = claim(claims, groupsClaim);
     // The claim "scope" is one text, with spaces between its words.
     List<String> names =
@@ -44,17 +58,20 @@ final class ClaimMapping {
             : groupsClaim.equals("scope")
                 ? List.of(held.asText().split(" ", -1))
                 : List.of(held.asText());
+    return groups.stream().filter(each -> names.contains(each.name())).findFirst();
+  }
+
+  Identity identify(JsonNode claims, Instant expires) {
+    JsonNode held = claim(claims, groupsClaim);
     OidcConfig.Group group =
-        groups.stream()
-            .filter(each -> names.contains(each.name()))
-            .findFirst()
+        groupOf(claims)
             .orElseThrow(
                 () ->
                     forbid(
                         "The token's claim %s has no group to which the cluster file gives a role. It is %.300s"
                             .formatted(groupsClaim, held.isMissingNode() ? "missing" : held)));
     String name = requireNonNullElse(group.principalClaim(), "sub");
-    String principal = text(claims, name);
+    String principal = Identity.nameFor(text(claims, name));
     if (name.matches("/?email") && !claims.path("email_verified").asBoolean(true)) {
       throw forbid("The provider has not verified the token's email address");
     }

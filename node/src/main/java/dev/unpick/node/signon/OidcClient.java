@@ -2,6 +2,7 @@ package dev.unpick.node.signon;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.nimbusds.oauth2.sdk.AuthorizationCode;
 import com.nimbusds.oauth2.sdk.AuthorizationCodeGrant;
 import com.nimbusds.oauth2.sdk.AuthorizationGrant;
@@ -25,12 +26,17 @@ import com.nimbusds.oauth2.sdk.http.HTTPRequest;
 import com.nimbusds.oauth2.sdk.http.HTTPResponse;
 import com.nimbusds.oauth2.sdk.id.ClientID;
 import com.nimbusds.oauth2.sdk.id.State;
+import com.nimbusds.oauth2.sdk.pkce.CodeChallenge;
 import com.nimbusds.oauth2.sdk.pkce.CodeChallengeMethod;
 import com.nimbusds.oauth2.sdk.pkce.CodeVerifier;
 import com.nimbusds.openid.connect.sdk.AuthenticationRequest;
 import com.nimbusds.openid.connect.sdk.OIDCTokenResponseParser;
+import com.nimbusds.openid.connect.sdk.UserInfoRequest;
+import com.nimbusds.openid.connect.sdk.UserInfoResponse;
+import com.nimbusds.openid.connect.sdk.token.OIDCTokens;
 import dev.unpick.client.RefusedException;
 import dev.unpick.client.wire.SignOn;
+import dev.unpick.model.Json;
 import dev.unpick.model.api.Problem;
 import dev.unpick.node.auth.ExternalTokens;
 import dev.unpick.node.auth.Identity;
@@ -119,6 +125,12 @@ public final class OidcClient implements AutoCloseable {
             : new DeviceAuthorizationRequest.Builder(secret);
     URI endpoint =
         offered(provider.metadata().getDeviceAuthorizationEndpointURI(), "the device grant");
+    // A provider that requires PKCE of a client may do so here too. The others ignore it.
+    var verifier = new CodeVerifier();
+    request
+        .customParameter(
+            "code_challenge", CodeChallenge.compute(CodeChallengeMethod.S256, verifier).getValue())
+        .customParameter("code_challenge_method", CodeChallengeMethod.S256.getValue());
     DeviceAuthorizationResponse response =
         send(
             request.scope(scope).endpointURI(endpoint).build(), DeviceAuthorizationResponse::parse);
@@ -129,7 +141,7 @@ public final class OidcClient implements AutoCloseable {
     return new SignOn.Started(
         requireNonNullElse(started.getVerificationURIComplete(), started.getVerificationURI())
             .toString(),
-        started.getDeviceCode().getValue(),
+        verifier.getValue() + " " + started.getDeviceCode().getValue(),
         null,
         started.getUserCode().getValue(),
         Math.max(1, started.getInterval()));
@@ -141,10 +153,13 @@ public final class OidcClient implements AutoCloseable {
         secret == null
             ? new TokenRequest.Builder(endpoint, id, grant(finish))
             : new TokenRequest.Builder(endpoint, secret, grant(finish));
+    if (finish.code() == null) {
+      request.customParameter("code_verifier", finish.secret().split(" ", 2)[0]);
+    }
     TokenResponse response = send(request.build(), OIDCTokenResponseParser::parse);
     if (response.indicatesSuccess()) {
-      String token = response.toSuccessResponse().getTokens().toOIDCTokens().getIDTokenString();
-      return tokens.signOn(offered(token, "ID tokens"));
+      OIDCTokens given = response.toSuccessResponse().getTokens().toOIDCTokens();
+      return tokens.signOn(offered(given.getIDTokenString(), "ID tokens"), () -> userInfo(given));
     }
     ErrorObject error = response.toErrorResponse().getErrorObject();
     boolean slowDown = DeviceAuthorizationGrantError.SLOW_DOWN.equals(error);
@@ -154,9 +169,25 @@ public final class OidcClient implements AutoCloseable {
     throw refusal(error);
   }
 
+  /** Where a provider that issues an access token may keep all claims but the subject. */
+  private Optional<ObjectNode> userInfo(OIDCTokens given) {
+    URI endpoint = provider.metadata().getUserInfoEndpointURI();
+    if (endpoint == null) {
+      return Optional.empty();
+    }
+    UserInfoResponse response =
+        send(new UserInfoRequest(endpoint, given.getAccessToken()), UserInfoResponse::parse);
+    if (!response.indicatesSuccess()) {
+      throw refusal(response.toErrorResponse().getErrorObject());
+    }
+    return Optional.ofNullable(response.toSuccessResponse().getUserInfo())
+        .map(info -> Json.read(info.toJSONString(), ObjectNode.class));
+  }
+
   private static AuthorizationGrant grant(SignOn.Finish finish) {
     if (finish.code() == null) {
-      return new DeviceCodeGrant(new DeviceCode(finish.secret()));
+      return new DeviceCodeGrant(
+          new DeviceCode(finish.secret().substring(finish.secret().indexOf(' ') + 1)));
     } else if (finish.redirectUri() == null) {
       throw new IllegalArgumentException("code needs redirectUri");
     }

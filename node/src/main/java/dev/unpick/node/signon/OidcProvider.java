@@ -1,5 +1,7 @@
 package dev.unpick.node.signon;
 
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.oauth2.sdk.GeneralException;
 import com.nimbusds.oauth2.sdk.id.Issuer;
@@ -11,10 +13,12 @@ import java.text.ParseException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,9 +39,11 @@ final class OidcProvider implements AutoCloseable {
       Pattern.compile("https://\\S+|http://(localhost|127\\.0\\.0\\.1|\\[::1])(:\\d+)?(/\\S*)?");
 
   /**
-   * @param absent the ids of keys that were asked for before a fetch which did not bring them
+   * @param absent the ids or thumbprints of keys that were asked for before a fetch which did not
+   *     bring them
    */
-  private record Published(OIDCProviderMetadata metadata, JWKSet keys, Set<String> absent) {}
+  private record Published(
+      OIDCProviderMetadata metadata, JWKSet keys, Set<String> thumbprints, Set<String> absent) {}
 
   private final Issuer issuer;
   private final Set<String> wanted = ConcurrentHashMap.newKeySet();
@@ -67,16 +73,44 @@ final class OidcProvider implements AutoCloseable {
   /** Refuses for now if they lack a key that the provider may have added since. */
   JWKSet keys(@Nullable String needed) {
     Published known = published();
-    if (needed == null || known.keys.getKeyByKeyId(needed) != null) {
-      return known.keys;
+    if (needed != null && known.keys.getKeyByKeyId(needed) == null) {
+      requireAbsent(known, needed);
     }
+    return known.keys;
+  }
+
+  /** Refuses for now in the same case. */
+  boolean hasKey(String thumbprint) {
+    Published known = published();
+    if (known.thumbprints.contains(thumbprint)) {
+      return true;
+    }
+    requireAbsent(known, thumbprint);
+    return false;
+  }
+
+  /** Repeats a check after a fetch, if it is refused for now. A sign-on cannot be sent again. */
+  <T> T patiently(Supplier<T> check) {
+    try {
+      return check.get();
+    } catch (RefusedException e) {
+      if (!e.problem().retryable()) {
+        throw e;
+      }
+      CompletableFuture.runAsync(this::fetchIfDue, fetcher)
+          .completeOnTimeout(null, TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+          .join();
+      return check.get();
+    }
+  }
+
+  private void requireAbsent(Published known, String needed) {
     if (wanted.size() < MAX_UNKNOWN_KEYS) {
       wanted.add(needed);
     }
     if (!known.absent.contains(needed)) {
       throw unavailable();
     }
-    return known.keys;
   }
 
   /** Why the last fetch failed, or null. */
@@ -115,12 +149,20 @@ final class OidcProvider implements AutoCloseable {
       var keys =
           JWKSet.load(
               metadata.getJWKSetURI().toURL(), TIMEOUT_MILLIS, TIMEOUT_MILLIS, MAX_KEY_BYTES);
+      var thumbprints = new HashSet<String>();
+      for (JWK key : keys.getKeys()) {
+        thumbprints.add(key.computeThumbprint().toString());
+      }
       published =
-          new Published(metadata, last != null && last.keys.equals(keys) ? last.keys : keys, asked);
+          new Published(
+              metadata,
+              last != null && last.keys.equals(keys) ? last.keys : keys,
+              thumbprints,
+              asked);
       wanted.removeAll(asked);
       nextFetch = System.nanoTime() + REFRESH.toNanos();
       failure = null;
-    } catch (GeneralException | IOException | ParseException | RuntimeException e) {
+    } catch (GeneralException | IOException | JOSEException | ParseException | RuntimeException e) {
       if (failure == null) {
         LOG.warn("Cannot fetch the keys of {}: {}", issuer, e.toString());
       }

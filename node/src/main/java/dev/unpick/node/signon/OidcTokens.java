@@ -2,19 +2,16 @@ package dev.unpick.node.signon;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JOSEObjectType;
-import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.jwk.JWKSet;
-import com.nimbusds.jose.jwk.source.JWKSecurityContextJWKSet;
 import com.nimbusds.jose.proc.BadJOSEException;
 import com.nimbusds.jose.proc.DefaultJOSEObjectTypeVerifier;
-import com.nimbusds.jose.proc.JWKSecurityContext;
-import com.nimbusds.jose.proc.JWSVerificationKeySelector;
+import com.nimbusds.jose.proc.SecurityContext;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
-import com.nimbusds.jwt.proc.DefaultJWTProcessor;
 import dev.unpick.client.RefusedException;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Problem;
@@ -22,9 +19,6 @@ import dev.unpick.node.auth.ExternalTokens;
 import dev.unpick.node.auth.Identity;
 import dev.unpick.node.config.OidcConfig;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.text.ParseException;
 import java.time.Duration;
 import java.time.Instant;
@@ -32,8 +26,10 @@ import java.util.Date;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Checks the provider's ID tokens and access tokens, each once. Thread-safe. */
@@ -44,31 +40,42 @@ final class OidcTokens implements ExternalTokens {
   /** By how much the provider's clock may be ahead. */
   private static final Duration SKEW = Duration.ofMinutes(1);
 
+  private static final DefaultJOSEObjectTypeVerifier<SecurityContext> TYPES =
+      new DefaultJOSEObjectTypeVerifier<>(
+          JOSEObjectType.JWT,
+          new JOSEObjectType("at+jwt"),
+          new JOSEObjectType("application/at+jwt"),
+          null);
+
   private record Checked(JWKSet keys, Claims claims) {}
 
-  private record Opened(Checked checked, JWTClaimsSet all) {}
+  private record Opened(JWKSet keys, String signer, JWTClaimsSet claims) {
+    ObjectNode json() {
+      return Json.MAPPER.valueToTree(claims.toJSONObject());
+    }
+
+    Instant expires() {
+      return claims.getExpirationTime().toInstant();
+    }
+
+    Instant notBefore() {
+      Date time = claims.getNotBeforeTime();
+      return time == null ? Instant.MIN : time.toInstant().minus(SKEW);
+    }
+  }
 
   private final OidcProvider provider;
   private final ClaimMapping mapping;
   private final BearerRule bearers;
-  private final DefaultJWTProcessor<JWKSecurityContext> processor = new DefaultJWTProcessor<>();
+  private final DefaultJWTClaimsVerifier<SecurityContext> addressing;
   private final Map<ByteBuffer, Checked> byDigest = new ConcurrentHashMap<>();
 
   OidcTokens(OidcConfig config, OidcProvider provider) {
     this.provider = provider;
     mapping = new ClaimMapping(config);
     bearers = new BearerRule(config);
-    processor.setJWSTypeVerifier(
-        new DefaultJOSEObjectTypeVerifier<>(
-            JOSEObjectType.JWT,
-            new JOSEObjectType("at+jwt"),
-            new JOSEObjectType("application/at+jwt"),
-            null));
-    processor.setJWSKeySelector(
-        new JWSVerificationKeySelector<>(
-            JWSAlgorithm.Family.SIGNATURE, new JWKSecurityContextJWKSet()));
     String audience = requireNonNullElse(config.audience(), config.clientId());
-    processor.setJWTClaimsSetVerifier(
+    addressing =
         new DefaultJWTClaimsVerifier<>(
             new HashSet<>(List.of(config.clientId(), audience)),
             new JWTClaimsSet.Builder().issuer(config.issuer()).build(),
@@ -79,17 +86,18 @@ final class OidcTokens implements ExternalTokens {
           protected @Nullable Date currentTime() {
             return null;
           }
-        });
+        };
   }
 
   @Override
   public Claims read(String token) {
-    ByteBuffer digest = digest(token);
+    ByteBuffer digest = ByteBuffer.wrap(ExternalTokens.digest(token));
     Checked known = byDigest.get(digest);
     if (known == null || !known.keys.equals(provider.keys(null))) {
       Opened opened = open(token);
-      known = opened.checked;
-      bearers.require(opened.all, known.claims.identity());
+      Identity holder = mapping.identify(opened.json(), opened.expires());
+      bearers.require(opened.claims, holder);
+      known = new Checked(opened.keys, new Claims(holder, opened.notBefore(), opened.signer));
       if (byDigest.size() >= MAX_REMEMBERED) {
         byDigest.clear();
       }
@@ -98,33 +106,38 @@ final class OidcTokens implements ExternalTokens {
     return known.claims;
   }
 
-  /** For an ID token that this node has just had from the provider. */
-  OidcClient.SignedOn signOn(String idToken) {
-    Opened opened = open(idToken);
-    String subject = opened.all.getSubject();
-    Identity claimed = opened.checked.claims.identity();
-    if (subject == null || claimed.expires().isBefore(Instant.now())) {
+  @Override
+  public boolean hasKey(String thumbprint) {
+    return provider.hasKey(thumbprint);
+  }
+
+  /** For an ID token that this node has just had from the provider. It may wait. */
+  OidcClient.SignedOn signOn(String idToken, Supplier<Optional<ObjectNode>> userInfo) {
+    Opened opened = provider.patiently(() -> open(idToken));
+    String subject = opened.claims.getSubject();
+    if (subject == null || opened.expires().isBefore(Instant.now())) {
       throw new RefusedException(
           Problem.UNAUTHENTICATED, "The provider's ID token has expired, or has no sub");
     }
-    return new OidcClient.SignedOn(claimed, subject);
+    ObjectNode claims = opened.json();
+    if (mapping.needsMoreThan(claims)) {
+      userInfo
+          .get()
+          .filter(more -> subject.equals(more.path("sub").asText()))
+          .ifPresent(more -> more.forEachEntry(claims::putIfAbsent));
+    }
+    return new OidcClient.SignedOn(
+        mapping.identify(claims, opened.expires()), Identity.nameFor(subject));
   }
 
   private Opened open(String token) {
     try {
       SignedJWT signed = SignedJWT.parse(token);
+      TYPES.verify(signed.getHeader().getType(), null);
       JWKSet keys = provider.keys(signed.getHeader().getKeyID());
-      JWTClaimsSet claims = processor.process(signed, new JWKSecurityContext(keys.getKeys()));
-      Date notBefore = claims.getNotBeforeTime();
-      var checked =
-          new Checked(
-              keys,
-              new Claims(
-                  mapping.identify(
-                      Json.MAPPER.valueToTree(claims.toJSONObject()),
-                      claims.getExpirationTime().toInstant()),
-                  notBefore == null ? Instant.MIN : notBefore.toInstant().minus(SKEW)));
-      return new Opened(checked, claims);
+      String signer = Signatures.signerOf(signed, keys).computeThumbprint().toString();
+      addressing.verify(signed.getJWTClaimsSet(), null);
+      return new Opened(keys, signer, signed.getJWTClaimsSet());
     } catch (RefusedException e) {
       throw e;
     } catch (ParseException | BadJOSEException | JOSEException | RuntimeException e) {
@@ -133,15 +146,6 @@ final class OidcTokens implements ExternalTokens {
           Problem.UNAUTHENTICATED,
           "The token is not one of the provider's for this cluster: %.300s"
               .formatted(e.getMessage()));
-    }
-  }
-
-  private static ByteBuffer digest(String token) {
-    try {
-      return ByteBuffer.wrap(
-          MessageDigest.getInstance("SHA-256").digest(token.getBytes(StandardCharsets.UTF_8)));
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException(e);
     }
   }
 }
