@@ -216,7 +216,7 @@ function requestRow({ action, first }, { since, covers }) {
       first.writes.length > 0 ? lines(first.writes.map(write)) : value(first.input),
       first.outcome !== "done" && h("small", {}, ` ${first.outcome}: ${first.answer}`),
     ),
-    h("td", {}, session.mayOperate && h("button.pick", { onclick: pick }, "Wrong from here")),
+    h("td", {}, session.mayBlock && h("button.pick", { onclick: pick }, "Wrong from here")),
   );
   return Object.assign(row, { action });
 }

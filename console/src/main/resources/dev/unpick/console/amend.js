@@ -8,12 +8,14 @@ import { link } from "./format.js";
 const draftKey = () => `unpick-amendments of ${session.identity.principal}`;
 const joined = (lines, more) => `${lines.trimEnd()}\n${more.trim()}\n`.trimStart();
 
+const listed = () => (sessionStorage.getItem(draftKey()) ?? "").split("\n");
+const isAbout = (id) => (line) => line.includes(`"action":${JSON.stringify(id)}`);
+
 /** Adds a line to the tab's list of amendments, and shows the list. */
 function add(amendment) {
   // A list names each action once, so this takes the place of any earlier line.
-  const lines = (sessionStorage.getItem(draftKey()) ?? "")
-    .split("\n")
-    .filter((line) => !line.includes(`"action":${JSON.stringify(amendment.action)}`))
+  const lines = listed()
+    .filter((line) => !isAbout(amendment.action)(line))
     .join("\n");
   sessionStorage.setItem(draftKey(), joined(lines, JSON.stringify(amendment)));
   location.hash = link("amend");
@@ -21,16 +23,21 @@ function add(amendment) {
 
 /** Lines may have been added while these were on their way. */
 function remove(sent) {
-  const lines = (sessionStorage.getItem(draftKey()) ?? "").split("\n");
-  sessionStorage.setItem(draftKey(), lines.filter((line) => !sent.has(line.trim())).join("\n"));
+  sessionStorage.setItem(draftKey(), listed().filter((line) => !sent.has(line.trim())).join("\n"));
 }
 
 /** A member that an amendment names keeps that value in later repairs, so it names no other. */
 export function amendButtons(action, input) {
   if (!session.mayOperate) return false;
-  const editing = h("div");
+  const line = () => listed().findLast(isAbout(action.id));
+  const drop = () => {
+    remove(new Set([line().trim()]));
+    put(editing);
+  };
+  const note = ["It is on your list of amendments. ", h("button.link", { onclick: drop }, "Take it off")];
+  const editing = h("div", {}, line() && h("p.banner.warn", {}, note));
   const edit = () => {
-    const editor = inputEditor({ action, input });
+    const editor = inputEditor({ action, input }, { pending: inputOf(line()) });
     const submit = async () => add({ action: action.id, input: editor.patch() });
     const button = h("button.primary", { type: "submit" }, "Add to the amendments");
     put(editing, card("Its new input", form("form.stack", submit, editor.element, button)));
@@ -44,6 +51,14 @@ export function amendButtons(action, input) {
     ),
     editing,
   ];
+}
+
+function inputOf(line) {
+  try {
+    return parse(line).input;
+  } catch {
+    return undefined; // There is none, or it was mistyped in the list.
+  }
 }
 
 function amendment(line, index) {

@@ -72,7 +72,9 @@ export const reversalBanner = ({ repair, what, order }) =>
     "p.banner.warn",
     {},
     h("a", { href: link("repair", { id: repair }) }, `Repair ${repair}`),
-    ` ${what} (${time(order.atMicros)} by ${order.principal}: ${order.reason}).`,
+    ` ${what} (`,
+    time(order.atMicros),
+    ` by ${order.principal}: ${order.reason}).`,
   );
 
 export async function auditPage(page, { id }) {

@@ -43,7 +43,7 @@ function restoreView({ cutMicros, held, revocations }, { items, next }) {
   const principals = [...new Set(revocations.map((each) => each.principal))];
   const effect = ({ kind, reference, payload }) => cells(kind, reference, payload);
   return [
-    h("p.banner.warn", {}, `Restored to ${time(cutMicros)}. Outside effects are held.`),
+    h("p.banner.warn", {}, "Restored to ", time(cutMicros), ". Outside effects are held."),
     principals.length > 0 && h("p.holdup", {}, `Revoked since, and not yet again: ${principals.join(", ")}`),
     items.length > 0 && table(["May have left already", "Reference", "Payload"], items.map(effect)),
     next && h("p", {}, "For the rest, run ", h("code", {}, "unpick restore status")),

@@ -41,7 +41,7 @@ function effectEditor({ choice }, size, example) {
 /** Confirms a choice for `size` decisions. `target` names them, and `example` is one of them. */
 function decide({ plan, sending, decided }, option, size, target, example) {
   const replaces = option.choice === "replace";
-  const editor = replaces ? inputEditor(example) : effectEditor(option, size, example);
+  const editor = replaces ? inputEditor(example, { several: size > 1 }) : effectEditor(option, size, example);
   const cascade =
     option.choice === "undo" &&
     target.group &&
@@ -52,7 +52,7 @@ function decide({ plan, sending, decided }, option, size, target, example) {
       ? "This becomes part of the plan. Nothing changes until the plan is applied."
       : cascade?.checked
         ? "This drafts a plan. Nothing changes until you apply it."
-        : "This takes effect at once.";
+        : "This takes effect at once, unless it is large enough to need two operators.";
   const when = h("small", {}, timing());
   const body = [
     h("p", {}, option.consequence),
@@ -68,7 +68,7 @@ function decide({ plan, sending, decided }, option, size, target, example) {
         h(
           "small",
           {},
-          "Shown for one of them. What you change is set in each, and the rest stays as each has it.",
+          "Shown for one of them. Each box that you type into is set in all, and the rest stays as each has it.",
         ),
       editor.element,
     ],
@@ -259,8 +259,13 @@ function decisionInbox(outcome, plan) {
     // Only operators may follow a repair. The others' decisions are small, and soon applied.
     if (!session.mayOperate) return pause().then(pause);
     const busy = ["waiting", "drafting", "applying"];
-    while (repair && groups.isConnected && busy.includes((await get(`repairs/${repair}`)).state))
+    let state;
+    while (repair && groups.isConnected && busy.includes((state = (await get(`repairs/${repair}`)).state)))
       await pause();
+    if (state === "planned" && !plan) {
+      const name = h("a", { href: link("repair", { id: repair }) }, `plan ${repair}`);
+      put(outcome, h("p.banner.warn", { role: "status" }, "Nothing changes until two operators apply ", name, "."));
+    }
   };
   const decided = (result) => {
     const where = result.repair &&
@@ -299,7 +304,7 @@ function decisionInbox(outcome, plan) {
     ticksOf,
     sending: () => put(outcome),
     decided,
-    mayDecide: plan ? session.mayOperate : session.identity.role !== "auditor",
+    mayDecide: plan ? session.mayOperate : !["auditor", "on-call"].includes(session.identity.role),
   };
   load().catch(fail);
   return groups;

@@ -36,23 +36,48 @@ function difference(before, after) {
   );
 }
 
-/** One box for each member of an input. Only the boxes that were changed go into the patch. */
-export function inputEditor({ action, input }) {
+/** The reverse of `difference`. */
+function merged(before, patch) {
+  if (patch === undefined) return before;
+  if (!isObject(patch)) return patch;
+  if (Array.isArray(before)) return before.map((item, place) => merged(item, patch[place]));
+  if (!isObject(before)) return patch;
+  return { ...before, ...Object.fromEntries(Object.keys(patch).map((name) => [name, merged(before[name], patch[name])])) };
+}
+
+/** A member that is null may be of any type. */
+function typedInto(box, leaf) {
+  if (typeof leaf === "string") return box.value;
+  try {
+    return json(box);
+  } catch (error) {
+    if (leaf === null) return box.value;
+    throw error;
+  }
+}
+
+/**
+ * One box for each member of an input, with any `pending` patch filled in. Only the boxes that were
+ * changed go into the patch, and for `several` actions also those that were typed into.
+ */
+export function inputEditor({ action, input }, { pending, several } = {}) {
   const editable = action.handler === "$edit" ? { fields: input.fields ?? {} } : input;
   const boxes = leaves(editable).map(([path, leaf]) => {
-    const shown = typeof leaf === "string" ? leaf : JSON.stringify(leaf);
-    const box = h("textarea", { name: path.join("."), rows: 1 }, shown);
-    return { path, box, leaf, shown: box.value };
+    const text = (value) => (typeof leaf === "string" ? value : JSON.stringify(value));
+    const box = h("textarea", { name: path.join("."), rows: 1, oninput: () => (entry.meant = several) }, text(leaf));
+    const entry = { path, box, leaf, shown: box.value };
+    box.value = text(merged(leaf, path.reduce((outer, name) => outer?.[name], pending)));
+    return entry;
   });
   const patch = () => {
     const changes = Object.create(null);
-    for (const { path, box, leaf } of boxes.filter((each) => each.box.value !== each.shown)) {
-      const typed = typeof leaf === "string" ? box.value : json(box);
-      if (same(leaf, typed)) continue;
+    for (const { path, box, leaf, meant } of boxes.filter((each) => each.meant || each.box.value !== each.shown)) {
+      const typed = typedInto(box, leaf);
+      if (same(leaf, typed) && !meant) continue;
       const parent = path
         .slice(0, -1)
         .reduce((outer, name) => (outer[name] ??= Object.create(null)), changes);
-      parent[path.at(-1)] = difference(leaf, typed);
+      parent[path.at(-1)] = same(leaf, typed) ? typed : difference(leaf, typed);
     }
     return changes;
   };

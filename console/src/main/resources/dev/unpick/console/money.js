@@ -46,9 +46,16 @@ export function moneyTab({ repair }) {
   if (["waiting", "drafting"].includes(repair.state))
     return empty("The sums come once the plan is ready.");
   const body = h("div.stack", {}, empty("Loading…"));
-  get(`repairs/${repair.id}/cost`)
-    .then(draw, problem)
-    .then((content) => put(body, content));
+  let shown;
+  const follow = async () => {
+    const cost = await get(`repairs/${repair.id}/cost`);
+    if (JSON.stringify(cost) !== shown) put(body, draw(cost));
+    shown = JSON.stringify(cost);
+    if (repair.state !== "planned" && cost.kinds.some((each) => +JSON.stringify(each.unfinished.gross) > 0))
+      setTimeout(() => body.isConnected && load(), 2000);
+  };
+  const load = () => follow().catch((error) => put(body, problem(error)));
+  load();
   return body;
 }
 
@@ -59,6 +66,8 @@ export function moneyLimit(repair) {
     ([currency, parts]) => {
       const gross = parts.reduce((total, [, sum]) => total + sum.gross, 0);
       const input = h("input", { name: currency, type: "number", min: 0, step: "any" });
+      // As with the count, the suggestion leaves room for a little growth.
+      if (!repair.moneyLimit) input.value = Math.ceil(gross * 1.1);
       const hint = `It now moves ${gross.toLocaleString("en")} gross. Empty for no limit.`;
       return { input, element: field(`Most ${currency}`, input, hint) };
     },

@@ -24,7 +24,7 @@ function apply({ repair, actions, outsideCount }) {
       {},
       raises
         ? `This lets ${plural(outsideCount, "outside effect")} go out, which cannot be called back.`
-        : `This undoes ${plural(actions.undone, "action")} and re-executes ${count(actions.reExecuted)}. It sends or compensates ${plural(outsideCount, "outside effect")}, which cannot be called back. Live traffic goes on.`,
+        : `This undoes ${plural(actions.undone, "action")} and re-executes ${count(actions.reExecuted)}. It puts ${plural(actions.awaitingDecision, "action")} to a decision. It sends or compensates ${plural(outsideCount, "outside effect")}, which cannot be called back. Live traffic goes on.`,
     ),
     field("Most outside effects", limit, "If the repair outgrows this, its effects wait and it asks again."),
     money.elements,
@@ -70,7 +70,7 @@ function stop(repair) {
   const body = h(
     "p",
     {},
-    "No more of its outside effects go out. If it has begun to publish, it finishes that, and a new repair then takes its changes back. Decisions to replace stand.",
+    "No more of its outside effects go out. If it has begun to publish, it finishes that, and a new repair then takes its changes back, and its decisions too.",
     staysBlocked(repair),
   );
   confirmWithReason({ title: `Stop repair ${repair.id}`, body, verb: "Stop" }, (reason, key) =>

@@ -34,6 +34,10 @@ const MOST_COUNTED = 10_000;
 const isApproved = ({ orders }) =>
   orders.findLastIndex(({ command }) => command === "apply" || command === "take-back") >
   orders.findLastIndex(({ command }) => command === "lapse");
+const limitInMoney = ({ moneyLimit }) =>
+  Object.entries(moneyLimit ?? {})
+    .map(([currency, most]) => ` Its limit in ${currency} is ${JSON.stringify(most)}.`)
+    .join("");
 const isHeld = (repair) => repair.questions.some((question) => question.holdsEffects);
 
 const lacksOnlyTheAbsent = ({ state, outage }) => state === "drafting" && outage?.restDrafted;
@@ -64,7 +68,7 @@ function story({ repair, actions, outsideCount }) {
     case "needs-approval":
       if (repair.orders.at(-1).command === "lapse") return "Its outside effects wait for another approval.";
       if (isHeld(repair)) return "Its outside effects wait until its question is closed.";
-      return `It needs ${plural(outsideCount, "outside effect")}${outsideCount > (repair.outsideLimit ?? Infinity) ? `, and ${count(repair.outsideLimit)} were approved` : ""}. Its values are ${repair.doneMicros > 0 ? "published" : "being published"}, and its effects wait. Approve them, or stop it.`;
+      return `It needs ${plural(outsideCount, "outside effect")}${outsideCount > (repair.outsideLimit ?? Infinity) ? `, and ${count(repair.outsideLimit)} were approved` : ""}.${limitInMoney(repair)} Its values are ${repair.doneMicros > 0 ? "published" : "being published"}, and its effects wait. Approve them, or stop it.`;
     case "stopping":
       return "Stopping. Its outside effects wait, while its changes are being taken back.";
     case "stopped":
