@@ -8,4 +8,4 @@
 
 **Test.** `ReadLogTest`.
 
-**Not done.** Reads still lapse in silence after 23 hours, and an unwritable state folder gives only a warning.
+**Cost.** An expired read, or a state folder that cannot be written, now stops a write too. So a daily job must begin with `--forget-reads`.

@@ -10,7 +10,7 @@ import urllib.request
 from decimal import Decimal
 from unittest import mock
 
-from unpick import Client, Refused
+from unpick import Client, PartlyDecided, Refused
 
 URL = os.environ["UNPICK_URL"]
 DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
@@ -71,6 +71,35 @@ class ClientTest(unittest.TestCase):
         self.addCleanup(server.server_close)
         self.addCleanup(server.shutdown)
         return f"http://127.0.0.1:{server.server_port}"
+
+    def test_a_save_is_not_compared_with_a_row_that_is_gone(self):
+        session = self.connect().session()
+        row = ("shop", "items", "py-anew")
+        session.insert(*row, {"price": 1})
+        session.get(*row)
+        session.delete(*row)
+        session.insert(*row, {"price": 2})
+        session.save(*row, {"price": 1})
+        self.assertEqual(session.get(*row)["price"], 1)
+
+        session.delete(*row)
+        session.get(*row)
+        session.upsert(*row, {"price": 2})
+        with self.assertRaisesRegex(Refused, "from reading it"):
+            session.save(*row, {"price": 1})
+
+    def test_an_answer_to_part_of_a_group_says_so(self):
+        class Decides(http.server.BaseHTTPRequestHandler):
+            def do_POST(self):
+                self.rfile.read(int(self.headers["Content-Length"]))
+                self.send_response(200)
+                self.send_header("Content-Type", "application/json")
+                self.end_headers()
+                self.wfile.write(b'{"count": 25000, "repair": 7, "remaining": 1000, "repeated": false}')
+
+        with self.assertRaises(PartlyDecided) as raised:
+            self.connect([self.proxy(Decides)]).operator().decide({"id": "g", "seen": "s"}, "undo", "a test")
+        self.assertEqual((raised.exception.repair, raised.exception.remaining), (7, 1000))
 
     def test_values_stay_exact(self):
         session = self.connect().session()

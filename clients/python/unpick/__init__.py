@@ -2,6 +2,6 @@
 
 from ._connection import Refused
 from ._client import Client, Saved, Session
-from ._operator import Operator
+from ._operator import Operator, PartlyDecided
 
-__all__ = ["Client", "Operator", "Refused", "Saved", "Session"]
+__all__ = ["Client", "Operator", "PartlyDecided", "Refused", "Saved", "Session"]

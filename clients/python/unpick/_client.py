@@ -2,7 +2,8 @@
 
 import secrets
 import time
-from collections.abc import Hashable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Hashable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from dataclasses import dataclass
 from typing import Any, Literal
 from urllib.parse import urlencode
@@ -25,6 +26,22 @@ class Saved:
 def _new_key() -> str:
     """After a restore, the date shows that its request is no repeat of a lost one."""
     return f"@{int(time.time())}.{secrets.token_urlsafe(12)}"
+
+
+@contextmanager
+def _if_in_doubt(then: Callable[[], None]) -> Iterator[None]:
+    """Calls the function if a write fails, and may still have been saved."""
+    try:
+        yield
+    except Refused as refused:
+        if refused.problem == "unavailable":
+            then()
+        raise
+    except BaseException as failure:
+        # An interrupt or a signal's timeout leaves the outcome unknown. A row that is no JSON was never sent.
+        if not isinstance(failure, TypeError | ValueError):
+            then()
+        raise
 
 
 class Client:
@@ -157,7 +174,15 @@ class Session:
     def insert(
         self, service: str, table: str, key: str, row: Mapping[str, Any], *, idempotency_key: str = ""
     ) -> Saved:
-        return self._write("insert", idempotency_key, service=service, table=table, key=key, fields=row)
+        # It shows that the row which was read is gone.
+        def apply() -> None:
+            for copy in self._copies.get((service, table, key), {}).values():
+                copy.inserted(row)
+
+        with _if_in_doubt(apply):
+            saved = self._write("insert", idempotency_key, service=service, table=table, key=key, fields=row)
+        apply()
+        return saved
 
     def upsert(
         self, service: str, table: str, key: str, fields: Mapping[str, Any], *, idempotency_key: str = ""
@@ -194,17 +219,8 @@ class Session:
                     copy.apply(row, idempotency_key, base.select or None, action)
 
         self._make_room(service, key)  # If that fails, the save is not in doubt.
-        try:
+        with _if_in_doubt(lambda: apply(None)):
             saved = self._write("save", idempotency_key, service=service, table=table, key=key, fields=row, **left)
-        except Refused as refused:
-            if refused.problem == "unavailable":
-                apply(None)
-            raise
-        except BaseException as failure:
-            # An interrupt or a signal's timeout leaves the outcome unknown. A row that is no JSON was never sent.
-            if not isinstance(failure, TypeError | ValueError):
-                apply(None)
-            raise
         apply(saved.action)
         return saved
 

@@ -35,6 +35,13 @@ class RowCopy:
         changed = [name for name in certain if name in self.reread or _differ(own, fields, name)]
         self.reread.update(dict.fromkeys(changed, _snapshot(fields)))
 
+    def inserted(self, fields: Mapping[str, Any]) -> None:
+        """The caller's copy is now the row that it has read, or the one that it has inserted."""
+        new = {name: value for name, value in _snapshot(fields).items() if not self.select or name in self.select}
+        self._possible = list({_json.dumps(row): row for row in (*self._possible, new)}.values())
+        self._edited |= len(self._possible) > 1
+        self.reread.clear()
+
     def overlap(self, fields: Mapping[str, Any], before: Sequence[Mapping[str, Any]]) -> None:
         """Takes in what a save changed, which may have come before this read or after it."""
         now = _snapshot(fields)

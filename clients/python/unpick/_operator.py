@@ -13,6 +13,19 @@ Repair = dict[str, Any]
 _MOVING = ("waiting", "drafting", "applying", "stopping")
 
 
+class PartlyDecided(Exception):
+    """An order has left `remaining` of a group's decisions open. Wait for its `repair`, if any, and decide again."""
+
+    def __init__(self, repair: int | None, remaining: int, why: str):
+        super().__init__(repair, remaining, why)
+        self.repair = repair
+        self.remaining = remaining
+        self.why = why
+
+    def __str__(self) -> str:
+        return f"{self.remaining} of the group's decisions are still open: {self.why}"
+
+
 class Operator:
     """Orders answer with their repair at once, as the HTTP API gives it. A name may be a label, as "model=v7"."""
 
@@ -79,9 +92,12 @@ class Operator:
         return groups
 
     def decide(self, group: Mapping[str, Any], choice: str, reason: str, *, plan: int | None = None) -> int | None:
-        """Answers a group as it was listed. Returns the repair that carries the answer out."""
+        """Answers a group as it was listed. Returns the repair that carries the answer out, or raises `PartlyDecided`."""
         order = {"group": group["id"], "seen": group["seen"], "choice": choice, "reason": reason, "plan": plan}
-        repair: int | None = self._client._write("/v1/decisions", order, None).get("repair")
+        decided = self._client._write("/v1/decisions", order, None)
+        repair: int | None = decided.get("repair")
+        if decided["remaining"] or decided.get("refusal"):
+            raise PartlyDecided(repair, decided["remaining"], decided.get("refusal") or "they did not fit into one order")
         return repair
 
     def get(self, path: str, **query: object) -> Any:

@@ -78,6 +78,17 @@ final class RowCopy {
     }
   }
 
+  /** The caller's copy is now the row that it has read, or the one that it has inserted. */
+  void inserted(Request.Edit insert) {
+    ObjectNode row = fieldsOf(insert);
+    if (!read.fields().isEmpty()) {
+      row.retain(read.fields());
+    }
+    possible = Stream.concat(possible.stream(), Stream.of(row)).distinct().toList();
+    edited |= possible.size() > 1;
+    reread.clear();
+  }
+
   /** Takes in a save that may have come before this read, or after it, or not at all. */
   void overlap(OpenSave save) {
     Stream<ObjectNode> saved = possible.stream().map(save::onto);

@@ -80,6 +80,9 @@ public final class Session {
               boolean inDoubt =
                   is(failure, Problem.UNAVAILABLE) && !receipts.isCompletedExceptionally();
               save.ifPresent(it -> end(it, failure == null ? saved.action() : null, inDoubt));
+              if (failure == null || inDoubt) {
+                mayHaveSaved(request);
+              }
             })
         .copy(); // A caller that ends the future itself, as with a timeout, would skip all that.
   }
@@ -140,6 +143,13 @@ public final class Session {
       Request.Write request, @Nullable ActionId action, @Nullable String receipt) {
     if (receipt != null) {
       citations.add(List.of(request.service(), request.change()), String.valueOf(action), receipt);
+    }
+  }
+
+  /** An insert shows that the row which was read is gone. */
+  private synchronized void mayHaveSaved(Request.Write request) {
+    if (request.change() instanceof Request.Edit edit && edit.op() == Op.INSERT) {
+      copiesOf(request.service(), edit).forEach(copy -> copy.inserted(edit));
     }
   }
 

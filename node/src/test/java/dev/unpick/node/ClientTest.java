@@ -331,4 +331,35 @@ class ClientTest {
     assertThat(read("shop", "items", "reread").path("price").asInt()).isEqualTo(10);
     assertThat(read("shop", "items", "reread").path("note").asText()).isEqualTo("fragile");
   }
+
+  @Test
+  void aSaveIsNotComparedWithARowThatItsSessionSawDeleted() {
+    Session session = client.session(staff);
+    var get = Request.get("shop", "items", "anew");
+    var save = Request.save("shop", "items", "anew", json("{'price':1}"));
+    await(session.write(Request.insert("shop", "items", "anew", json("{'price':1}"))));
+    await(session.get(get));
+    await(client.write(staff, Request.delete("shop", "items", "anew")));
+    await(session.get(get));
+    await(session.write(Request.insert("shop", "items", "anew", json("{'price':2}"))));
+
+    assertThatThrownBy(() -> await(session.write(save))).hasMessageContaining("from reading it");
+
+    await(session.get(get));
+    await(session.write(save));
+    assertThat(read("shop", "items", "anew").path("price").asInt()).isEqualTo(1);
+  }
+
+  @Test
+  void norOnlyWithOneThatItsSessionHasReplaced() {
+    Session session = client.session(staff);
+    await(session.write(Request.insert("shop", "items", "replaced", json("{'price':1}"))));
+    await(session.get(Request.get("shop", "items", "replaced")));
+    await(session.write(Request.delete("shop", "items", "replaced")));
+    await(session.write(Request.insert("shop", "items", "replaced", json("{'price':2}"))));
+
+    await(session.write(Request.save("shop", "items", "replaced", json("{'price':1}"))));
+
+    assertThat(read("shop", "items", "replaced").path("price").asInt()).isEqualTo(1);
+  }
 }

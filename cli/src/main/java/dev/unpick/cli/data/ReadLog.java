@@ -29,6 +29,11 @@ final class ReadLog {
   /** Leaves room in a request for the write itself. */
   private static final int MAX_BYTES = Batches.MAX_BYTES / 2;
 
+  /**
+   * A read that has expired is still cited, so that its write is refused and not saved without it.
+   */
+  private static final Duration KEPT = Duration.ofDays(30);
+
   private static final String REFUSED = "_refused";
 
   private final Path folder;
@@ -49,12 +54,17 @@ final class ReadLog {
     return new ReadLog(StateFolder.of("reads"), token);
   }
 
-  /** The source is what was read. Its earlier reads stay, unless a write was refused with them. */
+  /**
+   * The source is what was read. Its earlier reads stay, unless they have expired or a write was
+   * refused with them.
+   */
   void remember(Object source, String receipt) throws IOException {
     String ofSource = prefix + StateFolder.name(source);
     StateFolder.write(folder, ofSource + "_" + StateFolder.name(receipt), receipt);
+    long expired = Instant.now().minus(LIFETIME).toEpochMilli();
     for (Entry entry : current()) {
-      if (entry.name().startsWith(ofSource) && entry.name().endsWith(REFUSED)) {
+      if (entry.name().startsWith(ofSource)
+          && (entry.name().endsWith(REFUSED) || entry.millis() < expired)) {
         Files.deleteIfExists(entry.file());
       }
     }
@@ -108,15 +118,20 @@ final class ReadLog {
     }
   }
 
+  /** Throws if reads cannot be noted, since some may then be missing. */
+  void requireWritable() throws IOException {
+    StateFolder.write(folder, ".writable", "");
+  }
+
   void forget() throws IOException {
     for (Entry entry : current()) {
       Files.deleteIfExists(entry.file());
     }
   }
 
-  /** This principal's entries, oldest first. Anybody's that have expired are deleted on the way. */
+  /** This principal's entries, oldest first. Anybody's that are too old are deleted on the way. */
   private List<Entry> current() throws IOException {
-    long oldest = Instant.now().minus(LIFETIME).toEpochMilli();
+    long oldest = Instant.now().minus(KEPT).toEpochMilli();
     var own = new ArrayList<Entry>();
     for (File file : Objects.requireNonNullElse(folder.toFile().listFiles(), new File[0])) {
       long millis = file.lastModified();

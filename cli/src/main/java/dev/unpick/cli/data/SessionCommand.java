@@ -24,13 +24,17 @@ abstract class SessionCommand extends ConnectedCommand {
     return run(terminal, connection, reads);
   }
 
+  final boolean forgetsReads() {
+    return forget;
+  }
+
   /** The command has had its effect by now, so it must not fail. */
   static void remember(Terminal terminal, ReadLog reads, Object source, String receipt) {
     try {
       reads.remember(source, receipt);
     } catch (IOException e) {
       terminal.warn(
-          "Later writes will not cite this, since it cannot be noted (%s). Set XDG_STATE_HOME to a folder that you can write to, or give them --cite."
+          "Later writes cannot cite this, since it cannot be noted (%s). Set XDG_STATE_HOME to a folder that you can write to, or give them --cite."
               .formatted(e));
     }
   }

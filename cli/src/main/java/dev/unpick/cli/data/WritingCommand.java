@@ -44,6 +44,16 @@ abstract class WritingCommand extends SessionCommand {
   @Override
   final Written run(Terminal terminal, Connection connection, ReadLog reads) throws IOException {
     Request.Write request = request(connection).keyed(idempotencyKey);
+    if (receipts.isEmpty() && !forgetsReads()) {
+      try {
+        reads.requireWritable();
+      } catch (IOException e) {
+        throw new CommandFailure(
+            "Nothing was saved, since your reads cannot be noted (%s). Set XDG_STATE_HOME to a folder that you can write to, or give --cite or --forget-reads."
+                .formatted(e),
+            e);
+      }
+    }
     Saved saved = send(terminal, connection, request, reads);
     if (saved.receipt() != null) {
       remember(terminal, reads, sourceOf(request), saved.receipt());

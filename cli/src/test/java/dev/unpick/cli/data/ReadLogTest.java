@@ -59,7 +59,7 @@ class ReadLogTest {
   }
 
   @Test
-  void whatHasExpiredIsDropped_andWhatDoesNotFitIsBundled() throws IOException {
+  void whatDoesNotFitIsBundled() throws IOException {
     ReadLog log = log("one", "ann");
     for (String read : List.of("expired", "oldest", "older", "x".repeat(5 << 20), "latest")) {
       passHours(6);
@@ -69,7 +69,7 @@ class ReadLogTest {
     List<String> cited = log.recall(2, ReadLogTest::bundle);
     assertThat(cited).hasSizeLessThanOrEqualTo(2).hasSameSizeAs(folder.toFile().list());
     assertThat(bundle(cited).split(" ", -1))
-        .containsExactlyInAnyOrder("oldest", "older", "x", "latest");
+        .containsExactlyInAnyOrder("expired", "oldest", "older", "x", "latest");
   }
 
   @Test
@@ -81,6 +81,19 @@ class ReadLogTest {
     assertThat(log.recall(9, ReadLogTest::bundle)).containsExactlyInAnyOrder("stale", "other");
     log.remember("tea", "fresh");
     assertThat(log.recall(9, ReadLogTest::bundle)).containsExactlyInAnyOrder("fresh", "other");
+  }
+
+  @Test
+  void anExpiredReadGoesOnlyOnceItIsMadeAgain_orAfterAMonth() throws IOException {
+    ReadLog log = log("one", "ann");
+    log.remember("tea", "old tea");
+    log.remember("jam", "old jam");
+    passHours(25);
+    log.remember("tea", "new tea");
+    assertThat(log.recall(9, ReadLogTest::bundle)).containsExactly("old jam", "new tea");
+
+    passHours(31 * 24);
+    assertThat(log.recall(9, ReadLogTest::bundle)).isEmpty();
   }
 
   private static String bundle(List<String> receipts) {

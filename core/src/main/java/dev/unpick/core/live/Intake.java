@@ -106,7 +106,9 @@ final class Intake {
       }
       if (!parts.catalog().hasTable(receipt.partition(), receipt.row().table())) {
         throw new Refusal(
-            Problem.UNAVAILABLE, "A receipt is for a table that this node has not loaded yet");
+            Problem.UNAVAILABLE,
+            "A receipt is for a table that this node has not loaded yet. If its release was rolled"
+                + " back, begin a new session, or give the command line --forget-reads");
       }
     }
   }
@@ -187,13 +189,10 @@ final class Intake {
     }
     var row = new RowRef(service.tableNumberOrThrow(edit.table().name()), edit.key());
     List<Receipt> reads =
-        command.receipts().stream()
-            .filter(
-                receipt ->
-                    receipt.partition() == parts.id()
-                        && receipt.row().equals(row)
-                        && receipt.values().exists())
-            .toList();
+        sinceLastAbsence(
+            command.receipts().stream()
+                .filter(receipt -> receipt.partition() == parts.id() && receipt.row().equals(row))
+                .toList());
     List<Cells> left =
         command.left().stream()
             .map(
@@ -209,5 +208,16 @@ final class Intake {
         Json.write(narrowed),
         Edits.compile(release, parts.id(), narrowed),
         command.receipts());
+  }
+
+  /** What was read before a row was seen deleted is no copy of the row that has its key now. */
+  private static List<Receipt> sinceLastAbsence(List<Receipt> reads) {
+    long absent =
+        reads.stream()
+            .filter(it -> !it.values().exists())
+            .mapToLong(Receipt::clock)
+            .max()
+            .orElse(0);
+    return reads.stream().filter(it -> it.values().exists() && it.clock() >= absent).toList();
   }
 }
