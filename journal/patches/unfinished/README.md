@@ -7,4 +7,3 @@ Few of their tests were seen to fail without the fix. Delete a patch when it lan
 |---|---|---|
 | `effects` | N1202 to N1212, N1214 to N1216, N1218, N1219, N1223, N1224 | Raises the value format and the links' protocol. Not run on real nodes |
 | `members` | N1001 to N1011, N1013 | A draft. No test was run, and `FoundersTest` does not compile |
-| `clients` | N1501 to N1506, N1508, N1511, N1601 to N1604, K205, and the tests that open 0.5.0's stored data | Needs value format 5. A lint fails in `node`, and so does the test of large follow-ups. No test of `node` or `cli` has run |

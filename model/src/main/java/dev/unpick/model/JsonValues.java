@@ -52,7 +52,7 @@ public final class JsonValues {
     if (json.isNull() && field.type() != Field.Type.COUNTER) {
       return Value.Missing.NULL;
     }
-    boolean whole = json.isIntegralNumber() && json.canConvertToLong();
+    boolean whole = isWhole(json);
     Value value =
         switch (field.type()) {
           case TEXT -> json.isTextual() ? new Value.Text(json.textValue()) : null;
@@ -68,6 +68,13 @@ public final class JsonValues {
               .formatted(field, field.type().name().toLowerCase(Locale.ROOT), json));
     }
     return value;
+  }
+
+  /** As in JSON Schema, 2.0 is whole, unless it is so large that it may have been rounded. */
+  private static boolean isWhole(JsonNode json) {
+    return json.isIntegralNumber()
+        ? json.canConvertToLong()
+        : (Math.abs(json.doubleValue()) < 0x1p53 && json.canConvertToExactIntegral());
   }
 
   private static Value binary(Field<?> field, String base64) {

@@ -10,6 +10,8 @@ import dev.unpick.model.Json;
 import dev.unpick.node.auth.Identity;
 import dev.unpick.node.auth.Role;
 import dev.unpick.node.auth.Scope;
+import dev.unpick.sdk.Service;
+import dev.unpick.sdk.Table;
 import dev.unpick.testsupport.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -197,6 +199,60 @@ class McpCitingTest {
     repair("base");
 
     assertThat(agent.decisions()).containsExactly(write);
+  }
+
+  @Test
+  void anEditTakesAWholeNumberWithAFraction() throws Exception {
+    var agent = new Model("w");
+    String row = "'table':'items','key':'whole','op':'upsert','fields':{'sold':%s}";
+
+    agent.write("shop-edit", row.formatted("2.0"));
+
+    assertThat(agent.readItem("whole").at("/fields/sold")).hasToString("2");
+    assertThat(agent.write("shop-edit", row.formatted("2.5"))).contains("cannot hold");
+    assertThat(agent.write("shop-edit", row.formatted("9.1e15"))).contains("cannot hold");
+  }
+
+  @Test
+  void aReadOfATableThatARollbackHasTakenAwayCanBeDropped() throws Exception {
+    Service newer = Service.named("shop").tables(Shop.ITEMS, Table.of("shop", "offers")).build();
+    deploy(List.of(newer, Shop.SERVICES.getLast()));
+    var agent = new Model("r");
+    assertThat(agent.call(1, "shop-get", "'table':'offers','key':'o'").has("receipt")).isTrue();
+    deploy(Shop.SERVICES);
+
+    assertThat(agent.quote("r1")).contains("stale-receipt", "decisions_list");
+    assertThat(agent.decisions()).isEmpty();
+    assertThat(agent.quote("r1")).matches("[\\d-]+");
+  }
+
+  @Test
+  void anIndependentFieldIsNotAskedAbout_alsoBehindABundle() throws Exception {
+    Service declaring =
+        Service.named("shop").tables(Shop.ITEMS).independent(Shop.NOTE, Shop.PRICE).build();
+    deploy(List.of(declaring, Shop.SERVICES.getLast()));
+    spoil("ale");
+    var agent = new Model("i");
+    String edit = "'op':'set','table':'items','key':'ale','fields':{'note':'%s'}";
+    agent.readItem("ale");
+    String early = agent.write("shop-edit", edit.formatted("early"));
+    for (int item = 0; item < 60; item++) {
+      agent.readItem("other" + item);
+    }
+    String late = agent.write("shop-edit", edit.formatted("late"));
+
+    repair("ale");
+    List<String> asked = agent.decisions();
+    deploy(Shop.SERVICES);
+
+    assertThat(asked).doesNotContain(early);
+    KnownBug.stillBreaks(() -> assertThat(asked).doesNotContain(late));
+  }
+
+  private static void deploy(List<Service> services) throws IOException {
+    for (String node : List.of("n1", "n2", "n3")) {
+      shop.restart(node, services);
+    }
   }
 
   private static void spoil(String item) throws Exception {

@@ -1,21 +1,31 @@
 package dev.unpick.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
+import dev.unpick.core.Settings;
+import dev.unpick.core.inspect.Viewer;
 import dev.unpick.core.revocation.PrincipalState;
 import dev.unpick.core.revocation.RevocationLog;
+import dev.unpick.model.Catalog;
 import dev.unpick.model.Json;
 import dev.unpick.model.Quota;
 import dev.unpick.model.api.Outcome;
 import dev.unpick.model.history.Ruling;
+import dev.unpick.model.view.Decided;
+import dev.unpick.model.view.DecisionFilter;
+import dev.unpick.model.view.DecisionOrder;
 import dev.unpick.sdk.EffectKind;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -25,6 +35,7 @@ class BoundedMessagesTest {
   private static final Table PARCEL = Table.of("shop", "parcel");
   private static final Field<String> MARK = PARCEL.text("mark");
   private static final Field<String> PRINTED = PARCEL.text("printed");
+  private static final Field<Long> FEES = PARCEL.counter("fees");
 
   record Label(String key, String text) {}
 
@@ -107,5 +118,109 @@ class BoundedMessagesTest {
         .allMatch(verdicts -> verdicts * chars < 2 * Quota.PAGE_BYTES);
     assertThat(IntStream.range(0, parcels))
         .allMatch(parcel -> "R".repeat(chars).equals(test.get(PRINTED, "p" + parcel)));
+  }
+
+  @Test
+  void aGroupOfLargeEffectsIsAnsweredWhole_inBoundedBatches() {
+    EffectKind<Label> mail = EffectKind.through("post", "mail", Label.class).voidable();
+    TestCluster test =
+        TestCluster.of(
+            new Catalog()
+                .add(
+                    Service.named("shop")
+                        .effect(mail)
+                        .handler(
+                            Handler.of(
+                                SHIP, 1, (context, in) -> context.effect("mail", mail, in.key, in)))
+                        .build(),
+                    1),
+            Settings.defaults("test"));
+    test.receivers().behave(mail, _ -> Outcome.refused("The bill is unpaid"));
+    for (int parcel = 0; parcel < 300; parcel++) {
+      test.as("till").call(SHIP, new Label("p" + parcel, "x".repeat(100_000)));
+    }
+    MemoryCluster cluster = test.cluster();
+    var bytes = new LongSummaryStatistics();
+    cluster.onCommit(
+        (_, batch) ->
+            bytes.accept(
+                batch.puts().stream()
+                    .mapToLong(it -> it.value() == null ? 0 : it.value().length)
+                    .sum()));
+    test.receivers().behave(mail, _ -> Outcome.done(""));
+    var inspection = cluster.inspector(Viewer.operator("sam"));
+
+    Decided decided =
+        inspection.decide(
+            DecisionOrder.ofGroup(
+                "send", "Paid", inspection.decisionGroups(DecisionFilter.OPEN).getFirst().id()));
+
+    assertThat(decided.count()).isEqualTo(300);
+    assertThat(bytes.getMax()).isLessThan(20_000_000);
+    assertThat(inspection.decisionGroups(DecisionFilter.OPEN)).isEmpty();
+  }
+
+  /** Decoding allocates, so allocation counts the work whatever the machine's load. */
+  @Test
+  void theWorkOfRepairingWideActionsGrowsWithTheirRows_notTheirSquare() {
+    assertThat(bytesToRepair(4000)).isLessThan(8 * bytesToRepair(1000));
+  }
+
+  @Test
+  void aFloodOfCallsIsRefusedFirst_butNotInAnOutage() {
+    var take = new Endpoint<>("depot", "take", Label.class, "key");
+    TestCluster test =
+        TestCluster.of(
+            Service.named("shop")
+                .handler(
+                    Handler.of(
+                        SHIP,
+                        1,
+                        (context, in) -> {
+                          for (int call = Integer.parseInt(in.text); call > 0; call--) {
+                            context.call("take" + call, take, new Label("k", "x".repeat(400)));
+                          }
+                        }))
+                .build(),
+            Service.named("depot").handler(Handler.of(take, 1, (_, _) -> {})).build());
+    test.as("till").call(SHIP, new Label("k", "1"));
+    test.settleAfterEachWrite(false);
+    test.cluster().partitionOf("depot", "k").holdCommits(true);
+    Runnable wide = () -> test.as("bot").call(SHIP, new Label("k", "4096"));
+
+    assertThatThrownBy(() -> IntStream.range(0, 30).forEach(_ -> wide.run()))
+        .hasMessageContaining("Too many calls are waiting");
+
+    test.as("till").call(SHIP, new Label("k", "1"));
+    test.cluster().timeline().jump(Duration.ofSeconds(3));
+    wide.run();
+  }
+
+  private static long bytesToRepair(int rows) {
+    TestCluster test =
+        TestCluster.of(
+            Service.named("shop")
+                .tables(PARCEL)
+                .handler(
+                    Handler.of(
+                        SHIP,
+                        1,
+                        (context, in) -> {
+                          for (int row = 0; row < rows; row++) {
+                            context
+                                .row(PARCEL, in.key + "/" + row)
+                                .upsert()
+                                .add(FEES, Long.parseLong(in.text));
+                          }
+                        }))
+                .build());
+    test.as("till").call(SHIP, new Label("k", "100"));
+    test.as("bot").call(SHIP, new Label("k", "7"));
+    test.as("till").call(SHIP, new Label("k", "-1"));
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
+    test.revoke("bot");
+    assertThat(test.get(FEES, "k/0")).isEqualTo(99);
+    return threads.getCurrentThreadAllocatedBytes() - before;
   }
 }

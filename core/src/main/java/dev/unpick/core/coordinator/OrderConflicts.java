@@ -21,6 +21,10 @@ record OrderConflicts(Verdicts verdicts) {
         || !repair.rulingsOf(Ruling.OnHandler.class).isEmpty();
   }
 
+  static boolean onlyAnswers(Repair repair) {
+    return repair.rulings.stream().allMatch(Ruling.Decide.class::isInstance);
+  }
+
   boolean mustFollow(Repair later, Repair earlier) {
     if (goesAlone(later)
         || goesAlone(earlier)

@@ -2,6 +2,7 @@ package dev.unpick.core.dependents;
 
 import dev.unpick.core.history.ReadAges;
 import dev.unpick.core.history.Terms;
+import dev.unpick.core.history.WideActions;
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.state.QuotaMeter;
@@ -87,7 +88,7 @@ public final class DependentSearch {
 
   private final Parts parts;
   private final Outbox outbox;
-  private final Function<Position, @Nullable Revised> actions;
+  private final WideActions actions;
   private final long throughClock;
   private final Sources sources;
   private final BiConsumer<Revised, Source> visitor;
@@ -119,7 +120,7 @@ public final class DependentSearch {
       BiConsumer<Revised, Source> visitor) {
     this.parts = parts;
     this.outbox = outbox;
-    this.actions = actions;
+    this.actions = new WideActions(actions);
     this.throughClock = throughClock;
     this.sources = sources;
     this.visitor = visitor;
@@ -181,6 +182,9 @@ public final class DependentSearch {
     }
     last = new SearchStep.Result(step.number(), state(), List.copyOf(outgoing));
     outgoing.clear();
+    if (!isBusy()) {
+      actions.clear();
+    }
     return last;
   }
 

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -152,44 +153,57 @@ public final class EventFinder {
     boolean owed = before.owed() || raisedDecisions;
     boolean mayTell =
         Math.abs(now - before.toldMicros()) >= QUIET_MICROS
-            && webhook.queue().waiting().stream()
-                .noneMatch(event -> event.madeMicros() == before.toldMicros());
+            && webhook.queue().waiting().stream().noneMatch(EventFinder::isAboutDecisions);
     if (!(owed && mayTell) && Math.abs(now - before.countedMicros()) < COUNT_MICROS) {
       return new EventCursor.Decisions(
-          before.open(), before.questions(), owed, before.countedMicros(), before.toldMicros());
+          before.open(),
+          before.questions(),
+          owed,
+          before.countedMicros(),
+          before.toldMicros(),
+          before.everParked());
     }
     var open = new TreeMap<>(before.open());
-    boolean exact = recount(open);
+    var parked =
+        new TreeMap<Integer, Long>(Objects.requireNonNullElse(before.everParked(), Map.of()));
+    boolean exact = recount(open, parked);
     var questions = new TreeMap<String, Long>();
     partitions
         .ask(Catalog.COORDINATOR, new Query.ListQuestions(), Query.Questions.class)
         .open()
         .forEach(question -> questions.put(question.id(), question.count()));
     owed |= hasGrown(open, before.open()) || hasGrown(questions, before.questions());
+    owed |= hasGrown(parked, Objects.requireNonNullElse(before.everParked(), Map.of()));
     if (!owed || !mayTell) {
-      return new EventCursor.Decisions(open, questions, owed, now, before.toldMicros());
+      return new EventCursor.Decisions(open, questions, owed, now, before.toldMicros(), parked);
     }
     long total = open.values().stream().mapToLong(Long::longValue).sum();
     if (total > 0 || !exact || !questions.isEmpty()) {
       add(EventType.DECISION_OPENED, new DecisionData(total, exact, questions.size()));
     }
-    return new EventCursor.Decisions(open, questions, false, now, now);
+    return new EventCursor.Decisions(open, questions, false, now, now, parked);
+  }
+
+  private static boolean isAboutDecisions(DeliveryQueue.Event event) {
+    return Json.read(event.body(), Payload.class).type() == EventType.DECISION_OPENED;
   }
 
   /** A partition that does not answer keeps its last count. Returns whether all are exact. */
-  private boolean recount(Map<Integer, Long> open) {
+  private boolean recount(Map<Integer, Long> open, Map<Integer, Long> parked) {
     List<Integer> all = partitions.all();
     List<Reply> replies = partitions.tryAll(Partitions.asks(all, _ -> new Query.ShowQueues()));
     boolean exact = true;
     for (int index = 0; index < all.size(); index++) {
       if (replies.get(index) instanceof Query.Queues queues) {
         open.put(all.get(index), queues.decisions().count());
+        parked.put(all.get(index), queues.everParked());
         exact &= queues.decisions().count() < Backlogs.MOST_COUNTED;
       } else {
         exact = false;
       }
     }
     open.values().removeIf(count -> count == 0);
+    parked.values().removeIf(count -> count == 0);
     return exact;
   }
 

@@ -107,8 +107,18 @@ record Resolving(
     Reply.Refused refusal = null;
     int count = 0;
     for (Leaders.Ask ask : asks) {
-      if (!(replies.next() instanceof Reply.Refused refused)) {
-        count += ((OutboxCommand.Resolve) ask.command()).effects().size();
+      var share = (OutboxCommand.Resolve) ask.command();
+      List<EffectId> left = share.effects();
+      Reply reply = replies.next();
+      while (reply instanceof Reply.PartlyResolved(int taken)) {
+        count += taken;
+        left = left.subList(taken, left.size());
+        var rest =
+            new OutboxCommand.Resolve(author, left, resolution(), share.answer(), share.seen());
+        reply = partitions.tryAll(List.of(new Leaders.Ask(ask.group(), rest))).getFirst();
+      }
+      if (!(reply instanceof Reply.Refused refused)) {
+        count += left.size();
       } else if (refused.problem().retryable()) {
         throw partitions.refusal(ask, refused);
       } else {

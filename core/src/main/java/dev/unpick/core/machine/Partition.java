@@ -45,7 +45,6 @@ import dev.unpick.model.api.OutboxCommand;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Query;
 import dev.unpick.model.api.ReadSetCommand;
-import dev.unpick.model.api.Receipt;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.api.RestoreCommand;
 import dev.unpick.model.api.WebhookCommand;
@@ -176,8 +175,9 @@ final class Partition implements Machine, Outbox.Host, Repairs.Host {
       case Command.Write write -> requests.submit(ticket, write, inbox.mayHaveRun(write, now), now);
       case Command.Report report -> Objects.requireNonNull(reported).submit(ticket, report, now);
       case Command.Get get -> respond(ticket, () -> read(get, now));
-      case Command.CheckReceipt(Receipt receipt) -> respond(ticket, () -> reading.check(receipt));
-      case ReadSetCommand reads -> respond(ticket, () -> readSets.submit(reads, now));
+      case Command.CheckReceipt it -> respond(ticket, () -> reading.check(it.receipt()));
+      case ReadSetCommand reads ->
+          respond(ticket, () -> readSets.submit(reads, lastRestore.lineage() * 1000, now));
       case RestoreCommand restore -> respond(ticket, () -> lastRestore.submit(restore, outbox));
       case Query query -> ask(ticket, query, now);
       case OutboxCommand.Resolve order

@@ -65,6 +65,7 @@ final class OutboxStore {
   private final Register<Long> unanswered;
   private final Register<Long> awaited;
   private final Register<Long> parked;
+  private final Register<Long> everParked;
   private final Register<Long> expiredBefore;
 
   /** For each resume of the partition, the time from which it may have lost its history. */
@@ -110,6 +111,7 @@ final class OutboxStore {
     unanswered = staging.register(QUEUES, Tables.OutboxQueues.UNANSWERED, Codec.NUMBER, 0L);
     awaited = staging.register(QUEUES, Tables.OutboxQueues.AWAITED, Codec.NUMBER, 0L);
     parked = staging.register(QUEUES, Tables.OutboxQueues.PARKED, Codec.NUMBER, 0L);
+    everParked = staging.register(QUEUES, Tables.OutboxQueues.EVER_PARKED, Codec.NUMBER, 0L);
     expiredBefore = staging.register(QUEUES, Tables.OutboxQueues.EXPIRED_BEFORE, Codec.NUMBER, 0L);
     resumes = staging.register(QUEUES, Tables.OutboxQueues.RESUMES, Codec.NUMBERS, List.of());
   }
@@ -188,6 +190,10 @@ final class OutboxStore {
     keepIfAnswered(entry);
   }
 
+  long everParked() {
+    return everParked.get();
+  }
+
   /** Copies an entry to where it does not expire. */
   void keepIfAnswered(Entry entry) {
     if (!entry.decisions.isEmpty() && !entry.listings.isEmpty()) {
@@ -224,6 +230,7 @@ final class OutboxStore {
         queues.add(Queue.of(stage, lane), entry.id);
       }
       recount(parked, entry.stage == Stage.PARKED, stage == Stage.PARKED);
+      recount(everParked, false, stage == Stage.PARKED);
       entry.stage = stage;
       entry.lane = lane;
     }

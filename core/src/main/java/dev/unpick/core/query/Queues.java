@@ -33,7 +33,8 @@ final class Queues {
         inbox(evidence.parts.waiting(), evidence.now),
         decisions.result(),
         evidence.outbox.holds().count(Backlogs.MOST_COUNTED),
-        Lag.seconds(evidence.parts.staging().store(), evidence.now));
+        Lag.seconds(evidence.parts.staging().store(), evidence.now),
+        evidence.outbox.everParked());
   }
 
   private static Query.Waiting inbox(WaitingCalls calls, long now) {

@@ -5,26 +5,22 @@ import dev.unpick.core.history.CommittedHistory;
 import dev.unpick.core.history.CounterMarks;
 import dev.unpick.core.history.PastValues;
 import dev.unpick.core.history.Terms;
+import dev.unpick.core.history.WideActions;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.Value;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Revised;
-import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Write;
 import dev.unpick.model.store.RevisionRef;
 import dev.unpick.model.store.StoredAction;
-import java.util.LinkedHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One key as one job sees it: its draft, on top of history as it was before that draft. */
 public final class KeyView implements PastValues.Basis {
   private static final int MAX_STRAY_POSTINGS = 8;
-  private static final int BYTES_PER_WRITE = 200;
-  private static final int WIDE_BYTES = 8 << 10;
-  private static final int MOST_WIDE_BYTES = 16 << 20;
 
   final JobResources bench;
   final Setting setting;
@@ -32,9 +28,7 @@ public final class KeyView implements PastValues.Basis {
   private boolean paused;
 
   /** The large actions last looked at. Each is the next writer of many cells. */
-  private final LinkedHashMap<Position, Revised> wide = new LinkedHashMap<>(0, 0.75f, true);
-
-  private long wideBytes;
+  private final WideActions wide = new WideActions(position -> stored(position, null).revised());
 
   public KeyView(JobResources bench, KeyDraft draft) {
     this.bench = bench;
@@ -49,25 +43,7 @@ public final class KeyView implements PastValues.Basis {
 
   @Override
   public @Nullable Revised published(Position position) {
-    Revised action = wide.get(position);
-    if (action == null) {
-      action = stored(position, null).revised();
-      if (action != null && weight(action) >= WIDE_BYTES) {
-        wide.put(position, action);
-        wideBytes += weight(action);
-        while (wideBytes > MOST_WIDE_BYTES && wide.size() > 2) {
-          wideBytes -= weight(wide.pollFirstEntry().getValue());
-        }
-      }
-    }
-    return action;
-  }
-
-  private static long weight(Revised action) {
-    Run first = action.action().run();
-    return (long) BYTES_PER_WRITE * (first.writes().size() + action.current().writes().size())
-        + first.outputChars()
-        + first.loadedChars();
+    return wide.apply(position);
   }
 
   /** A large key's entries are published before its rows, and are left out until those are. */

@@ -1,6 +1,7 @@
 package dev.unpick.core.replay;
 
 import dev.unpick.core.history.Terms;
+import dev.unpick.core.history.WideActions;
 import dev.unpick.core.reach.Exposure;
 import dev.unpick.core.reach.HeldCells;
 import dev.unpick.core.state.QuotaMeter;
@@ -103,6 +104,7 @@ public final class PartialSwitch {
   private boolean add(KeyView view, DraftParts.Part part, Position staged, Quota quota) {
     var published = new ArrayList<Publication.Published>();
     var patches = new ArrayList<Publication.RowPatch>();
+    var drafted = new WideActions(view::drafted);
     long bytes = 0;
     for (var each : part.entries().entrySet()) {
       RevisionRef ref = each.getValue().ref(view.setting.epoch());
@@ -113,8 +115,7 @@ public final class PartialSwitch {
     for (var each : part.cells().entrySet()) {
       if (!Terms.isRange(each.getKey()) && bytes <= QuotaMeter.LIMIT) {
         DraftRow row = view.draft.row(each.getKey()).only(each.getValue());
-        patches.add(
-            FinalRows.patch(row, view.setting, view.history(), view.bench.store, view::drafted));
+        patches.add(FinalRows.patch(row, view.setting, view.history(), view.bench.store, drafted));
         bytes += patches.getLast().chars();
       }
     }

@@ -66,6 +66,24 @@ class ReadSetsTest {
     assertThat(list("idle")).isEmpty();
   }
 
+  @Test
+  void aRestoreLeavesOneGapInEveryTask_alsoInOneThatItHasLostWhole() {
+    Read kept = read("known", "tea");
+    long restored = ++now;
+
+    for (String task : List.of("known", "lost")) {
+      sets.submit(new ReadSetCommand.ListReads(task), restored, now);
+      assertThat(list(task)).contains(Read.GAP);
+      sets.submit(new ReadSetCommand.MarkStale(task, List.of(Read.GAP.id())), restored, now);
+      sets.submit(
+          new ReadSetCommand.DropStale(task, Set.of(Read.GAP.source()), Cells.ALL), restored, now);
+      sets.submit(new ReadSetCommand.ListReads(task), restored, now);
+    }
+
+    assertThat(list("known")).containsExactly(kept);
+    assertThat(list("lost")).isEmpty();
+  }
+
   private Read read(String task, String key) {
     var read =
         new Read(

@@ -139,7 +139,7 @@ public sealed interface Command
   record Report(Caller adapter, Sync sync, Map<Long, List<Receipt>> receipts) implements Command {}
 
   /** Asks a receipt's partition whether it is still right. Answered with {@link Reply.Accepted}. */
-  record CheckReceipt(Receipt receipt) implements Command {}
+  record CheckReceipt(Receipt receipt, Caller reader) implements Command {}
 
   /** Asks any group whether a caller is in good standing. Answered with {@link Reply.Accepted}. */
   record Vouch(Caller caller) implements Command {

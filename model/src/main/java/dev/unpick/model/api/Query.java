@@ -229,7 +229,8 @@ public sealed interface Query extends Command {
       Waiting inbox,
       Waiting decisions,
       long heldEffects,
-      long unreportedSeconds)
+      long unreportedSeconds,
+      long everParked)
       implements Answer {}
 
   /**

@@ -67,4 +67,12 @@ public sealed interface ReadSetCommand extends Command {
 
   /** Answered with {@link Reply.ReadSet}. */
   record ListReads(String task) implements ReadSetCommand {}
+
+  static String taskOf(String principal, String name) {
+    return principal + " " + name;
+  }
+
+  static String principalOf(String task) {
+    return task.split(" ", 2)[0];
+  }
 }

@@ -27,6 +27,7 @@ public sealed interface Reply
         Reply.Subscriptions,
         Reply.Restored,
         Reply.Accepted,
+        Reply.PartlyResolved,
         Query.Answer {
   /**
    * A saved action.
@@ -87,6 +88,9 @@ public sealed interface Reply
 
   /** A command with nothing to tell has been saved. */
   record Accepted() implements Reply {}
+
+  /** Only so many of an order's first effects fitted into one batch. */
+  record PartlyResolved(int taken) implements Reply {}
 
   static Refused refuse(Problem problem, String detail) {
     return new Refused(problem, detail, null);

@@ -179,7 +179,7 @@ public final class DataRoutes {
     }
     results.whileUnread(body.holding());
     context.addEndHandler(_ -> results.flush());
-    var submission = new Submission(door, Routes.token(context.request()), results.new Part());
+    var submission = new Submission(door, context.request(), results.new Part());
     for (Line line : lines) {
       if (line.text == null) {
         submission.refuse(Bodies.LINE_NOT_UTF_8);

@@ -59,7 +59,11 @@ public final class HttpApi implements AutoCloseable {
         layout.tls()
             ? Optional.of(new ServedCertificate(layout.tlsFiles(self), options))
             : Optional.empty();
-    vertx = Vertx.vertx(HttpClients.vertxOptions(threads));
+    vertx =
+        Vertx.builder()
+            .with(HttpClients.vertxOptions(threads))
+            .withTransport(Strangers.ofProcess())
+            .build();
     var rates = new Rates(layout.requestsPerSecond());
 
     metrics.watch(groups);

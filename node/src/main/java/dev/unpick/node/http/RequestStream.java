@@ -27,7 +27,6 @@ final class RequestStream implements BatchResponse.Progress {
   private final Submission.Door door;
   private final Context home;
   private final HttpServerRequest request;
-  private final @Nullable String sharedToken;
   private final BatchResponse results;
   private final Allowance allowance;
   private final Allowance.Holding unanswered;
@@ -84,7 +83,6 @@ final class RequestStream implements BatchResponse.Progress {
     this.allowance = allowance;
     home = context.vertx().getOrCreateContext();
     request = context.request();
-    sharedToken = Routes.token(request);
     unanswered = allowance.new Holding(() -> home.runOnContext(_ -> results.cutOff()));
     whilePaused = pausedStreams.new Holding(() -> home.runOnContext(_ -> results.cutOff()));
     context.addEndHandler(_ -> close());
@@ -175,7 +173,7 @@ final class RequestStream implements BatchResponse.Progress {
       send();
     }
     if (gathered == null) {
-      gathered = new Submission(door, sharedToken, results.new Part());
+      gathered = new Submission(door, request, results.new Part());
     }
     return gathered;
   }

@@ -174,6 +174,7 @@ public final class Routes {
               try {
                 Identity identity =
                     credentials.authenticate(tokenOrThrow(context.request()), clock.instant());
+                Strangers.showedToken(context.request());
                 identity.require(permission);
                 withBody(
                     method,

@@ -8,6 +8,7 @@ import dev.unpick.node.auth.Credentials;
 import dev.unpick.node.auth.Identity;
 import dev.unpick.node.replica.Groups;
 import dev.unpick.node.transport.ReplySink;
+import io.vertx.core.http.HttpServerRequest;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ final class Submission {
   }
 
   private final Door door;
+  private final HttpServerRequest carrier;
   private final @Nullable String sharedToken;
   private final BatchResponse.Part results;
   private final Instant now;
@@ -56,9 +58,10 @@ final class Submission {
     }
   }
 
-  Submission(Door door, @Nullable String sharedToken, BatchResponse.Part results) {
+  Submission(Door door, HttpServerRequest carrier, BatchResponse.Part results) {
     this.door = door;
-    this.sharedToken = sharedToken;
+    this.carrier = carrier;
+    sharedToken = Routes.token(carrier);
     this.results = results;
     now = door.groups.clock().instant();
   }
@@ -104,6 +107,9 @@ final class Submission {
   }
 
   void send() {
+    if (!shares.isEmpty()) {
+      Strangers.showedToken(carrier);
+    }
     for (Share share : shares) {
       if (!door.leads(share.group)) {
         results.noteForwarding();

@@ -3,6 +3,7 @@ package dev.unpick.node.mcp;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.unpick.model.Limits;
+import dev.unpick.model.api.ReadSetCommand;
 import dev.unpick.node.auth.Identity;
 import dev.unpick.node.http.Exchange;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,7 @@ record Agent(Identity identity, @Nullable String task) {
       throw new IllegalArgumentException(CITE + " must be receipts, or be left out");
     }
     Identity identity = exchange.identity();
-    return new Agent(identity, cite == null ? identity.principal() + " " + task : null);
+    return new Agent(
+        identity, cite == null ? ReadSetCommand.taskOf(identity.principal(), task) : null);
   }
 }

@@ -107,6 +107,7 @@ final class Citing {
     if (task != null) {
       Set<Long> sources =
           memory.using(
+              agent.identity().principal(),
               () -> readSets.list(task),
               reads ->
                   reads.stream()
@@ -119,6 +120,7 @@ final class Citing {
 
   private Reply write(Identity identity, String task, int group, Command.Write write) {
     return memory.using(
+        identity.principal(),
         () -> readSets.list(task),
         reads -> write(identity, task, new ArrayList<>(reads), group, write));
   }
@@ -126,7 +128,7 @@ final class Citing {
   private Reply write(
       Identity identity, String task, List<Read> reads, int group, Command.Write write) {
     Reply.Refused obstacle =
-        expiring(reads).isEmpty()
+        uncitable(reads).isEmpty()
             ? bundleOlder(task, reads, group, write.caller())
             : Reply.refuse(Problem.STALE_RECEIPT, "");
     // Even a write that cannot be saved goes to its partition, which may have its first answer.
@@ -138,7 +140,7 @@ final class Citing {
     if (obstacle != null && !isStale(obstacle)) {
       return obstacle;
     }
-    List<Read> stale = staleAmong(reads);
+    List<Read> stale = staleAmong(reads, write.caller());
     if (stale.isEmpty() && !new HashSet<>(receipts(reads)).containsAll(write.receipts())) {
       return reply;
     }
@@ -197,22 +199,25 @@ final class Citing {
   }
 
   /**
-   * Gaps and, once a read has expired, all that are halfway there. Otherwise an agent that never
-   * rests would be refused at every write.
+   * Gaps, reads of tables that a rollback has taken away and, once a read has expired, all that are
+   * halfway there. Otherwise an agent that never rests would be refused at every write.
    */
-  private List<Read> expiring(List<Read> reads) {
+  private List<Read> uncitable(List<Read> reads) {
     long now = now();
     boolean expired =
         reads.stream()
             .anyMatch(read -> !read.equals(Read.GAP) && now - read.micros() > LIFETIME_MICROS);
     return reads.stream()
         .filter(
-            read -> read.equals(Read.GAP) || (expired && now - read.micros() > LIFETIME_MICROS / 2))
+            read ->
+                read.equals(Read.GAP)
+                    || !catalog.hasTable(read.receipt().partition(), read.receipt().row().table())
+                    || (expired && now - read.micros() > LIFETIME_MICROS / 2))
         .toList();
   }
 
-  private List<Read> staleAmong(List<Read> reads) {
-    var stale = new LinkedHashSet<>(expiring(reads));
+  private List<Read> staleAmong(List<Read> reads, Caller reader) {
+    var stale = new LinkedHashSet<>(uncitable(reads));
     Map<Integer, List<Read>> bySource =
         reads.stream()
             .filter(read -> !stale.contains(read))
@@ -223,7 +228,10 @@ final class Citing {
             checks.put(
                 some,
                 groups.execute(
-                    source, receipts(some).stream().map(Command.CheckReceipt::new).toList())));
+                    source,
+                    receipts(some).stream()
+                        .map(it -> new Command.CheckReceipt(it, reader))
+                        .toList())));
     Reply.Refused unanswered = null;
     for (var check : checks.entrySet()) {
       List<Reply> replies = check.getValue().join();
@@ -264,7 +272,7 @@ final class Citing {
     Receipt receipt = read.receipt();
     RowRef row = receipt.row();
     if (read.equals(Read.GAP)) {
-      return "your oldest reads";
+      return "your oldest reads, or any from before a restore";
     }
     if (read.level() == 0 && row.table() == RowRef.ANSWERS) {
       return "the answer of action " + new ActionId(receipt.partition(), Position.parse(row.key()));

@@ -2,6 +2,7 @@ package dev.unpick.node.mcp;
 
 import dev.unpick.client.RefusedException;
 import dev.unpick.core.live.ReadSets;
+import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.ReadSetCommand.Read;
 import java.util.List;
@@ -9,6 +10,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Bounds the bytes of all tasks' reads that one node holds at a time. Thread-safe. */
 final class ReadsInMemory {
@@ -19,34 +21,56 @@ final class ReadsInMemory {
 
   private static final int PATIENCE_SECONDS = 8;
 
+  /** Principals share these by their hashes, so a crowd of them costs no table. */
+  private static final int LINES = 1024;
+
   private final Semaphore bytes;
 
+  /** One principal, with its delegates, has at most half of the room. */
+  private final List<Semaphore> lines;
+
   ReadsInMemory(long share) {
-    bytes = new Semaphore(Math.clamp(share, 2 * LARGEST, Integer.MAX_VALUE), true);
+    int most = Math.clamp(share, 3 * LARGEST, Integer.MAX_VALUE);
+    bytes = new Semaphore(most, true);
+    lines = Stream.generate(() -> new Semaphore(most / 2, true)).limit(LINES).toList();
   }
 
   /** A set's size is known only once it has come, so room for the largest is taken first. */
-  <T> T using(Supplier<List<Read>> fetch, Function<List<Read>, T> use) {
-    awaitRoom();
-    int held = LARGEST;
-    try {
+  <T> T using(String principal, Supplier<List<Read>> fetch, Function<List<Read>, T> use) {
+    try (var own = new Room(lines.get(Math.floorMod(Caller.rootOf(principal).hashCode(), LINES)));
+        var shared = new Room(bytes)) {
       List<Read> reads = fetch.get();
-      held = Math.clamp(COPIES * reads.stream().mapToLong(Read::bytes).sum(), 0, LARGEST);
-      bytes.release(LARGEST - held);
+      int needed = Math.clamp(COPIES * reads.stream().mapToLong(Read::bytes).sum(), 0, LARGEST);
+      own.keep(needed);
+      shared.keep(needed);
       return use.apply(reads);
-    } finally {
-      bytes.release(held);
     }
   }
 
-  private void awaitRoom() {
-    try {
-      if (bytes.tryAcquire(LARGEST, PATIENCE_SECONDS, TimeUnit.SECONDS)) {
-        return;
+  private static final class Room implements AutoCloseable {
+    private final Semaphore from;
+    private int held = LARGEST;
+
+    Room(Semaphore from) {
+      this.from = from;
+      try {
+        if (from.tryAcquire(LARGEST, PATIENCE_SECONDS, TimeUnit.SECONDS)) {
+          return;
+        }
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
       }
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
+      throw new RefusedException(Problem.OVERLOADED, "Too many reads are being cited here at once");
     }
-    throw new RefusedException(Problem.OVERLOADED, "Too many reads are being cited here at once");
+
+    void keep(int some) {
+      from.release(held - some);
+      held = some;
+    }
+
+    @Override
+    public void close() {
+      keep(0);
+    }
   }
 }

@@ -6,6 +6,7 @@ import static dev.unpick.node.mcp.Arguments.typed;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.unpick.client.RefusedException;
 import dev.unpick.client.wire.Op;
 import dev.unpick.client.wire.Schema;
 import dev.unpick.model.Catalog;
@@ -140,7 +141,12 @@ final class Tools {
   }
 
   private String decisionsOf(Agent agent, @Nullable String cursor) {
-    citing.listedDecisions(agent);
+    try {
+      citing.listedDecisions(agent);
+    } catch (RefusedException _) {
+      // In an outage it still gets its list. Its stale reads stay cited, and its next write says
+      // so.
+    }
     var own = new DecisionFilter(null, null, agent.identity().principal());
     return Json.write(
         inspectors.apply(agent.identity()).decisions(own, new Paging(cursor, DECISIONS_PER_PAGE)));

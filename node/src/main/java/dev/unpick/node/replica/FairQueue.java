@@ -212,7 +212,8 @@ final class FairQueue {
     return slots;
   }
 
-  private void add(String principal, Part part, long now, List<Taken> refused) {
+  private void add(String sender, Part part, long now, List<Taken> refused) {
+    String principal = floods.payerOf(sender);
     Flow known = flows.get(principal);
     Flow flow = known != null ? known : new Flow(principal, floods.nextTurnAt(principal, 0, now));
     if (add(flow, part, refused) && known == null) {

@@ -1,5 +1,6 @@
 package dev.unpick.node.replica;
 
+import dev.unpick.model.api.Caller;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -83,7 +84,16 @@ final class FloodControl {
   }
 
   boolean isThrottled(String principal) {
-    return throttled.contains(principal);
+    Set<String> names = throttled;
+    return !names.isEmpty()
+        && (names.contains(principal) || names.contains(Caller.rootOf(principal)));
+  }
+
+  /** Whose turns it uses: its own, unless its delegator is throttled. */
+  String payerOf(String principal) {
+    Set<String> names = throttled;
+    String root = names.isEmpty() ? principal : Caller.rootOf(principal);
+    return names.contains(root) ? root : principal;
   }
 
   /** In order. Periods end only while there is work, and with none, nobody is held back. */
@@ -96,20 +106,35 @@ final class FloodControl {
     return now - periodStart > FORGET_NANOS ? 0 : totalCores;
   }
 
-  /** Leaders have spent about this long on a principal's commands. */
+  /**
+   * Leaders have spent about this long on a principal's commands. A delegate's count for its
+   * delegator too, unless it stands out by itself, so that one runaway does not slow its siblings.
+   */
   synchronized void charge(String principal, long nanos, long now) {
     endPeriodIfDue(now);
+    add(principal, nanos, now);
+    String root = Caller.rootOf(principal);
+    if (!root.equals(principal) && !isHeavy(principal)) {
+      add(root, nanos, now);
+    }
+    totalNanos += nanos;
+  }
+
+  private void add(String principal, long nanos, long now) {
     Account account = accounts.computeIfAbsent(principal, _ -> new Account());
     account.nanos += nanos;
     account.seenAt = now;
-    totalNanos += nanos;
+  }
+
+  private boolean isHeavy(String principal) {
+    Account account = accounts.get(principal);
+    return account != null && account.isHeavy();
   }
 
   /** A principal's write has been answered after this long in the leader. */
   synchronized void answered(String principal, long nanos, long now) {
     endPeriodIfDue(now);
-    Account account = accounts.get(principal);
-    if (account == null || !account.isHeavy()) {
+    if (!isHeavy(principal) && !isHeavy(Caller.rootOf(principal))) {
       answers++;
       lateAnswers += nanos > LATE_MULTIPLE * usualAnswerNanos + LATE_NANOS ? 1 : 0;
       answerNanos += Math.min(nanos, PERIOD_NANOS);
@@ -123,7 +148,7 @@ final class FloodControl {
       return now;
     }
     synchronized (this) {
-      Account account = accounts.get(principal);
+      Account account = accounts.get(payerOf(principal));
       if (account == null || !account.isThrottled()) {
         return now;
       }

@@ -12,7 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ReadsInMemoryTest {
-  private final ReadsInMemory memory = new ReadsInMemory(2L * ReadsInMemory.LARGEST);
+  private final ReadsInMemory memory = new ReadsInMemory(4L * ReadsInMemory.LARGEST);
 
   @Test
   void manySmallSetsFitAtOnce_butFewLargeOnes() {
@@ -24,7 +24,27 @@ class ReadsInMemoryTest {
     assertThat(holdAtOnce(2, large)).isEqualTo(2);
   }
 
+  @Test
+  void onePrincipalLeavesRoomForAnother_butNotForAThird() {
+    List<Read> large = Collections.nCopies(ReadSets.MAX_BYTES / Read.GAP.bytes(), Read.GAP);
+
+    int others =
+        memory.using(
+            "ann", () -> large, _ -> memory.using("ann", () -> large, _ -> holdAtOnce(2, large)));
+
+    assertThat(others).isEqualTo(2);
+    assertThatExceptionOfType(RefusedException.class).isThrownBy(() -> holdOneEach(5, large));
+  }
+
+  private int holdOneEach(int count, List<Read> reads) {
+    return count == 0
+        ? 0
+        : memory.using("p" + count, () -> reads, _ -> holdOneEach(count - 1, reads));
+  }
+
   private int holdAtOnce(int count, List<Read> reads) {
-    return count == 0 ? 0 : memory.using(() -> reads, _ -> 1 + holdAtOnce(count - 1, reads));
+    return count == 0
+        ? 0
+        : memory.using("bot~" + count, () -> reads, _ -> 1 + holdAtOnce(count - 1, reads));
   }
 }

@@ -68,6 +68,28 @@ final class FloodControlTest {
     assertThat(control.throttled(now)).isEmpty();
   }
 
+  @Test
+  void aFloodUnderManyGrantsIsTheirDelegators_butOneGrantsIsItsOwn() {
+    run(200, 0, PROMPT);
+    floodUnderGrants(1);
+    assertThat(control.throttled(now)).containsExactly("boss~0");
+    assertThat(control.isThrottled("boss~1")).isFalse();
+
+    run(30, 0, PROMPT);
+    floodUnderGrants(300);
+    assertThat(control.throttled(now)).containsExactly("boss");
+    assertThat(control.isThrottled("boss~1")).isTrue();
+  }
+
+  private void floodUnderGrants(int grants) {
+    for (int period = 0; period < 30; period++) {
+      run(1, 0, LATE);
+      for (int grant = 0; grant < grants; grant++) {
+        control.charge("boss~" + grant, PERIOD_NANOS / grants, now);
+      }
+    }
+  }
+
   void flood() {
     run(200, 0, PROMPT);
     run(30, 1, LATE);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.unpick.core.inspect.EventFinder;
 import dev.unpick.core.inspect.Leaders;
+import dev.unpick.core.inspect.Viewer;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Control;
@@ -13,6 +14,8 @@ import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.api.WebhookCommand;
 import dev.unpick.model.history.Ruling;
+import dev.unpick.model.view.DecisionFilter;
+import dev.unpick.model.view.DecisionOrder;
 import dev.unpick.model.webhook.DeliveryQueue;
 import dev.unpick.model.webhook.EventType;
 import dev.unpick.model.webhook.Subscription;
@@ -31,6 +34,9 @@ import org.junit.jupiter.api.Test;
 class EventFinderTest {
   private final TestCluster test = Teashop.open();
   private final MemoryCluster cluster = test.cluster();
+  private final Leaders leaders =
+      asks ->
+          asks.stream().map(it -> cluster.call(cluster.group(it.group()), it.command())).toList();
 
   @BeforeEach
   void addAWebhook() {
@@ -133,6 +139,45 @@ class EventFinderTest {
     assertThat(queue.dropped()).isOne();
   }
 
+  @Test
+  void aRefusedEventOfAnotherTypeDoesNotSilenceNewDecisions() {
+    List<ActionId> asked = raiseDecisions(2);
+    test.revoke("pricer");
+    assertThat(types()).containsExactly("repair.done", "decision.opened");
+    Subscription old = ask(new WebhookCommand.ListWebhooks());
+    var refused =
+        new DeliveryQueue.Event(
+            "refused",
+            "{'type':'repair.done','timestamp':'','cluster':'','data':{}}".replace('\'', '"'),
+            old.cursor().decisions().toldMicros(),
+            1,
+            Long.MAX_VALUE);
+    ask(new WebhookCommand.SaveWebhook(old.next(old.cursor(), old.queue().plus(List.of(refused)))));
+
+    RepairView answer =
+        test.decide(new Ruling.Verdict(asked.getFirst(), Ruling.Choice.UNDO, "", 0));
+    test.finish(test.order(new Control.Reopen(test.author(), answer.id())));
+    test.advance(Duration.ofMinutes(1));
+
+    assertThat(types()).contains("decision.opened");
+  }
+
+  @Test
+  void anEffectsDecisionIsTold_alsoIfAnotherClosesMeanwhile() {
+    cluster.setReceiver(_ -> Outcome.refused("No"));
+    Teashop.spoil(test, 1);
+    test.advance(Duration.ofMinutes(1));
+    assertThat(types()).containsExactly("decision.opened");
+
+    var inspection = cluster.inspector(Viewer.operator("sam"));
+    for (var group : inspection.decisionGroups(DecisionFilter.OPEN)) {
+      inspection.decide(DecisionOrder.ofGroup("send", "Again", group.id()).asSeen(group.seen()));
+    }
+    test.advance(Duration.ofMinutes(1));
+
+    assertThat(types()).containsExactly("decision.opened");
+  }
+
   private List<ActionId> raiseDecisions(int count) {
     Teashop.spoil(test, count);
     return IntStream.range(0, count)
@@ -146,9 +191,6 @@ class EventFinderTest {
 
   /** Looks for events, and has them all delivered. */
   private List<JsonNode> take() {
-    Leaders leaders =
-        asks ->
-            asks.stream().map(it -> cluster.call(cluster.group(it.group()), it.command())).toList();
     Subscription saved = ask(new WebhookCommand.ListWebhooks());
     Subscription next =
         EventFinder.advance(cluster.catalog(), leaders, "test", saved, cluster.timeline().now())
