@@ -6,4 +6,3 @@ Few of their tests were seen to fail without the fix. Delete a patch when it lan
 | Patch | For | State |
 |---|---|---|
 | `effects` | N1202 to N1212, N1214 to N1216, N1218, N1219, N1223, N1224 | Raises the value format and the links' protocol. Not run on real nodes |
-| `members` | N1001 to N1011, N1013 | A draft. No test was run, and `FoundersTest` does not compile |

@@ -3,6 +3,7 @@ package dev.unpick.node;
 import dev.unpick.client.Operator;
 import dev.unpick.client.UnpickClient;
 import dev.unpick.client.wire.ClusterStatus;
+import dev.unpick.node.auth.Founders;
 import dev.unpick.node.auth.Identity;
 import dev.unpick.node.auth.KeyRing;
 import dev.unpick.node.auth.Role;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Real nodes in this process, on free loopback ports, running {@link Shop}. */
@@ -48,6 +50,7 @@ final class ShopCluster implements AutoCloseable {
     }
     cluster = ClusterFile.read(Files.writeString(folder.resolve("cluster.yaml"), yaml));
     tokens = new Tokens(cluster.name(), KeyRing.createIfMissing(cluster.secrets()));
+    Founders.permit(cluster);
   }
 
   static String onEveryNode(int nodes) {
@@ -74,7 +77,7 @@ final class ShopCluster implements AutoCloseable {
     return onceHealthy();
   }
 
-  private ShopCluster onceHealthy() {
+  ShopCluster onceHealthy() {
     // A process's first TLS handshake can outlast one attempt.
     try (UnpickClient client =
         Clients.builder(cluster, token("admin", Role.OPERATOR))
@@ -98,6 +101,25 @@ final class ShopCluster implements AutoCloseable {
   void restart(String name, List<Service> services) throws IOException {
     stop(name);
     running.put(name, Node.start(ClusterFile.read(cluster.file()), name, services, () -> {}));
+  }
+
+  /** The file of a node j, on a machine of its own, that joins by itself once it runs. */
+  Cluster joiner() throws IOException {
+    Path machine = Files.createDirectory(cluster.file().resolveSibling("j"));
+    Files.createSymbolicLink(machine.resolve("secrets"), cluster.secrets());
+    return ForgottenJoinerTest.joinerOf(this, machine);
+  }
+
+  /** Asks a node, as an operator, until its answer has the pattern. */
+  String awaitAnswer(int node, String path, String pattern) throws Exception {
+    Pattern awaited = Pattern.compile(pattern, Pattern.CASE_INSENSITIVE);
+    while (true) {
+      String answer = send(node, token("admin", Role.OPERATOR), "GET", path, "").body();
+      if (awaited.matcher(answer).find()) {
+        return answer;
+      }
+      Thread.sleep(50);
+    }
   }
 
   /** Asks with no token. */
