@@ -9,3 +9,5 @@
 **Test.** `BoundedMessagesTest.largeAnswersAreFollowedUpAPageAtATime_alsoBesideAPlan`.
 
 **Cost.** One follow-up repair for each MiB of answers, each of which has open plans drafted again.
+
+**Cost.** Beside an open plan each page waits for the plan's turn, about 2 s. The 1,200 labels that showed the bug then took about 270 s to settle, and were right.

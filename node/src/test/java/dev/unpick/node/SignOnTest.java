@@ -75,7 +75,9 @@ class SignOnTest {
     assertThat(whoami(grant)).contains("pricing.bots~a");
 
     assertThat(whoami(accessToken("pricing.bots", "urn:other"))).contains("401", "aud");
-    assertThat(whoami(accessToken("ann~helper.bots", AUDIENCE))).contains("hex:616e6e7e").doesNotContain("~");
+    assertThat(whoami(accessToken("ann~helper.bots", AUDIENCE)))
+        .contains("hex:616e6e7e")
+        .doesNotContain("~");
     String stray = accessToken("stray.strangers", AUDIENCE);
     assertThat(whoami(stray)).contains("403", "strangers");
     String forged =
