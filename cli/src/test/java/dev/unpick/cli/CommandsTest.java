@@ -260,6 +260,8 @@ class CommandsTest extends CafeCluster {
     String[] fix = {"edit", "cafe.menu", "bun", "price=130", "--as=bob"};
     assertThat(run(fix).err()).contains("stale-receipt", "Nothing was saved");
     assertThat(ok("get", "cafe.menu", "bun", "price", "--as=bob").out()).contains("price: 100");
+    assertThat(run(fix).err()).contains("stale-receipt");
+    ok("get", "cafe.menu", "bun", "--as=bob");
     ok(fix);
     ok("edit", "cafe.tab", "ann", "note=other work", "--as=ann", "--forget-reads");
   }

@@ -92,7 +92,7 @@ abstract class WritingCommand extends SessionCommand {
       if (refused.problem() == Problem.STALE_RECEIPT) {
         reads.refused();
         throw new CommandFailure(
-            "%s (stale-receipt)\nNothing was saved. Get again what this write is based on, and reconsider it. To drop all your earlier reads, give that command --forget-reads."
+            "%s (stale-receipt)\nNothing was saved. Repeat each read that this write is based on, and reconsider it. To drop all your earlier reads, give that command --forget-reads."
                 .formatted(refused.getMessage()),
             refused);
       }

@@ -48,14 +48,15 @@ class StoredRepairTest {
     try (var file = getClass().getResourceAsStream("/stored/" + name + ".gz")) {
       StoredRepair stored = StoredRepair.read(Objects.requireNonNull(file));
       for (int seed = 0; seed < SEEDS; seed++) {
-        finish(stored, seed);
+        finish(stored, seed, name.endsWith("loss"));
       }
     }
   }
 
-  static void finish(StoredRepair stored, long seed) {
+  static void finish(StoredRepair stored, long seed, boolean hasLoss) {
     var dice = new Dice(seed, "restart");
     MemoryCluster cluster = stored.restart(dice);
+    var loss = StoredLoss.of(cluster, stored.stoppedAt());
     Group late = cluster.group(1 + (int) seed % cluster.partitions().size());
     late.stop(0);
     cluster.timeline().after(dice.oneOf(0, 200_000), late::start);
@@ -75,22 +76,27 @@ class StoredRepairTest {
     cluster.settle();
 
     var all = new Control.ListRepairs(Long.MAX_VALUE, 100);
-    List<RepairView> repairs = ((Reply.Repairs) cluster.call(cluster.coordinator(), all)).repairs();
+    List<RepairView> repairs =
+        ((Reply.Repairs) cluster.call(cluster.coordinator(), all))
+            .repairs().stream().map(it -> repair(cluster, it.id())).toList();
     assertThat(repairs).map(RepairView::state).containsOnly(RepairView.State.DONE);
     var stores = cluster.partitions().stream().map(Group::store).toList();
     var audit = new OutsideAudit();
-    Report report =
-        Oracle.of(cluster.catalog(), stores, repairs).onEffect(audit).thoroughly().check();
+    Oracle oracle = Oracle.of(cluster.catalog(), stores, repairs).onEffect(audit).thoroughly();
+    Report report = (hasLoss ? oracle.afterLosing(loss) : oracle).check();
     assertThat(report.examples()).as("seed %d", seed).isEmpty();
     assertThat(report.changedActions()).isGreaterThan(30);
     var received = cluster.receivers().log().stream().map(each -> Received.of(each, 0)).toList();
     OutsideAudit.Report outside = audit.check(cluster.catalog(), stores, repairs, received);
     assertThat(outside.examples()).as("seed %d", seed).isEmpty();
-    assertThat(outside.decisions()).isEmpty();
+    // Only a person can say which effects had left in what was lost.
+    assertThat(outside.decisions().keySet())
+        .map(Enum::name)
+        .isSubsetOf(hasLoss ? List.of("OUTCOME_UNKNOWN", "MAYBE_SENT") : List.<String>of());
   }
 
   static RepairView repair(MemoryCluster cluster, long id) {
-    var reply = (Reply.Repairs) cluster.call(cluster.coordinator(), new Control.Show(id));
+    var reply = (Reply.Repairs) cluster.call(cluster.coordinator(), new Control.Show(id, true));
     return reply.repairs().getFirst();
   }
 }
