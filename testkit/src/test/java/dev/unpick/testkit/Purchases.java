@@ -6,12 +6,14 @@ import dev.unpick.core.Settings;
 import dev.unpick.core.inspect.Inspection;
 import dev.unpick.core.inspect.Viewer;
 import dev.unpick.model.Catalog;
+import dev.unpick.model.Hashes;
 import dev.unpick.model.api.ApprovalPolicy;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.DecisionGroup;
 import dev.unpick.model.view.DecisionOrder;
+import dev.unpick.model.view.Page;
 import dev.unpick.sdk.Context;
 import dev.unpick.sdk.EffectKind;
 import dev.unpick.sdk.Endpoint;
@@ -24,6 +26,7 @@ import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Items have a price, a currency and a payee. A purchase pays that, by the kind that it names. */
 final class Purchases {
@@ -39,6 +42,13 @@ final class Purchases {
 
   record Booked(String customer, long fee) {}
 
+  record Left(
+      String customer,
+      String id,
+      String reference,
+      @Nullable Payment sent,
+      @Nullable Payment right) {}
+
   private final Table items = Table.of("shop", "item");
   final Field<Long> price = items.integer("price");
   final Field<String> payee = items.text("payee");
@@ -48,10 +58,17 @@ final class Purchases {
   private final Endpoint<Booked> booked =
       new Endpoint<>("bank", "booked", Booked.class, "customer");
 
-  final EffectKind<Payment> cash = kind("cash");
-  final EffectKind<Payment> transfer = kind("transfer").reversedBy(Payment::opposite);
+  private final Table bans = Table.of("customs", "ban");
+  private final Table debts = Table.of("bank", "debt");
+  private final Field<Long> debt = debts.integer("cents");
+  private final Field<String> debtor = debts.text("party");
+  private final Endpoint<Left> left = new Endpoint<>("bank", "left", Left.class, "customer");
+
+  final EffectKind<Payment> cash = kind("cash").onLeft(left);
+  final EffectKind<Payment> transfer = kind("transfer").reversedBy(Payment::opposite).onLeft(left);
   final EffectKind<Payment> charge =
       kind("charge")
+          .onLeft(left)
           .reversedBy(Payment::opposite)
           .adjustedBy((sent, right) -> new Payment(right.currency, right.cents - sent.cents));
 
@@ -81,13 +98,13 @@ final class Purchases {
             .build();
     Service bank =
         Service.named("bank")
+            .tables(debts)
+            .handler(Handler.of(left, 1, this::book))
             .effect(cash)
             .effect(transfer)
             .effect(charge)
             .effect(label)
-            .handler(
-                Handler.of(
-                    pay, 1, (on, in) -> on.effect("it", kinds.get(in.kind), in.payee, in.payment)))
+            .handler(Handler.of(pay, 1, this::send))
             .handler(
                 Handler.of(
                     booked,
@@ -96,7 +113,10 @@ final class Purchases {
             .build();
     unpick =
         TestCluster.of(
-            new Catalog().add(shop, 1).add(bank, 2),
+            new Catalog()
+                .add(shop, 1)
+                .add(bank, 2)
+                .add(Service.named("customs").tables(bans).build(), 1),
             Settings.defaults("test").withApprovals(policy));
   }
 
@@ -121,6 +141,20 @@ final class Purchases {
     }
   }
 
+  private void send(Context on, Pay in) {
+    if (in.customer.equals("foreigner") && on.lookUp(bans, in.customer).exists()) {
+      return;
+    }
+    on.effect("it", kinds.get(in.kind), in.payee, in.payment);
+  }
+
+  private void book(Context on, Left in) {
+    on.row(debts, in.customer + "/" + Long.toHexString(Hashes.of(0, in.id)))
+        .upsert()
+        .set(debtor, in.reference)
+        .set(debt, (in.sent == null ? 0 : in.sent.cents) - (in.right == null ? 0 : in.right.cents));
+  }
+
   void item(String name, String itsCurrency, long cents) {
     unpick
         .as("owner")
@@ -133,6 +167,14 @@ final class Purchases {
 
   List<Long> cents(EffectKind<Payment> kind) {
     return unpick.receivers().sent(kind).stream().map(Payment::cents).toList();
+  }
+
+  /** What a party has too much, by the word of {@code onLeft}. */
+  long debtOf(String party) {
+    return Page.all(paging -> operator("olga").exportRows("bank", "debt", paging)).stream()
+        .filter(row -> row.fields().path("party").asText().equals(party))
+        .mapToLong(row -> row.fields().path("cents").asLong())
+        .sum();
   }
 
   /** Approves a repair as it was read, and gives the cluster time to act. */

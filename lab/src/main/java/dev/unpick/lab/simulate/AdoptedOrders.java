@@ -76,6 +76,8 @@ record AdoptedOrders(MemoryCluster cluster, Replicas replicas, Repairs repairs) 
         null,
         List.of(),
         null,
-        null);
+        null,
+        null,
+        List.of());
   }
 }
