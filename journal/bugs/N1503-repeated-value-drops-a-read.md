@@ -8,4 +8,4 @@
 
 **Test.** `ReadSetsTest` and `ReadLogTest`. Each had a case that demanded the old rule, and now demands all reads.
 
-**Cost.** An MCP task that polls one row reaches its 2,048 reads, and is then refused once.
+**Cost.** That broke polling over MCP, which [N2047](N2047-mcp-polling-is-stale.md) mended.

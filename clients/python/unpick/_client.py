@@ -253,4 +253,6 @@ class Session:
             raise
         if "receipt" in saved:
             self._citations.add(_json.dumps(request), saved["action"], saved["receipt"])
+        else:  # So it was no query, and its reads were found sound.
+            self._citations.refused(())
         return Saved(saved["action"], saved.get("answer"))

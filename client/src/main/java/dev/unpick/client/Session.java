@@ -72,6 +72,10 @@ public final class Session {
             (saved, failure) -> {
               if (failure == null) {
                 remember(request, saved.action(), saved.receipt());
+                if (saved.receipt()
+                    == null) { // So it was no query, and its reads were found sound.
+                  refused(List.of());
+                }
               } else if (is(failure, Problem.STALE_RECEIPT)) {
                 refused(cited);
               } else if (cause(failure) instanceof RefusedException it) {

@@ -19,9 +19,12 @@ import dev.unpick.model.view.Page;
 import dev.unpick.node.auth.Role;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Handler;
+import dev.unpick.sdk.Rejection;
 import dev.unpick.sdk.Service;
+import dev.unpick.testsupport.KnownBug;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,6 +51,15 @@ class EveryAnswerIsCitedTest {
                           query("get"),
                           1,
                           (context, of) -> context.row(Shop.ITEMS, of.item).get(Shop.PRICE))
+                      .readOnly())
+              .handler(
+                  Handler.of(
+                          query("deny"),
+                          1,
+                          (context, of) -> {
+                            throw new Rejection(
+                                "It costs " + context.row(Shop.ITEMS, of.item).get(Shop.PRICE));
+                          })
                       .readOnly())
               .build(),
           Shop.SERVICES.getLast());
@@ -82,6 +94,52 @@ class EveryAnswerIsCitedTest {
       quote(sound, "4");
       ask(misled, handler, "tea");
       quote(misled, "3");
+    }
+  }
+
+  @Test
+  void soIsWhatRestsOnARejectionsText(@TempDir Path folder) throws Exception {
+    try (var shop = new ShopCluster(folder, 1, "").start(SERVICES);
+        UnpickClient client = shop.client()) {
+      String admin = shop.token("admin", Role.OPERATOR);
+      await(client.write(admin, Request.insert("shop", "items", "tea", fields("{\"price\":1}"))));
+      await(
+          client.write(
+              shop.token("bot", Role.AGENT),
+              Request.set("shop", "items", "tea", fields("{\"price\":9}"))));
+      Session misled = client.session(shop.token("ann", Role.AGENT));
+      ask(misled, "deny", "tea");
+      assertThat(misled.receipts()).hasSize(1);
+      quote(misled, "1");
+
+      Operator operator = client.operator(admin);
+      long id =
+          await(operator.revoke(new Orders.Revoke(List.of(Orders.Target.of("bot")), "r", true)))
+              .id();
+      StoredCluster.await("the repair", () -> await(operator.show(id)).settled());
+
+      var asked = Page.all(paging -> client.inspect().decisions(DecisionFilter.OPEN, paging));
+      KnownBug.stillBreaks(() -> assertThat(asked).hasSize(1));
+    }
+  }
+
+  @Test
+  void aRejectionIsCitedWhileItsServiceIsDown(@TempDir Path folder) throws Exception {
+    String apart =
+        "replicas: 1\n"
+            + "coordinator: {nodes: [n1]}\n"
+            + "services: [{name: shop, nodes: [n2]}, {name: sales, nodes: [n1]}]";
+    try (var shop = new ShopCluster(folder, 2, "", apart).start(SERVICES);
+        UnpickClient client = shop.client()) {
+      Session session = client.session(shop.token("ann", Role.AGENT));
+      ask(session, "get", "tea");
+      quote(session, "k/1");
+      session.forget();
+      ask(session, "get", "tea");
+      shop.stop("n2");
+
+      assertThat(session.receipts()).hasSize(1);
+      assertThat(quote(session, "k/2").action()).isNotNull();
     }
   }
 

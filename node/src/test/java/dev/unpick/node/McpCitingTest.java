@@ -249,6 +249,51 @@ class McpCitingTest {
     KnownBug.stillBreaks(() -> assertThat(asked).doesNotContain(late));
   }
 
+  @Test
+  void aWrongReadStaysCitedThoughItsValueComesAgain() throws Exception {
+    var agent = new Model("v");
+    int step = 0;
+    for (int price : List.of(10, 50, 10, 70, 10)) {
+      new Model(++step == 3 ? "rogue-soy" : "owner" + step)
+          .write(
+              "shop-edit",
+              "'table':'items','key':'soy','op':'upsert','fields':{'price':" + price + "}");
+      agent.readItem("soy");
+    }
+    String write = agent.quote("v1");
+
+    repair("soy");
+
+    assertThat(agent.decisions()).containsExactly(write);
+  }
+
+  @Test
+  void aReadOfARowThatARepairRemovedCanBeMadeAgain() throws Exception {
+    new Model("rogue-yam").write("shop-edit", "'table':'items','key':'yam','op':'insert'");
+    var agent = new Model("y");
+    agent.readItem("yam");
+    repair("yam");
+    assertThat(agent.quote("y1")).contains("stale-receipt");
+
+    agent.readItem("yam");
+
+    assertThat(agent.quote("y1")).matches("[\\d-]+");
+  }
+
+  @Test
+  void listingDecisionsDoesNotDropAStaleAnswer() throws Exception {
+    spoil("cod");
+    var agent = new Model("l");
+    agent.write("sales-call-quote", "'input':{'id':70,'item':'cod'}");
+    repair("cod");
+    assertThat(agent.quote("l1")).contains("stale-receipt");
+
+    agent.decisions();
+
+    String write = agent.quote("l2");
+    KnownBug.stillBreaks(() -> assertThat(write).contains("stale-receipt"));
+  }
+
   private static void deploy(List<Service> services) throws IOException {
     for (String node : List.of("n1", "n2", "n3")) {
       shop.restart(node, services);

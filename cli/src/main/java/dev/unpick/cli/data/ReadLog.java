@@ -72,13 +72,22 @@ final class ReadLog {
 
   /** One of the reads is stale. Each stays cited until its source is read again. */
   void refused() throws IOException {
+    mark(REFUSED);
+  }
+
+  /** A write has been saved with all the reads. */
+  void accepted() throws IOException {
+    mark("");
+  }
+
+  private void mark(String suffix) throws IOException {
     for (Entry entry : current()) {
-      if (!entry.name().endsWith(REFUSED)) {
+      String name = entry.name().replace(REFUSED, "") + suffix;
+      if (!name.equals(entry.name())) {
         try {
-          Files.move(
-              entry.file(), folder.resolve(entry.name() + REFUSED), StandardCopyOption.ATOMIC_MOVE);
+          Files.move(entry.file(), folder.resolve(name), StandardCopyOption.ATOMIC_MOVE);
         } catch (NoSuchFileException _) {
-          // Another command was refused too.
+          // Another command has just marked it.
         }
       }
     }

@@ -57,6 +57,12 @@ abstract class WritingCommand extends SessionCommand {
     Saved saved = send(terminal, connection, request, reads);
     if (saved.receipt() != null) {
       remember(terminal, reads, sourceOf(request), saved.receipt());
+    } else { // So it was no query, and its reads were found sound.
+      try {
+        reads.accepted();
+      } catch (IOException e) {
+        terminal.warn("Your reads cannot be noted as sound: " + e);
+      }
     }
     terminal.say("Saved as action " + saved.action());
     if (saved.answer().isEmpty()) {

@@ -81,6 +81,11 @@ class ReadLogTest {
     assertThat(log.recall(9, ReadLogTest::bundle)).containsExactlyInAnyOrder("stale", "other");
     log.remember("tea", "fresh");
     assertThat(log.recall(9, ReadLogTest::bundle)).containsExactlyInAnyOrder("fresh", "other");
+
+    log.accepted();
+    log.remember("jam", "later");
+    assertThat(log.recall(9, ReadLogTest::bundle))
+        .containsExactlyInAnyOrder("fresh", "other", "later");
   }
 
   @Test

@@ -66,9 +66,15 @@ final class AuditTrail {
   }
 
   private AuditEntry name(AuditCommand.NameAccount naming, long now) {
-    var author = new Control.Author(naming.name(), "It is new here", naming.account());
+    String name = naming.name();
+    for (int holder = 2; numbersByOrder.get(Hashes.of(2, name)) != null; holder++) {
+      name = naming.name() + "/" + holder;
+    }
+    var author = new Control.Author(name, "It is new here", naming.account());
     var note = new AuditCommand.Note(author, "account", naming.account());
-    return add(note, Hashes.of(1, naming.account()), now);
+    AuditEntry entry = add(note, Hashes.of(1, naming.account()), now);
+    numbersByOrder.put(Hashes.of(2, entry.principal()), entry.number());
+    return entry;
   }
 
   private AuditEntry add(AuditCommand.Note note, long order, long now) {

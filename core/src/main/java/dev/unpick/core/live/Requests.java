@@ -6,6 +6,7 @@ import dev.unpick.core.state.QuotaMeter;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Cells;
+import dev.unpick.model.Json;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Command;
@@ -199,12 +200,6 @@ public final class Requests {
     Run run = action.run();
     growth.add(repeated ? run.answer().length() : 0);
     var id = new ActionId(parts.id(), action.position());
-    if (!run.isDone()) {
-      return new Reply.Refused(
-          run.status() == Run.Status.REJECTED ? Problem.REJECTED : Problem.HANDLER_FAILED,
-          run.answer(),
-          id);
-    }
     Receipt receipt =
         run.answer().isEmpty() && !arrival.isQuery()
             ? null
@@ -216,6 +211,14 @@ public final class Requests {
                 run.answerCells(),
                 repairs.standing().lastDone(),
                 repeated);
+    if (!run.isDone()) {
+      return new Reply.Refused(
+          run.status() == Run.Status.REJECTED ? Problem.REJECTED : Problem.HANDLER_FAILED,
+          run.answer(),
+          id,
+          null,
+          (receipt != null && arrival.isQuery()) ? Json.write(receipt) : null);
+    }
     return new Reply.Done(id, run.answer(), receipt);
   }
 

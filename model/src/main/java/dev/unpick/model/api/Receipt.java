@@ -2,8 +2,8 @@ package dev.unpick.model.api;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
-import dev.unpick.model.ActionId;
 import dev.unpick.model.Cells;
+import dev.unpick.model.Json;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.codec.Decoder;
@@ -38,18 +38,11 @@ public record Receipt(
   public static final String WHY_UNVERIFIED =
       "A receipt was altered, is another cluster's, or was signed with a retired key. Read again";
 
-  /** Null unless a query was rejected. Its source is asked about it whenever it is cited. */
-  public static @Nullable Receipt ofRejection(Command command, Reply reply) {
-    if (command instanceof Command.Invoke invoke
-        && invoke.query()
-        && reply instanceof Reply.Refused refusal
-        && refusal.action() != null) {
-      ActionId action = refusal.action();
-      Position at = action.position();
-      return new Receipt(
-          action.partition(), RowRef.answerOf(at), at.clock(), Cells.bit(1), Cells.EMPTY, 0, true);
-    }
-    return null;
+  /** Null unless a partition's reply says that a query was rejected. */
+  public static @Nullable Receipt ofRejection(Reply reply) {
+    return (reply instanceof Reply.Refused refusal && refusal.receipt() != null)
+        ? Json.read(refusal.receipt(), Receipt.class)
+        : null;
   }
 
   public Reads.Remote citation() {

@@ -48,7 +48,7 @@ public sealed interface Reply
    * A request or an order that was not carried out.
    *
    * @param action set if the refusal was recorded
-   * @param receipt for a rejected query, once the node that answers its sender has signed one
+   * @param receipt for a rejected query. It is JSON until the node that answers its sender signs it
    */
   record Refused(
       Problem problem,

@@ -66,12 +66,12 @@ final class Admission {
   }
 
   /** What the sender of a request may be told of its outcome. */
-  Reply disclose(Identity sender, Command command, Reply reply) {
+  Reply disclose(Identity sender, Reply reply) {
     if (!(reply instanceof Reply.Refused refusal) || refusal.action() == null) {
       return reply;
     }
     Reply.Refused shown = new Redaction(catalog, sender.scope()::reads).apply(refusal);
-    Receipt receipt = Receipt.ofRejection(command, reply);
+    Receipt receipt = Receipt.ofRejection(reply);
     return receipt == null
         ? shown
         : new Reply.Refused(

@@ -78,7 +78,7 @@ public final class DataRoutes {
     Admission.Routed routed = admit(identity, op, request, null);
     Reply reply = sender.apply(routed.group(), routed.command());
     metrics.answered(reply, System.nanoTime() - start);
-    if (admission.disclose(identity, routed.command(), reply) instanceof Reply.Refused refusal) {
+    if (admission.disclose(identity, reply) instanceof Reply.Refused refusal) {
       throw new RefusedException(refusal);
     }
     return json(reply).toString();
@@ -102,11 +102,7 @@ public final class DataRoutes {
             routed.group(),
             List.of(routed.command()),
             (_, reply) ->
-                respond(
-                    home,
-                    response,
-                    admission.disclose(received.identity(), routed.command(), reply),
-                    start));
+                respond(home, response, admission.disclose(received.identity(), reply), start));
   }
 
   /** A large reply counts while it waits for the I/O thread and is encoded, too. */

@@ -48,8 +48,7 @@ final class Submission {
     @Override
     public void accept(int slot, Reply reply) {
       Sent request = sent.get(slot);
-      results.accept(
-          request.index, door.admission.disclose(request.sender, commands.get(slot), reply));
+      results.accept(request.index, door.admission.disclose(request.sender, reply));
     }
 
     @Override

@@ -78,24 +78,31 @@ final class Citing {
     }
     boolean isRead =
         command instanceof Command.Get || (command instanceof Command.Invoke it && it.query());
-    Reply reply =
-        isRead
-            ? send(group, command)
-            : write(agent.identity(), task, group, (Command.Write) command);
+    return isRead
+        ? memory.reading(
+            agent.identity().principal(),
+            group,
+            () -> noted(task, group, command, send(group, command)))
+        : noted(
+            task, group, command, write(agent.identity(), task, group, (Command.Write) command));
+  }
+
+  private Reply noted(String task, int group, Command command, Reply reply) {
     Receipt receipt =
         switch (reply) {
           case Reply.Read read -> read.receipt();
           case Reply.Done done -> done.receipt();
-          default -> Receipt.ofRejection(command, reply);
+          default -> Receipt.ofRejection(reply);
         };
     if (receipt != null) {
       Read read =
-          isRead && command instanceof Command.Invoke query
+          (command instanceof Command.Invoke query && query.query())
               ? new Read(
                   receipt, now(), 0, Hashes.of(Hashes.of(group, query.handler()), query.input()))
               : new Read(receipt, now(), 0);
       readSets.change(
-          new ReadSetCommand.DropStale(task, Set.of(read.source()), receipt.mask()),
+          new ReadSetCommand.DropStale(
+              task, Set.of(read.source()), receipt.values().exists() ? receipt.mask() : Cells.ALL),
           new ReadSetCommand.AddRead(task, read, List.of()));
     }
     return reply;

@@ -19,6 +19,7 @@ final class ReadsInMemory {
 
   static final int LARGEST = COPIES * ReadSets.MAX_BYTES;
 
+  private static final int READS_AT_ONCE = 16;
   private static final int PATIENCE_SECONDS = 8;
 
   /** Principals share these by their hashes, so a crowd of them costs no table. */
@@ -29,6 +30,10 @@ final class ReadsInMemory {
   /** One principal, with its delegates, has at most half of the room. */
   private final List<Semaphore> lines;
 
+  /** For each principal and group, so that no outage holds up other reads. */
+  private final List<Semaphore> readers =
+      Stream.generate(() -> new Semaphore(READS_AT_ONCE, true)).limit(LINES).toList();
+
   ReadsInMemory(long share) {
     int most = Math.clamp(share, 3 * LARGEST, Integer.MAX_VALUE);
     bytes = new Semaphore(most, true);
@@ -37,8 +42,10 @@ final class ReadsInMemory {
 
   /** A set's size is known only once it has come, so room for the largest is taken first. */
   <T> T using(String principal, Supplier<List<Read>> fetch, Function<List<Read>, T> use) {
-    try (var own = new Room(lines.get(Math.floorMod(Caller.rootOf(principal).hashCode(), LINES)));
-        var shared = new Room(bytes)) {
+    try (var own =
+            new Room(
+                lines.get(Math.floorMod(Caller.rootOf(principal).hashCode(), LINES)), LARGEST);
+        var shared = new Room(bytes, LARGEST)) {
       List<Read> reads = fetch.get();
       int needed = Math.clamp(COPIES * reads.stream().mapToLong(Read::bytes).sum(), 0, LARGEST);
       own.keep(needed);
@@ -47,14 +54,22 @@ final class ReadsInMemory {
     }
   }
 
+  <T> T reading(String principal, int group, Supplier<T> read) {
+    int line = Math.floorMod(Caller.rootOf(principal).hashCode() + group, LINES);
+    try (var _ = new Room(readers.get(line), 1)) {
+      return read.get();
+    }
+  }
+
   private static final class Room implements AutoCloseable {
     private final Semaphore from;
-    private int held = LARGEST;
+    private int held;
 
-    Room(Semaphore from) {
+    Room(Semaphore from, int wanted) {
+      held = wanted;
       this.from = from;
       try {
-        if (from.tryAcquire(LARGEST, PATIENCE_SECONDS, TimeUnit.SECONDS)) {
+        if (from.tryAcquire(wanted, PATIENCE_SECONDS, TimeUnit.SECONDS)) {
           return;
         }
       } catch (InterruptedException _) {

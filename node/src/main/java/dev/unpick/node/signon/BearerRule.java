@@ -23,14 +23,20 @@ record BearerRule(OidcConfig config) {
         (audience == null || audience.equals(config.clientId()))
             ? isAgent
             : claims.getAudience().contains(audience);
-    if (!isForUs && !config.clientId().equals(party)) {
+    String name = holder.principal();
+    // A person's token for another application can have any audience.
+    boolean isProgram =
+        isForUs
+            && !config.clientId().equals(claims.getClaim("azp"))
+            && (isAgent
+                || (party instanceof String client && name.equals(Identity.nameFor(client))));
+    if (!isProgram && !config.clientId().equals(party)) {
       throw new RefusedException(
           Problem.UNAUTHENTICATED,
           "The token was issued to another application. A person signs on, and a program needs a"
-              + " token for oidc.audience");
+              + " token for oidc.audience, and unless it is an agent, its client's id as its name");
     }
-    String name = holder.principal();
-    if (!isAgent
+    if (!isProgram
         && Stream.of(claims.getSubject(), party)
             .noneMatch(it -> it instanceof String text && name.equals(Identity.nameFor(text)))) {
       throw new RefusedException(

@@ -40,6 +40,7 @@ import dev.unpick.model.Json;
 import dev.unpick.model.api.Problem;
 import dev.unpick.node.auth.ExternalTokens;
 import dev.unpick.node.auth.Identity;
+import dev.unpick.node.auth.Role;
 import dev.unpick.node.config.OidcConfig;
 import java.io.IOException;
 import java.net.URI;
@@ -64,6 +65,7 @@ public final class OidcClient implements AutoCloseable {
   private final OidcTokens tokens;
   private final String issuer;
   private final ClientID id;
+  private final boolean namesPeopleByOtherClaims;
   private final Scope scope;
   private final @Nullable ClientAuthentication secret;
 
@@ -79,6 +81,13 @@ public final class OidcClient implements AutoCloseable {
     if (config.clientId().isBlank()) {
       throw new IllegalArgumentException("oidc.clientId is empty");
     }
+    namesPeopleByOtherClaims =
+        config.groups().stream()
+            .filter(group -> Role.parse(group.role()) != Role.AGENT)
+            .anyMatch(
+                group ->
+                    !requireNonNullElse(group.principalClaim(), "sub")
+                        .matches("sub|azp|client_id"));
     id = new ClientID(config.clientId());
     scope = Scope.parse(requireNonNullElse(config.scopes(), List.of("profile", "email")));
     scope.add("openid");
@@ -94,6 +103,11 @@ public final class OidcClient implements AutoCloseable {
   public ExternalTokens start() {
     provider.start();
     return tokens;
+  }
+
+  /** Whether an account may be known by another name than its subject. */
+  public boolean namesPeopleByOtherClaims() {
+    return namesPeopleByOtherClaims;
   }
 
   public String issuer() {

@@ -36,6 +36,18 @@ class ReadsInMemoryTest {
     assertThatExceptionOfType(RefusedException.class).isThrownBy(() -> holdOneEach(5, large));
   }
 
+  @Test
+  void onePrincipalHasOnlySoManyReadsOfAGroupUnderWay() {
+    assertThat(readAtOnce(16)).isEqualTo(16);
+    assertThatExceptionOfType(RefusedException.class).isThrownBy(() -> readAtOnce(17));
+  }
+
+  private int readAtOnce(int count) {
+    return count == 0
+        ? memory.reading("bot", 2, () -> 0)
+        : memory.reading("bot", 1, () -> 1 + readAtOnce(count - 1));
+  }
+
   private int holdOneEach(int count, List<Read> reads) {
     return count == 0
         ? 0
