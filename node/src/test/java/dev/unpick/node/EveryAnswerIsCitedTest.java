@@ -126,9 +126,11 @@ class EveryAnswerIsCitedTest {
   @Test
   void aRejectionIsCitedWhileItsServiceIsDown(@TempDir Path folder) throws Exception {
     String apart =
-        "replicas: 1\n"
-            + "coordinator: {nodes: [n1]}\n"
-            + "services: [{name: shop, nodes: [n2]}, {name: sales, nodes: [n1]}]";
+        """
+        replicas: 1
+        coordinator: {nodes: [n1]}
+        services: [{name: shop, nodes: [n2]}, {name: sales, nodes: [n1]}]
+        """;
     try (var shop = new ShopCluster(folder, 2, "", apart).start(SERVICES);
         UnpickClient client = shop.client()) {
       Session session = client.session(shop.token("ann", Role.AGENT));
