@@ -4,6 +4,6 @@
 
 **Cause.** The listing is the way out for reads that cannot be made again, and does not show that the agent has seen the refusal.
 
-**Fix.** None was tried. The refusal could give a code that the listing must repeat.
+**Fix.** For queries and bundles, the listing must repeat a code from the refusal. A write's answer still goes with any listing, since agents that can read no row rely on that.
 
-**Test.** `McpCitingTest.listingDecisionsDoesNotDropAStaleAnswer`, expected to fail.
+**Test.** `McpCitingTest.aReadBehindHundredsOfOthersIsStillCited`, and `McpCitingTest.listingDecisionsDoesNotDropAStaleAnswer`, expected to fail.

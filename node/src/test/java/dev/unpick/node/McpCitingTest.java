@@ -163,6 +163,9 @@ class McpCitingTest {
     agent.readItem("bolt");
     assertThat(agent.quote("c3")).contains("stale-receipt");
     assertThat(agent.decisions()).containsExactlyElementsOf(writes);
+    String code = agent.quote("c3").replaceFirst(".*stale-receipt.*staleCode (\\w+).*", "'$1'");
+    assertThat(code).startsWith("'");
+    agent.call(0, "decisions_list", "'staleCode':" + code);
     assertThat(agent.quote("c3")).matches("[\\d-]+");
   }
 

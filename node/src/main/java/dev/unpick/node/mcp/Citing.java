@@ -108,19 +108,25 @@ final class Citing {
     return reply;
   }
 
-  /** Listing its decisions stands for making those reads again that an agent cannot. */
-  void listedDecisions(Agent agent) {
+  /**
+   * Listing its decisions stands for making those reads again that an agent cannot. For queries and
+   * bundles that takes the refusal's code, which shows that it has been seen.
+   */
+  void listedDecisions(Agent agent, String code) {
     String task = agent.task();
     if (task != null) {
       Set<Long> sources =
           memory.using(
               agent.identity().principal(),
               () -> readSets.list(task),
-              reads ->
-                  reads.stream()
-                      .filter(read -> !isRepeatable(agent.identity(), read))
-                      .map(Read::source)
-                      .collect(Collectors.toSet()));
+              reads -> {
+                boolean wasTold = reads.stream().map(Citing::codeOf).anyMatch(code::equals);
+                return reads.stream()
+                    .filter(
+                        read -> needsCode(read) ? wasTold : !isRepeatable(agent.identity(), read))
+                    .map(Read::source)
+                    .collect(Collectors.toSet());
+              });
       readSets.change(new ReadSetCommand.DropStale(task, sources, Cells.ALL));
     }
   }
@@ -259,6 +265,13 @@ final class Citing {
   private String explain(Identity identity, List<Read> stale) {
     List<String> names =
         stale.reversed().stream().map(read -> name(identity, read)).distinct().toList();
+    String listing =
+        "call decisions_list"
+            + stale.stream()
+                .filter(this::needsCode)
+                .findFirst()
+                .map(read -> " with staleCode " + codeOf(read))
+                .orElse("");
     return "Nothing was saved. These reads of yours have been repaired, or are no longer on record: %s%s. Rely on none of them: %s, and reconsider this write"
         .formatted(
             String.join("; ", names.subList(0, Math.min(names.size(), MOST_NAMED))),
@@ -266,11 +279,7 @@ final class Citing {
                 ? "; and " + (names.size() - MOST_NAMED) + " earlier ones"
                 : "",
             stale.stream()
-                .map(
-                    read ->
-                        isRepeatable(identity, read)
-                            ? "read those rows again whole"
-                            : "call decisions_list")
+                .map(read -> isRepeatable(identity, read) ? "read those rows again whole" : listing)
                 .distinct()
                 .collect(Collectors.joining(", ")));
   }
@@ -298,6 +307,15 @@ final class Citing {
         && !read.equals(Read.GAP)
         && catalog.hasTable(partition, table)
         && identity.scope().reads(catalog.ofPartition(partition).name());
+  }
+
+  private boolean needsCode(Read read) {
+    boolean isQuery = read.source() != new Read(read.receipt(), 0, 0).source();
+    return (isQuery || read.level() > 0) && now() - read.micros() <= LIFETIME_MICROS / 2;
+  }
+
+  private static String codeOf(Read read) {
+    return Long.toHexString(read.id());
   }
 
   /** Those that are expiring can be thousands. */

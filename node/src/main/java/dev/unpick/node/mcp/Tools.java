@@ -133,16 +133,27 @@ final class Tools {
             + " been repaired. Each shows what you saw, what is right, and your options.",
         new Arguments()
             .optional("cursor", typed("string", "The next of an earlier page."))
+            .optional(
+                "staleCode",
+                typed(
+                    "string",
+                    "From a stale-receipt refusal, once you have stopped relying on the reads that"
+                        + " it names."))
             .schema(),
         true,
         identity -> identity.may(Permission.DECIDE_OWN),
         (agent, given) ->
-            routes.awaitGroup(() -> decisionsOf(agent, given.path("cursor").textValue())));
+            routes.awaitGroup(
+                () ->
+                    decisionsOf(
+                        agent,
+                        given.path("cursor").textValue(),
+                        given.path("staleCode").asText())));
   }
 
-  private String decisionsOf(Agent agent, @Nullable String cursor) {
+  private String decisionsOf(Agent agent, @Nullable String cursor, String staleCode) {
     try {
-      citing.listedDecisions(agent);
+      citing.listedDecisions(agent, staleCode);
     } catch (RefusedException _) {
       // In an outage it still gets its list. Its stale reads stay cited, and its next write says
       // so.
