@@ -42,7 +42,8 @@ final class LapsedStepsTest {
     unpick.receivers().behave(shop.refund, _ -> Outcome.done(""));
 
     assertThat(shop.operator.decisionGroups(DecisionFilter.OPEN)).hasSize(1);
+    assertThat(shop.payments("ann")).containsExactly(9500L, -9500L);
     shop.answer("send");
-    assertThat(shop.payments("ann")).endsWith(500L);
+    assertThat(shop.payments("ann")).containsExactly(9500L, -9500L, 500L);
   }
 }

@@ -3,14 +3,23 @@ package dev.unpick.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.unpick.model.Json;
 import dev.unpick.model.api.Attempt;
+import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Outcome;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.history.Ruling;
 import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.DecisionGroup;
 import dev.unpick.model.view.DecisionOrder;
 import dev.unpick.model.view.OutsideEffect;
 import dev.unpick.model.view.Paging;
 import dev.unpick.model.view.RepairCost;
+import dev.unpick.sdk.EffectKind;
+import dev.unpick.sdk.Endpoint;
+import dev.unpick.sdk.Handler;
+import dev.unpick.sdk.Money;
+import dev.unpick.sdk.Service;
 import dev.unpick.testkit.Purchases.Payment;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -182,5 +191,48 @@ final class PayeesTest {
     assertThat(cost(1).unfinished().net()).isEqualByComparingTo("10");
     shop.answer("leave");
     assertThat(cost(1).left().net()).isEqualByComparingTo("10");
+  }
+
+  @Test
+  void aRefundThatBouncesWhileAReinstatementWaitsIsNotChargedAgain() {
+    overcharge("charge");
+    unpick.revoke("bot");
+    String id = unpick.receivers().log().getLast().effect().toString();
+    RepairView waiting =
+        shop.apply(
+            "olga", unpick.order(new Control.Reinstate(unpick.author(), "bot", false)), 0L, null);
+
+    shop.operator("olga").decide(DecisionOrder.of("failed", "It bounced", List.of(id)));
+    shop.apply("olga", waiting, 5L, null);
+
+    assertThat(shop.cents(shop.charge)).containsExactly(9000L, -8000L);
+    assertThat(shop.groups()).anyMatch(it -> it.id().contains("asked-before"));
+  }
+
+  record Wire(String customer, String iban, long cents) {}
+
+  @ParameterizedTest
+  @ValueSource(longs = {1000, 1100})
+  void aNewAccountInThePayloadIsMoneyThatMoves(long cents) {
+    var pay = new Endpoint<>("bank", "pay", Wire.class, "customer");
+    EffectKind<Wire> wire =
+        EffectKind.through("provider", "wire", Wire.class)
+            .voidable()
+            .worth(it -> new Money("EUR", it.cents));
+    TestCluster bank =
+        TestCluster.of(
+            Service.named("bank")
+                .effect(wire)
+                .handler(Handler.of(pay, 1, (on, in) -> on.effect("it", wire, in.customer, in)))
+                .build());
+    var paid = bank.as("web").call(pay, new Wire("ann", "DE1", 1000)).action();
+    var change = Ruling.Verdict.amend(paid, Json.write(new Wire("ann", "XX9", cents)));
+
+    RepairView plan = bank.order(new Control.Amend(bank.author(), null, List.of(change), false));
+
+    assertThat(bank.await(plan, RepairView.State.PLANNED).money())
+        .hasEntrySatisfying(
+            "EUR",
+            sum -> assertThat(sum.gross().movePointRight(2).longValue()).isEqualTo(1000 + cents));
   }
 }

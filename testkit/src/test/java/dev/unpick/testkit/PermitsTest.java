@@ -171,4 +171,38 @@ final class PermitsTest {
 
     assertThat(unpick.revoke("bot").followUps()).containsExactly(2L);
   }
+
+  @Test
+  void aFeeThatALaterRepairMendsNeedsNoApprovalOfTheWrongOne() {
+    unpick.receivers().behave(shop.label, _ -> Outcome.done("{\"fee\":1}"));
+    shop.item("tea", "EUR", 100);
+    unpick.as("clerk").set(shop.price, "tea", 150L);
+    unpick.as("bot").set(shop.price, "tea", 200L);
+    shop.buy("ann", "tea", "label");
+    unpick.receivers().behave(shop.label, _ -> Outcome.done("{\"fee\":9000001}"));
+    RepairView first = shop.apply("olga", unpick.plan("bot"), null, euros(10));
+    unpick.receivers().behave(shop.label, _ -> Outcome.done("{\"fee\":2}"));
+
+    shop.apply("olga", unpick.plan("clerk"), null, null);
+
+    assertThat(shop.cents(shop.transfer)).containsExactly(1L, -1L, 2L);
+    assertThat(unpick.show(first).state()).isEqualTo(DONE);
+  }
+
+  @Test
+  void aStopHoldsUpNothingThatAnEarlierRepairWasAllowed() {
+    shop.item("tea", "EUR", 50);
+    unpick.as("clerk").set(shop.price, "tea", 100L);
+    unpick.as("bot").set(shop.price, "tea", 900L);
+    shop.buy("ann", "tea", "charge");
+    unpick.receivers().behave(shop.charge, _ -> Outcome.notSent("Busy", 1_000_000));
+    shop.apply("olga", unpick.plan("bot"), 1L, null);
+    RepairView second = shop.apply("olga", revocation("clerk", false), 0L, null);
+
+    unpick.order(new Control.Stop(unpick.author(), second.id()));
+    unpick.receivers().behave(shop.charge, _ -> Outcome.done(""));
+    shop.runFor(20);
+
+    assertThat(shop.cents(shop.charge)).containsExactly(900L, -800L);
+  }
 }

@@ -31,7 +31,6 @@ import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -66,6 +65,8 @@ final class RandomPaymentsTest {
   private Random random;
   private int troublePercent;
   private long centsAlone;
+  private long centsMoved;
+  private final Map<Long, Long> centsAllowed = new TreeMap<>();
 
   static LongStream seeds() {
     return LongStream.range(0, Long.getLong("unpick.stories", 40));
@@ -166,12 +167,18 @@ final class RandomPaymentsTest {
     for (int approvals = 1; plan.state() != RepairView.State.DONE; approvals++) {
       assertThat(approvals).isLessThan(6);
       BigDecimal shown = plan.total().money().getOrDefault("EUR", Sum.ZERO).gross();
+      centsAllowed.put(plan.id(), shown.movePointRight(2).longValueExact());
+      int earlier = attempts.size();
       plan = shop.apply(approvals % 2 == 1 ? "ann" : "bob", plan, null, Map.of("EUR", shown));
       // A reversal that is not followed by its new payment moves more than the whole change would.
       long moved = troublePercent > 0 ? 0 : movedFor(plan, before);
       assertThat(moved)
           .as("past the limit")
           .isLessThanOrEqualTo(shown.movePointRight(2).longValueExact());
+      centsMoved += troublePercent > 0 ? 0 : moved(attempts.stream().skip(earlier));
+      assertThat(centsMoved)
+          .as("past all limits together")
+          .isLessThanOrEqualTo(centsAllowed.values().stream().mapToLong(it -> it).sum());
       centsAlone += isFresh && approvals == 1 ? moved : 0;
       assertThat(centsAlone).as("on one word").isLessThanOrEqualTo(100 * EUROS_ALONE);
     }
@@ -184,9 +191,12 @@ final class RandomPaymentsTest {
         Page.all(paging -> shop.operator("ann").outside(repair.id(), all, paging)).stream()
             .map(OutsideEffect::action)
             .toList();
-    return IntStream.range(firstAttempt, attempts.size())
-        .mapToObj(attempts::get)
-        .filter(it -> actions.contains(it.effect().action()))
+    return moved(
+        attempts.stream().skip(firstAttempt).filter(it -> actions.contains(it.effect().action())));
+  }
+
+  private static long moved(Stream<Attempt> sent) {
+    return sent
         .collect(Collectors.toMap(Attempt::reference, RandomPaymentsTest::centsOf, Long::sum))
         .values()
         .stream()

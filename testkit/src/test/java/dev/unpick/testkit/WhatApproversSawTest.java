@@ -13,6 +13,9 @@ import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Outcome;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Ruling;
+import dev.unpick.model.view.DecisionFilter;
+import dev.unpick.model.view.DecisionOrder;
+import dev.unpick.model.view.Paging;
 import dev.unpick.model.view.QuestionItem;
 import java.time.Duration;
 import java.util.List;
@@ -66,16 +69,84 @@ final class WhatApproversSawTest {
         .hasMessageContaining("Read it again");
   }
 
-  @Test
-  void aFollowUpThatNeedsASecondOperatorSaysSo() {
+  private RepairView waitForALargeFee() {
     unpick.receivers().behave(shop.label, _ -> Outcome.done("{\"fee\":1}"));
     shop.item("box", "EUR", 100);
     unpick.as("packer").set(shop.price, "box", 200L);
     shop.buy("cy", "box", "label");
     unpick.receivers().behave(shop.label, _ -> Outcome.done("{\"fee\":9001}"));
-    RepairView repair = shop.apply("ann", unpick.plan("packer"), null, null);
+    return shop.apply("ann", unpick.plan("packer"), null, euros(10));
+  }
 
-    repair = shop.apply("ann", repair, null, null);
+  @Test
+  void ofTwoLateApprovalsTheLowerHolds() {
+    RepairView repair = shop.apply("ann", waitForALargeFee(), null, euros(95));
+
+    repair = shop.apply("bob", repair, null, euros(100));
+
+    assertThat(repair.state()).isEqualTo(DONE);
+    assertThat(repair.moneyLimit()).isEqualTo(euros(95));
+  }
+
+  @Test
+  void aLateApprovalStaysVoidWhenItsAuthorIsUnblocked() {
+    RepairView repair = shop.apply("dee", waitForALargeFee(), null, euros(95));
+    unpick.revoke("dee");
+    unpick.unblock("dee");
+
+    assertThat(shop.apply("bob", repair, null, euros(95)).state()).isEqualTo(NEEDS_APPROVAL);
+  }
+
+  private DecisionOrder sendById() {
+    var open = shop.operator("ann").decisions(DecisionFilter.OPEN, Paging.first(1));
+    return DecisionOrder.of("send", "Checked", List.of(open.items().getFirst().id()));
+  }
+
+  private void sendWithNoMark() {
+    unpick.receivers().behave(shop.transfer, _ -> Outcome.refused("No"));
+    shop.buy("bob", "tea", "transfer");
+    unpick.receivers().behave(shop.transfer, _ -> Outcome.done(""));
+    var order = sendById();
+    assertThatThrownBy(() -> shop.operator("ann").decide(order))
+        .hasMessageContaining("until another");
+  }
+
+  @Test
+  void aWordWithNoMarkAgreesWithOneThatHasIt() {
+    sendWithNoMark();
+
+    shop.answer("bob", shop.onlyGroup(), "send");
+
+    assertThat(shop.cents(shop.transfer)).containsExactly(10_000L);
+  }
+
+  @Test
+  void andSecondsNoWordAboutALaterPayment() {
+    sendWithNoMark();
+    shop.apply("cy", shop.apply("bob", unpick.plan("bot"), null, null), null, null);
+
+    var order = sendById();
+
+    assertThatThrownBy(() -> shop.operator("bob").decide(order))
+        .hasMessageContaining("until another");
+  }
+
+  @Test
+  void whoeverHasAppliedAPlanWithItsAdditionsMayStopIt() {
+    RepairView plan = unpick.plan("bot");
+    undoThePrice(plan.id());
+    shop.apply("ann", unpick.await(plan, PLANNED), null, null);
+
+    stop("ann", plan);
+
+    assertThat(unpick.show(plan).state()).isEqualTo(RepairView.State.DISCARDED);
+  }
+
+  @Test
+  void aFollowUpThatNeedsASecondOperatorSaysSo() {
+    RepairView repair = waitForALargeFee();
+
+    repair = shop.apply("ann", repair, null, euros(95));
 
     assertThat(repair.orders().getLast().reason()).contains("two operators must apply it");
     assertThat(shop.cents(shop.transfer)).containsExactly(1L);

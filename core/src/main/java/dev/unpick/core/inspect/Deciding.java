@@ -32,6 +32,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns one order into verdicts for the coordinator, or into resolutions for outboxes. */
@@ -82,7 +83,7 @@ final class Deciding {
     var resolving = new Resolving(partitions, inbox, order, author);
     if (outside && ids != null && order.seen() == null) {
       // The outbox checks these itself, and also takes word about effects that are not parked.
-      return resolving.resolve(byPartition(ids), Map.of());
+      return resolving.resolve(byPartition(ids), marksOf(selection, ids, gathering));
     }
     List<Query.Open> chosen = ids == null ? ofGroup(selection) : named(selection, ids);
     if (outside && chosen.isEmpty()) {
@@ -91,9 +92,7 @@ final class Deciding {
     if (outside) {
       return resolving.resolve(
           byPartition(chosen.stream().map(Query.Open::id).toList()),
-          order.seen() == null
-              ? Map.of()
-              : chosen.stream().collect(Collectors.toMap(Query.Open::id, Query.Open::seen)));
+          chosen.stream().collect(Collectors.toMap(Query.Open::id, Query.Open::seen)));
     }
     return isBlindKeep(chosen) ? submit(List.of(), 0, this::needsSeen) : rule(selection, chosen);
   }
@@ -206,6 +205,15 @@ final class Deciding {
         seen == null
             || open.stream().allMatch(each -> seen.contains(inbox.viewer.seen(each.fingerprint())));
     return open.size() == distinct.size() && asShown ? open : List.of();
+  }
+
+  /** By id, what is asked about those effects that await a decision in a partition that is up. */
+  private Map<String, Long> marksOf(
+      Query.Selection selection, List<String> ids, Gathering gathering) {
+    return byPartition(ids.stream().distinct().toList()).values().stream()
+        .flatMap(own -> Stream.ofNullable(gathering.unlessSilent(() -> find(selection, own, null))))
+        .flatMap(List::stream)
+        .collect(Collectors.toMap(Query.Open::id, Query.Open::seen, (first, _) -> first));
   }
 
   private List<Query.Open> find(

@@ -32,11 +32,12 @@ record Resolving(
   private static final int MOST_IDS_ON_RECORD = 100;
 
   /** A question can change after it was read here, so its outbox is told which one was seen. */
-  Decided resolve(Map<Integer, List<String>> byPartition, Map<String, Long> seen) {
+  Decided resolve(Map<Integer, List<String>> byPartition, Map<String, Long> asked) {
+    Map<String, Long> seen = order.seen() == null ? Map.of() : asked;
     String answer = order.input() == null ? "" : Json.write(order.input());
     var shares = new TreeMap<>(byPartition);
     List<String> ids = shares.values().stream().flatMap(List::stream).toList();
-    requireEndorsed(ids, seen, shares.keySet(), answer);
+    requireEndorsed(ids, asked, shares.keySet(), answer);
     Set<Integer> done = Set.of();
     if (order.group() != null && !author.idempotencyKey().isEmpty()) {
       // Every holder notes the order, so that a retry takes none that have joined the group since.

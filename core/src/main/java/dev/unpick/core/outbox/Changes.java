@@ -36,6 +36,9 @@ record Changes(
     entry.wanted = after;
     entry.epoch = epoch;
     entry.holder = 0;
+    if (!Permits.hasBegun(entry)) {
+      reconciler.permits.end(entry);
+    }
     entry.askAgainIfLeft();
     entry.moved = "";
     if (before == null) {
@@ -66,8 +69,7 @@ record Changes(
     }
     return reconciler.family.offshootsOf(entry).stream()
         .filter(it -> it.isOfFailure() && !it.isRight() && (it.stage == Stage.PARKED || it.left))
-        .map(kinds::of)
-        .anyMatch(it -> it != null && it.kind().difference().isPresent());
+        .anyMatch(reconciler::isAdjustable);
   }
 
   void drafted(EffectId id, long repair) {

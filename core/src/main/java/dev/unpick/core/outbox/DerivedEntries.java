@@ -46,6 +46,25 @@ record DerivedEntries(OutboxStore book, Listings listings, Reconciler reconciler
     linked.question = report.question;
     listings.open(linked, repair, sent);
     reconciler.reconcile(linked, now);
+    if (!linked.isRight() && reconciler.isAdjustable(linked)) {
+      askBeforeNextStep(origin, now);
+    }
+  }
+
+  /** A step that has yet to leave rests on the adjustment that has failed. */
+  private void askBeforeNextStep(Entry origin, long now) {
+    if (origin.isRight()
+        || origin.left
+        || origin.question != null
+        || reconciler.carrierOf(origin).isUnderWay()) {
+      return;
+    }
+    origin.question = Cause.ASKED_BEFORE;
+    if (origin.operation == null) {
+      reconciler.reconcile(origin, now);
+    } else {
+      reconciler.abandon(origin, now);
+    }
   }
 
   /** Records a failure that concerns another effect by now. */

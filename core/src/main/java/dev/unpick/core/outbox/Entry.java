@@ -310,8 +310,16 @@ final class Entry {
     leftOld = false;
   }
 
-  /** The repair that its steps are charged to, or 0 for a plain live effect. */
+  /**
+   * The repair that its steps are charged to, or 0 for a plain live effect. One that is still on
+   * its way to the same goal has paid already.
+   */
   long payer() {
+    for (Listing listing : listings) {
+      if (listing.status == Status.PENDING && Objects.equals(listing.right, wanted)) {
+        return listing.repair;
+      }
+    }
     if (!listings.isEmpty()) {
       return listings.getLast().repair();
     }

@@ -203,6 +203,8 @@ final class EntryCodec {
       entry.claim = in.optional(Permits.Claim.CODEC.reader());
       entry.plans = in.list(Decoder::number);
       entry.given = effect(in);
+    } else if (entry.stage != Stage.SETTLED) {
+      entry.plans = List.of(Outbox.ANY_PLAN);
     }
     return entry;
   }

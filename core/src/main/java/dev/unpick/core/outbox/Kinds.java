@@ -1,5 +1,6 @@
 package dev.unpick.core.outbox;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.unpick.core.CodeInvocation;
 import dev.unpick.core.Settings;
 import dev.unpick.model.Catalog;
@@ -173,14 +174,32 @@ final class Kinds {
 
   /**
    * By currency, the money that moves when one effect takes the place of another. Sums cancel only
-   * within one kind and reference.
+   * within one kind and reference, and if nothing but the amount differs: any other member may name
+   * the payee.
    */
   Map<String, Sum> worthOf(Position action, Run.@Nullable Effect from, Run.@Nullable Effect to) {
     Amount before = from == null ? null : amountOf(action, from);
     Amount after = to == null ? null : amountOf(action, to);
-    return Review.haveTwoAddressees(from, to)
+    boolean isOther =
+        from != null
+            && to != null
+            && before != null
+            && differences(Results.parse(from.payload()), Results.parse(to.payload()))
+                > (before.equals(after) && !before.equals(Amount.UNKNOWN) ? 0 : 1);
+    return isOther || Review.haveTwoAddressees(from, to)
         ? Sum.byName(Stream.of(Amount.change(before, null), Amount.change(null, after)))
         : Amount.change(before, after);
+  }
+
+  private static long differences(JsonNode one, JsonNode other) {
+    if (!one.isObject() || !other.isObject()) {
+      return one.equals(other) ? 0 : 1;
+    }
+    return Stream.concat(one.properties().stream(), other.properties().stream())
+        .map(Map.Entry::getKey)
+        .distinct()
+        .mapToLong(name -> differences(one.path(name), other.path(name)))
+        .sum();
   }
 
   private <P extends Record> Amount amountOf(Catalog release, EffectKind<P> kind, String payload) {

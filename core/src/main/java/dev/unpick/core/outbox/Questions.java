@@ -210,7 +210,10 @@ final class Questions {
               "The right one has not been sent, and the wrong one was left standing";
           case null ->
               switch (carrier.stage) {
-                case HELD -> "Held until its action is final in repair " + carrier.holder;
+                case HELD ->
+                    carrier.holder >= Outbox.ANY_PLAN
+                        ? "Held while a plan is drafted"
+                        : "Held until its action is final in repair " + carrier.holder;
                 case GATHERING -> "Waiting for the repair's postings and follow-ups";
                 case AWAITING_TWINS -> "Waiting to see whether it has only moved to another action";
                 case WITHHELD -> "Withheld until its repair is approved";

@@ -67,7 +67,11 @@ record SumsAreExact(Application application, Replicas replicas) implements Check
         .filter(effect -> effect.kind().equals("posting"))
         .collect(
             Collectors.toMap(
-                effect -> List.of(effect.name(), effect.reference()),
+                effect ->
+                    List.of(
+                        effect.name(),
+                        effect.reference(),
+                        Json.read(effect.payload(), JsonNode.class).path("key")),
                 effect -> Json.read(effect.payload(), JsonNode.class).path("amount").asLong()));
   }
 

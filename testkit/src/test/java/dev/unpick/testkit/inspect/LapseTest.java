@@ -34,6 +34,8 @@ final class LapseTest {
     damage("later");
 
     runDays(45);
+    test.cluster().groups().forEach(Group::restart);
+    runDays(1);
 
     assertThat(Teashop.inspect(test).backlogs().troubles())
         .anyMatch(line -> line.contains("kept past its retention"));
@@ -43,6 +45,7 @@ final class LapseTest {
     assertThat(test.get(Teashop.NOTE, "1")).isNotEqualTo("costs 9900");
     runDays(1);
     assertThat(isRepairable("later")).isFalse();
+    assertThat(Teashop.inspect(test).backlogs().troubles()).isEmpty();
   }
 
   @Test
@@ -74,6 +77,9 @@ final class LapseTest {
     assertThat(attempts).hasValue(0);
     test.apply(plan);
     assertThat(test.get(Teashop.TOTAL, "1")).isEqualTo(110);
+    assertThat(test.receivers().standing(Teashop.INVOICE))
+        .hasSize(2)
+        .allMatch(it -> it.toString().contains("=110"));
   }
 
   @Test

@@ -1,0 +1,9 @@
+# Answers with and without `seen` never agreed
+
+**Found** by an outside check of the permits and approvals, by a model, on real nodes.
+
+**Cause.** The endorsement hashed only the marks that were passed.
+
+**Fix.** It hashes the questions as they are.
+
+**Test.** `WhatApproversSawTest.aWordWithNoMarkAgreesWithOneThatHasIt`.
