@@ -31,7 +31,10 @@ final class Board {
 
   /** Reads back to the oldest repair that was open, or to the newest that was known. */
   void refresh() {
-    long oldest = open().stream().mapToLong(RepairView::id).min().orElse(newestId());
+    refreshFrom(open().stream().mapToLong(RepairView::id).min().orElse(newestId()));
+  }
+
+  void refreshFrom(long oldest) {
     List<RepairView> page = UnpickClient.await(operator.list(Long.MAX_VALUE, PAGE));
     page.forEach(this::update);
     while (!page.isEmpty() && page.getLast().id() > oldest) {
@@ -57,11 +60,29 @@ final class Board {
       long first = firstSeenMicros.computeIfAbsent(repair.id(), _ -> Span.nowMicros());
       longestSeconds = Math.max(longestSeconds, Span.since(first).seconds());
     }
-    if (earlier != null && hasEnded(earlier) && earlier.state() != repair.state()) {
+    if (earlier != null && !mayFollow(earlier, repair)) {
       logbook.violation(
           Violation.LOST_ORDERS,
           "Repair %s was %s, and is %s".formatted(repair.id(), earlier.state(), repair.state()));
     }
+  }
+
+  /** An end stands. Only what a repair has caused since, past its limit, makes it wait again. */
+  private static boolean mayFollow(RepairView earlier, RepairView later) {
+    if (!hasEnded(earlier) && earlier.needed() == null) {
+      return true;
+    }
+    RepairView.State end = earlier.needed() == null ? earlier.state() : RepairView.State.DONE;
+    return later.doneMicros() == earlier.doneMicros()
+        && (later.state() == end || (end == RepairView.State.DONE && waitsAgain(earlier, later)));
+  }
+
+  private static boolean waitsAgain(RepairView earlier, RepairView later) {
+    RepairView.Total needed = later.needed();
+    return needed != null
+        && (earlier.needed() != null
+            || !needed.past(later.moneyLimit()).isEmpty()
+            || (later.outsideLimit() != null && needed.outside() > later.outsideLimit()));
   }
 
   /** The longest that any repair was seen to take, until its last compensation was answered. */

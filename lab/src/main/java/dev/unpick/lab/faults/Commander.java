@@ -109,7 +109,7 @@ final class Commander {
   boolean windDown() {
     return tolerating(
             () -> {
-              board.refresh();
+              board.refreshFrom(1); // One that had settled may wait again.
               board.anyIn(Stage.PLANNED).ifPresent(plan -> apply(plan, null));
             })
         && board.open().isEmpty();
