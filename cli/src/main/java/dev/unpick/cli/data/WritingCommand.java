@@ -44,9 +44,25 @@ abstract class WritingCommand extends SessionCommand {
   @Override
   final Written run(Terminal terminal, Connection connection, ReadLog reads) throws IOException {
     Request.Write request = request(connection).keyed(idempotencyKey);
+    if (receipts.isEmpty() && !forgetsReads()) {
+      try {
+        reads.requireWritable();
+      } catch (IOException e) {
+        throw new CommandFailure(
+            "Nothing was saved, since your reads cannot be noted (%s). Set XDG_STATE_HOME to a folder that you can write to, or give --cite or --forget-reads."
+                .formatted(e),
+            e);
+      }
+    }
     Saved saved = send(terminal, connection, request, reads);
     if (saved.receipt() != null) {
       remember(terminal, reads, sourceOf(request), saved.receipt());
+    } else { // So it was no query, and its reads were found sound.
+      try {
+        reads.accepted();
+      } catch (IOException e) {
+        terminal.warn("Your reads cannot be noted as sound: " + e);
+      }
     }
     terminal.say("Saved as action " + saved.action());
     if (saved.answer().isEmpty()) {
@@ -82,7 +98,7 @@ abstract class WritingCommand extends SessionCommand {
       if (refused.problem() == Problem.STALE_RECEIPT) {
         reads.refused();
         throw new CommandFailure(
-            "%s (stale-receipt)\nNothing was saved. Get again what this write is based on, and reconsider it. To drop all your earlier reads, give that command --forget-reads."
+            "%s (stale-receipt)\nNothing was saved. Repeat each read that this write is based on, and reconsider it. To drop all your earlier reads, give that command --forget-reads."
                 .formatted(refused.getMessage()),
             refused);
       }

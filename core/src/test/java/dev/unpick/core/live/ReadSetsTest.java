@@ -24,7 +24,7 @@ class ReadSetsTest {
   private long now;
 
   @Test
-  void everyReadReachesANewLeader_alsoThoseThatShowedTheSame() {
+  void theFirstAndLastOfEqualReadsReachANewLeader() {
     List<Read> reads = List.of(read("t", "tea"), read("t", "tea"), read("t", "tea"));
     read("t2", "jam");
 
@@ -32,7 +32,7 @@ class ReadSetsTest {
     staging = new Staging(store, 2, 64);
     sets = new ReadSets(staging);
 
-    assertThat(list("t")).containsExactlyInAnyOrderElementsOf(reads);
+    assertThat(list("t")).containsExactlyInAnyOrder(reads.getFirst(), reads.getLast());
   }
 
   @Test
@@ -64,6 +64,24 @@ class ReadSetsTest {
     now += TimeUnit.DAYS.toMicros(30);
     read("fourth", "tea");
     assertThat(list("idle")).isEmpty();
+  }
+
+  @Test
+  void aRestoreLeavesOneGapInEveryTask_alsoInOneThatItHasLostWhole() {
+    Read kept = read("known", "tea");
+    long restored = ++now;
+
+    for (String task : List.of("known", "lost")) {
+      sets.submit(new ReadSetCommand.ListReads(task), restored, now);
+      assertThat(list(task)).contains(Read.GAP);
+      sets.submit(new ReadSetCommand.MarkStale(task, List.of(Read.GAP.id())), restored, now);
+      sets.submit(
+          new ReadSetCommand.DropStale(task, Set.of(Read.GAP.source()), Cells.ALL), restored, now);
+      sets.submit(new ReadSetCommand.ListReads(task), restored, now);
+    }
+
+    assertThat(list("known")).containsExactly(kept);
+    assertThat(list("lost")).isEmpty();
   }
 
   private Read read(String task, String key) {
