@@ -7,3 +7,4 @@
 - **Test.** `ForgetfulNodesSimulationTest.aDeadNodeAndANewOrOldDiskElectNoOldLog`, and the random `noOldLogServesWhicheverNodesComeBack`.
 - **Cost.** A group with a majority of empty or copied disks now waits for `unpick replica resume`, unless all are copies. Tests that had such a group go on by itself now give that order, and keep their checks.
 - **What it broke.** A restore of two nodes of three halted, since marks left on those machines made their folders count as copies. `RestoreTest.aReplacedMachineLearnsOfTheRestoreFromItsPeers` showed that.
+- **A script that changed.** N14's restores one folder of three. It now needs a resume, and is right with one.

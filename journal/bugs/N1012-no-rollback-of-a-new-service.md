@@ -3,5 +3,5 @@
 - **Found by.** An outside check of the tools for nodes, by a model.
 - **How it showed.** The earlier jars were refused both with and without the service.
 - **Cause.** `LayoutRecord` bound a node to services that had never started.
-- **Fix.** Services at the end may be dropped if the node has a topology, and neither that nor its own notes say that they have run.
-- **Test.** `RollingDeployTest.aServiceThatNeverStartedCanBeDroppedAgain`.
+- **State.** Open. A fix let services at the end be dropped if they had never run. It was undone, since it caused [N2093](N2093-rollback-stops-nodes-starting.md). A sound one must also stop the service from being founded.
+- **Test.** `RollingDeployTest.aServiceThatNeverStartedCanBeDroppedAgain`, expected to fail.

@@ -35,7 +35,7 @@ class CopiedFoldersTest {
     tar("-xf ../backup.tar");
 
     try (var cluster = new StoredCluster(folder, false)) {
-      assertThat(cluster.neededResume).isEqualTo(!copied.contains("n1"));
+      assertThat(cluster.takeNeededResume()).isEqualTo(!copied.contains("n1"));
       assertThat(cluster.read("shop", "items", "tea", "grams").asLong()).isEqualTo(2);
       cluster.awaitSettled(cluster.revoke("bot", true));
       assertThat(cluster.read("shop", "items", "tea", "grams").asLong()).isEqualTo(1);

@@ -425,10 +425,8 @@ class KeptCodeTest {
               ClusterFile.parse(
                   own.file(), own.source().replace("\"0\"", "\"" + fee + "\"").getBytes(UTF_8));
       Rollout rollout = rolloutOfAFee(own, node);
-      var withdrawn = new ArrayList<Rollout>();
 
-      new LocalRollout(own, node)
-          .keepUp(ClusterTopology.NONE.withRollout(rollout), () -> {}, withdrawn::add);
+      new LocalRollout(own, node).keepUp(ClusterTopology.NONE.withRollout(rollout), () -> {});
       assertThat(Fingerprint.of(new LocalRollout(own, node).started().jars()))
           .isEqualTo(rollout.release());
 
@@ -441,10 +439,10 @@ class KeptCodeTest {
 
       Cluster edited = withFee.apply(70);
       var later = new LocalRollout(edited, node);
-      later.keepUp(ClusterTopology.NONE.withRollout(rollout), () -> {}, withdrawn::add);
-      later.keepUp(ClusterTopology.NONE, () -> {}, withdrawn::add);
+      later.keepUp(ClusterTopology.NONE.withRollout(rollout), () -> {});
+      assertThat(later.code().stage()).isEqualTo(NodeReport.Stage.OVERRIDDEN);
+      later.keepUp(ClusterTopology.NONE, () -> {});
       assertThat(later.started()).isEqualTo(edited);
-      assertThat(withdrawn).containsExactly(rollout);
       assertThat(new LocalRollout(own, node).started()).isEqualTo(own);
     }
   }
@@ -457,12 +455,20 @@ class KeptCodeTest {
       Rollout rollout = rolloutOfAFee(shop.cluster, node);
       Files.delete(folder.resolve("classes/added"));
       new LocalRollout(shop.cluster, node)
-          .keepUp(ClusterTopology.NONE.withRollout(rollout), () -> {}, _ -> {});
+          .keepUp(ClusterTopology.NONE.withRollout(rollout), () -> {});
 
       Cluster copied = ClusterFile.parse(shop.cluster.file(), rollout.file().getBytes(UTF_8));
 
+      Files.createFile(folder.resolve("new.jar"));
+      String longer =
+          Files.readString(shop.cluster.file())
+              .replace("jars: [", "jars: [{path: new.jar, settings: {a: b}}, ");
+      Cluster shifted = ClusterFile.parse(shop.cluster.file(), longer.getBytes(UTF_8));
+
+      assertThatThrownBy(() -> new LocalRollout(shifted, node))
+          .hasMessageContaining("still has the jar with");
       assertThatThrownBy(() -> new LocalRollout(copied, node))
-          .hasMessageContaining("code of jar 1 from before");
+          .hasMessageContaining("still has the jar with");
     }
   }
 
@@ -473,7 +479,7 @@ class KeptCodeTest {
       var proposal = new ClusterTopology.Proposal(rolloutOfAFee(shop.cluster, node), Map.of());
       var local = new LocalRollout(shop.cluster, node);
 
-      local.keepUp(ClusterTopology.NONE.withProposal(proposal), () -> {}, _ -> {});
+      local.keepUp(ClusterTopology.NONE.withProposal(proposal), () -> {});
 
       assertThat(local.code().stage()).isEqualTo(NodeReport.Stage.READY);
       assertThat(new LocalRollout(shop.cluster, node).started()).isEqualTo(shop.cluster);
@@ -487,7 +493,7 @@ class KeptCodeTest {
       var topology = ClusterTopology.NONE.withRollout(rolloutOfAFee(shop.cluster, node));
       var local = new LocalRollout(shop.cluster, node);
 
-      local.keepUp(topology, () -> {}, _ -> {});
+      local.keepUp(topology, () -> {});
 
       assertThat(local.hasMissed(topology)).isTrue();
       assertThat(CompletableFuture.runAsync(local::awaitRestart))

@@ -3,15 +3,20 @@ package dev.unpick.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.unpick.model.topology.ClusterTopology;
 import dev.unpick.model.topology.Member;
+import dev.unpick.model.topology.Rollout;
 import dev.unpick.node.auth.Role;
 import dev.unpick.node.config.NodeSpec;
 import dev.unpick.node.config.TopologyCache;
 import dev.unpick.node.local.Joining;
+import dev.unpick.node.local.LocalCluster;
+import dev.unpick.node.topology.NodeOrders;
 import dev.unpick.testsupport.Ports;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.function.BiFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -61,6 +66,8 @@ class NodeOrdersTest {
       order(shop, "n2/remove", "key");
 
       assertThat(shop.awaitAnswer(1, "/v1/nodes", "removed")).contains("unavailable");
+      var local = new LocalCluster(shop.cluster);
+      StoredCluster.await("up and restart to leave it out", () -> local.members().size() == 1);
     }
   }
 
@@ -96,6 +103,16 @@ class NodeOrdersTest {
       assertThatThrownBy(with.apply(port + 2, null)::join).hasMessageContaining("--port " + port);
       assertThatThrownBy(with.apply(port, "b")::join).hasMessageContaining("--zone");
     }
+  }
+
+  @Test
+  void aRefusalOfADeploymentGoesWithItsNode() {
+    var node = new Member("j", "host", 1, 2, "", false, Member.Origin.JOINED, Member.State.ACTIVE);
+    var refused = new ClusterTopology.Proposal(new Rollout(1, 1, ""), Map.of("j", "No token"));
+    ClusterTopology topology = ClusterTopology.NONE.withNode(node).withProposal(refused);
+
+    assertThat(NodeOrders.setState(topology, "j", Member.State.REMOVING, _ -> false).proposal())
+        .isNull();
   }
 
   private ShopCluster twoNodes() throws Exception {

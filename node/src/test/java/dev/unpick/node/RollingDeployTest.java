@@ -1,12 +1,15 @@
 package dev.unpick.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.unpick.node.auth.Role;
+import dev.unpick.node.config.ClusterFile;
 import dev.unpick.node.config.LayoutRecord;
 import dev.unpick.node.config.TopologyCache;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
+import dev.unpick.testsupport.KnownBug;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -110,10 +113,12 @@ class RollingDeployTest {
       shop.restart("n3", services);
 
       Files.writeString(file, first);
-      shop.restart("n3", Shop.SERVICES);
+      var earlier = ClusterFile.read(file);
 
-      shop.onceHealthy();
-      assertThat(LayoutRecord.readFrom(data).services()).hasSize(2);
+      KnownBug.stillBreaks(
+          () ->
+              assertThatCode(() -> LayoutRecord.verify(earlier, earlier.nodeOrThrow("n3")))
+                  .doesNotThrowAnyException());
     }
   }
 }

@@ -37,8 +37,7 @@ final class StoredCluster implements AutoCloseable {
   final UnpickClient client;
   final Operator operator;
 
-  /** Whether some group started only with a resume. */
-  boolean neededResume;
+  private boolean neededResume;
 
   final ShopCluster setUp;
   private final List<Node> nodes = new ArrayList<>();
@@ -68,6 +67,13 @@ final class StoredCluster implements AutoCloseable {
     client = setUp.client();
     operator = client.operator(setUp.token("admin", Role.OPERATOR));
     await("leaders", this::isLed);
+  }
+
+  /** Whether some group started only with a resume. Closing fails if nobody asked about that. */
+  boolean takeNeededResume() {
+    boolean needed = neededResume;
+    neededResume = false;
+    return needed;
   }
 
   private boolean isLed() {
@@ -198,6 +204,9 @@ final class StoredCluster implements AutoCloseable {
     nodes.parallelStream().forEach(Node::close);
     setUp.close();
     carrier.stop(0);
+    if (neededResume) {
+      throw new AssertionError("A group started only with a resume");
+    }
   }
 
   void noteToken(String principal, String reason) {

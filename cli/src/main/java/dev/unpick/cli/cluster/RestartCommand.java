@@ -53,7 +53,7 @@ public final class RestartCommand extends ConnectedCommand {
     local.checkLayout();
     StartCache.prepare(terminal::progress);
     List<LocalNode> nodes =
-        names.isEmpty() ? local.nodes() : names.stream().map(local::node).toList();
+        names.isEmpty() ? local.members() : names.stream().map(local::node).toList();
     var restarted = new ArrayList<Restarted>();
     // Those that are down go first, since the others cannot be spared until they are back. They go
     // together, since a new group waits for all of its nodes.

@@ -34,6 +34,8 @@ public record NodeReport(
 
   /** A node that is ready has checked the rollout, and takes it up when it next starts. */
   public enum Stage {
+    /** The machine's own files have changed since, and it runs those. */
+    OVERRIDDEN,
     FETCHING,
     REFUSED,
     READY,

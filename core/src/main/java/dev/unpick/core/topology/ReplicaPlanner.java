@@ -79,7 +79,11 @@ public final class ReplicaPlanner {
                 .orElseGet(() -> withRunningGroups(given, round)),
             round);
     failures.observe(topology, round, elapsedMillis);
-    restarts = new RestartPlanner(topology, round, failures).plan(restarts);
+    var restarter = new RestartPlanner(topology, round, failures);
+    restarts = restarter.plan(restarts);
+    if (restarter.isOverriddenEverywhere()) {
+      topology = topology.withRollout(null);
+    }
     topology = RestartPlanner.decideProposal(topology, restarts);
     emptied = emptied(topology, round);
     weights.observe(topology.groups().keySet(), round, elapsedMillis);

@@ -38,6 +38,7 @@ final class RestartPlanner {
               : (last.serial() == rollout.serial() ? last.waiting().get(node.name()) : fetching);
       if (code != null
           && code.stage() != NodeReport.Stage.RUNNING
+          && code.stage() != NodeReport.Stage.OVERRIDDEN
           && node.state() != Member.State.REMOVED
           && (!failures.isDead(node.name())
               || (last.serial() == rollout.serial() && node.name().equals(last.now())))) {
@@ -77,6 +78,19 @@ final class RestartPlanner {
     return checks.waiting().values().stream().allMatch(it -> it.stage() == NodeReport.Stage.READY)
         ? topology.withRollout(proposed).withProposal(null)
         : topology;
+  }
+
+  /** A node with a new disk takes the rollout up for as long as any other may be running it. */
+  boolean isOverriddenEverywhere() {
+    Rollout rollout = topology.rollout();
+    if (rollout == null) {
+      return false;
+    }
+    var overridden = new NodeReport.Code(rollout.serial(), NodeReport.Stage.OVERRIDDEN, null);
+    return topology.nodes().stream()
+        .filter(node -> node.state() != Member.State.REMOVED && !failures.isDead(node.name()))
+        .allMatch(
+            node -> round.of(node.name()) instanceof NodeReport it && it.code().equals(overridden));
   }
 
   private boolean isReady(String node) {

@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -45,7 +44,7 @@ public record LayoutRecord(
     if (Files.exists(file)) {
       String text = read(file);
       try {
-        Json.read(text, LayoutRecord.class).withoutAbandoned(cluster, node).admit(cluster, node);
+        Json.read(text, LayoutRecord.class).admit(cluster, node);
       } catch (IllegalArgumentException e) {
         throw new IllegalArgumentException(
             "%s does not fit %s: %s".formatted(cluster.file(), file, e.getMessage()), e);
@@ -230,27 +229,6 @@ public record LayoutRecord(
         services.stream()
             .map(it -> it.name() + " (" + it.partitions() + ")")
             .collect(joining(", ")));
-  }
-
-  /** Services at the end that never started may be dropped, as when their deployment has failed. */
-  private LayoutRecord withoutAbandoned(Cluster next, NodeSpec self) {
-    int kept = next.groups().size();
-    if (kept >= replicas.size() || next.services().size() >= services.size()) {
-      return this;
-    }
-    Set<Integer> running = TopologyCache.read(self.data()).groups().keySet();
-    boolean mayHaveRun =
-        running.isEmpty()
-            || IntStream.range(kept, replicas.size())
-                .anyMatch(it -> running.contains(it) || Files.exists(foundedFile(self.data(), it)));
-    return mayHaveRun
-        ? this
-        : new LayoutRecord(
-            format,
-            cluster,
-            node,
-            services.subList(0, next.services().size()),
-            replicas.subList(0, kept));
   }
 
   private void admit(Cluster next, NodeSpec self) {

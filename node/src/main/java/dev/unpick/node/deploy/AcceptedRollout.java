@@ -58,7 +58,9 @@ public record AcceptedRollout(
     for (int index = 0; index < cluster.jars().size(); index++) {
       Cluster.Jar jar = cluster.jars().get(index);
       String name = "jar " + (index + 1);
-      pieces.put("code of " + name, Fingerprint.of(List.of(new Cluster.Jar(jar.path(), Map.of()))));
+      // By its contents, since its place in the list can change.
+      long code = Fingerprint.of(List.of(new Cluster.Jar(jar.path(), Map.of())));
+      pieces.put("jar with the checksum " + Long.toHexString(code), code);
       pieces.put("settings of " + name, Hashes.of(0, Json.write(new TreeMap<>(jar.settings()))));
     }
     pieces.put("declarations", Hashes.of(0, Json.write(Declarations.ofRelease(cluster.jars()))));

@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -141,8 +140,8 @@ public final class LocalRollout {
   }
 
   /** Once a second. Returns whether {@link #file} may have changed. */
-  public synchronized boolean keepUp(
-      ClusterTopology topology, Runnable fetchCode, Consumer<Rollout> withdraw) throws IOException {
+  public synchronized boolean keepUp(ClusterTopology topology, Runnable fetchCode)
+      throws IOException {
     Rollout wanted = topology.latestRollout();
     if (wanted == null) {
       if (outdated != null) {
@@ -156,7 +155,7 @@ public final class LocalRollout {
       if (topology.awaitsChecks() && !hasMissed(topology)) {
         checkedInTime.add(wanted.serial());
       }
-      examine(wanted, fetchCode, withdraw);
+      examine(wanted, fetchCode);
     }
     if (topology.awaitsChecks() || wanted.serial() != code.serial()) {
       return false;
@@ -169,8 +168,7 @@ public final class LocalRollout {
     return changed;
   }
 
-  private void examine(Rollout wanted, Runnable fetchCode, Consumer<Rollout> withdraw)
-      throws IOException {
+  private void examine(Rollout wanted, Runnable fetchCode) throws IOException {
     if (!Files.exists(kept.fileOf(wanted.release()))) {
       code = new NodeReport.Code(wanted.serial(), NodeReport.Stage.FETCHING, null);
       fetchCode.run();
@@ -180,8 +178,7 @@ public final class LocalRollout {
       if (AcceptedRollout.contentsOf(unpack(wanted)).equals(runningContents)) {
         code = new NodeReport.Code(wanted.serial(), NodeReport.Stage.RUNNING, null);
       } else if (wanted.equals(outdated)) {
-        // Otherwise a node with an empty disk would go back to it.
-        withdraw.accept(wanted);
+        code = new NodeReport.Code(wanted.serial(), NodeReport.Stage.OVERRIDDEN, null);
       } else {
         check(wanted);
         code = new NodeReport.Code(wanted.serial(), NodeReport.Stage.READY, null);

@@ -51,7 +51,10 @@ public final class NodeOrders {
                 .formatted(name, group.replicas().size(), left));
       }
     }
-    return next;
+    ClusterTopology.Proposal last = next.proposal();
+    return state == Member.State.REMOVING && last != null && last.refusals().containsKey(name)
+        ? next.withProposal(null)
+        : next;
   }
 
   /** A node that is there already, at the same address, may join again. */

@@ -37,15 +37,33 @@ class FoundersTest {
     assertThat(Founders.mayFound(data)).isFalse();
   }
 
-  private void createSecrets() throws IOException {
+  @Test
+  void aNodeThatIsAddedBeforeTheFirstStartGetsOneToo() throws IOException {
+    createSecrets();
+    createSecrets(", {name: b, data: two, port: 7102}");
+
+    assertThat(Founders.mayFound(folder.resolve("two"))).isTrue();
+  }
+
+  @Test
+  void aClusterOnSeveralMachinesGetsNone() throws IOException {
+    createSecrets(", {name: b, host: 192.0.2.1, port: 7100}");
+
+    assertThat(Founders.mayFound(folder.resolve("one"))).isFalse();
+  }
+
+  private void createSecrets(String... moreNodes) throws IOException {
     String text =
         """
         name: lone
         replicas: 1
         services: [{name: any}]
-        nodes: [{name: a, data: one, port: 7100}]
-        """;
+        nodes: [{name: a, data: one, port: 7100}%s]
+        """
+            .formatted(String.join("", moreNodes));
     Path file = Files.writeString(folder.resolve("cluster.yaml"), text);
-    new LocalCluster(ClusterFile.read(file)).createSecrets();
+    var local = new LocalCluster(ClusterFile.read(file));
+    KeyRing.createIfMissing(local.cluster().secrets());
+    local.permitFounding();
   }
 }

@@ -104,7 +104,9 @@ class ResumeSimulationTest extends SimulatedGroup {
         }
       }
     }
-    resumeIfTooManyForgot();
+    if (resumeIfTooManyForgot()) {
+      assertThat(running).as("the nodes, of which one lacks its copy").contains(lacking);
+    }
     finishMove();
     assertThat(leader().state).startsWith(before.toArray(String[]::new));
   }
