@@ -8,3 +8,4 @@
 - **Cost.** A group with a majority of empty or copied disks now waits for `unpick replica resume`, unless all are copies. Tests that had such a group go on by itself now give that order, and keep their checks.
 - **What it broke.** A restore of two nodes of three halted, since marks left on those machines made their folders count as copies. `RestoreTest.aReplacedMachineLearnsOfTheRestoreFromItsPeers` showed that.
 - **A script that changed.** N14's restores one folder of three. It now needs a resume, and is right with one.
+- **And a race.** A group of copies halted if one became current before the others had heard it. A copy now counts as one until it has had a leader. `ResumeSimulationTest.aBackupFromAnyStepOfAMoveRestoresAllThatItHad` shows that.

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param learner whether its log has it as a newcomer that does not vote yet
  * @param hasRun whether its node knows that the group has run, here or elsewhere
  * @param restored whether its folder was found copied, rolled back or half refilled, and has not
- *     been current since
+ *     been current under a leader since
  * @param waitingFor while its disk is unproven, the nodes that it has not heard from
  */
 public record LogStatus(

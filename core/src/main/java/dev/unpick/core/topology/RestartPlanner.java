@@ -6,6 +6,7 @@ import dev.unpick.model.topology.Member;
 import dev.unpick.model.topology.Rollout;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /**
@@ -89,8 +90,8 @@ final class RestartPlanner {
     var overridden = new NodeReport.Code(rollout.serial(), NodeReport.Stage.OVERRIDDEN, null);
     return topology.nodes().stream()
         .filter(node -> node.state() != Member.State.REMOVED && !failures.isDead(node.name()))
-        .allMatch(
-            node -> round.of(node.name()) instanceof NodeReport it && it.code().equals(overridden));
+        .map(node -> Optional.ofNullable(round.of(node.name())).map(NodeReport::code))
+        .allMatch(Optional.of(overridden)::equals);
   }
 
   private boolean isReady(String node) {

@@ -249,7 +249,7 @@ final class RaftGroup implements ReplicatedLog {
         seen.changingMembers(),
         seen.learner(),
         where.hasRun(),
-        disk.isRestored(),
+        prover.isCopy(),
         seen.waitingFor());
   }
 
@@ -444,7 +444,7 @@ final class RaftGroup implements ReplicatedLog {
         consensus.isChangingMembers(),
         consensus.members().learners().contains(host.self()),
         where.hasRun(),
-        disk.isRestored(),
+        prover.isCopy(),
         gate.waitingFor());
   }
 
