@@ -2,6 +2,7 @@ package dev.unpick.attach.undo;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.unpick.attach.journal.Commit;
 import dev.unpick.attach.journal.Journal;
 import dev.unpick.attach.journal.Packer;
 import dev.unpick.attach.setup.Sessions;
@@ -16,6 +17,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -123,14 +125,16 @@ public final class Undoer {
     }
     long newsBefore = newsNanos;
     boolean quiet = isOlder(newsNanos, lull);
-    List<Unit> due =
-        units.descendingMap().values().stream()
-            .filter(
-                unit -> quiet ? unit.stoppedAt < succeeded : unit.stoppedAt < 0 && unit.isWhole())
-            .sorted(
-                Comparator.comparingLong(
-                    unit -> unit.any().ends() ? 0 : unit.any().what().number()))
-            .toList();
+    var due = new ArrayList<Unit>();
+    for (Unit unit : units.descendingMap().values()) {
+      boolean ready = quiet ? unit.stoppedAt < succeeded : unit.stoppedAt < 0 && unit.isWhole();
+      if (ready && leavesAPart(unit)) {
+        unit.obstacle = "It waits for the other parts of its transaction to be sent";
+      } else if (ready) {
+        due.add(unit);
+      }
+    }
+    due.sort(Comparator.comparingLong(unit -> unit.any().ends() ? 0 : unit.any().what().number()));
     if (!due.isEmpty()) {
       carryOut(due);
     }
@@ -147,6 +151,32 @@ public final class Undoer {
     }
     sql.connection().commit();
     return news || !outcomes.isEmpty();
+  }
+
+  /** Whether it would undo some of a transaction, and let the rest stand. */
+  private boolean leavesAPart(Unit unit) throws SQLException {
+    var isLast = new HashMap<Long, Boolean>();
+    for (Synced.Step step : unit.steps.values()) {
+      if (step.ends() && step.what().as() == null) {
+        isLast.put(step.what().number(), step.what().last());
+      }
+    }
+    long first = unitOf(unit.any());
+    boolean whole = isLast.isEmpty();
+    for (long number = first; !whole && number < first + PARTS_PER_UNDO; number++) {
+      if (isLast.containsKey(number)) {
+        whole = isLast.getOrDefault(number, false);
+      } else if (sql.number(
+              "select count(*) from unpick.rulings where number = ? and cancelled", number)
+          == 0) {
+        return true;
+      } else {
+        whole =
+            new Journal(sql, packer.layouts())
+                .from(number).stream().limit(1).allMatch(Commit::last);
+      }
+    }
+    return false;
   }
 
   private static boolean isOlder(long nanos, Duration age) {

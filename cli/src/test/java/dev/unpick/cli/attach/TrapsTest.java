@@ -269,4 +269,21 @@ class TrapsTest extends OnPostgres {
     assertThat(shop.rows("parts")).containsExactly("(1,a)");
     assertThat(shop.refusals()).singleElement().asString().contains("rest has been dropped");
   }
+
+  @Test
+  void sendingOnePartOfARefusedUndoLeavesNoHalf() throws Exception {
+    attach(
+        "create table n (id int primary key, v int unique); insert into n select i, i from"
+            + " generate_series(1, 1500) i");
+    shop.as("bot", "update n set v = -v");
+    shop.as("clerk", "insert into n values (0, 1)");
+    shop.revoke("bot");
+    shop.as("clerk", "delete from n where id = 0");
+
+    shop.decide("send", shop.asked("refused").getFirst(), "");
+    assertThat(shop.admin.number("select count(*) from n where v > 0")).isZero();
+
+    shop.decide("send", shop.asked("refused").getFirst(), "");
+    assertThat(shop.admin.number("select count(*) from n where v > 0")).isEqualTo(1500);
+  }
 }
