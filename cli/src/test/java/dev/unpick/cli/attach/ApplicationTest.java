@@ -65,7 +65,10 @@ class ApplicationTest extends OnPostgres {
             create schema tools; grant usage on schema tools to public; set search_path = public, tools;
             create function tools.top() returns int language sql immutable return 1000;
             create function sane(n numeric) returns boolean language sql immutable as 'select n < top()';
-            alter table items add check (sane(price)); create index on items (sane(price));
+            alter table items add check (sane(price));
+            -- From 17 on, PostgreSQL itself cannot build such an index.
+            do $$ begin if current_setting('server_version_num')::int < 170000 then
+              create index on items (sane(price)); end if; end $$;
             create function concat(items) returns text language sql return 'planted';
             """);
     shop.as("bot", "set search_path = public, tools", BAD_PRICE);
