@@ -18,14 +18,14 @@ function apply({ repair, actions, outsideCount: planned }) {
     value: outsideCount + Math.floor(outsideCount / 10) + 20,
   });
   const money = moneyLimit(repair);
-  const raises = repair.state === "needs-approval";
+  const raises = repair.state === "needs-approval" && !repair.draft;
   const body = [
     h(
       "p",
       {},
       raises
         ? `This lets ${plural(outsideCount, "outside effect")} go out, which cannot be called back.`
-        : `This undoes ${plural(actions.undone, "action")} and re-executes ${count(actions.reExecuted)}. It sends or compensates ${plural(outsideCount, "outside effect")}, which cannot be called back. Live traffic goes on.`,
+        : `This undoes ${plural(actions.undone, "action")} and re-executes ${count(actions.reExecuted)}. It puts ${plural(actions.awaitingDecision, "action")} to a decision. It sends or compensates ${plural(outsideCount, "outside effect")}, which cannot be called back. Live traffic goes on.`,
     ),
     field("Most outside effects", limit, "If the repair outgrows this, its effects wait and it asks again."),
     money.elements,
@@ -71,7 +71,7 @@ function stop(repair) {
   const body = h(
     "p",
     {},
-    "No more of its outside effects go out. If it has begun to publish, it finishes that, and a new repair then takes its changes back. Decisions to replace stand.",
+    "No more of its outside effects go out. If it has begun to publish, it finishes that, and a new repair then takes its changes back, and its decisions too.",
     staysBlocked(repair),
   );
   confirmWithReason({ title: `Stop repair ${repair.id}`, body, verb: "Stop" }, (reason, key) =>
@@ -127,7 +127,7 @@ export function commands(state, approved, principals, verdicts, held, latest) {
       !isAutomatic(repair) && !isTakeBack(repair) && button("button", "Stop…", () => stop(repair)),
       state === "needs-approval" &&
         !held &&
-        button("button.primary", "Approve the effects…", () => apply(latest())),
+        button("button.primary", repair.draft ? "Apply plan…" : "Approve the effects…", () => apply(latest())),
     ];
   const choices = principals.length > 4 ? [] : principals.map((name) => [name]);
   if (principals.length > 1) choices.push(principals);

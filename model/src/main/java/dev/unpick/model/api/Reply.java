@@ -27,6 +27,7 @@ public sealed interface Reply
         Reply.Subscriptions,
         Reply.Restored,
         Reply.Accepted,
+        Reply.PartlyResolved,
         Query.Answer {
   /**
    * A saved action.
@@ -47,7 +48,7 @@ public sealed interface Reply
    * A request or an order that was not carried out.
    *
    * @param action set if the refusal was recorded
-   * @param receipt for a rejected query, once the node that answers its sender has signed one
+   * @param receipt for a rejected query. It is JSON until the node that answers its sender signs it
    */
   record Refused(
       Problem problem,
@@ -87,6 +88,9 @@ public sealed interface Reply
 
   /** A command with nothing to tell has been saved. */
   record Accepted() implements Reply {}
+
+  /** Only so many of an order's first effects fitted into one batch. */
+  record PartlyResolved(int taken) implements Reply {}
 
   static Refused refuse(Problem problem, String detail) {
     return new Refused(problem, detail, null);

@@ -2,6 +2,7 @@ package dev.unpick.node.mcp;
 
 import dev.unpick.client.RefusedException;
 import dev.unpick.core.live.ReadSets;
+import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.ReadSetCommand.Read;
 import java.util.List;
@@ -9,6 +10,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Bounds the bytes of all tasks' reads that one node holds at a time. Thread-safe. */
 final class ReadsInMemory {
@@ -17,36 +19,73 @@ final class ReadsInMemory {
 
   static final int LARGEST = COPIES * ReadSets.MAX_BYTES;
 
+  private static final int READS_AT_ONCE = 16;
   private static final int PATIENCE_SECONDS = 8;
+
+  /** Principals share these by their hashes, so a crowd of them costs no table. */
+  private static final int LINES = 1024;
 
   private final Semaphore bytes;
 
+  /** One principal, with its delegates, has at most half of the room. */
+  private final List<Semaphore> lines;
+
+  /** For each principal and group, so that no outage holds up other reads. */
+  private final List<Semaphore> readers =
+      Stream.generate(() -> new Semaphore(READS_AT_ONCE, true)).limit(LINES).toList();
+
   ReadsInMemory(long share) {
-    bytes = new Semaphore(Math.clamp(share, 2 * LARGEST, Integer.MAX_VALUE), true);
+    int most = Math.clamp(share, 3 * LARGEST, Integer.MAX_VALUE);
+    bytes = new Semaphore(most, true);
+    lines = Stream.generate(() -> new Semaphore(most / 2, true)).limit(LINES).toList();
   }
 
   /** A set's size is known only once it has come, so room for the largest is taken first. */
-  <T> T using(Supplier<List<Read>> fetch, Function<List<Read>, T> use) {
-    awaitRoom();
-    int held = LARGEST;
-    try {
+  <T> T using(String principal, Supplier<List<Read>> fetch, Function<List<Read>, T> use) {
+    try (var own =
+            new Room(
+                lines.get(Math.floorMod(Caller.rootOf(principal).hashCode(), LINES)), LARGEST);
+        var shared = new Room(bytes, LARGEST)) {
       List<Read> reads = fetch.get();
-      held = Math.clamp(COPIES * reads.stream().mapToLong(Read::bytes).sum(), 0, LARGEST);
-      bytes.release(LARGEST - held);
+      int needed = Math.clamp(COPIES * reads.stream().mapToLong(Read::bytes).sum(), 0, LARGEST);
+      own.keep(needed);
+      shared.keep(needed);
       return use.apply(reads);
-    } finally {
-      bytes.release(held);
     }
   }
 
-  private void awaitRoom() {
-    try {
-      if (bytes.tryAcquire(LARGEST, PATIENCE_SECONDS, TimeUnit.SECONDS)) {
-        return;
-      }
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
+  <T> T reading(String principal, int group, Supplier<T> read) {
+    int line = Math.floorMod(Caller.rootOf(principal).hashCode() + group, LINES);
+    try (var _ = new Room(readers.get(line), 1)) {
+      return read.get();
     }
-    throw new RefusedException(Problem.OVERLOADED, "Too many reads are being cited here at once");
+  }
+
+  private static final class Room implements AutoCloseable {
+    private final Semaphore from;
+    private int held;
+
+    Room(Semaphore from, int wanted) {
+      held = wanted;
+      this.from = from;
+      try {
+        if (from.tryAcquire(wanted, PATIENCE_SECONDS, TimeUnit.SECONDS)) {
+          return;
+        }
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+      }
+      throw new RefusedException(Problem.OVERLOADED, "Too many reads are being cited here at once");
+    }
+
+    void keep(int some) {
+      from.release(held - some);
+      held = some;
+    }
+
+    @Override
+    public void close() {
+      keep(0);
+    }
   }
 }
