@@ -140,7 +140,7 @@ The seeds from 150000000, at bfa20611, found these:
 ## Open
 
 - **The 20,000 seeds from 150000000**, at bfa20611, had 13 failures. 150000937, 150001386 and 150002171 are mended, and 150004635 is below. These are not traced, and have no test:
-  - 150007498 and 150017054 fail `StateEqualsSerialReplay`, and 150012720 fails `OnlyTheClosureChanges`. They still do at a51dbbc4, and **may be wrong answers**. In the first, the engine and the oracle give different inputs to a call that exists only in a replay.
+  - 150007498 and 150017054 fail `StateEqualsSerialReplay`, and 150012720 fails `OnlyTheClosureChanges`. They were wrong answers: N1113, N1107 and N1110. In the first, the engine and the oracle give different inputs to a call that exists only in a replay.
   - 150005758 fails `RightRepairsVerify` on the before-image of a blind write, as does 712293142688. With that one check off, both pass all the others. So `verify` is the likelier to be wrong.
   - 150010473, 150019736, 150019787 and 150019928 wait for an absent service that cannot reach them.
   - 150005646 fails `EverythingEnds` with work that has no bound.

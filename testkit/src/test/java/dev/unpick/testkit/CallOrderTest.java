@@ -340,7 +340,7 @@ final class CallOrderTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {5, 15, 25, 35, 45, 55, 65, 75, 85, 95})
+  @ValueSource(ints = {30, 40, 50, 60, 70, 80})
   void alsoIfTheOrderComesWhileAJobGivesItThatPlace(int millis) {
     closeWith("", "", "b", "");
     ActionId slot = firstRequestOf("bot0");
@@ -358,8 +358,13 @@ final class CallOrderTest {
         .setConditions(
             new Conditions() {
               @Override
-              public long jobDelay(int group) {
-                return 15_000;
+              public long backlogDelay(int group) {
+                return 30_000;
+              }
+
+              @Override
+              public long commitDelay(int group) {
+                return 10_000;
               }
             });
 

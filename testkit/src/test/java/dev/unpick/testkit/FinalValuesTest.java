@@ -374,4 +374,18 @@ final class FinalValuesTest {
     boolean stands = quiet.exists(CARDS, "d");
     KnownBug.stillBreaks(() -> assertThat(stands).isFalse());
   }
+
+  @Test
+  void aRepairThatIsStoppedSwitchesNoMoreKeys() {
+    ActionId card = unpick.as("bot").insert(CARDS, "c", Map.of(NUMBER.name(), 1)).action();
+    frontierStopsHere();
+    RepairView repair = revokeWhileSalesAreSlow();
+    assertThat(unpick.exists(CARDS, "c")).isTrue();
+
+    cluster.setConditions(Conditions.CALM);
+    unpick.stop(repair);
+
+    assertThat(unpick.exists(CARDS, "c")).isTrue();
+    KnownBug.stillBreaks(() -> assertThat(unpick.revised()).doesNotContainKey(card));
+  }
 }

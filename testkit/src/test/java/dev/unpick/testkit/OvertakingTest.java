@@ -403,7 +403,9 @@ class OvertakingTest extends SlowRepair {
 
     cluster.setConditions(Conditions.CALM);
     cluster.timeline().runFor(Duration.ofMillis(400));
+    assertThat(unpick.show(large).state()).isEqualTo(RepairView.State.APPLYING);
     vote.drop();
+
     assertThat(unpick.await(small, RepairView.State.DONE).overtakes()).isTrue();
     unpick.finish(large);
 
