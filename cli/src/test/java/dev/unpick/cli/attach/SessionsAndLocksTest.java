@@ -14,6 +14,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The adapter keeps out of others' sessions, and gets the locks that it needs. */
 class SessionsAndLocksTest extends OnPostgres {
@@ -45,17 +47,18 @@ class SessionsAndLocksTest extends OnPostgres {
     assertThatBotIsUndone();
   }
 
-  @Test
-  void norDoRowsThatAreNeverAllFree() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"1, 4, 0.1", "12, 12, 0.2 + random() / 5"})
+  void norDoRowsThatAreNeverAllFree(int rows, int clerkCount, String seconds) throws Exception {
     attach(ITEMS + "insert into items select generate_series(3, 12)");
     shop.as("bot", "update items set price = 250");
     var over = new AtomicBoolean();
     var clerks = new ArrayList<Future<?>>();
     try (var threads = Executors.newCachedThreadPool()) {
-      for (int id = 1; id <= 12; id++) {
+      for (int at = 0; at < clerkCount; at++) {
         String sale =
-            "begin; select from items where id = %d for update; select pg_sleep(0.2 + random() / 5); commit"
-                .formatted(id);
+            "begin; select from items where id = %d for update; select pg_sleep(%s); commit"
+                .formatted(1 + at % rows, seconds);
         Sql clerk = shop.connect("clerk");
         clerks.add(
             threads.submit(
