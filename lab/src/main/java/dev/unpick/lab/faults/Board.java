@@ -80,6 +80,7 @@ final class Board {
   private static boolean waitsAgain(RepairView earlier, RepairView later) {
     RepairView.Total needed = later.needed();
     return needed != null
+        && later.state() == RepairView.State.NEEDS_APPROVAL
         && (earlier.needed() != null
             || !needed.past(later.moneyLimit()).isEmpty()
             || (later.outsideLimit() != null && needed.outside() > later.outsideLimit()));
