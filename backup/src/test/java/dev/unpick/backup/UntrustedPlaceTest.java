@@ -271,6 +271,23 @@ class UntrustedPlaceTest {
         () -> assertThat(cluster.backup.latestCut().micros()).isGreaterThanOrEqualTo(write));
   }
 
+  @Test
+  void theTimesOfARottenSnapshotAreNoLongerListed() throws IOException {
+    cluster.runForHours(1);
+    work(cluster);
+    long rotten = work(cluster);
+    for (Path file : store.files()) {
+      if (file.toString().contains("/stores/1/")) {
+        Files.writeString(file, "rot");
+      }
+    }
+    cluster.runForHours(1);
+    work(cluster);
+
+    assertLatestHas(work(cluster));
+    assertThat(cluster.incarnation.windows()).noneMatch(it -> it.contains(rotten)).anyMatch(it -> it.contains(early));
+  }
+
   private void assertWallTimePartsTwoWrites() throws IOException {
     long wanted = work(cluster);
     long wall = cluster.now + 1_000_000;

@@ -138,7 +138,7 @@ final class Simulation {
             losses,
             saved,
             new OnlyOrphansAreUndone(losses, replicas, repairs),
-            new LossesAreTold(losses, replicas, repairs),
+            new LossesAreTold(losses, replicas, repairs), new LostWorkIsNotSentAgain(cluster, losses),
             replay,
             effects,
             listed,
