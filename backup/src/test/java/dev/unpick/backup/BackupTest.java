@@ -180,6 +180,10 @@ class BackupTest {
       Files.write(file, bytes);
     }
     cluster.assertRestores(cutAt(time));
+    Files.writeString(store.root.resolve("owner"), "rot");
+    cluster.assertRestores(cutAt(time));
+    store.delete("owner");
+    cluster.assertRestores(cutAt(time));
   }
 
   @ParameterizedTest

@@ -285,7 +285,9 @@ class UntrustedPlaceTest {
     work(cluster);
 
     assertLatestHas(work(cluster));
-    assertThat(cluster.incarnation.windows()).noneMatch(it -> it.contains(rotten)).anyMatch(it -> it.contains(early));
+    assertThat(cluster.incarnation.windows())
+        .noneMatch(it -> it.contains(rotten))
+        .anyMatch(it -> it.contains(early));
   }
 
   private void assertWallTimePartsTwoWrites() throws IOException {

@@ -360,6 +360,9 @@ final class LostWorkTest {
     unpick.cluster().timeline().runFor(Duration.ofSeconds(2));
     call("clerk", CLAIM, 11);
     assertThat(unpick.receivers().log()).hasSize(1);
+    answer("send");
+    assertThat(causes()).isEmpty();
+    assertThat(unpick.receivers().log()).hasSize(12);
   }
 
   @Test

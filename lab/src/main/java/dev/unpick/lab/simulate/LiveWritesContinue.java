@@ -6,6 +6,7 @@ import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
 import dev.unpick.node.http.Exchange;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -19,7 +20,11 @@ final class LiveWritesContinue implements Checker {
   private final Repairs repairs;
   private final Catalog firstRelease;
 
-  LiveWritesContinue(Repairs repairs, Catalog firstRelease) {
+  /** By any revocation, lost ones too. */
+  private final Set<String> everNamed;
+
+  LiveWritesContinue(Repairs repairs, Catalog firstRelease, Set<String> everNamed) {
+    this.everNamed = everNamed;
     this.firstRelease = firstRelease;
     this.repairs = repairs;
   }
@@ -42,7 +47,7 @@ final class LiveWritesContinue implements Checker {
       case STALE_RECEIPT ->
           !write.receipts().isEmpty() && (isAnythingFinal() || citesOld(write, exchange));
       case REVOKED ->
-          repairs.anyIsLost()
+          (repairs.anyIsLost() && write.caller().isAmong(everNamed::contains))
               || repairs.views().stream()
                   .anyMatch(view -> RevokedAgentsAreBlocked.names(view, write.caller()));
       case NOT_FOUND ->

@@ -1,9 +1,9 @@
 package dev.unpick.lab.simulate;
 
-import dev.unpick.testkit.MemoryCluster;
-import java.util.List;
-import java.util.HashMap;
 import dev.unpick.model.api.Attempt;
+import dev.unpick.testkit.MemoryCluster;
+import java.util.HashMap;
+import java.util.List;
 
 /**
  * At no moment does a receiver hold an effect both from a lost action and from the one that ran in
@@ -15,9 +15,14 @@ record LostWorkIsNotSentAgain(MemoryCluster cluster, Losses losses) implements C
     var standing = new HashMap<List<String>, Attempt>();
     for (Attempt sent : cluster.receivers().log()) {
       standing.values().removeIf(it -> sent.amends().contains(it.key()));
-      if (sent.target() instanceof Attempt.Outside && sent.verb() == Attempt.Verb.SEND && sent.amends().isEmpty()) {
+      if (sent.target() instanceof Attempt.Outside
+          && sent.verb() == Attempt.Verb.SEND
+          && sent.amends().isEmpty()) {
         String work = losses.lineage(sent.effect().action().position());
-        Attempt earlier = standing.put(List.of(work, sent.effect().name(), sent.kind(), sent.reference(), sent.payload()), sent);
+        Attempt earlier =
+            standing.put(
+                List.of(work, sent.effect().name(), sent.kind(), sent.reference(), sent.payload()),
+                sent);
         require(
             earlier == null || !losses.has(earlier.effect().action().position()),
             () -> "Both stand: " + earlier + " and " + sent);

@@ -51,6 +51,8 @@ final class Repairs {
   private final MemoryCluster cluster;
   private final TreeMap<Long, Life> lives = new TreeMap<>();
 
+  private boolean hasGoneBack;
+
   Repairs(MemoryCluster cluster) {
     this.cluster = cluster;
   }
@@ -65,9 +67,10 @@ final class Repairs {
 
   /** Whether the coordinator has lost orders that partitions had obeyed. */
   boolean anyIsLost() {
-    return views().stream()
-        .flatMap(it -> it.orders().stream())
-        .anyMatch(it -> it.command().equals("lost"));
+    return hasGoneBack
+        && views().stream()
+            .flatMap(it -> it.orders().stream())
+            .anyMatch(it -> it.command().equals("lost"));
   }
 
   boolean anyOpen() {
@@ -114,6 +117,7 @@ final class Repairs {
 
   /** The coordinator has gone back. */
   void wentBack() {
+    hasGoneBack = true;
     List<Long> known = List.copyOf(lives.keySet());
     Iterator<Reply> replies =
         ask(known.stream().map(id -> new Control.Show(id, true)).toList()).iterator();
@@ -179,6 +183,9 @@ final class Repairs {
   }
 
   private boolean update(RepairView view) {
+    if (!hasGoneBack && view.orders().stream().anyMatch(it -> it.command().equals("lost"))) {
+      throw new Violation(LossesAreTold.class, "No order was lost: " + view);
+    }
     long now = cluster.timeline().now();
     Life life = lives.computeIfAbsent(view.id(), _ -> new Life(view, now));
     life.view = view;

@@ -20,6 +20,7 @@ import dev.unpick.testkit.MemoryCluster;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -83,6 +84,7 @@ final class Simulation {
   private final Setbacks setbacks;
   private final Outages outages;
   private final OutagesHoldUpLittle promptness;
+  private final Set<String> everNamed = new HashSet<>();
   private final List<Checker> afterLoss;
   private final Supplier<List<Checker>> watchers;
   private List<Checker> checkers;
@@ -138,7 +140,8 @@ final class Simulation {
             losses,
             saved,
             new OnlyOrphansAreUndone(losses, replicas, repairs),
-            new LossesAreTold(losses, replicas, repairs), new LostWorkIsNotSentAgain(cluster, losses),
+            new LossesAreTold(losses, replicas, repairs),
+            new LostWorkIsNotSentAgain(cluster, losses),
             replay,
             effects,
             listed,
@@ -153,7 +156,7 @@ final class Simulation {
                 new RevokedAgentsAreBlocked(repairs, replicas),
                 new SlipsAreToldFromEarlierWork(cluster, repairs),
                 new LimitsHold(cluster, repairs),
-                new LiveWritesContinue(repairs, application.releases().getFirst()),
+                new LiveWritesContinue(repairs, application.releases().getFirst(), everNamed),
                 new PlansTakeNoNumbers(application.catalog(), repairs, cluster.timeline()::now),
                 new CausesSortFirst(),
                 new SumsAreExact(application, replicas),
@@ -216,6 +219,9 @@ final class Simulation {
 
   private void ordered(Control order) {
     outages.ordered();
+    if (order instanceof Control.Revoke revoke) {
+      revoke.revocations().forEach(it -> everNamed.add(it.principal()));
+    }
     checkers.forEach(checker -> checker.ordered(order));
   }
 
