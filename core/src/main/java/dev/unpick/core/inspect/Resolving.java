@@ -32,11 +32,12 @@ record Resolving(
   private static final int MOST_IDS_ON_RECORD = 100;
 
   /** A question can change after it was read here, so its outbox is told which one was seen. */
-  Decided resolve(Map<Integer, List<String>> byPartition, Map<String, Long> seen) {
+  Decided resolve(Map<Integer, List<String>> byPartition, Map<String, Long> asked) {
+    Map<String, Long> seen = order.seen() == null ? Map.of() : asked;
     String answer = order.input() == null ? "" : Json.write(order.input());
     var shares = new TreeMap<>(byPartition);
     List<String> ids = shares.values().stream().flatMap(List::stream).toList();
-    requireEndorsed(ids, seen, shares.keySet(), answer);
+    requireEndorsed(ids, asked, shares.keySet(), answer);
     Set<Integer> done = Set.of();
     if (order.group() != null && !author.idempotencyKey().isEmpty()) {
       // Every holder notes the order, so that a retry takes none that have joined the group since.
@@ -107,8 +108,18 @@ record Resolving(
     Reply.Refused refusal = null;
     int count = 0;
     for (Leaders.Ask ask : asks) {
-      if (!(replies.next() instanceof Reply.Refused refused)) {
-        count += ((OutboxCommand.Resolve) ask.command()).effects().size();
+      var share = (OutboxCommand.Resolve) ask.command();
+      List<EffectId> left = share.effects();
+      Reply reply = replies.next();
+      while (reply instanceof Reply.PartlyResolved(int taken)) {
+        count += taken;
+        left = left.subList(taken, left.size());
+        var rest =
+            new OutboxCommand.Resolve(author, left, resolution(), share.answer(), share.seen());
+        reply = partitions.tryAll(List.of(new Leaders.Ask(ask.group(), rest))).getFirst();
+      }
+      if (!(reply instanceof Reply.Refused refused)) {
+        count += left.size();
       } else if (refused.problem().retryable()) {
         throw partitions.refusal(ask, refused);
       } else {

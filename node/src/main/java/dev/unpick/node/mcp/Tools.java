@@ -6,6 +6,7 @@ import static dev.unpick.node.mcp.Arguments.typed;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.unpick.client.RefusedException;
 import dev.unpick.client.wire.Op;
 import dev.unpick.client.wire.Schema;
 import dev.unpick.model.Catalog;
@@ -132,15 +133,31 @@ final class Tools {
             + " been repaired. Each shows what you saw, what is right, and your options.",
         new Arguments()
             .optional("cursor", typed("string", "The next of an earlier page."))
+            .optional(
+                "staleCode",
+                typed(
+                    "string",
+                    "From a stale-receipt refusal, once you have stopped relying on the reads that"
+                        + " it names."))
             .schema(),
         true,
         identity -> identity.may(Permission.DECIDE_OWN),
         (agent, given) ->
-            routes.awaitGroup(() -> decisionsOf(agent, given.path("cursor").textValue())));
+            routes.awaitGroup(
+                () ->
+                    decisionsOf(
+                        agent,
+                        given.path("cursor").textValue(),
+                        given.path("staleCode").asText())));
   }
 
-  private String decisionsOf(Agent agent, @Nullable String cursor) {
-    citing.listedDecisions(agent);
+  private String decisionsOf(Agent agent, @Nullable String cursor, String staleCode) {
+    try {
+      citing.listedDecisions(agent, staleCode);
+    } catch (RefusedException _) {
+      // In an outage it still gets its list. Its stale reads stay cited, and its next write says
+      // so.
+    }
     var own = new DecisionFilter(null, null, agent.identity().principal());
     return Json.write(
         inspectors.apply(agent.identity()).decisions(own, new Paging(cursor, DECISIONS_PER_PAGE)));

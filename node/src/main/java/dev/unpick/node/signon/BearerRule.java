@@ -6,6 +6,7 @@ import dev.unpick.model.api.Problem;
 import dev.unpick.node.auth.Identity;
 import dev.unpick.node.auth.Role;
 import dev.unpick.node.config.OidcConfig;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,14 +23,22 @@ record BearerRule(OidcConfig config) {
         (audience == null || audience.equals(config.clientId()))
             ? isAgent
             : claims.getAudience().contains(audience);
-    if (!isForUs && !config.clientId().equals(party)) {
+    String name = holder.principal();
+    // A person's token for another application can have any audience.
+    boolean isProgram =
+        isForUs
+            && !config.clientId().equals(claims.getClaim("azp"))
+            && (isAgent
+                || (party instanceof String client && name.equals(Identity.nameFor(client))));
+    if (!isProgram && !config.clientId().equals(party)) {
       throw new RefusedException(
           Problem.UNAUTHENTICATED,
           "The token was issued to another application. A person signs on, and a program needs a"
-              + " token for oidc.audience");
+              + " token for oidc.audience, and unless it is an agent, its client's id as its name");
     }
-    String name = holder.principal();
-    if (!isAgent && !name.equals(claims.getSubject()) && !name.equals(party)) {
+    if (!isProgram
+        && Stream.of(claims.getSubject(), party)
+            .noneMatch(it -> it instanceof String text && name.equals(Identity.nameFor(text)))) {
       throw new RefusedException(
           Problem.UNAUTHENTICATED,
           "The token names its holder by a claim that can change. Sign on with unpick login"
