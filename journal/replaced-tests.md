@@ -1,0 +1,102 @@
+# Tests that were replaced after 0.5.0
+
+Every test, simulator check, oracle rule and planted fault that was changed or deleted between 63cfa9c3 and eb8ce8d8 was checked by a model that wrote none of them.
+It asked whether the old one was wrong or had become impossible, and whether the new one still demands the right values and a way forward.
+It read them, and ran none. Cases that were only added, or fitted to a signature or a text, are left out.
+
+Of 20 objections, 14 were met. Those in bold are open, in whole or in part.
+
+## Repair
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `OvertakingTest`, `SlowRepair` | Six cases wait where they had overtaken. One orders its undo at the coordinator, since that call is not yet published | As strict. Issue 47 forbids those overtakings, and the final values are the same |
+| `OvertakingTest.theLargeOneEndsLast…` | Its repairs no longer share an action | It did not assert its name. It now requires that the large one waits during the vote |
+| `FrontierTest`, `ReceiptTest`, `PartialRepairTest` | Nothing switches before the order | As strict. The old expectation was the bug. The frontier is now asserted exactly |
+| `WhatRepairsLeaveTest.aRequestThatItsHandlerRejects…` | It passed, and is now expected to fail | **Weaker.** Issue 47 allows the wait, but K46 is open again. A passing case should hold the new bound |
+| `KeptRunTest`, `ConsoleRelapseTest` | A relapse is not published before its second approval | Stricter |
+| `TestCluster.await` | It accepts any relapse by itself | **Open in part.** It now does so only with no outside effects, where a false relapse still passes. Tests should accept one expressly |
+| `FixByHandTest` | Every fact is listed. An amount that is not in the request's input is not `likely` | Stricter on the list. Issue 47 asks for the rest |
+| `CallOrderTest.alsoIfTheOrderComes…` (new since 0.5.0) | Other delays, and six times for ten | The same assertion. Reading cannot tell whether it meets the race |
+| `CellsSwitchWhole` | No cut is before the order, and reads are judged too | Stricter |
+| `StateFollowsOrders` | It approves a lapsed plan again | Was weaker. It now requires that relapses were the reason |
+| Twelve planted faults: `frontier-is-remembered`, `overtaken-*`, `overtaker-*` | Deleted for `overtaker-shares-cells` | Right for six. **Open:** the code of five still finishes 0.5.0's overtakers, unproven, and `overtaken-frontier-moves` has no successor |
+
+## Outside effects
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `CorrectOnceTest` | A forgotten decision holds its effects, and can be answered | As strict. Lapses broke the brief |
+| `LapseTest` | The same. The case of a forgotten plan of amendments is gone | The old one was wrong. Dropped checks of the invoices, a restart and the warning's end are back |
+| `LapsedStepsTest` | The right payment can still be sent after 39 days | The old one was wrong. The new one passed a doubled payment, and now demands the exact list |
+| `PeoplesWordsTest`, `MovedEffectsTest` | After a loss a giver waits for its taker. An expected failure passes | Stricter |
+| `MoneyTest` | The sum left equals the debt | Stricter. The old figure left out a payment |
+| `OutdatedPlansTest`, `RepairQuestionTest` | A plan holds a new charge. Revoking an operator raises `orders-stand` | As strict |
+| `OrderLawsTest`, `TakenBackOrdersTest` | After a stop they approve whatever asks | The same final values. They now also require that the take-back has passed its limit |
+| `RandomPaymentsTest` (new since 0.5.0) | Only actions that the repair lists count against its limit | Took the engine's word. It now also bounds all that the receiver got |
+| `Rig`, the simulator's `Operator`, `SumsAreExact` | They grant permits, lift a limit expressly, and count by reference | As strict |
+| `Lapsed`, `EffectsHappenOnce`, `EffectsOutliveDeployments`, `CompensationsWait`, `OutsideAudit` | Excuses for lapses are deleted | Stricter |
+| `Board` and `Commander`, of `lab faults` | A done repair may need approval again | Issue 48 asks for that. It requires a passed limit, and now that state too |
+| Planted `lapse-misstates-what-was-sent` | Deleted | Right: its code is gone |
+| Planted `review-sees-lapsing-decision` | Deleted with its test | **Weaker.** Its code still runs after a resume |
+
+## Nodes
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `DiskRuleTest`, `LostCopiesTest`, `GoingBackTest`, `CopiedFoldersTest`, two cases of `ResumeSimulationTest` | They give a resume, or the order to found | As strict. Issue 46 asks for the halt, and the same data must come back |
+| `StoredCluster` | It resumes any group that asks | Would have passed an upgrade that halts. An unexpected resume now fails |
+| `ResumeSimulationTest.aBackupFromAnyStep…` | It resumes if the engine says so | It now forbids a resume if all are copies. Its author reports that this found a real halt, since fixed |
+| `ForkSimulationTest.norDoTwoForgottenFolders…`, `ResumeSimulationTest.twoFoldersOfAForgottenHistory…` | Restored nodes do not know of later ones | The same assertions. **Open:** the old start should stay, with its wait and its way out |
+| `FoundersTest` | Rewritten for permits | The old rule is gone. A dropped case of several machines has a successor again |
+| `TlsTest`, `ContractTest`, `LinksTest`, `StoredFolder` | The permit's file, a new endpoint, version 5, and no mark of a copy | As strict |
+| `KeptCodeTest` | A node reports that it overrides a deployment, and does not withdraw it | Follows the changed rule |
+| `RollingDeployTest.aServiceThatNeverStarted…` (new since 0.5.0) | Now expected to fail | Its fix was taken back |
+| `ModelCluster` | A dead voter leaves before its successor votes | Follows the changed rule, with the same checks |
+| Planted `blank-replicas-ask-nobody` | It takes out both guards of the rule | As strict for the rule, though not for either guard alone |
+
+## Backup, losses and the oracle
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `BackupTest`, `FakeCluster` | Only hours with uploads count for pruning. `owner` is not damaged | As strict, now that it shows that a cut needs no `owner` |
+| `LostWorkTest` | All piled-up calls are asked about. An expected failure passes | Stricter: the old one demanded a guess. It had no way forward, and now answers them |
+| The test kit's `RestoreTest` | Closing a loss does not end the doubt about repeats | Stricter |
+| The node's `RestoreTest` | The new site gets `peers.secret` | Needed for sealed webhooks. A restore with other secrets has a test again |
+| `Simulation`, `PublishedHistoryIsFinal`, `SourcesAreWhole`, `StateEqualsSerialReplay` | A second storm follows a loss, with allowances for what was lost | Stricter: those checks were off then |
+| `OnlyTheClosureChanges`, `LiveWritesContinue` | Off, or off for `revoked`, once any order is `lost` | Took the engine's word. They now require a real loss, and a caller that some revocation named |
+| Oracle: `Execution`, `Calls`, revisions after a loss, cited rejections | More limits and cases are checked | Stricter |
+| Oracle: replaced revisions | Their before-images are not checked | Weaker, and right: those are not kept (N1320). The present run's are checked |
+| Oracle: take-backs of 0.3.0 and 0.4.0 | Read as those releases meant them | Weaker for their records only, and right (N1321) |
+| `lab/upgrade/run` | The earlier release may need a second approval | As strict for the new release |
+| Planted `approval-never-lapses`, `asker-not-registered`, `counter-overwritten`, `lost-writes-readers-replayed`, `money-limit-ignored`, `moved-effect-escapes-limit`, `repeat-after-restore-pays`, `restore-is-no-loss` | Fitted to changed lines | The same faults |
+
+## Clients and attached databases
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `ReadLogTest`, `ReadSetsTest`, `McpCitingTest`, `CommandsTest` | A stale read goes only when it is made again. Old ones are bundled | Stricter, with a way out |
+| `ReadsInMemoryTest` | Twice the room, of which one principal has half | As strict |
+| `SignOnTest` | A subject with `~` gets a `hex:` name. The provider runs on its defaults | As strict: it still cannot pass for a grant |
+| `StoredRepairTest` | All repairs must be done. Only the new case of a loss may leave decisions | As strict |
+| `IntentTest` | Three statements that were not read now are | Stricter. None counts as an add |
+| `SecondDatabaseTest` (new since 0.5.0) | The first columns' types go in turn | As strict |
+| `SessionsAndLocksTest` (new since 0.5.0) | Twelve busy rows replace a queue for one | **Open** at that commit: both should stay. They do in c8266e4b |
+| `OpenBugsTest`, `ApplicationTest` (new since 0.5.0) | An expected failure passes in `TrapsTest`. An index is left out from PostgreSQL 17 on | Stricter, and the same on 15 |
+
+## Promises that the manual has weakened
+
+- A dead voter leaves before its successor votes. A move always added first.
+- A majority of empty or copied disks needs a resume, and a first start on several machines needs `replica found`.
+- Fewer repairs overtake. No key switches, and no rejected request goes on, before the repair has passed its approval.
+- A value can briefly be neither the recorded nor the repaired one, and some relapses are published unseen. Both are known issues.
+- A done repair can need approval again. Stopping what two operators applied takes two.
+- An open decision, question or plan keeps history without limit, so disks fill. It had lapsed at 37.5 days.
+- A fix by hand is `likely` only if its own input has the amount.
+- The command line refuses a write after a read that is 1 to 30 days old, or if it cannot note reads. Daily jobs need `--forget-reads`.
+- A stale read is dropped only if it is made again, or expressly. After a restore, each MCP task's next write is refused.
+- Programs other than agents need `audience`. Sign-on can need the coordinator, and grants can fail while the provider is down.
+- `restore --at` can refuse a time. Webhooks need the old `peers.secret`. Serial numbers skip further after a restore.
+- Closing a loss no longer ends the questions about repeats. `verify` is `incomplete` in more cases.
+- In an attached database, writes can wait for a table's lock, and a pooler must be in session mode for Unpick. An add with a hidden parameter can await a decision, and more undos are refused.
+- There too, an unchanged column of an update is repaired unless its SQL proves that it was assigned. The update awaits a decision.
