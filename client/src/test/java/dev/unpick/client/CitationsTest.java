@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.unpick.model.Limits;
+import dev.unpick.testsupport.KnownBug;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -78,5 +79,19 @@ class CitationsTest {
       citations.add("row", "" + read, large);
     }
     assertThatThrownBy(this::write).hasMessageContaining("Begin a new one");
+  }
+
+  @Test
+  void aRefusalForOneReadDropsNoSoundValueOfAnother() {
+    var session = new Citations();
+    session.add("tea", "250", "stale tea");
+    session.add("jam", "80", "sound jam");
+    session.refused(session.forWrite(0));
+
+    session.add("tea", "2.50", "new tea");
+    session.add("jam", "50", "new jam");
+
+    assertThat(session.receipts()).contains("new tea", "new jam").doesNotContain("stale tea");
+    KnownBug.stillBreaks(() -> assertThat(session.receipts()).contains("sound jam"));
   }
 }
