@@ -62,7 +62,7 @@ class CommandsTest extends CafeCluster {
             .asText();
     String question = id + ":fixed-by-hand:cafe.tab.owed";
     assertThat(run("repair", "watch", id, "--settled").exitCode()).isEqualTo(3);
-    assertThat(ok("decision", "list").out()).contains(question + " (1 counter, 1 likely)");
+    assertThat(ok("decision", "list").out()).contains(question + " (1 counter)");
 
     assertThat(run("decision", "show", question + "x").err()).contains("(not-found)");
     Ran shown = ok("decision", "show", question, "--json");
