@@ -444,3 +444,210 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2033: A repair that has read many cells bars overtaking](N2033-many-reads-bar-overtaking.md)
 - [N2034: An upsert of no field publishes a false decision in an outage](N2034-empty-upsert.md)
 - [N2035: An order about a drafted call is dropped while the call moves](N2035-order-misses-a-moving-call.md)
+- [N1001: Drained nodes with new disks founded a second cluster](N1001-drained-nodes-found-a-cluster.md)
+- [N1002: A group that had lost its disks started empty, and reported no loss](N1002-lost-disks-start-empty.md)
+- [N1003: Removing nodes took away every copy of a service](N1003-remove-loses-a-service.md)
+- [N1004: A dead node and one new or old disk elected an old log](N1004-dead-node-and-new-disk.md)
+- [N1005: A drain said "drained" of nodes that were still a majority](N1005-drain-ends-early.md)
+- [N1006: Nodes that a resume had left out served their old history](N1006-gone-nodes-serve-again.md)
+- [N1007: Copying the cluster file brought old code back](N1007-copied-file-undoes-a-deployment.md)
+- [N1008: A node with a new disk led with what it had before a deployment](N1008-new-disk-runs-old-deployment.md)
+- [N1009: A refused deployment went live at the next restarts](N1009-refused-deployment-goes-live.md)
+- [N1010: An old order about nodes ran again when a paused node woke](N1010-node-order-runs-twice.md)
+- [N1011: A deployment that killed a node went on to the next](N1011-deployment-kills-node-after-node.md)
+- [N1012: A failed deployment that added a service could not be rolled back](N1012-no-rollback-of-a-new-service.md)
+- [N1013: A new service waited for a node that had been removed](N1013-new-service-waits-for-a-removed-node.md)
+- [N1014: The fix for a hung handler could not be deployed](N1014-stuck-node-cannot-take-a-fix.md)
+- [N1015: A joined node never learnt of a new peer port](N1015-joined-node-misses-a-peer-port.md)
+- [N1016: A drain waited for ever if only a dead node was free](N1016-drain-onto-a-dead-node.md)
+- [N1017: `up` started a removed node, and a deployment then exited 1](N1017-up-starts-a-removed-node.md)
+- [N1018: `status` said that no repair was open while a plan was](N1018-status-misses-an-open-plan.md)
+- [N1019: `node join` ignored corrected options](N1019-join-ignores-options.md)
+- [N1020: The start cache crashed a node on a lesser processor](N1020-start-cache-on-another-processor.md)
+- [An adjustment netted one order's charge against another's](N1201-adjustment-nets-two-orders.md)
+- [A reinstatement charged a bounced refund again](N1202-bounced-refund-charged-again.md)
+- [`leave` dropped the right party's effect](N1203-leave-drops-the-right-party.md)
+- [A plan let held payments leave](N1204-redraft-lets-payments-go.md)
+- [A stop sent the withheld effects](N1205-stop-sends-withheld-effects.md)
+- [A small plan sent an earlier refused refund](N1206-small-plan-sends-refused-refund.md)
+- [A changed call escaped every limit](N1207-waiting-call-escapes-limits.md)
+- [A follow-up escaped every limit](N1208-follow-up-escapes-limits.md)
+- [Approvals of refunds let charges leave](N1209-approval-moves-other-money.md)
+- [An older or repeated approval lifted a limit](N1210-approval-lifts-a-limit.md)
+- [A new payee counted as no money](N1211-new-payee-is-no-money.md)
+- [`send` paid a payee that was never shown](N1212-send-to-an-unseen-payee.md)
+- [A limit missed doubts that were settled after the draft](N1213-limit-misses-settled-doubts.md)
+- [A release outlasted a later repair](N1214-release-outlasts-a-repair.md)
+- [An old answer seconded another step](N1215-old-word-seconds-another-step.md)
+- [A revoked operator's approval counted again](N1216-revoked-approval-counts-again.md)
+- [A revoked operator's answers about outside effects stood, unlisted](N1217-revoked-operators-answers-stand.md)
+- [A question named no step](N1218-question-names-no-step.md)
+- [A wrong payee that was left was no debt](N1219-wrong-payee-is-no-debt.md)
+- [`repair cost` had wrong sums](N1220-cost-has-wrong-sums.md)
+- [`watch --settled` overlooked a follow-up](N1221-settled-hides-a-follow-up.md)
+- [Answered decisions were counted as open](N1222-answered-decisions-counted.md)
+- [The first of two answers was on no record](N1223-first-word-off-the-record.md)
+- [A stop discarded unread additions](N1224-stop-discards-additions.md)
+- [Approvals were dropped or demanded for no true reason](N1225-approvals-dropped-or-demanded.md)
+- [N1301: another or an emptied cluster took the backup over](N1301-stranger-takes-backup-over.md)
+- [N1302: a backup with a hole was called healthy](N1302-late-mount-leaves-hole.md)
+- [N1303: one false 404 made all earlier times unrestorable](N1303-one-404-drops-earlier-times.md)
+- [N1304: a wrong clock pruned the whole backup](N1304-wrong-clock-prunes-backup.md)
+- [N1305: one fast clock moved `restore --at` into the past](N1305-fast-clock-shifts-restore.md)
+- [N1306: a missing head made `restore` go back in silence](N1306-missing-head-restores-old-time.md)
+- [N1307: a lost revocation was offered without its range and filter](N1307-restore-widens-revocation.md)
+- [N1308: a resumed callee paid a backlog twice](N1308-resumed-callee-pays-backlog-twice.md)
+- [N1309: a loss that only a peer showed put nothing in doubt](N1309-loss-shown-by-peer-pays-again.md)
+- [N1310: a true `lost` about a posting paid twice](N1310-lost-posting-pays-twice.md)
+- [N1311: after a lost stop, a revocation was done with nothing undone](N1311-lost-stop-leaves-empty-repair.md)
+- [N1312: a lost amendment outlived its author's revocation unasked](N1312-lost-amendment-outlives-revocation.md)
+- [N1313: a second restore issued serial numbers again](N1313-second-restore-repeats-serials.md)
+- [N1314: a restore mistook the release of a time that was uploaded late](N1314-restore-mistakes-release.md)
+- [N1315: a revocation that was applied again stayed listed as lost](N1315-applied-plan-stays-lost.md)
+- [N1316: after a restore, a replaced machine could not link](N1316-restored-cluster-refuses-new-machine.md)
+- [N1317: one stalled https upload stopped the backup](N1317-stalled-tls-upload-stops-backup.md)
+- [N1318: a stray file stopped the backup](N1318-stray-file-stops-backup.md)
+- [N1319: verify failed a right repair after a replay with an empty key](N1319-verify-blames-right-repair.md)
+- [N1320: verify failed a right repair that was made in an outage (K116)](N1320-verify-fails-repair-of-an-outage.md)
+- [N1321: after an upgrade, an old stop made verify fail right repairs](N1321-verify-fails-after-upgrade.md)
+- [N1322: verify died when a handler threw an Error](N1322-verify-dies-on-handler-error.md)
+- [N1323: verify stayed incomplete for an overtaker, or after a restore](N1323-verify-stays-incomplete.md)
+- [N1324: after an upgrade from 0.3.0, sound work awaited maybe-slipped](N1324-upgrade-doubts-sound-work.md)
+- [N1401: `lastval()` gave Unpick's number, so a line committed under another order](N1401-lastval.md)
+- [N1402: An undo wrote a document into its checksum's column](N1402-digest-in-band.md)
+- [N1403: Adds were lost where a value was null](N1403-adds-to-null.md)
+- [N1404: A kept upsert lost a value that the agent had set too](N1404-kept-upsert.md)
+- [N1405: An undo got a duplicate past a deferrable constraint](N1405-deferrable-unique.md)
+- [N1406: A failover lost an undo, and the adapter went on](N1406-failover-loses-undo.md)
+- [N1407: Behind a pooler, other clients' foreign keys were off](N1407-pooler.md)
+- [N1408: A large sum, a long number, a large delete or one byte stopped the adapter for good](N1408-one-transaction-stops-adapter.md)
+- [N1409: A publication for all tables, or a foreign key to a partitioned table, stopped the adapter](N1409-publication-and-partitions.md)
+- [N1410: A revoked role wrote to excluded tables](N1410-excluded-tables.md)
+- [N1411: A trial's adapter lifted a cluster's blocks](N1411-another-cluster.md)
+- [N1412: `--since` missed work of a database whose clock was ahead](N1412-databases-clock.md)
+- [N1413: Work under a wrong parent row stood unasked](N1413-wrong-parents.md)
+- [N1414: A stale save brought an earlier wrong value back unasked](N1414-stale-save.md)
+- [N1415: An undo never got hot rows, or those that the revoked role had locked](N1415-undo-never-gets-locks.md)
+- [N1416: An undo that swapped unique values was refused](N1416-unique-swap.md)
+- [N1417: An undo could not run a table's functions](N1417-search-path.md)
+- [N1418: Keys that shifted in one statement were recorded in the wrong order](N1418-shifted-keys.md)
+- [N1419: After `pg_restore`, a dropped table shadowed a live one](N1419-dropped-table.md)
+- [N1420: After `ALTER TYPE`, every write was `wrong-row`](N1420-alter-type.md)
+- [N1421: The list of readers omitted those of views and partitioned tables](N1421-readers.md)
+- [N1422: Plans and histories showed null, and long numbers, as 0](N1422-null-shown-as-zero.md)
+- [N1423: `attach remove` failed with 5,001 tables](N1423-remove-many-tables.md)
+- [N1501: A null or rejected query had no receipt](N1501-empty-answers-are-not-cited.md)
+- [N1502: Any MCP read dropped a stale one](N1502-any-read-drops-a-stale-one.md)
+- [N1503: A wrong read was forgotten when its value came again](N1503-repeated-value-drops-a-read.md)
+- [N1504: Another application's token was an operator's](N1504-other-applications-token.md)
+- [N1505: One account was two people](N1505-one-account-two-people.md)
+- [N1506: A later revocation in the console blocked nobody](N1506-console-repeats-an-old-revocation.md)
+- [N1507: A grant outlived the provider's retired key](N1507-grant-outlives-providers-key.md)
+- [N1508: A decision that was refused as overloaded was carried out](N1508-overloaded-decision-runs.md)
+- [N1509: The console lost a change, and told untruths](N1509-console-untruths.md)
+- [N1510: After a rollback, an MCP agent could write to no service](N1510-mcp-stuck-after-rollback.md)
+- [N1511: An MCP agent with no table could not get out of `stale-receipt`](N1511-mcp-agent-stays-stale.md)
+- [N1512: An edit refused `2.0` for an integer](N1512-edit-refuses-whole-decimal.md)
+- [N1513: Python's `operator.decide` silently answered part of a group](N1513-python-decides-part.md)
+- [N1514: One refused webhook event silenced `decision.opened`](N1514-refused-event-silences-decisions.md)
+- [N1515: A bundle ignores `independent`](N1515-bundle-ignores-independent.md)
+- [N1516: Sign-on failed with ordinary providers](N1516-ordinary-providers-fail.md)
+- [N1601: One revocation of 1,000 names killed nodes](N1601-wide-revocation-kills-nodes.md)
+- [N1602: Rebooking large labels halted a partition](N1602-large-follow-ups-fill-the-heap.md)
+- [N1603: Large forwarded edits killed a partition's nodes](N1603-edits-are-not-weighed.md)
+- [N1604: Small MCP writes filled the heap](N1604-mcp-writes-fill-the-heap.md)
+- [N1605: One live request froze a partition during a repair](N1605-live-request-freezes-partition.md)
+- [N1606: A group of 5,000 refused mails could not be answered](N1606-large-group-cannot-be-answered.md)
+- [N1607: A wide action was decoded once for each of its rows](N1607-wide-action-decoded-for-each-row.md)
+- [N1608: Thousands of agents' answers held up a revocation](N1608-answers-hold-up-a-revocation.md)
+- [N1609: An MCP flood was never throttled](N1609-mcp-flood-is-not-throttled.md)
+- [N1610: An agent that flooded under its grants was never throttled](N1610-flood-under-grants.md)
+- [N2005: An `attach remove` that failed left tables unrecorded and unblocked](N2005-failed-remove.md)
+- [N2006: A revoked value stood after `EXECUTE a; EXECUTE b` in one query](N2006-several-executes.md)
+- [N2007: An update of 40,000 rows from a list of values took 92 s](N2007-quadratic-update.md)
+- [N2008: After a `pg_restore`, the upgrade ended the undos of tables with the users' own types](N2008-upgrade-after-restore.md)
+- [N2009: A revoked role wrote to a foreign partition through its parent](N2009-foreign-partition.md)
+- [N2010: After a table grew, every write to a column of its row type was `wrong-row`](N2010-row-type.md)
+- [N2011: Two migrations at once left a layout that lacked a column, and undos were refused](N2011-overlapping-migrations.md)
+- [N2012: A revoked value stood in a column that nobody had assigned](N2012-unassigned-column.md)
+- [N2013: `decision undo` left 116 of one insert's 600 rows](N2013-half-undone-transaction.md)
+- [N2014: The adapter exited instead of upgrading a busy database](N2014-upgrade-under-load.md)
+- [N2015: `attach remove` failed after a database was restored](N2015-remove-after-restore.md)
+- [N2016: Another cluster lifted the blocks of a database that 0.5.0 had installed](N2016-owner-of-an-old-installation.md)
+- [N2017: A `regconfig` or `regclass` column refused its rows' undos](N2017-regconfig.md)
+- [N2018: The list of readers omitted a login that reads after `SET ROLE`](N2018-readers-by-set-role.md)
+- [N2019: A stale save went unasked after an undo that swapped unique values](N2019-stale-save-after-swap.md)
+- [N2020: a lost repair's posting refunded twice](N2020-lost-repairs-posting-refunds-twice.md)
+- [N2021: after a fast clock was set right, a restore lost the later writes](N2021-clock-set-back-loses-writes.md)
+- [N2022: a short unmount dropped all earlier times](N2022-short-unmount-drops-earlier-times.md)
+- [N2023: one start with a slow clock made --at give a later state](N2023-slow-start-hides-earlier-times.md)
+- [N2024: with one slow clock and one node down, --at had later writes](N2024-one-slow-clock-restores-later-writes.md)
+- [N2025: a clock that went ahead while the store was away shifted --at](N2025-fast-clock-in-store-outage.md)
+- [N2026: one order cleared a principal's other lost revocations](N2026-one-order-clears-other-lost-revocations.md)
+- [N2027: verify could not read a backup of 0.5.0](N2027-verify-refuses-earlier-backup.md)
+- [N2040: An MCP agent stayed stale once a repair removed a row](N2040-mcp-stuck-after-row-is-undone.md)
+- [N2041: MCP reads filled the heap](N2041-mcp-reads-fill-the-heap.md)
+- [N2042: One task's writes to a dead service blocked all MCP writes](N2042-mcp-outage-blocks-others.md)
+- [N2043: An account could have two names, and a name two accounts](N2043-accounts-and-names.md)
+- [N2044: A rejection whose text changes raises no decision](N2044-changed-rejection.md)
+- [N2045: An old refusal dropped a sound read](N2045-old-refusal-drops-sound-read.md)
+- [N2046: `decisions_list` drops a stale answer or bundle](N2046-listing-drops-stale-read.md)
+- [N2047: Polling a row made an MCP task stale](N2047-mcp-polling-is-stale.md)
+- [N2048: After a rejected query, writes needed its service](N2048-rejected-query-needs-its-source.md)
+- [N2060: Three kinds of add were not applied to the right value](N2060-adds-taken-for-sets.md)
+- [N2061: A pooled name that needs over 255 characters as `hex:` was not blocked](N2061-long-name-not-blocked.md)
+- [N2062: A key whose type is a domain over an enum refused every undo](N2062-domain-over-enum.md)
+- [An answer with no `seen` seconded one about a later payment](N2070-old-word-without-seen.md)
+- [A plan of EUR 1 freed a held EUR 90,000](N2071-small-plan-frees-held-payment.md)
+- [A new IBAN in the payload counted as no money](N2072-new-iban-is-no-money.md)
+- [A refund that bounced while a reinstatement waited was charged again](N2073-bounce-after-reinstatement.md)
+- [A plan of 0.5.0 let held payments go when it was drafted again](N2074-upgrade-frees-held-payments.md)
+- [A mended fee waited for approval of the wrong one](N2075-mended-fee-stays-held.md)
+- [A stop held up an earlier repair's refund](N2076-stop-freezes-earlier-refund.md)
+- [A move that a question interrupted was charged twice](N2077-happened-is-charged-twice.md)
+- [A revoked operator's late approval counted after `unblock`](N2078-revoked-raise-counts-again.md)
+- [Answers with and without `seen` never agreed](N2079-two-words-never-agree.md)
+- [A higher late approval voided the first](N2080-second-raise-voids-first.md)
+- [A plan could not be stopped by one who had applied it](N2081-stop-refused-after-reading.md)
+- [N2090: One machine's edit withdrew a deployment for all](N2090-one-edit-withdraws-a-deployment.md)
+- [N2091: `restart` started a removed node](N2091-restart-starts-a-removed-node.md)
+- [N2092: A refusal of a deployment outlived its node](N2092-refusal-outlives-its-node.md)
+- [N2093: Rolling back a new service left nodes that could not start](N2093-rollback-stops-nodes-starting.md)
+- [N2094: A copied cluster file brought an old jar back, if a new one was listed first](N2094-shifted-jar-undoes-a-deployment.md)
+- [N2095: A first `up` waited if a node was renamed after `secrets create`](N2095-first-start-after-an-edit.md)
+- [K101, K102, K104, K105, K210 and K227: What replicas cannot tell apart](K101-rollbacks-that-nobody-sees.md)
+- [K103: A folder from before 0.4.0 passes for any history](K103-folder-without-reigns.md)
+- [K107: times that rest on a lost or rotten object stayed listed](K107-broken-times-stay-listed.md)
+- [An effect stood unasked when its handover was lost](K108-lost-handover.md)
+- [K109: a reinstated action ran without the lost write that it had read](K109-reinstated-reader-of-a-lost-write.md)
+- [An approval covered a payee that its plan had not shown](K119-approval-covers-another-payee.md)
+- [A clock that stood still can double an effect](K127-clock-hides-an-outage.md)
+- [An untrue `lost` doubles a step](K129-untrue-lost-doubles-a-step.md)
+- [Several decisions together lead to a second correction](K130-second-correction.md)
+- [Operators were told misleading things](K131-misleading-words.md)
+- [K135: A stranger could use up a node's sockets](K135-strangers-use-up-sockets.md)
+- [One operator could take back what two had applied](K138-one-operator-stops-what-two-applied.md)
+- [K148: One agent's flood of calls delayed everybody's](K148-flood-of-calls.md)
+- [K156: A group halted if its newcomer died during healing](K156-newcomer-dies-while-healing.md)
+- [K164: A node with a slow disk keeps its leaderships](K164-slow-disk-keeps-the-lead.md)
+- [K168: No undo crosses a renamed enum value, or a time when a table was not recorded](K168-generations.md)
+- [K201: a restore let revoked agents write again](K201-restore-unblocks-revoked-agents.md)
+- [A decision that waited 37.5 days was dropped](K202-decisions-lapse.md)
+- [K205: The command line saved writes without their citations](K205-command-line-drops-reads.md)
+- [K206: A refused undo is shown as made (also K124)](K206-refused-undo-shown-as-made.md)
+- [K207: A restore that loses a revocation forgets its undos and its block (also K122)](K207-restore-forgets-undos.md)
+- [K208: Some foreign keys raised no decision](K208-foreign-keys-unasked.md)
+- [K209: closing the question about a loss let a retry pay twice](K209-closed-loss-lets-retry-pay-twice.md)
+- [Most ways to approve set no limit](K211-no-default-limits.md)
+- [K212: After a restore, MCP agents wrote without their earlier reads](K212-restore-drops-agents-reads.md)
+- [A revoked operator's other orders stood, unlisted](K213-revoked-operators-orders-stand.md)
+- [K214: A large transaction can be half undone (also K123)](K214-large-transactions.md)
+- [K215: A forked group acknowledges writes that the choice destroys](K215-forked-group-serves-on.md)
+- [K216: a restore drill harmed the real cluster](K216-drill-harms-real-cluster.md)
+- [K217: the backup gave webhooks' secrets away](K217-backup-gives-secrets-away.md)
+- [K219: Installing again dropped pools and exclusions](K219-second-install.md)
+- [An effect that was left wrong counted only as `re-executed`](K224-left-counts-as-repaired.md)
+- [`--max` missed a worth that was deployed after the draft](K225-limit-misses-an-older-plan.md)
+- [One operator passed `secondApproval` in pieces](K226-policy-passed-in-pieces.md)
+- [K230: Nobody was told of some decisions](K230-decision-goes-untold.md)
+- [K301: checks stopped for good after a loss (also K302 and K305)](K301-checks-that-stop-after-a-loss.md)
