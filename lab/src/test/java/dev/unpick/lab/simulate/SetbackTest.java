@@ -204,6 +204,7 @@ final class SetbackTest {
           group.goBackTo(dice.pick(points.get(group.number())));
         }
       }
+      repairs.wentBack();
       while (!groups.isEmpty()) {
         cluster.timeline().runFor(Duration.ofMillis(dice.oneOf(0, 5, 300)));
         groups.remove(dice.below(groups.size())).start();
