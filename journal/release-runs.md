@@ -82,3 +82,16 @@ and the flood got only 4,900 writes a second. Writes resumed 106 ms after a kill
 and it was 193 ms in a run that hardly waited for its host. It was not traced, and no quiet machine ran this pair. First suspects are [a repair's larger share](live-latency.md#a-repair-on-a-full-node) of the leader's thread, and the budget's higher tolerance.
 
 `app exchange` took 10.2 s there, against [7.3 to 8.1](drafting-in-bulk.md#on-a-cluster) on an earlier build and another host. `tpcc` took 39.3 s, and eight minutes with its load and check.
+
+## What the fixes of 0.6.0 cost
+
+`night`, in turns on one machine of 32 cores. Only the last pair had a quiet host. The fixes of N2040 to N2095 mostly came after fd198f5e.
+
+| Run | Right | Actions | repair_s | blocked_s | drained_s | extra_cpu_us | p50 before, ms | p99 before | p99 during | Longest refusal, ms | Largest node, MB | live_cores | log_bytes_per_action | Whole run, s | CPU, s | Waited for the host, s | Seed |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| 63cfa9c3, 1 | yes | 354306 | 4.153 | 0.255 | 8.903 | 99 | 4.4 | 26.9 | 127.5 | 45 | 4523 | 13.51 | 823 | 118.968 | 1197.84 | 84.81 | 203916845383697 |
+| fd198f5e, 1 | yes | 354547 | 8.188 | 0.400 | 21.572 | 119 | 21.0 | 63.7 | 442.4 | 228 | 4548 | 9.47 | 943 | 134.056 | 1249.0 | 428.31 | 223655779779362 |
+| 63cfa9c3, 2 | yes | 354449 | 4.175 | 0.233 | 9.354 | 91 | 4.6 | 16.8 | 131.1 | 47 | 4528 | 13.5 | 822 | 96.821 | 1055.51 | 138.13 | 133997273294353 |
+| fd198f5e, 2 | yes | 354430 | 4.513 | 0.341 | 10.055 | 97 | 4.6 | 15.9 | 229.4 | 93 | 4543 | 13.53 | 904 | 92.939 | 1077.83 | 64.63 | 169551297280336 |
+| 63cfa9c3, 3 | yes | 353603 | 3.819 | 0.229 | 8.678 | 193 | 3.4 | 20.1 | 106.0 | 57 | 4522 | 8.96 | 813 | 89.844 | 1025.25 | 6.86 | 161597949881730 |
+| fd198f5e, 3 | yes | 353467 | 3.869 | 0.248 | 8.365 | 184 | 3.3 | 25.7 | 79.9 | 57 | 4553 | 9.51 | 896 | 90.767 | 1030.24 | 2.28 | 275996704220770 |
