@@ -319,7 +319,7 @@ export function decisionsTab({ repair, services }, outcome, showOutside) {
   if (repair.state === "discarded") return empty("A discarded plan asks nothing.");
   if (["waiting", "drafting"].includes(repair.state))
     return empty("The questions come once the plan is ready.");
-  if (!repair.draft)
+  if (repair.state !== "planned")
     return [
       h("small", {}, "Everything that is open now, from any repair."),
       decisionInbox(outcome),

@@ -18,7 +18,7 @@ function apply({ repair, actions, outsideCount: planned }) {
     value: outsideCount + Math.floor(outsideCount / 10) + 20,
   });
   const money = moneyLimit(repair);
-  const raises = repair.state === "needs-approval" && !repair.draft;
+  const raises = repair.state === "needs-approval";
   const body = [
     h(
       "p",
@@ -127,7 +127,7 @@ export function commands(state, approved, principals, verdicts, held, latest) {
       !isAutomatic(repair) && !isTakeBack(repair) && button("button", "Stop…", () => stop(repair)),
       state === "needs-approval" &&
         !held &&
-        button("button.primary", repair.draft ? "Apply plan…" : "Approve the effects…", () => apply(latest())),
+        button("button.primary", "Approve the effects…", () => apply(latest())),
     ];
   const choices = principals.length > 4 ? [] : principals.map((name) => [name]);
   if (principals.length > 1) choices.push(principals);

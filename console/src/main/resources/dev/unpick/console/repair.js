@@ -66,7 +66,6 @@ function story({ repair, actions, outsideCount }) {
     case "applying":
       return "Applying. A row is right once its actions are published, and until then it may be wrong.";
     case "needs-approval":
-      if (repair.draft) return "It has published nothing. Answer its decisions, or apply it again.";
       if (repair.orders.at(-1).command === "lapse") return "Its outside effects wait for another approval.";
       if (isHeld(repair)) return "Its outside effects wait until its question is closed.";
       return `It needs ${plural(outsideCount, "outside effect")}${outsideCount > (repair.outsideLimit ?? Infinity) ? `, and ${count(repair.outsideLimit)} were approved` : ""}.${limitInMoney(repair)} Its values are ${repair.doneMicros > 0 ? "published" : "being published"}, and its effects wait. Approve them, or stop it.`;
@@ -104,7 +103,7 @@ function warnings({ repair, relapses, services }) {
     relapses > 0 &&
       !["discarded", "stopping", "stopped"].includes(repair.state) &&
       banner(
-        `It returns ${plural(relapses, "action")} in doubt to values that had been put right, so it needs a second approval.`,
+        `It returns ${plural(relapses, "action")} in doubt to values that had been put right, so its outside effects need a second approval.`,
       ),
     repair.expiredBeforeMicros > 0 &&
       banner(

@@ -32,11 +32,11 @@ class ConsoleRelapseTest {
 
       browser.click("Apply plan…");
       browser.click("Apply");
-      browser.sees("needs approval", "It has published nothing");
+      browser.sees("needs approval", "Its values are published, and its effects wait");
       Postbox.awaitTotal(shop, client, 3);
 
-      browser.click("Apply plan…");
-      browser.click("Apply");
+      browser.click("Approve the effects…");
+      browser.click("Approve");
       browser.sees("Waiting for open decisions: 1 outside effect");
       browser.click("Money");
       browser.sees("It changes no outside effect that declares its worth");

@@ -75,9 +75,7 @@ public final class RepairText {
       case APPLYING ->
           repair.partitions().isEmpty() ? "applying" : "applying: " + published + " of " + actions;
       case NEEDS_APPROVAL ->
-          repair.waitsToPublish()
-              ? "needs approval: " + actions
-              : "published " + published + " of " + actions + ", outside effects wait for approval";
+"published " + published + " of " + actions + ", outside effects wait for approval";
       case DONE -> "done: " + actions + (repair.settled() ? "" : ", compensations under way");
       case DISCARDED, STOPPING, STOPPED -> repair.state().toString();
     };
@@ -140,9 +138,6 @@ public final class RepairText {
   }
 
   private static String whyItWaits(RepairView repair) {
-    if (repair.waitsToPublish()) {
-      return "needs approval, and has published nothing";
-    }
     if (repair.waitsForAnswer()) {
       return "its values are published, and its outside effects wait for an answer";
     }
@@ -324,7 +319,7 @@ public final class RepairText {
     }
     if (summary.relapses() > 0) {
       lines.add(
-          ("It returns %s in doubt to values that had been put right, so it needs"
+          ("It returns %s in doubt to values that had been put right, so its outside effects need"
                   + " a second approval.")
               .formatted(Words.count(summary.relapses(), "action")));
     }

@@ -22,7 +22,7 @@ public final class RepairWatch {
   public static boolean isAtRest(RepairView repair) {
     return switch (repair.state()) {
       case WAITING, DRAFTING, APPLYING, STOPPING -> false;
-      case NEEDS_APPROVAL -> repair.doneMicros() != 0 || repair.waitsToPublish();
+      case NEEDS_APPROVAL -> repair.doneMicros() != 0;
       case PLANNED, DONE, DISCARDED, STOPPED -> true;
     };
   }

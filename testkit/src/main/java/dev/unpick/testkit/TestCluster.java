@@ -268,19 +268,13 @@ public final class TestCluster {
     return show(repair);
   }
 
-  /**
-   * Runs until a repair is in a state. If that is done, it accepts the relapses of a repair that
-   * has no outside effects.
-   */
+  /** Runs until a repair is in a state. */
   public RepairView await(RepairView repair, RepairView.State state) {
     Instant deadline = now().plus(MemoryCluster.PATIENCE);
     RepairView view = show(repair);
     while (view.state() != state) {
       if (now().isAfter(deadline)) {
         throw new AssertionError("The repair never became " + state + ": " + view);
-      }
-      if (state == RepairView.State.DONE && view.waitsToPublish() && view.total().outside() == 0) {
-        order(new Control.Apply(author(), view.id(), view.outsideLimit()));
       }
       cluster.timeline().runFor(POLL);
       view = show(repair);

@@ -160,9 +160,7 @@ public record Following(Terminal terminal, Connection connection, long id) {
                     .collect(Collectors.joining()));
     var steps = new ArrayList<String>();
     repair.openQuestions().forEach(question -> steps.add(DecisionCommand.toShow(question)));
-    switch (repair.lacksOnlyTheAbsent() || repair.waitsToPublish()
-        ? RepairView.State.PLANNED
-        : repair.state()) {
+    switch (repair.lacksOnlyTheAbsent() ? RepairView.State.PLANNED : repair.state()) {
       case WAITING, DRAFTING, APPLYING, STOPPING -> steps.add("unpick repair watch " + id);
       case PLANNED -> {
         steps.add("unpick repair effects " + id);

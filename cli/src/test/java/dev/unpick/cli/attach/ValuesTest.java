@@ -331,4 +331,22 @@ class ValuesTest extends OnPostgres {
     shop.settle();
     assertThat(shop.asked("wrong-row")).hasSize(1);
   }
+
+  @Test
+  void anAddStaysOneIfATriggerStampsAForeignKey() throws Exception {
+    attach(
+        ITEMS
+            + """
+            create table users (name text primary key); insert into users values ('bot'), ('clerk');
+            alter table items add editor text references users;
+            create function stamp() returns trigger language plpgsql as $$ begin new.editor := session_user; return new; end $$;
+            create trigger stamp before update on items for each row execute function stamp()
+            """);
+    shop.as("bot", "update items set stock = 250 where id = 1");
+    shop.as("clerk", "update items set stock = stock - 1 where id = 1");
+
+    shop.revoke("bot");
+
+    assertThat(shop.admin.texts("select stock from items where id = 1")).containsExactly("99");
+  }
 }

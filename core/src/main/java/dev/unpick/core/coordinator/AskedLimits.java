@@ -69,7 +69,7 @@ record AskedLimits(Control.Apply command, RepairView view, Repair limited) {
   }
 
   private boolean waits() {
-    return view.state() == RepairView.State.NEEDS_APPROVAL && !view.waitsToPublish();
+    return view.state() == RepairView.State.NEEDS_APPROVAL;
   }
 
   private boolean hasMissedAnApproval() {

@@ -153,7 +153,7 @@ final class DecisionInbox {
       gathering.lacksTheAbsent(view);
       return new Query.Repair(plan, true);
     }
-    return switch (view.waitsToPublish() ? RepairView.State.PLANNED : view.state()) {
+    return switch (view.state()) {
       case PLANNED -> new Query.Repair(plan, true);
       case WAITING, DRAFTING ->
           throw new Refusal(Problem.UNDER_REPAIR, "Plan " + plan + " is still being drafted");

@@ -170,7 +170,8 @@ public final class Inspection implements Inspector {
 
   /** Until a repair is approved, its drafts are all there is to show. */
   private static Query.Repair name(RepairView view, EffectFilter filter) {
-    boolean isPlan = view.state() == RepairView.State.DRAFTING || view.draft() != null;
+    boolean isPlan =
+        view.state() == RepairView.State.DRAFTING || view.state() == RepairView.State.PLANNED;
     return new Query.Repair(view.id(), Objects.requireNonNullElse(filter.drafts(), isPlan));
   }
 

@@ -15,7 +15,6 @@ import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.Value;
 import dev.unpick.model.api.Query;
-import dev.unpick.model.history.Doubt;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Status;
 import dev.unpick.model.history.Write;
@@ -88,26 +87,9 @@ final class Evidence {
 
   /** The next action that awaits a decision in a plan, or else in history. */
   @Nullable Position nextUndecided(Query.Repair plan, Position after) {
-    if (plan.drafts()) {
-      return nextDrafted(plan, after, Listings.bit(Status.AWAITING_DECISION));
-    }
-    Position next = parts.listings().nextUndecided(after);
-    for (long waiting : repairs.askingFirst()) {
-      next = Position.earlier(next, nextUndecided(new Query.Repair(waiting, true), after));
-    }
-    return next;
-  }
-
-  /** The draft at a position for whose decision a repair waits before it publishes, if any. */
-  @Nullable Touch relapse(Position position) {
-    for (long waiting : repairs.askingFirst()) {
-      Touch touch = touch(new Query.Repair(waiting, true), position);
-      Doubt doubt = touch == null ? null : touch.revision().doubt();
-      if (doubt != null && doubt.relapses()) {
-        return touch;
-      }
-    }
-    return null;
+    return plan.drafts()
+        ? nextDrafted(plan, after, Listings.bit(Status.AWAITING_DECISION))
+        : parts.listings().nextUndecided(after);
   }
 
   /** Drafts are indexed as they are made, so this finds their writes too. */

@@ -203,9 +203,6 @@ final class OpenDecisions {
       Revision question = EarlierFailures.question(stored, evidence.parts);
       touch = new Touch(stored.plus(question), stored.revisions().size(), false);
     }
-    if (selection.plan().id() == 0 && (touch == null || !touch.revision().awaitsDecision())) {
-      touch = evidence.relapse(position);
-    }
     String principal = selection.principal();
     return touch != null
             && touch.revision().awaitsDecision()

@@ -102,11 +102,6 @@ public record RepairView(
     return orders.getLast().command().equals("lapse");
   }
 
-  /** Whether it is a plan again because of its relapses. It has then published nothing. */
-  public boolean waitsToPublish() {
-    return state == State.NEEDS_APPROVAL && draft != null;
-  }
-
   /** Whether it is a plan that can be drafted no further until some partitions return. */
   public boolean lacksOnlyTheAbsent() {
     return state == State.DRAFTING && outage != null && outage.restDrafted;

@@ -201,44 +201,11 @@ final class KeptRunTest {
     assertThat(depot.operator.summary(plan.id()).relapses()).isEqualTo(1);
 
     assertThat(depot.approve(plan).state()).isEqualTo(RepairView.State.NEEDS_APPROVAL);
-    assertThat(depot.owed()).isEqualTo(300);
+    assertThat(depot.owed()).isEqualTo(999);
     assertThat(depot.card()).containsExactly(999L, -999L, 300L);
 
     assertThat(depot.approve(plan).state()).isEqualTo(RepairView.State.DONE);
     depot.assertOwed(999);
-  }
-
-  @Test
-  void oneThatIsAppliedUnreadPublishesNothingEither_andItsQuestionIsOpen() {
-    unpick.discard(planARelapse());
-
-    RepairView repair = unpick.startRevoking("first");
-    unpick.advance(Duration.ofSeconds(1));
-    unpick.cluster().groups().forEach(Group::restart);
-    unpick.advance(Duration.ofSeconds(2));
-
-    assertThat(depot.owed()).isEqualTo(300);
-    assertThat(unpick.show(repair).state()).isEqualTo(RepairView.State.NEEDS_APPROVAL);
-    assertThat(depot.questions(null)).hasSize(1).isEqualTo(depot.questions(repair));
-    depot.decide("undo");
-    unpick.advance(Duration.ofSeconds(2));
-    assertThat(unpick.show(repair).state()).isEqualTo(RepairView.State.DONE);
-    assertThat(depot.card()).containsExactly(999L, -999L, 300L, -300L);
-  }
-
-  @Test
-  void norDoesOneThatFindsItsRelapseOnlyAfterAnOutage() {
-    unpick.discard(planARelapse());
-    Group bill = unpick.cluster().partitionOf("bill", "ann");
-    bill.stop(0);
-    RepairView repair = unpick.startRevoking("first");
-    unpick.cluster().timeline().runFor(Duration.ofSeconds(5));
-
-    bill.start();
-    unpick.advance(Duration.ofSeconds(3));
-
-    assertThat(unpick.show(repair).state()).isEqualTo(RepairView.State.NEEDS_APPROVAL);
-    assertThat(depot.owed()).isEqualTo(300);
   }
 
   @Test
