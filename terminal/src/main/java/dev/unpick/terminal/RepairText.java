@@ -75,7 +75,7 @@ public final class RepairText {
       case APPLYING ->
           repair.partitions().isEmpty() ? "applying" : "applying: " + published + " of " + actions;
       case NEEDS_APPROVAL ->
-"published " + published + " of " + actions + ", outside effects wait for approval";
+          "published " + published + " of " + actions + ", outside effects wait for approval";
       case DONE -> "done: " + actions + (repair.settled() ? "" : ", compensations under way");
       case DISCARDED, STOPPING, STOPPED -> repair.state().toString();
     };

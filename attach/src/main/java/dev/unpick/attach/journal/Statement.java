@@ -86,7 +86,8 @@ final class Statement {
   /** A trigger can change more than its statement did. */
   private boolean explains(List<Integer> named, List<Integer> changed) {
     List<Integer> rest = changed.stream().filter(slot -> !named.contains(slot)).toList();
-    return rest.isEmpty() || (table.body().reacts() && !isCascade(rest));
+    boolean mayBeACascade = rest.size() == changed.size() && isCascade(rest);
+    return rest.isEmpty() || (table.body().reacts() && !mayBeACascade);
   }
 
   private boolean isCascade(List<Integer> changed) {

@@ -78,7 +78,7 @@ enum FileFormat {
     text.mark(start.length);
     int length = IOUtils.read(text, start);
     text.reset();
-    String unquoted = new String(start, 0, length).replaceAll("\"[^\"]*\"", "_");
+    String unquoted = new String(start, 0, length).replaceAll("\\B\"[^\"]*\"", "_");
     String header = unquoted.strip().lines().findFirst().orElse("");
     return !delimiter.equals(" ")
         && (header.contains(delimiter + " ") || header.contains(" " + delimiter));
