@@ -50,7 +50,7 @@ final class KeyReplayTest {
       var origin = new Origin.Request("ann", List.of(), "", 0);
       parts
           .history()
-          .append(new Action(Position.live(clock, 1), clock, origin, "tea", "add", 1, add), false);
+          .append(new Action(Position.live(clock, 1), clock, origin, "tea", "add", 1, add));
       parts.rows().apply(one);
     }
     parts.counters().put(BIN, parts.history().counterMark(BIN).plus(ADDS + 1, 1));
