@@ -585,6 +585,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2025: a clock that went ahead while the store was away shifted --at](N2025-fast-clock-in-store-outage.md)
 - [N2026: one order cleared a principal's other lost revocations](N2026-one-order-clears-other-lost-revocations.md)
 - [N2027: verify could not read a backup of 0.5.0](N2027-verify-refuses-earlier-backup.md)
+- [N2028: the simulator judged a repair before its end was committed](N2028-simulator-judges-uncommitted-end.md)
 - [N2040: An MCP agent stayed stale once a repair removed a row](N2040-mcp-stuck-after-row-is-undone.md)
 - [N2041: MCP reads filled the heap](N2041-mcp-reads-fill-the-heap.md)
 - [N2042: One task's writes to a dead service blocked all MCP writes](N2042-mcp-outage-blocks-others.md)

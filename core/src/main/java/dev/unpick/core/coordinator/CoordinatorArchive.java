@@ -44,6 +44,11 @@ public final class CoordinatorArchive {
     return repairs.coordinatorState().horizon;
   }
 
+  /** Whether a repair's end is stored. */
+  public boolean isDone(long repair) {
+    return repairs.findOrThrow(repair).doneMicros != 0;
+  }
+
   /** Whether a repair also does again what a resume or a restore may have lost. */
   public boolean redoes(long repair) {
     return repairs.findOrThrow(repair).redo != null;

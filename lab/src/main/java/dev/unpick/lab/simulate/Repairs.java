@@ -2,6 +2,7 @@ package dev.unpick.lab.simulate;
 
 import dev.unpick.core.Machine;
 import dev.unpick.core.Output;
+import dev.unpick.core.coordinator.CoordinatorArchive;
 import dev.unpick.core.machine.Machines;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Control;
@@ -194,7 +195,11 @@ final class Repairs {
     }
     life.appliedAt = view.order() > 0 ? Math.min(life.appliedAt, now) : NEVER;
     life.blockedAt = view.blockedMicros() > 0 ? Math.min(life.blockedAt, now) : NEVER;
-    boolean completed = life.doneAt == NEVER && view.doneMicros() != 0;
+    // The machine that was asked may have taken a step of its own, and ended the repair in it.
+    boolean completed =
+        life.doneAt == NEVER
+            && view.doneMicros() != 0
+            && new CoordinatorArchive(cluster.coordinator().store()).isDone(view.id());
     life.doneAt = completed ? now : life.doneAt;
     return completed;
   }
