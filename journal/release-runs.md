@@ -95,3 +95,14 @@ and it was 193 ms in a run that hardly waited for its host. It was not traced, a
 | fd198f5e, 2 | yes | 354430 | 4.513 | 0.341 | 10.055 | 97 | 4.6 | 15.9 | 229.4 | 93 | 4543 | 13.53 | 904 | 92.939 | 1077.83 | 64.63 | 169551297280336 |
 | 63cfa9c3, 3 | yes | 353603 | 3.819 | 0.229 | 8.678 | 193 | 3.4 | 20.1 | 106.0 | 57 | 4522 | 8.96 | 813 | 89.844 | 1025.25 | 6.86 | 161597949881730 |
 | fd198f5e, 3 | yes | 353467 | 3.869 | 0.248 | 8.365 | 184 | 3.3 | 25.7 | 79.9 | 57 | 4553 | 9.51 | 896 | 90.767 | 1030.24 | 2.28 | 275996704220770 |
+
+`app exchange`, on a quiet host. Its longest refusal got worse in each pair.
+
+| Run | Right | Actions | repair_s | blocked_s | drained_s | extra_cpu_us | p50 before, ms | p99 before | p99 during | Longest refusal, ms | Largest node, MB | live_cores | log_bytes_per_action | Whole run, s | CPU, s | Waited for the host, s | Seed |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| 63cfa9c3, 1 | yes | 204830 | 6.961 | 0.130 | 26.115 | 275 | 4.1 | 18.4 | 49.2 | 194 | 4554 | 13.38 | 2115 | 128.913 | 1444.26 | 1.63 | 115044608401398 |
+| fd198f5e, 1 | yes | 202248 | 7.831 | 0.145 | 27.781 | 281 | 3.6 | 15.1 | 41.7 | 218 | 4528 | 12.11 | 2042 | 132.053 | 1471.69 | 7.22 | 25447799764839 |
+| 63cfa9c3, 2 | yes | 200604 | 6.199 | 0.143 | 24.775 | 445 | 3.5 | 31.6 | 50.4 | 134 | 4527 | 10.17 | 1987 | 103.255 | 1232.32 | 1.56 | 267799246417849 |
+| fd198f5e, 2 | yes | 202906 | 8.236 | 0.136 | 30.443 | 471 | 3.6 | 17.3 | 42.5 | 711 | 4532 | 10.48 | 2106 | 111.596 | 1359.55 | 3.93 | 96862424814264 |
+| 63cfa9c3, 3 | yes | 196809 | 7.564 | 0.139 | 28.380 | 342 | 5.6 | 33.8 | 51.2 | 94 | 4549 | 11.43 | 1974 | 111.428 | 1361.46 | 14.0 | 240921066970647 |
+| fd198f5e, 3 | yes | 198420 | 7.076 | 0.123 | 25.640 | 249 | 3.5 | 12.3 | 42.0 | 322 | 4539 | 12.5 | 1940 | 106.03 | 1293.2 | 2.33 | 167106290103867 |

@@ -100,3 +100,5 @@ Of 20 objections, 14 were met. Those in bold are open, in whole or in part.
 - Closing a loss no longer ends the questions about repeats. `verify` is `incomplete` in more cases.
 - In an attached database, writes can wait for a table's lock, and a pooler must be in session mode for Unpick. An add with a hidden parameter can await a decision, and more undos are refused.
 - There too, an unchanged column of an update is repaired unless its SQL proves that it was assigned. The update awaits a decision.
+
+The wait for relapses was [undone](bugs/K203-a-revoked-value-returns.md) after this reading, and the tests that it had changed are as they were.

@@ -652,3 +652,18 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [One operator passed `secondApproval` in pieces](K226-policy-passed-in-pieces.md)
 - [K230: Nobody was told of some decisions](K230-decision-goes-untold.md)
 - [K301: checks stopped for good after a loss (also K302 and K305)](K301-checks-that-stop-after-a-loss.md)
+- [N2100: A second restore blocks a reinstated agent, and advises a revocation that undoes its sound work](N2100-second-restore-blocks.md)
+- [N2101: A restore lists no lost answer about an outside effect, and no removal of a webhook. A payment that was made by hand can then leave again](N2101-lost-answers-unlisted.md)
+- [N2102: `restore status` prints a revocation that an unblocking had ended with no `--until`, which would undo later work](N2102-ended-revocation-widened.md)
+- [N2103: After one object of the oldest hour was missing, `restore` refuses that hour's earlier times](N2103-sweep-refuses-sound-times.md)
+- [N2104: After a drill with the real cluster file and secrets, a real node with a new disk cannot link](N2104-drill-shuts-out-a-node.md)
+- [N2105: The mirror deletes the rows of a cluster of the same name, if that lists its services in another order or 0.5.0 made the tables](N2105-mirror-takes-a-namesake.md)
+- [N2106: `import` takes a joined file's second header for a row if it differs from the first, and takes the rounded key `4.01235e+12`](N2106-import-of-joined-files.md)
+- [N2107: In an attached database, a stale save passes unasked if its value came from later adds to a wrong one, or from an undone insert](N2107-stale-saves.md)
+- [N2108: Work in an attached database stands unasked if a `char` column refers to a wrong row's `varchar` key](N2108-char-foreign-key.md)
+- [N2109: An undo in an attached database is refused if a row passed through a deferrable key that was taken](N2109-taken-deferrable-key.md)
+- [N2110: The `history` of one attached field shows an absent row's number as 0](N2110-absent-number-shown-as-zero.md)
+- [N2111: In an outage, only 17 small repairs pass a revocation whose plan had stayed open through many others](N2111-old-plan-lets-few-pass.md)
+- [N2112: `repair stop` says that an overtaker is done, while it is shown as `applying`](N2112-stop-refused-while-applying.md)
+- [N2113: A trigger that stamps a foreign key turned an add into a set](N2113-stamped-foreign-key.md)
+- [N2114: An inch mark in a header made `import` trim spaces](N2114-inch-mark.md)
