@@ -167,3 +167,13 @@ The seeds from 150000000, at bfa20611, found these:
 One is left:
 
 - `OutageCheck` gives a listing 30 s. It gave 3 s, and failed on an overloaded machine. The promise is 2 s.
+
+## Open on 7ac0bac3
+
+Of 2,000 seeds from 79704965270, these fail. None is traced.
+
+| Seed | Check | It says |
+|---|---|---|
+| 79704965719, 79704966268 | `EffectsOutliveDeployments` | A result stands for what was voided |
+| 79704966629 | `CellsSwitchWhole` | A read saw a cell that the check does not allow |
+| 79704966319 | `OutagesHoldUpLittle` | A repair waited for a service that cannot reach two of its actions |
