@@ -8,4 +8,4 @@
 
 **Test.** `ReadLogTest`.
 
-**Cost.** An expired read, or a state folder that cannot be written, now stops a write too. So a daily job must begin with `--forget-reads`.
+**Cost.** An expired read, or a state folder that cannot be written, now stops a write too. That [broke daily jobs](N2261-daily-job-is-refused.md).

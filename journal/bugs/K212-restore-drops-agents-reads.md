@@ -4,8 +4,8 @@
 
 **Cause.** A task that had lost reads looked whole.
 
-**Fix.** Each task gets a gap at its first use after a restore. So does each unknown task for 24 hours, since it may have been lost whole.
+**Fix.** Each task gets a gap at its first use after a restore. So does each unknown task for 30 days, since it may have been lost whole. That is as long as an idle task keeps its gap. A first fix had 24 hours, which missed a conversation that rested for longer.
 
 **Test.** `ReadSetsTest.aRestoreLeavesOneGapInEveryTask_alsoInOneThatItHasLostWhole`.
 
-**Cost.** For that day, the first write of each new task is refused once.
+**Cost.** For that month, the first write of each new task is refused once.

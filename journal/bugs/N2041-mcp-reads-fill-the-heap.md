@@ -4,6 +4,6 @@
 
 **Cause.** Nothing bounded the reads that were being noted.
 
-**Fix.** A principal and its grants have 16 under way for each group. Many principals together still have no bound in bytes.
+**Fix.** A principal and its grants have 16 reads under way for each group, and all principals 32. Large replies share a bound in bytes while they are noted. One that does not fit is dropped at once, as `overloaded`.
 
-**Test.** `ReadsInMemoryTest.onePrincipalHasOnlySoManyReadsOfAGroupUnderWay`.
+**Tests.** `ReadsInMemoryTest.onePrincipalHasOnlySoManyReadsOfAGroupUnderWay` and `manyPrincipalsTogetherHoldFewLargeReplies`.

@@ -4,6 +4,6 @@
 
 **Cause.** They held all the memory for cited reads while they waited.
 
-**Fix.** That of N1609: one principal has half. Two such principals can still fill it.
+**Fix.** A write waits for its group's leader before its reads take room. A first fix gave one principal half of the room, which two could still fill.
 
-**Test.** `ReadsInMemoryTest.onePrincipalLeavesRoomForAnother_butNotForAThird`.
+**Test.** `McpCitingTest.largeTasksThatWaitForADeadServiceHoldUpNobody`.

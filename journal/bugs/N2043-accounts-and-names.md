@@ -4,6 +4,8 @@
 
 **Cause.** The stored name was skipped for `sub`, and never checked for another holder. Any token for `audience` counted as a program's, as did any of an agent.
 
-**Fix.** If any people go by another claim, all sign-ons look their name up, and a taken name gets a number. A program that is no agent must be named by its client. Still open: an ID token that is sent as it is goes by its `sub`, since checking a token cannot wait for the coordinator.
+**Fix.** If any people go by another claim, all sign-ons look their name up, and a taken name gets a number. No person may then send the provider's token as the bearer, since checking a token cannot wait for the coordinator. A program that is no agent must be named by its client.
 
-**Test.** `BearerRuleTest`, and `WhoIsWhoTest.anAccountHasOneNameInAllGroups_andANameOneAccount`, whose last assertion is expected to fail.
+**Tests.** `BearerRuleTest`, and `WhoIsWhoTest.anAccountHasOneNameInAllGroups_andANameOneAccount`.
+
+**Limit.** An agent's token goes by its own claim. So an account that is moved from a group of people to one of agents gets another name, under which it can approve nothing.

@@ -4,6 +4,8 @@
 
 **Cause.** All rejections have the same value, and a revision notes only whether one would now succeed.
 
-**Fix.** None was tried. A revision would have to store the new text, and the oracle judge it.
+**Fix.** A refused query's revision has the reason of its replay. Where that differs from the first, so does the value that its receipt covers. No format changes.
 
-**Test.** `EveryAnswerIsCitedTest.soIsWhatRestsOnARejectionsText`, expected to fail.
+**Dropped.** Hashing every rejection's text would change values that older repairs have stored in their reads.
+
+**Tests.** `NoReadIsLostTest`, in all four clients, and `EveryAnswerIsCitedTest.soIsWhatRestsOnARejectionsText`.

@@ -4,6 +4,10 @@
 
 **Cause.** A refusal marks all reads, since it names none, and the marks never went.
 
-**Fix.** A saved write without an answer takes them off. One with an answer cannot be told from a query, which checks no reads. The whole fix is a refusal that names its stale receipts, as over MCP.
+**Fix.** The node asks each receipt's source, and the refusal lists the stale ones. Only those are marked. A first fix only took the marks off after a saved write.
 
-**Test.** `ReadLogTest.afterARefusalAReadGoesOnlyOnceItIsMadeAgain`. The sessions have none.
+A stale bundle had the same fault, since its sound reads went with it. The refusal now brings a receipt for the bundle as repaired, which sessions and MCP cite in its place. And a session dropped an earlier stale value at any read. It now takes a read of that row.
+
+**Tests.** `NoReadIsLostTest` has one set of cases for Java, Python, MCP and the command line. For bundles, `CitationsTest`, `ClientTest.aSessionCitesEachOfManyValuesThatItHasReadOfOneRow` and `McpCitingTest.aReadBehindHundredsOfOthersIsStillCited`.
+
+**Cost.** A refusal waits up to 2 s for a source that is down. If the repair is taken back, a write that cited the renewed bundle is asked about needlessly. `ClientTest` had expected no question there.

@@ -4,6 +4,6 @@
 
 **Cause.** The listing is the way out for reads that cannot be made again, and does not show that the agent has seen the refusal.
 
-**Fix.** For queries and bundles, the listing must repeat a code from the refusal. A write's answer still goes with any listing, since agents that can read no row rely on that.
+**Fix.** The listing must repeat a code from the refusal. An agent that can read no row was promised that a plain listing lets it go on. For it, the listing's own result names the wrong answers, as a row's second read shows the right value.
 
-**Test.** `McpCitingTest.aReadBehindHundredsOfOthersIsStillCited`, and `McpCitingTest.listingDecisionsDoesNotDropAStaleAnswer`, expected to fail.
+**Tests.** In `McpCitingTest`: `listingDecisionsDoesNotDropAStaleAnswer`, `aReadBehindHundredsOfOthersIsStillCited` and `anAnswerIsCitedToo_andAnAgentThatCannotReadGoesOnAfterListingItsDecisions`.

@@ -182,12 +182,27 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(len(session.receipts), 1)
         self.assertNotIn(stale, session.receipts)
 
+    def test_an_earlier_read_is_bundled_before_it_expires_or_else_stops_writes(self):
+        session, item = self.connect().session(), ("shop", "items", "py-ageing")
+        session.insert(*item, {"price": 0})
+        with mock.patch("unpick._citations.time") as clock:
+            for hour in range(0, 48, 6):
+                clock.time.return_value = hour * 3600
+                session.get(*item)
+                session.set(*item, {"price": hour + 1})
+            self.assertTrue(any(read.is_bundle for read in session._citations._earlier))
+            clock.time.return_value += 24 * 3600
+            session.get(*item)
+            self.assertRaisesRegex(Refused, "too old to cite", session.set, *item, {"price": 1})
+            session.get(*item)
+            session.set(*item, {"price": 1})
+
     def test_asking_again_after_a_stale_receipt_replaces_the_answer(self):
         session = self.connect().session()
         answers = [{"action": "1-1", "receipt": "stale"}, {"action": "1-2", "receipt": "fresh"}]
         with mock.patch.object(session._client, "_write", side_effect=answers):
             session.invoke("shop", "price", {"item": "tea"})
-            session._citations.refused(session.receipts)
+            session._citations.refused(session.receipts, Refused("stale-receipt", "", False))
             session.invoke("shop", "price", {"item": "tea"})
         self.assertEqual(session.receipts, ["fresh"])
 

@@ -1,7 +1,7 @@
 """The receipts that a session cites."""
 
 import time
-from collections.abc import Callable, Hashable, Sequence
+from collections.abc import Callable, Hashable, Iterator, Sequence
 from typing import NamedTuple
 
 from ._connection import Refused
@@ -18,6 +18,8 @@ _LIFETIME = 23 * 3600
 class _Read(NamedTuple):
     receipt: str
     at: float
+    # The rows to read again before it may go, if it is stale.
+    rows: frozenset[Hashable]
     is_bundle: bool = False
 
 
@@ -29,70 +31,139 @@ class _Latest(NamedTuple):
     is_repeat: bool
 
 
+class _Stale(NamedTuple):
+    """It goes, or is renewed, at the first read after which no row is left to read again."""
+
+    unread: set[Hashable]
+    renewed: str | None
+
+
 class Citations:
-    """The latest of each source, and earlier ones, which are bundled when a write has no room for them."""
+    """The latest read of each source, and earlier ones, which are bundled for room or before they expire.
+
+    One goes only once a refusal has named it, and it has been made again.
+    """
 
     def __init__(self) -> None:
         self._latest: dict[Hashable, _Latest] = {}
         self._earlier: list[_Read] = []
         self._earlier_chars = 0
-        self._refused: set[str] = set()
-        self._lost_until = 0.0
+        self._refused: dict[str, _Stale] = {}
+        self._has_overflowed = False
 
-    def add(self, source: Hashable, shown: str, receipt: str) -> None:
+    def add(self, source: Hashable, shown: str, receipt: str, *, is_row: bool = False) -> None:
+        """An answer may be a write's, which cannot be repeated while an earlier answer to it is refused."""
         last = self._latest.pop(source, None)
-        same = last is not None and last.shown == shown
-        self._latest[source] = _Latest(_Read(receipt, time.time()), shown, same)
+        same = last is not None and last.shown == shown and last.read.receipt not in self._refused
+        rows = frozenset([source] if is_row else [])
+        self._latest[source] = _Latest(_Read(receipt, time.time(), rows), shown, same)
         if last and not (same and last.is_repeat):
             self._earlier.append(last.read)
             self._earlier_chars += len(last.read.receipt)
-        if self._refused:
-            # Only now, so that a write which is merely repeated is refused again.
-            self._keep([read for read in self._earlier if read.receipt not in self._refused])
-            self._refused &= {each.read.receipt for each in self._latest.values()} - {receipt}
-        while self._earlier and (self._earlier_chars > _MAX_KEPT_CHARS or _is_expired(self._earlier[0])):
-            oldest = self._earlier.pop(0)
-            self._earlier_chars -= len(oldest.receipt)
-            self._lost_until = max(self._lost_until, oldest.at + _LIFETIME)
+        if self._refused:  # Only now, so that a write which is merely repeated is refused again.
+            self._release(source)
+        while self._earlier_chars > _MAX_KEPT_CHARS:
+            self._earlier_chars -= len(self._earlier.pop(0).receipt)
+            self._has_overflowed = True
 
-    def refused(self, receipts: Sequence[str]) -> None:
-        """One of these is stale. From the next read on, none is cited that has been read again."""
-        self._refused = set(receipts)
+    def _release(self, source: Hashable) -> None:
+        for stale in self._refused.values():
+            stale.unread.discard(source)
+        due = {receipt: stale.renewed for receipt, stale in self._refused.items() if not stale.unread}
+        kept = []
+        for read in self._earlier:
+            if read.receipt in due:
+                self._refused.pop(read.receipt, None)
+            if receipt := due.get(read.receipt, read.receipt):
+                kept.append(read._replace(receipt=receipt))
+        self._keep(kept)
+
+    def refused(self, sent: Sequence[str], refusal: Refused) -> None:
+        """A refusal that has no list could be for any of the receipts that were sent."""
+        named = refusal.stale
+        stale = dict.fromkeys(sent) if named is None else {sent[each["index"]]: each.get("renewed") for each in named}
+        for read in self._all():
+            if read.receipt in stale:
+                self._mark(read, stale[read.receipt])
+
+    def accepted(self) -> None:
+        """A write has been saved with all the reads."""
+        self._refused.clear()
+
+    def _mark(self, read: _Read, renewed: str | None) -> None:
+        known = self._refused.get(read.receipt)
+        self._refused[read.receipt] = _Stale(known.unread if known else set(read.rows), renewed)
+
+    def _all(self) -> list[_Read]:
+        return self._earlier + [each.read for each in self._latest.values()]
 
     def receipts(self) -> list[str]:
-        return [read.receipt for read in self._earlier] + [each.read.receipt for each in self._latest.values()]
+        return [read.receipt for read in self._all()]
 
     def make_room(self, bundle: Callable[[list[str]], str]) -> None:
         """The function has the cluster give one receipt for several."""
-        if time.time() < self._lost_until:
+        if self._has_overflowed:
             detail = "This session has read more since its last write than it can cite."
             raise Refused("too-large", detail + " Begin a new one, and read again what this write rests on", False)
-        self._keep([read for read in self._earlier if not _is_expired(read)])
+        if _older(self._earlier, _LIFETIME):
+            for read in _older(self._all(), _LIFETIME):
+                self._mark(read, None)
+            detail = "This session has read values that are too old to cite."
+            raise Refused("stale-receipt", detail + " Read again, and rely on none of them", False)
+        # It goes on past a stale bundle, so that one refusal finds the stale reads of them all.
+        set_aside: list[_Read] = []
+        stale = None
+        try:
+            for members in self._bundles():
+                sent = [read.receipt for read in members]
+                rows = frozenset(row for read in members for row in read.rows)
+                try:
+                    made = [_Read(bundle(sent), time.time(), rows, True)]
+                except Refused as refused:
+                    if refused.problem != "stale-receipt":
+                        raise
+                    self.refused(sent, refused)
+                    made, stale = [], refused
+                    set_aside += members
+                bundled = set(members)
+                self._keep([read for read in self._earlier if read not in bundled] + made)
+        finally:
+            self._keep(set_aside + self._earlier)
+        if stale:
+            raise stale
+
+    def _bundles(self) -> Iterator[list[_Read]]:
+        """Each must have left the earlier reads before the next is asked for."""
+        if _older(self._earlier, _LIFETIME / 2):  # A bundle's receipt lasts a day from now.
+            while ageing := _older(self._earlier, _LIFETIME / 4):
+                yield _fitting(ageing)
         room = _MAX_CHARS - sum(len(each.read.receipt) for each in self._latest.values())
         while len(self._earlier) + len(self._latest) > _MAX_RECEIPTS or self._earlier_chars > room:
-            members = self._next_bundle()
-            if not members:
+            if not (members := self._older_half()):
                 return
-            made = _Read(bundle([read.receipt for read in members]), max(read.at for read in members), True)
-            bundled = set(members)
-            self._keep([read for read in self._earlier if read not in bundled] + [made])
+            yield members
 
-    def _next_bundle(self) -> list[_Read]:
-        """The older half. Bundles are bundled last, since each read in one lasts as long as its latest."""
+    def _older_half(self) -> list[_Read]:
+        """Bundles are bundled last, which keeps their chains short."""
         reads = [read for read in self._earlier if not read.is_bundle]
         if len(self._earlier) == 1:
             return reads
         if len(reads) < 2 or 2 * len(reads) < len(self._earlier):
             reads = self._earlier
-        members = reads[: min(max(len(reads) // 2, 2), _MAX_RECEIPTS)]
-        while len(members) > 1 and sum(len(read.receipt) for read in members) > _MAX_CHARS:
-            members.pop()
-        return members
+        return _fitting(reads[: max(len(reads) // 2, 2)])
 
     def _keep(self, earlier: list[_Read]) -> None:
         self._earlier = earlier
         self._earlier_chars = sum(len(read.receipt) for read in earlier)
 
 
-def _is_expired(read: _Read) -> bool:
-    return read.at < time.time() - _LIFETIME
+def _fitting(reads: list[_Read]) -> list[_Read]:
+    members = reads[:_MAX_RECEIPTS]
+    while len(members) > 1 and sum(len(read.receipt) for read in members) > _MAX_CHARS:
+        members.pop()
+    return members
+
+
+def _older(reads: list[_Read], seconds: float) -> list[_Read]:
+    oldest = time.time() - seconds
+    return [read for read in reads if read.at < oldest]

@@ -123,8 +123,8 @@ class Client:
 class Session:
     """One piece of work, for one thread. Each write cites every row and answer seen so far.
 
-    A value that it has read again stays cited for 23 hours. After a "stale-receipt"
-    refusal, read again and reconsider.
+    A value that it has read again stays cited. After a "stale-receipt" refusal,
+    read again and reconsider.
     """
 
     def __init__(self, client: Client):
@@ -144,7 +144,7 @@ class Session:
         request = {"service": service, "table": table, "key": key, "select": select}
         found = self._client._read("/v1/get", request)
         fields: dict[str, Any] | None = found["fields"]
-        self._citations.add((service, table, key, select), _json.dumps(fields), found["receipt"])
+        self._citations.add((service, table, key, select), _json.dumps(fields), found["receipt"], is_row=True)
         if fields is not None:
             copies = self._copies.setdefault((service, table, key), {})
             copies.pop(select, None)
@@ -235,8 +235,6 @@ class Session:
         try:
             self._citations.make_room(bundle)
         except Refused as refused:
-            if refused.problem == "stale-receipt":
-                self._citations.refused(self.receipts)
             refused.idempotency_key = None  # The write itself was not sent.
             raise
 
@@ -247,12 +245,12 @@ class Session:
             saved = self._client._write(f"/v1/{op}", {**request, "receipts": cited}, idempotency_key)
         except Refused as refused:
             if refused.problem == "stale-receipt":
-                self._citations.refused(cited)
+                self._citations.refused(cited, refused)
             elif refused.receipt:
                 self._citations.add(_json.dumps(request), str(refused.action), refused.receipt)
             raise
         if "receipt" in saved:
             self._citations.add(_json.dumps(request), saved["action"], saved["receipt"])
         else:  # So it was no query, and its reads were found sound.
-            self._citations.refused(())
+            self._citations.accepted()
         return Saved(saved["action"], saved.get("answer"))

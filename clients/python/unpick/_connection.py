@@ -43,6 +43,7 @@ class Refused(Exception):
         self.action = action
         self.idempotency_key: str | None = None
         self.receipt: str | None = None
+        self.stale: list[dict[str, Any]] | None = None
 
     def __reduce__(self) -> tuple[Any, ...]:
         """Lets it travel from a worker process to its parent."""
@@ -175,6 +176,7 @@ class Connection:
         name = problem["type"].removeprefix(_PROBLEM)
         refused = Refused(name, problem["detail"], problem["retryable"], problem.get("action"))
         refused.receipt = problem.get("receipt")
+        refused.stale = problem.get("stale")
         raise refused
 
     def _sockets(self) -> dict[SplitResult, http.client.HTTPConnection]:

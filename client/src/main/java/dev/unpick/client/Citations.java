@@ -3,9 +3,12 @@ package dev.unpick.client;
 import dev.unpick.client.wire.Batches;
 import dev.unpick.model.Limits;
 import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.Reply;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -13,11 +16,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a session cites: the latest read of each source, and the earlier ones, which are bundled
- * when a write has no room for them.
+ * when a write has no room for them, or before they expire. One goes only once a refusal has named
+ * it, and it has been made again.
  */
 final class Citations {
   /** The cluster's clock judges a receipt's age, and may be ahead of this one. */
@@ -34,41 +40,117 @@ final class Citations {
 
   private final Map<Object, Latest> latest = new LinkedHashMap<>();
   private final SequencedSet<Cited> earlier = new LinkedHashSet<>();
-  private final Set<Cited> refused = new HashSet<>();
+  private final Map<Cited, Stale> refused = new HashMap<>();
+  private final InstantSource clock;
   private long earlierChars;
-  private Instant lostUntil = Instant.MIN;
+  private boolean hasOverflowed;
 
-  void add(Object source, String shown, String receipt) {
+  /** It goes, or is renewed, at the first read after which no row is left to read again. */
+  private record Stale(Set<Object> unread, @Nullable String renewed) {}
+
+  Citations(InstantSource clock) {
+    this.clock = clock;
+  }
+
+  void addRow(Object source, String shown, String receipt) {
+    add(source, shown, new Cited(receipt, Set.of(source), clock.instant(), false));
+  }
+
+  /** It may be a write's, which cannot be repeated while an earlier answer to it is refused. */
+  void addAnswer(Object source, String shown, String receipt) {
+    add(source, shown, new Cited(receipt, Set.of(), clock.instant(), false));
+  }
+
+  private void add(Object source, String shown, Cited read) {
     Latest last = latest.remove(source);
-    boolean same = last != null && last.shown.equals(shown);
-    latest.put(source, new Latest(new Cited(receipt), shown, same));
-    if (last != null && !refused.remove(last.read) && !(same && last.isRepeat)) {
+    boolean same = last != null && last.shown.equals(shown) && !refused.containsKey(last.read);
+    latest.put(source, new Latest(read, shown, same));
+    if (last != null && !(same && last.isRepeat)) {
       keep(last.read);
     }
     // Only now, so that a write which is merely repeated is refused again.
-    refused.removeIf(this::drop);
-    while (!earlier.isEmpty() && (earlierChars > MAX_KEPT_CHARS || isExpired(earlier.getFirst()))) {
-      Instant end = earlier.getFirst().at.plus(LIFETIME);
-      lostUntil = end.isAfter(lostUntil) ? end : lostUntil;
+    refused.values().forEach(stale -> stale.unread.remove(source));
+    refused.entrySet().removeIf(it -> release(it.getKey(), it.getValue()));
+    while (earlierChars > MAX_KEPT_CHARS) {
+      hasOverflowed = true;
       drop(earlier.getFirst());
     }
   }
 
-  /** One of these is stale. From the next read on, none is cited that has been read again. */
-  void refused(List<Cited> cited) {
+  private boolean release(Cited read, Stale stale) {
+    boolean goes = stale.unread.isEmpty() && drop(read);
+    if (goes && stale.renewed != null) {
+      keep(new Cited(stale.renewed, read.rows, read.at, true));
+    }
+    return goes;
+  }
+
+  /** A refusal that has no list could be for any of the receipts that were sent. */
+  void refused(List<String> sent, @Nullable List<Reply.Stale> named) {
+    var stale = new HashMap<String, @Nullable String>();
+    if (named == null) {
+      sent.forEach(receipt -> stale.put(receipt, null));
+    } else {
+      named.forEach(it -> stale.put(sent.get(it.index()), it.renewed()));
+    }
+    unbundle(read -> stale.containsKey(read.text()));
+    all()
+        .flatMap(Cited::parts)
+        .filter(read -> stale.containsKey(read.text()))
+        .forEach(read -> mark(read, stale.get(read.text())));
+  }
+
+  /** A write has been saved with all the reads. */
+  void accepted() {
     refused.clear();
-    refused.addAll(cited);
+  }
+
+  private void mark(Cited read, @Nullable String renewed) {
+    Stale known = refused.get(read);
+    refused.put(read, new Stale(known == null ? new HashSet<>(read.rows) : known.unread, renewed));
+  }
+
+  /** Takes apart the bundles that will get no receipt, because of such a member. */
+  private void unbundle(Predicate<Cited> isStale) {
+    for (Cited read : List.copyOf(earlier)) {
+      List<Cited> parts = read.parts().toList();
+      if (!parts.contains(read) && parts.stream().anyMatch(isStale)) {
+        drop(read);
+        parts.forEach(this::keep);
+      }
+    }
   }
 
   /** Leaves room for as many {@code others}, if bundling earlier reads can. */
   List<Cited> forWrite(int others) {
-    if (Instant.now().isBefore(lostUntil)) {
+    if (hasOverflowed) {
       throw new RefusedException(
           Problem.TOO_LARGE,
           "This session has read more since its last write than it can cite. Begin a new one, and"
               + " read again what this write rests on");
     }
-    earlier.stream().filter(Citations::isExpired).toList().forEach(this::drop);
+    Instant oldest = clock.instant().minus(LIFETIME);
+    unbundle(read -> read.at.isBefore(oldest));
+    List<Cited> expired = earlierThan(oldest);
+    if (!expired.isEmpty()) {
+      expired.forEach(read -> mark(read, null));
+      latest.values().stream()
+          .map(Latest::read)
+          .filter(read -> read.at.isBefore(oldest))
+          .forEach(read -> mark(read, null));
+      throw new RefusedException(
+          Problem.STALE_RECEIPT,
+          "This session has read values that are too old to cite. Read again, and rely on none of"
+              + " them");
+    }
+    // A bundle's receipt lasts a day from now.
+    Instant ageing = oldest.plus(LIFETIME.dividedBy(2));
+    if (!earlierThan(ageing).isEmpty()) {
+      Instant recent = ageing.plus(LIFETIME.dividedBy(4));
+      for (List<Cited> old = earlierThan(recent); !old.isEmpty(); old = earlierThan(recent)) {
+        bundle(old, Limits.RECEIPTS);
+      }
+    }
     long room = MAX_CHARS - latest.values().stream().mapToLong(it -> it.read.chars).sum();
     while ((earlier.size() + latest.size() + others > Limits.RECEIPTS || earlierChars > room)
         && bundleSome()) {
@@ -86,10 +168,10 @@ final class Citations {
     earlier.clear();
     refused.clear();
     earlierChars = 0;
-    lostUntil = Instant.MIN;
+    hasOverflowed = false;
   }
 
-  /** Bundles are bundled last, since each read in one lasts as long as its latest. */
+  /** The older half. Bundles are bundled last, which keeps their chains short. */
   private boolean bundleSome() {
     List<Cited> reads = earlier.stream().filter(it -> !it.isBundle).toList();
     List<Cited> from = 2 * reads.size() >= earlier.size() ? reads : List.copyOf(earlier);
@@ -97,10 +179,14 @@ final class Citations {
     if (from.isEmpty() || (from.size() == 1 && from.getFirst().isBundle)) {
       return false;
     }
+    bundle(from, Math.clamp(from.size() / 2, 2, Limits.RECEIPTS));
+    return true;
+  }
+
+  private void bundle(List<Cited> from, int most) {
     var members = new ArrayList<Cited>();
     long chars = 0;
-    int olderHalf = Math.clamp(from.size() / 2, 2, Limits.RECEIPTS);
-    for (Cited read : from.subList(0, Math.min(from.size(), olderHalf))) {
+    for (Cited read : from.subList(0, Math.min(from.size(), most))) {
       chars += read.chars;
       if (chars > MAX_CHARS && !members.isEmpty()) {
         break;
@@ -108,8 +194,7 @@ final class Citations {
       members.add(read);
     }
     members.forEach(this::drop);
-    keep(new Cited(members));
-    return true;
+    keep(new Cited(members, clock.instant()));
   }
 
   private void keep(Cited read) {
@@ -123,8 +208,8 @@ final class Citations {
     return kept;
   }
 
-  private static boolean isExpired(Cited read) {
-    return read.at.isBefore(Instant.now().minus(LIFETIME));
+  private List<Cited> earlierThan(Instant time) {
+    return earlier.stream().filter(read -> read.at.isBefore(time)).toList();
   }
 
   private Stream<Cited> all() {

@@ -1,10 +1,12 @@
 package dev.unpick.client;
 
 import java.time.Instant;
-import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -12,8 +14,10 @@ import org.jspecify.annotations.Nullable;
 final class Cited {
   private static final int BUNDLES_CHARS = 128;
 
-  /** Of its latest read. */
   final Instant at;
+
+  /** The rows to read again before it may go, if it is stale. */
+  final Set<Object> rows;
 
   final int chars;
   final boolean isBundle;
@@ -23,17 +27,19 @@ final class Cited {
 
   private @Nullable CompletableFuture<String> receipt;
 
-  Cited(String receipt) {
+  Cited(String receipt, Set<Object> rows, Instant at, boolean isBundle) {
     this.receipt = CompletableFuture.completedFuture(receipt);
-    at = Instant.now();
+    this.rows = rows;
+    this.at = at;
     chars = receipt.length();
-    isBundle = false;
+    this.isBundle = isBundle;
     members = List.of();
   }
 
-  Cited(List<Cited> members) {
+  Cited(List<Cited> members, Instant at) {
     this.members = members;
-    at = members.stream().map(it -> it.at).max(Comparator.naturalOrder()).orElseThrow();
+    this.at = at;
+    rows = members.stream().flatMap(it -> it.rows.stream()).collect(Collectors.toSet());
     chars = BUNDLES_CHARS;
     isBundle = true;
   }
@@ -46,20 +52,38 @@ final class Cited {
         .thenApply(_ -> each.stream().map(CompletableFuture::join).toList());
   }
 
-  private synchronized CompletableFuture<String> receipt(
+  private CompletableFuture<String> receipt(
       Function<List<String>, CompletableFuture<String>> bundler) {
-    if (receipt == null || receipt.isCompletedExceptionally()) {
-      receipt = receipts(members, bundler).thenCompose(bundler);
-    } else if (receipt.isDone()) {
-      members = List.of();
+    // The bundler takes its session's lock, so it starts only once this one is free.
+    var start = new CompletableFuture<Boolean>();
+    CompletableFuture<String> result;
+    synchronized (this) {
+      if (receipt == null || receipt.isCompletedExceptionally()) {
+        List<Cited> all = members;
+        receipt = start.thenCompose(_ -> receipts(all, bundler)).thenCompose(bundler);
+      } else if (receipt.state() == CompletableFuture.State.SUCCESS) {
+        members = List.of();
+      }
+      result = receipt;
     }
-    return receipt;
+    start.complete(true);
+    return result;
   }
 
   /** Those that stand for it now. */
-  synchronized Stream<String> known() {
+  Stream<String> known() {
+    return parts().map(Cited::text);
+  }
+
+  /** Only for one of {@link #parts}. */
+  synchronized String text() {
+    return Objects.requireNonNull(receipt).join();
+  }
+
+  /** Itself, or its members while it has no receipt. */
+  synchronized Stream<Cited> parts() {
     return receipt != null && receipt.state() == CompletableFuture.State.SUCCESS
-        ? Stream.of(receipt.join())
-        : members.stream().flatMap(Cited::known);
+        ? Stream.of(this)
+        : members.stream().flatMap(Cited::parts);
   }
 }

@@ -6,6 +6,7 @@ import dev.unpick.model.ActionId;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Problem;
 import java.io.IOException;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,15 +21,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * One piece of work by one principal. Each write cites every row and answer that the session has
  * seen, so a repair knows what the write was based on. A value that it has read again stays cited
- * for 23 hours, or until it reads again after a stale receipt. A save writes what differs from the
- * row as the session last read or saved it. Thread-safe.
+ * until it is refused as stale, and read once more. A save writes what differs from the row as the
+ * session last read or saved it. Thread-safe.
  */
 public final class Session {
   private static final String ANY_KEY = "reads";
 
   private final UnpickClient client;
   private final String token;
-  private final Citations citations = new Citations();
+  private final Citations citations = new Citations(InstantSource.system());
   private final SequencedMap<Request.Get, RowCopy> copies = new LinkedHashMap<>();
   private final List<OpenSave> underway = new ArrayList<>();
 
@@ -65,19 +66,14 @@ public final class Session {
     return receipts
         .thenCompose(
             all ->
-                client.write(
-                    token,
-                    write.citing(Stream.concat(all.stream(), write.receipts().stream()).toList())))
+                send(write.citing(Stream.concat(all.stream(), write.receipts().stream()).toList())))
         .whenComplete(
             (saved, failure) -> {
               if (failure == null) {
                 remember(request, saved.action(), saved.receipt());
-                if (saved.receipt()
-                    == null) { // So it was no query, and its reads were found sound.
-                  refused(List.of());
+                if (saved.receipt() == null) {
+                  accepted(); // It was no query, so its reads were checked.
                 }
-              } else if (is(failure, Problem.STALE_RECEIPT)) {
-                refused(cited);
               } else if (cause(failure) instanceof RefusedException it) {
                 remember(request, it.refusal().action(), it.refusal().receipt());
               }
@@ -91,6 +87,18 @@ public final class Session {
         .copy(); // A caller that ends the future itself, as with a timeout, would skip all that.
   }
 
+  private CompletableFuture<Saved> send(Request.Write write) {
+    return client
+        .write(token, write)
+        .whenComplete(
+            (_, failure) -> {
+              if (cause(failure) instanceof RefusedException it
+                  && it.problem() == Problem.STALE_RECEIPT) {
+                refused(write, it);
+              }
+            });
+  }
+
   /** In the write's own partition, so that it needs no other. */
   private CompletableFuture<String> bundle(List<String> receipts, Request.Write write) {
     String key;
@@ -99,8 +107,7 @@ public final class Session {
     } catch (IOException | IllegalArgumentException _) {
       key = ANY_KEY; // The write's own refusal says what is wrong with it.
     }
-    return client
-        .write(token, new Request.Write(write.service(), new Request.Cite(key), "", receipts))
+    return send(new Request.Write(write.service(), new Request.Cite(key), "", receipts))
         .exceptionallyCompose(
             failure ->
                 CompletableFuture.failedFuture(
@@ -121,8 +128,12 @@ public final class Session {
     return citations.forWrite(others);
   }
 
-  private synchronized void refused(List<Cited> cited) {
-    citations.refused(cited);
+  private synchronized void refused(Request.Write write, RefusedException stale) {
+    citations.refused(write.receipts(), stale.refusal().stale());
+  }
+
+  private synchronized void accepted() {
+    citations.accepted();
   }
 
   /** Starts afresh, for unrelated work. */
@@ -134,7 +145,7 @@ public final class Session {
 
   private synchronized void remember(Request.Get request, Found found) {
     String fields = found.fields() == null ? "" : Json.write(found.fields());
-    citations.add(request, fields, found.receipt());
+    citations.addRow(request, fields, found.receipt());
     if (found.fields() != null) {
       var copy = new RowCopy(request, found.fields());
       underway.stream().filter(it -> copy.isOf(it.service(), it.edit())).forEach(copy::overlap);
@@ -146,7 +157,8 @@ public final class Session {
   private synchronized void remember(
       Request.Write request, @Nullable ActionId action, @Nullable String receipt) {
     if (receipt != null) {
-      citations.add(List.of(request.service(), request.change()), String.valueOf(action), receipt);
+      citations.addAnswer(
+          List.of(request.service(), request.change()), String.valueOf(action), receipt);
     }
   }
 

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.unpick.model.Limits;
-import dev.unpick.testsupport.KnownBug;
+import dev.unpick.model.api.Reply;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -17,7 +19,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class CitationsTest {
-  private final Citations citations = new Citations();
+  private Instant now = Instant.EPOCH;
+  private final Citations citations = new Citations(() -> now);
   private final List<List<String>> bundles = new ArrayList<>();
 
   private CompletableFuture<String> bundle(List<String> receipts) {
@@ -46,7 +49,7 @@ class CitationsTest {
   void everyReadIsCitedWithinTheLimit(int rows, int reads, int readsForEachWrite) {
     List<String> cited = List.of();
     for (int read = 1; read <= reads; read++) {
-      citations.add(read % rows, "value " + read, "read " + read);
+      citations.addRow(read % rows, "value " + read, "read " + read);
       if (read % readsForEachWrite == 0 || read == reads) {
         cited = write();
         assertThat(cited.size()).isLessThanOrEqualTo(Limits.RECEIPTS);
@@ -59,7 +62,7 @@ class CitationsTest {
   @Test
   void aBundleThatFailedIsAskedForAgain() {
     for (int read = 0; read < 300; read++) {
-      citations.add("row", "value " + read, "read " + read);
+      citations.addRow("row", "value " + read, "read " + read);
     }
     assertThat(
             Cited.receipts(citations.forWrite(0), _ -> failedFuture(new IllegalStateException())))
@@ -71,27 +74,69 @@ class CitationsTest {
   @Test
   void largeReadsAreBundled_andTooManyForMemoryStopTheNextWrite() {
     String large = "r".repeat(3 << 20);
-    citations.add("row", "1", large + 1);
-    citations.add("row", "2", large + 2);
+    citations.addRow("row", "1", large + 1);
+    citations.addRow("row", "2", large + 2);
     assertThat(write()).startsWith("bundle 0").hasSize(2);
 
     for (int read = 3; read < 15; read++) {
-      citations.add("row", "" + read, large);
+      citations.addRow("row", "" + read, large);
     }
     assertThatThrownBy(this::write).hasMessageContaining("Begin a new one");
   }
 
   @Test
   void aRefusalForOneReadDropsNoSoundValueOfAnother() {
-    var session = new Citations();
-    session.add("tea", "250", "stale tea");
-    session.add("jam", "80", "sound jam");
-    session.refused(session.forWrite(0));
+    citations.addRow("tea", "250", "stale tea");
+    citations.addRow("jam", "80", "sound jam");
+    citations.refused(write(), List.of(new Reply.Stale(0, null)));
 
-    session.add("tea", "2.50", "new tea");
-    session.add("jam", "50", "new jam");
+    citations.addRow("tea", "2.50", "new tea");
+    citations.addRow("jam", "50", "new jam");
 
-    assertThat(session.receipts()).contains("new tea", "new jam").doesNotContain("stale tea");
-    KnownBug.stillBreaks(() -> assertThat(session.receipts()).contains("sound jam"));
+    assertThat(write()).containsExactlyInAnyOrder("sound jam", "new tea", "new jam");
+  }
+
+  @Test
+  void aBundleThatIsRefusedLosesOnlyItsStaleRead_andOneThatGoesStaleIsRenewed() {
+    for (int read = 0; read < 300; read++) {
+      citations.addRow("row", "value " + read, "read " + read);
+    }
+    var _ =
+        Cited.receipts(
+            citations.forWrite(0),
+            sent -> {
+              citations.refused(sent, List.of(new Reply.Stale(sent.indexOf("read 7"), null)));
+              return failedFuture(new IllegalStateException());
+            });
+    citations.addRow("row", "new", "new read");
+    List<String> cited = write();
+    assertThat(reads(cited)).hasSize(300).doesNotContain("read 7");
+
+    citations.refused(cited, List.of(new Reply.Stale(cited.indexOf("bundle 0"), "renewed")));
+    citations.addRow("row", "newer", "newer read");
+    assertThat(write()).contains("renewed").doesNotContain("bundle 0");
+  }
+
+  @Test
+  void aSessionThatKeepsWritingCitesItsFirstReadAfterAWeek() {
+    List<String> cited = List.of();
+    for (int hour = 0; hour < 7 * 24; hour++) {
+      now = now.plus(Duration.ofHours(1));
+      citations.addRow("row", "value " + hour, "read " + hour);
+      cited = write();
+      assertThat(cited).doesNotContain("read " + (hour - 23));
+    }
+    assertThat(reads(cited)).hasSize(7 * 24);
+  }
+
+  @Test
+  void anEarlierReadThatHasExpiredStopsWritesUntilItsRowIsReadAgain() {
+    citations.addRow("row", "1", "yesterday");
+    now = now.plus(Duration.ofDays(1));
+    citations.addRow("row", "2", "today");
+    assertThatThrownBy(this::write).hasMessageContaining("too old to cite");
+
+    citations.addRow("row", "2", "again");
+    assertThat(write()).containsExactly("today", "again");
   }
 }

@@ -254,16 +254,19 @@ class ClientTest {
         .isInstanceOfSatisfying(
             RefusedException.class, e -> assertThat(e.problem()).isEqualTo(Problem.STALE_RECEIPT));
     await(session.get(get));
-    await(session.write(payOut));
+    Saved reconsidered = await(session.write(payOut));
 
     String seen = bundleAsItStands();
     repair("other-blip");
     assertThat(bundleAsItStands()).isNotEqualTo(seen);
+    assertThat(questionsTo("poller")).containsOnly(paid.action(), reconsidered.action());
     awaitDone(await(operator.reinstate("other-blip", "a test", true)));
     assertThat(bundleAsItStands()).isEqualTo(seen);
+    assertThat(questionsTo("poller")).containsExactly(paid.action());
 
     awaitDone(await(operator.reinstate("blip", "a test", true)));
-    assertThat(questionsTo("poller")).isEmpty();
+    // That one cites the bundle as repaired, which keeps its sound reads.
+    assertThat(questionsTo("poller")).containsExactly(reconsidered.action());
   }
 
   private static String bundleAsItStands() {

@@ -12,6 +12,7 @@ import dev.unpick.client.Saved;
 import dev.unpick.client.Session;
 import dev.unpick.client.UnpickClient;
 import dev.unpick.client.wire.Orders;
+import dev.unpick.model.Json;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.view.Decision;
 import dev.unpick.model.view.DecisionFilter;
@@ -21,7 +22,6 @@ import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Rejection;
 import dev.unpick.sdk.Service;
-import dev.unpick.testsupport.KnownBug;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -119,7 +119,8 @@ class EveryAnswerIsCitedTest {
       StoredCluster.await("the repair", () -> await(operator.show(id)).settled());
 
       var asked = Page.all(paging -> client.inspect().decisions(DecisionFilter.OPEN, paging));
-      KnownBug.stillBreaks(() -> assertThat(asked).hasSize(1));
+      assertThat(asked).hasSize(1);
+      assertThat(Json.write(asked)).contains("It costs 1");
     }
   }
 

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.unpick.client.Operator;
 import dev.unpick.client.UnpickClient;
 import dev.unpick.client.wire.Orders;
+import dev.unpick.model.HeapShare;
 import dev.unpick.model.Json;
 import dev.unpick.node.auth.Identity;
 import dev.unpick.node.auth.Role;
@@ -16,6 +17,7 @@ import dev.unpick.testsupport.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
@@ -144,6 +146,8 @@ class McpCitingTest {
     spoil("oil");
     var agent = new Model("c");
     agent.readItem("oil");
+    spoil("lard");
+    agent.readItem("lard");
     try (var threads = Executors.newFixedThreadPool(16)) {
       for (Future<JsonNode> read :
           threads.invokeAll(
@@ -163,10 +167,12 @@ class McpCitingTest {
     agent.readItem("bolt");
     assertThat(agent.quote("c3")).contains("stale-receipt");
     assertThat(agent.decisions()).containsExactlyElementsOf(writes);
-    String code = agent.quote("c3").replaceFirst(".*stale-receipt.*staleCode (\\w+).*", "'$1'");
-    assertThat(code).startsWith("'");
-    agent.call(0, "decisions_list", "'staleCode':" + code);
-    assertThat(agent.quote("c3")).matches("[\\d-]+");
+    agent.heed(agent.quote("c3"));
+    String reconsidered = agent.quote("c3");
+    assertThat(agent.decisions()).containsExactlyElementsOf(writes);
+
+    repair("lard");
+    assertThat(agent.decisions()).contains(reconsidered);
   }
 
   @Test
@@ -181,6 +187,7 @@ class McpCitingTest {
 
     assertThat(agent.write("sales-call-quote", "'input':{'id':2,'item':'rye'}"))
         .contains("the answer of action " + first, "decisions_list");
+    assertThat(agent.call(0, "decisions_list", "").at("/doNotRelyOn/0").asText()).endsWith(first);
     assertThat(agent.decisions()).isEmpty();
     assertThat(agent.write("sales-call-quote", "'input':{'id':2,'item':'rye'}")).matches("[\\d-]+");
   }
@@ -293,8 +300,42 @@ class McpCitingTest {
 
     agent.decisions();
 
-    String write = agent.quote("l2");
-    KnownBug.stillBreaks(() -> assertThat(write).contains("stale-receipt"));
+    agent.heed(agent.quote("l2"));
+    assertThat(agent.quote("l2")).matches("[\\d-]+");
+  }
+
+  @Test
+  void largeTasksThatWaitForADeadServiceHoldUpNobody() throws Exception {
+    var owner = new Model("owner");
+    String large = "x".repeat(250_000);
+    List<Model> heavy = IntStream.range(0, 3).mapToObj(it -> new Model("heavy" + it)).toList();
+    for (int row = 0; row < 7; row++) {
+      owner.write(
+          "shop-edit",
+          "'table':'items','key':'big%d','op':'insert','fields':{'note':'%s'}"
+              .formatted(row, large));
+      for (Model agent : heavy) {
+        agent.readItem("big" + row);
+      }
+    }
+    long room = HeapShare.CITED_READS.of(Runtime.getRuntime().maxMemory());
+    String edit = "'table':'items','key':'late','op':'upsert','idempotencyKey':'late'";
+    shop.stop("n2");
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      assertThat(owner.callOnce(0, "shop-edit", edit).toString()).contains("unavailable");
+      var waiting = new ArrayList<Future<JsonNode>>();
+      for (int write = 0; write < 30 + room / 1_000_000; write++) {
+        Model agent = heavy.get(write % heavy.size());
+        waiting.add(threads.submit(() -> agent.callOnce(0, "shop-edit", edit)));
+      }
+
+      // Not even each other, though their reads are seven times the room.
+      for (Future<JsonNode> write : waiting) {
+        assertThat(write.get().toString()).doesNotContain("Too many reads");
+      }
+    } finally {
+      shop.start("n2");
+    }
   }
 
   private static void deploy(List<Service> services) throws IOException {
@@ -338,6 +379,12 @@ class McpCitingTest {
       return result.has("type") ? result.toString() : result.path("action").asText();
     }
 
+    void heed(String refusal) throws Exception {
+      String code = refusal.replaceFirst(".*stale-receipt.*staleCode (\\w+).*", "'$1'");
+      assertThat(code).startsWith("'");
+      call(0, "decisions_list", "'staleCode':" + code);
+    }
+
     List<String> decisions() throws Exception {
       return call(0, "decisions_list", "")
           .required("items")
@@ -347,20 +394,22 @@ class McpCitingTest {
     }
 
     JsonNode call(int node, String tool, String arguments) throws Exception {
+      JsonNode result;
+      do {
+        result = callOnce(node, tool, arguments);
+      } while (result.path("retryable").asBoolean());
+      return result;
+    }
+
+    JsonNode callOnce(int node, String tool, String arguments) throws Exception {
       String body =
           "{'jsonrpc':'2.0','id':1,'method':'tools/call','params':{'name':'%s','arguments':{%s}}}"
               .formatted(tool, arguments)
               .replace('\'', '"');
-      JsonNode result;
-      do {
-        String answer =
-            shop.send(node, token, "POST", "/mcp", body, headers.toArray(String[]::new)).body();
-        result =
-            Json.read(
-                Json.read(answer, JsonNode.class).at("/result/content/0/text").asText(),
-                JsonNode.class);
-      } while (result.path("retryable").asBoolean());
-      return result;
+      String answer =
+          shop.send(node, token, "POST", "/mcp", body, headers.toArray(String[]::new)).body();
+      return Json.read(
+          Json.read(answer, JsonNode.class).at("/result/content/0/text").asText(), JsonNode.class);
     }
   }
 }

@@ -22,7 +22,10 @@ record Player(World world, Judge judge, Audit audit, Predicate<Subject> isExempt
         (exempt || right.wouldSucceed() == null)
             ? subject.recorded().wouldSucceed()
             : right.wouldSucceed();
-    world.answered(subject.partition(), subject.action().position(), right.run(), wouldSucceed);
+    world.answered(
+        subject.partition(),
+        subject.action().position(),
+        () -> right.run().answerCells(subject.action().run(), wouldSucceed));
     return right;
   }
 }

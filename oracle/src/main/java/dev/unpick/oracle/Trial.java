@@ -99,9 +99,15 @@ final class Trial {
       return new Judgement(first, null, false, false, false);
     }
     Code code = code(input);
-    Boolean wouldSucceed =
-        code.presence() == Presence.LOADED ? code.run(input, List.of()).isDone() : null;
-    return new Judgement(first, null, false, wouldSucceed, false);
+    if (code.presence() != Presence.LOADED) {
+      Run held = subject.recorded().current();
+      return new Judgement(held.rewords(first) ? held : first, null, false, null, false);
+    }
+    Run today = code.run(input, List.of());
+    Handler<?> handler = code.handler();
+    boolean isQuery = handler != null && handler.isReadOnly();
+    return new Judgement(
+        isQuery ? first.withReasonOf(today) : first, null, false, today.isDone(), false);
   }
 
   /**

@@ -15,6 +15,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -152,9 +153,9 @@ final class Watched {
     }
   }
 
-  void answered(int partition, Position action, Run run, boolean wouldSucceed) {
+  void answered(int partition, Position action, Supplier<Cells> answer) {
     if (wanted.mayHave(action.hash())) {
-      written(partition, RowRef.answerOf(action), action, run.answerCells(wouldSucceed));
+      written(partition, RowRef.answerOf(action), action, answer.get());
     }
   }
 

@@ -11,6 +11,7 @@ import dev.unpick.model.history.Write;
 import dev.unpick.model.store.Store;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Every partition's state as far as the replay has come, and the past of the watched rows. */
@@ -135,8 +136,8 @@ final class World {
     }
   }
 
-  void answered(int partition, Position position, Run run, boolean wouldSucceed) {
-    watched.answered(partition, position, run, wouldSucceed);
+  void answered(int partition, Position position, Supplier<Cells> answer) {
+    watched.answered(partition, position, answer);
   }
 
   /** Compares every row with the stored one. This world is of no further use afterwards. */

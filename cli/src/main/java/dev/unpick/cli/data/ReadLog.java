@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Function;
 
 /**
  * A client's session, kept between commands: the receipts of what one principal has read from one
@@ -30,7 +29,8 @@ final class ReadLog {
   private static final int MAX_BYTES = Batches.MAX_BYTES / 2;
 
   /**
-   * A read that has expired is still cited, so that its write is refused and not saved without it.
+   * An expired read is still cited, so that a write is refused and not saved without it. Only
+   * another run of a job, which has never seen it, leaves it out.
    */
   private static final Duration KEPT = Duration.ofDays(30);
 
@@ -38,50 +38,73 @@ final class ReadLog {
 
   private final Path folder;
   private final String prefix;
+  private final Reader reader;
+
+  interface Bundler {
+    String bundle(List<String> receipts) throws IOException;
+  }
 
   private record Entry(Path file, long millis) {
     String name() {
       return file.toFile().getName();
     }
+
+    boolean isExpired() {
+      return millis < Instant.now().minus(LIFETIME).toEpochMilli();
+    }
   }
 
-  ReadLog(Path folder, String token) {
+  ReadLog(Path folder, String token, Reader reader) {
+    this.reader = reader;
     this.folder = folder;
     prefix = StateFolder.name(Tokens.claimant(token)) + "_";
   }
 
   static ReadLog of(String token) {
-    return new ReadLog(StateFolder.of("reads"), token);
+    return new ReadLog(StateFolder.of("reads"), token, Reader.current());
   }
 
   /**
-   * The source is what was read. Its earlier reads stay, unless they have expired or a write was
-   * refused with them.
+   * The source is what was read. Its earlier reads stay, unless they have expired or a refusal has
+   * named them.
    */
   void remember(Object source, String receipt) throws IOException {
     String ofSource = prefix + StateFolder.name(source);
-    StateFolder.write(folder, ofSource + "_" + StateFolder.name(receipt), receipt);
-    long expired = Instant.now().minus(LIFETIME).toEpochMilli();
+    StateFolder.write(folder, ofSource + tag() + StateFolder.name(receipt), receipt);
     for (Entry entry : current()) {
       if (entry.name().startsWith(ofSource)
-          && (entry.name().endsWith(REFUSED) || entry.millis() < expired)) {
+          && (entry.name().endsWith(REFUSED) || entry.isExpired())) {
         Files.deleteIfExists(entry.file());
       }
     }
   }
 
-  /** One of the reads is stale. Each stays cited until its source is read again. */
-  void refused() throws IOException {
-    mark(REFUSED);
+  private String tag() {
+    return "@" + reader.name() + "@";
+  }
+
+  /** Each of these stays cited until its source is read again. */
+  void refused(List<String> stale) throws IOException {
+    var entries = new ArrayList<Entry>();
+    for (Entry entry : current()) {
+      try {
+        if (stale.contains(Files.readString(entry.file()))) {
+          entries.add(entry);
+        }
+      } catch (NoSuchFileException _) {
+        // Another command has just marked it.
+      }
+    }
+    mark(entries, REFUSED);
   }
 
   /** A write has been saved with all the reads. */
   void accepted() throws IOException {
-    mark("");
+    mark(current(), "");
   }
 
-  private void mark(String suffix) throws IOException {
-    for (Entry entry : current()) {
+  private void mark(List<Entry> entries, String suffix) throws IOException {
+    for (Entry entry : entries) {
       String name = entry.name().replace(REFUSED, "") + suffix;
       if (!name.equals(entry.name())) {
         try {
@@ -97,7 +120,7 @@ final class ReadLog {
    * Receipts for all the reads, oldest first. Until they fit in a request, the older ones are
    * replaced by what the bundler gives for them.
    */
-  List<String> recall(int most, Function<List<String>, String> bundler) throws IOException {
+  List<String> recall(int most, Bundler bundler) throws IOException {
     while (true) {
       List<Entry> entries = current();
       var receipts = new ArrayList<String>();
@@ -119,7 +142,7 @@ final class ReadLog {
       if (taken.size() == entries.size() && receipts.size() <= Math.max(1, most)) {
         return receipts;
       }
-      String bundle = bundler.apply(receipts);
+      String bundle = bundler.bundle(receipts);
       remember(bundle, bundle);
       for (Entry entry : taken) {
         Files.deleteIfExists(entry.file());
@@ -150,6 +173,8 @@ final class ReadLog {
         own.add(new Entry(file.toPath(), millis));
       }
     }
+    own.removeIf(
+        it -> it.isExpired() && !reader.equals(Reader.PERSON) && !it.name().contains(tag()));
     own.sort(Comparator.comparingLong(Entry::millis));
     return own;
   }

@@ -11,6 +11,7 @@ import dev.unpick.model.ActionId;
 import dev.unpick.model.Limits;
 import dev.unpick.model.api.DatedKeys;
 import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.Reply;
 import dev.unpick.terminal.CommandFailure;
 import dev.unpick.terminal.Terminal;
 import java.io.IOException;
@@ -75,7 +76,8 @@ abstract class WritingCommand extends SessionCommand {
   private List<String> cited(Connection connection, String service, ReadLog reads)
       throws IOException {
     List<String> recalled =
-        reads.recall(Limits.RECEIPTS - receipts.size(), some -> bundle(connection, service, some));
+        reads.recall(
+            Limits.RECEIPTS - receipts.size(), some -> bundle(connection, service, some, reads));
     return Stream.concat(recalled.stream(), receipts.stream()).distinct().toList();
   }
 
@@ -83,20 +85,35 @@ abstract class WritingCommand extends SessionCommand {
     return List.of(request.service(), request.change());
   }
 
-  private static String bundle(Connection connection, String service, List<String> receipts) {
+  private static String bundle(
+      Connection connection, String service, List<String> receipts, ReadLog reads)
+      throws IOException {
     var cite = new Request.Write(service, new Request.Cite("reads"), "", receipts);
-    return Objects.requireNonNull(
-        await(connection.client().write(connection.token(), cite)).receipt());
+    return Objects.requireNonNull(write(connection, cite, reads).receipt());
+  }
+
+  private static Saved write(Connection connection, Request.Write write, ReadLog reads)
+      throws IOException {
+    try {
+      return await(connection.client().write(connection.token(), write));
+    } catch (RefusedException refused) {
+      if (refused.problem() == Problem.STALE_RECEIPT) {
+        List<String> sent = write.receipts();
+        List<Reply.Stale> named = refused.refusal().stale();
+        reads.refused(
+            named == null ? sent : named.stream().map(it -> sent.get(it.index())).toList());
+      }
+      throw refused;
+    }
   }
 
   private Saved send(Terminal terminal, Connection connection, Request.Write request, ReadLog reads)
       throws IOException {
     try {
       Request.Write citing = request.citing(cited(connection, request.service(), reads));
-      return await(connection.client().write(connection.token(), citing));
+      return write(connection, citing, reads);
     } catch (RefusedException refused) {
       if (refused.problem() == Problem.STALE_RECEIPT) {
-        reads.refused();
         throw new CommandFailure(
             "%s (stale-receipt)\nNothing was saved. Repeat each read that this write is based on, and reconsider it. To drop all your earlier reads, give that command --forget-reads."
                 .formatted(refused.getMessage()),

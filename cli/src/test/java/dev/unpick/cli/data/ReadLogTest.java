@@ -19,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ReadLogTest {
   @TempDir Path folder;
   @TempDir Path secrets;
+  private Reader reader = Reader.PERSON;
 
   private ReadLog log(String keys, String principal) {
     return log("shop", keys, principal);
@@ -27,7 +28,7 @@ class ReadLogTest {
   private ReadLog log(String cluster, String keys, String principal) {
     var tokens = new Tokens(cluster, KeyRing.createIfMissing(secrets.resolve(keys)));
     return new ReadLog(
-        folder, tokens.mint(Identity.of(principal, Role.STAFF, Duration.ofHours(1))));
+        folder, tokens.mint(Identity.of(principal, Role.STAFF, Duration.ofHours(1))), reader);
   }
 
   private void passHours(int hours) {
@@ -76,7 +77,7 @@ class ReadLogTest {
   void afterARefusalAReadGoesOnlyOnceItIsMadeAgain() throws IOException {
     ReadLog log = log("one", "ann");
     log.remember("tea", "stale");
-    log.refused();
+    log.refused(List.of("stale"));
     log.remember("jam", "other");
     assertThat(log.recall(9, ReadLogTest::bundle)).containsExactlyInAnyOrder("stale", "other");
     log.remember("tea", "fresh");
@@ -99,6 +100,35 @@ class ReadLogTest {
 
     passHours(31 * 24);
     assertThat(log.recall(9, ReadLogTest::bundle)).isEmpty();
+  }
+
+  @Test
+  void aJobsExpiredReadStopsItsOwnRunAndAPerson_butNotItsNextRun(@TempDir Path processes)
+      throws IOException {
+    Reader monday = reader(processes, 0, 1000);
+    reader = monday;
+    log("one", "ann").remember("tea", "of monday");
+    reader = reader(processes, 0, 2000);
+    assertThat(log("one", "ann").recall(9, ReadLogTest::bundle)).containsExactly("of monday");
+
+    passHours(24);
+    assertThat(log("one", "ann").recall(9, ReadLogTest::bundle)).isEmpty();
+    for (Reader other : List.of(monday, reader(processes, 34816, 2000), Reader.of(secrets))) {
+      reader = other;
+      assertThat(log("one", "ann").recall(9, ReadLogTest::bundle)).containsExactly("of monday");
+    }
+  }
+
+  /** A process of session 1, as in a container. */
+  private static Reader reader(Path processes, int terminal, int sessionsStart) throws IOException {
+    String status = "9 (a) b) S 1 1 1 %d -1 0 0 0 0 0 0 0 0 0 20 0 1 0 %d 0";
+    Files.writeString(
+        Files.createDirectories(processes.resolve("self")).resolve("stat"),
+        status.formatted(terminal, 9999));
+    Files.writeString(
+        Files.createDirectories(processes.resolve("1")).resolve("stat"),
+        status.formatted(terminal, sessionsStart));
+    return Reader.of(processes);
   }
 
   private static String bundle(List<String> receipts) {

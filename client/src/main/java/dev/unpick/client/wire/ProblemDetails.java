@@ -8,6 +8,7 @@ import dev.unpick.model.api.Partial;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param action set if the refusal was recorded
  * @param partial set if a listing lacks only the groups that are silent
  * @param receipt set if a query was rejected
+ * @param stale which receipts are, if that is the problem
  */
 @JsonIgnoreProperties(ignoreUnknown = true)
 public record ProblemDetails(
@@ -28,7 +30,8 @@ public record ProblemDetails(
     boolean retryable,
     @Nullable ActionId action,
     @Nullable Partial partial,
-    @Nullable String receipt) {
+    @Nullable String receipt,
+    @Nullable List<Reply.Stale> stale) {
   public static final String MEDIA_TYPE = "application/problem+json";
 
   private static final Map<String, Problem> BY_TYPE =
@@ -45,14 +48,15 @@ public record ProblemDetails(
         problem.retryable(),
         refusal.action(),
         refusal.partial(),
-        refusal.receipt());
+        refusal.receipt(),
+        refusal.stale());
   }
 
   /** A type from a later release is known only by whether it may be retried. */
   public Reply.Refused toRefusal() {
     Problem problem =
         BY_TYPE.getOrDefault(type, retryable ? Problem.UNAVAILABLE : Problem.BAD_REQUEST);
-    return new Reply.Refused(problem, detail, action, partial, receipt);
+    return new Reply.Refused(problem, detail, action, partial, receipt, stale);
   }
 
   public static String slug(Problem problem) {

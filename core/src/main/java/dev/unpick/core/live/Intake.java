@@ -18,6 +18,7 @@ import dev.unpick.model.api.IdempotencyKeys;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Receipt;
 import dev.unpick.model.api.Refusal;
+import dev.unpick.model.api.Reply;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Bundle;
 import dev.unpick.model.history.EditInput;
@@ -26,6 +27,7 @@ import dev.unpick.model.history.Revised;
 import dev.unpick.sdk.Handler;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a client's write into a task, if it is within the limits and fits its service. */
@@ -96,14 +98,26 @@ final class Intake {
           "A request has at most %d characters of input, %d of idempotency key, and %d receipts"
               .formatted(Limits.INPUT_CHARS, Limits.KEY_CHARS, Limits.RECEIPTS));
     }
-    for (Receipt receipt : write.receipts()) {
-      if (Math.max(now, parts.clock().read()) - receipt.clock() > RECEIPT_LIFETIME_MICROS) {
-        throw new Refusal(
-            Problem.STALE_RECEIPT,
-            receipt.equals(Receipt.UNVERIFIED)
-                ? Receipt.WHY_UNVERIFIED
-                : "A receipt lasts " + Limits.RECEIPT_LIFETIME.toHours() + " hours. Read again");
-      }
+    List<Receipt> receipts = write.receipts();
+    if (!receipts.isEmpty()) {
+      checkReceipts(receipts, Math.max(now, parts.clock().read()) - RECEIPT_LIFETIME_MICROS);
+    }
+  }
+
+  private void checkReceipts(List<Receipt> receipts, long oldest) {
+    List<Reply.Stale> expired =
+        IntStream.range(0, receipts.size())
+            .filter(index -> receipts.get(index).clock() < oldest)
+            .mapToObj(index -> new Reply.Stale(index, null))
+            .toList();
+    if (!expired.isEmpty()) {
+      String why =
+          receipts.contains(Receipt.UNVERIFIED)
+              ? Receipt.WHY_UNVERIFIED
+              : "A receipt lasts " + Limits.RECEIPT_LIFETIME.toHours() + " hours. Read again";
+      throw new Refusal(Reply.refuse(Problem.STALE_RECEIPT, why).naming(expired));
+    }
+    for (Receipt receipt : receipts) {
       if (!parts.catalog().hasTable(receipt.partition(), receipt.row().table())) {
         throw new Refusal(
             Problem.UNAVAILABLE,

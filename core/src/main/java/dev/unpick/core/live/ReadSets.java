@@ -86,13 +86,13 @@ public final class ReadSets {
 
   /**
    * A restore, if there was one, may have lost any task's reads, or the whole task. So each gets a
-   * gap, and so does each new one for as long as a lost read could be cited.
+   * gap, and so does each new one for as long as an idle task would have kept its own.
    */
   public Reply submit(ReadSetCommand command, long restoredMicros, long now) {
     long at = Math.max(now, restoredMicros);
     String name = command.task();
     Task task = tasks.get(name);
-    if (task == null && restoredMicros != 0 && at - restoredMicros < READ_MICROS) {
+    if (task == null && restoredMicros != 0 && at - restoredMicros < GAP_MICROS) {
       tasks.put(name, with(begin(name, at), Read.GAP, at));
     } else if (task != null && task.usedMicros < restoredMicros) {
       tasks.put(name, with(task, Read.GAP, at).marking(List.of()));

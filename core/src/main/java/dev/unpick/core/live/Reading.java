@@ -10,6 +10,7 @@ import dev.unpick.core.state.QuotaMeter;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Deployment;
+import dev.unpick.model.Json;
 import dev.unpick.model.JsonValues;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
@@ -18,6 +19,7 @@ import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Receipt;
 import dev.unpick.model.api.Refusal;
 import dev.unpick.model.api.Reply;
+import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Revised;
 import dev.unpick.sdk.Table;
 import java.util.List;
@@ -169,7 +171,21 @@ public final class Reading {
     return values.only(receipt.mask()).equals(receipt.values())
             && !isSuspect(row, receipt.mask(), point)
         ? new Reply.Accepted()
-        : Reply.refuse(Problem.STALE_RECEIPT, "A repair has changed what it read");
+        : Reply.refuse(Problem.STALE_RECEIPT, "A repair has changed what it read")
+            .withReceipt(renewed(receipt, values));
+  }
+
+  /** Null unless it is a bundle's, whose sound reads would be lost if it were simply dropped. */
+  private @Nullable String renewed(Receipt stale, Cells values) {
+    RowRef row = stale.row();
+    Revised answered =
+        row.table() == RowRef.ANSWERS ? parts.history().get(Position.parse(row.key())) : null;
+    if (answered == null || !answered.action().handler().equals(Action.CITE)) {
+      return null;
+    }
+    long repaired = repairs.standing().lastDone();
+    return Json.write(
+        new Receipt(parts.id(), row, stale.clock(), stale.mask(), values, repaired, true));
   }
 
   private boolean isSuspect(RowRef row, long mask, Position point) {

@@ -213,11 +213,10 @@ public final class Requests {
                 repeated);
     if (!run.isDone()) {
       return new Reply.Refused(
-          run.status() == Run.Status.REJECTED ? Problem.REJECTED : Problem.HANDLER_FAILED,
-          run.answer(),
-          id,
-          null,
-          (receipt != null && arrival.isQuery()) ? Json.write(receipt) : null);
+              run.status() == Run.Status.REJECTED ? Problem.REJECTED : Problem.HANDLER_FAILED,
+              run.answer(),
+              id)
+          .withReceipt((receipt != null && arrival.isQuery()) ? Json.write(receipt) : null);
     }
     return new Reply.Done(id, run.answer(), receipt);
   }

@@ -57,8 +57,9 @@ public final class CitedAnswers {
             : Stream.concat(
                     Stream.of(revised.action().run()),
                     revised.revisions().stream().map(Revision::run))
-                .filter(run -> run.isDone() && run.answer().length() <= MOST_CHARS)
-                .map(Run::answer)
+                .filter(run -> run.isDone() || run.rewords(revised.action().run()))
+                .filter(run -> run.answer().length() <= MOST_CHARS)
+                .map(run -> run.isDone() ? run.answer() : run.rejectionAsJson())
                 .distinct()
                 .toList());
   }

@@ -235,7 +235,9 @@ final class ChangePropagation {
   }
 
   private static Cells answerOf(Revised stored, @Nullable Revision draft) {
-    return draft == null ? stored.answerCells() : draft.run().answerCells(draft.wouldSucceed());
+    return draft == null
+        ? stored.answerCells()
+        : draft.run().answerCells(stored.action().run(), draft.wouldSucceed());
   }
 
   /** Tells a call's caller that a draft is under a new order. */

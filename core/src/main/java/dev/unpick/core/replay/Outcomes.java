@@ -1,6 +1,7 @@
 package dev.unpick.core.replay;
 
 import dev.unpick.model.Cells;
+import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Call;
 import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Revision;
@@ -15,10 +16,11 @@ final class Outcomes {
   private Outcomes() {}
 
   /** It has if it only read other cells, since later repairs go by those. */
-  static boolean areSame(Revision one, Revision other) {
+  static boolean areSame(Action action, Revision one, Revision other) {
     return Objects.equals(one.offered(), other.offered())
         && Objects.equals(one.doubt(), other.doubt() == null ? null : other.doubt().standing())
         && one.wouldSucceed() == other.wouldSucceed()
+        && !(action.isRefusedRequest() && one.run().rewords(other.run()))
         && parts(one.run()).equals(parts(other.run()));
   }
 

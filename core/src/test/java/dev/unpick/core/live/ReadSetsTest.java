@@ -71,6 +71,7 @@ class ReadSetsTest {
     Read kept = read("known", "tea");
     long restored = ++now;
 
+    now += TimeUnit.DAYS.toMicros(29);
     for (String task : List.of("known", "lost")) {
       sets.submit(new ReadSetCommand.ListReads(task), restored, now);
       assertThat(list(task)).contains(Read.GAP);

@@ -38,7 +38,7 @@ public record Receipt(
   public static final String WHY_UNVERIFIED =
       "A receipt was altered, is another cluster's, or was signed with a retired key. Read again";
 
-  /** Null unless a partition's reply says that a query was rejected. */
+  /** The one in a partition's refusal, if any. */
   public static @Nullable Receipt ofRejection(Reply reply) {
     return (reply instanceof Reply.Refused refusal && refusal.receipt() != null)
         ? Json.read(refusal.receipt(), Receipt.class)

@@ -48,24 +48,43 @@ public sealed interface Reply
    * A request or an order that was not carried out.
    *
    * @param action set if the refusal was recorded
-   * @param receipt for a rejected query. It is JSON until the node that answers its sender signs it
+   * @param receipt for a rejected query, or a stale bundle that was checked. It is JSON until the
+   *     node that answers its sender signs it
+   * @param stale the receipts that are known to be stale
    */
   record Refused(
       Problem problem,
       String detail,
       @Nullable ActionId action,
       @Nullable Partial partial,
-      @Nullable String receipt)
+      @Nullable String receipt,
+      @Nullable List<Stale> stale)
       implements Reply {
     public Refused(
         Problem problem, String detail, @Nullable ActionId action, @Nullable Partial partial) {
-      this(problem, detail, action, partial, null);
+      this(problem, detail, action, partial, null, null);
     }
 
     public Refused(Problem problem, String detail, @Nullable ActionId action) {
       this(problem, detail, action, null);
     }
+
+    public Refused withReceipt(@Nullable String other) {
+      return new Refused(problem, detail, action, partial, other, stale);
+    }
+
+    public Refused naming(List<Stale> receipts) {
+      return new Refused(problem, detail, action, partial, receipt, receipts);
+    }
   }
+
+  /**
+   * One of a refused write's receipts.
+   *
+   * @param index its place among them, from 0
+   * @param renewed for a bundle, a receipt for the same reads with their repaired values
+   */
+  record Stale(int index, @Nullable String renewed) {}
 
   record Repairs(List<RepairView> repairs) implements Reply {}
 

@@ -120,4 +120,8 @@ public record Action(
   public boolean isPosted() {
     return isPosting() || (origin instanceof Origin.Called call && call.posted());
   }
+
+  public boolean isRefusedRequest() {
+    return origin instanceof Origin.Request && !run.isDone();
+  }
 }

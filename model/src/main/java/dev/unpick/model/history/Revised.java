@@ -59,7 +59,7 @@ public record Revised(Action action, List<Revision> revisions, @Nullable List<Wr
   }
 
   public Cells answerCells() {
-    return current().answerCells(wouldSucceed());
+    return current().answerCells(action.run(), wouldSucceed());
   }
 
   /** All that has been ordered about it, each with the repair that did. */

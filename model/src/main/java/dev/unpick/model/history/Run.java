@@ -4,10 +4,12 @@ import static dev.unpick.model.Value.Missing.ABSENT;
 
 import dev.unpick.model.Cells;
 import dev.unpick.model.Hashes;
+import dev.unpick.model.Json;
 import dev.unpick.model.Limits;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.Value;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -129,9 +131,36 @@ public record Run(
     return isDone() ? answerCells(answer) : Cells.EMPTY;
   }
 
-  /** A refusal that a repair has found needless is no longer what its sender was told. */
-  public Cells answerCells(boolean wouldSucceed) {
-    return wouldSucceed ? answerCells("") : answerCells();
+  /**
+   * The same after a repair. A refusal that it has found needless, or given another reason, is no
+   * longer what its sender was told.
+   */
+  public Cells answerCells(Run first, boolean wouldSucceed) {
+    if (wouldSucceed) {
+      return answerCells("");
+    }
+    return rewords(first) ? answerCells(rejectionAsJson()) : answerCells();
+  }
+
+  /** Whether both are refusals, with different reasons. */
+  public boolean rewords(Run other) {
+    return !isDone() && !isCancelled() && status == other.status && !answer.equals(other.answer);
+  }
+
+  public String rejectionAsJson() {
+    return Json.write(Map.of("rejected", answer));
+  }
+
+  /** A query that stays refused, with the reason of its replay. A failure's text can vary. */
+  public Run withReasonOf(Run replay) {
+    if (replay.isDone() || (status == Status.FAILED && replay.status == Status.FAILED)) {
+      return this;
+    }
+    return refused(
+        status,
+        input,
+        replay.status == Status.REJECTED ? replay.answer : "It would now fail",
+        reads);
   }
 
   /** Whether its sender may hold a receipt. A query has one whatever it answers. */

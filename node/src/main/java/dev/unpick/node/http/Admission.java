@@ -43,6 +43,10 @@ final class Admission {
     this.rates = rates;
   }
 
+  Catalog catalog() {
+    return catalog;
+  }
+
   Routed admit(Identity identity, Envelope request) throws IOException {
     rates.admit(identity.principal());
     Op op = request.checkedOp();
@@ -72,14 +76,7 @@ final class Admission {
     }
     Reply.Refused shown = new Redaction(catalog, sender.scope()::reads).apply(refusal);
     Receipt receipt = Receipt.ofRejection(reply);
-    return receipt == null
-        ? shown
-        : new Reply.Refused(
-            shown.problem(),
-            shown.detail(),
-            shown.action(),
-            null,
-            credentials.receipts().sign(receipt));
+    return receipt == null ? shown : shown.withReceipt(credentials.receipts().sign(receipt));
   }
 
   private Routed invoke(Identity identity, Deployment service, Envelope request)

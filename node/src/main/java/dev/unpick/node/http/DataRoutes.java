@@ -42,7 +42,9 @@ public final class DataRoutes {
 
   DataRoutes(
       String self, Groups groups, Credentials credentials, Admission admission, Metrics metrics) {
-    door = new Submission.Door(self, groups, credentials, admission);
+    door =
+        new Submission.Door(
+            self, groups, credentials, admission, new ReceiptChecks(admission.catalog(), groups));
     this.groups = groups;
     this.credentials = credentials;
     this.admission = admission;
@@ -102,7 +104,17 @@ public final class DataRoutes {
             routed.group(),
             List.of(routed.command()),
             (_, reply) ->
-                respond(home, response, admission.disclose(received.identity(), reply), start));
+                door.checks()
+                    .complete(
+                        routed.command(),
+                        reply,
+                        credentials.receipts(),
+                        whole ->
+                            respond(
+                                home,
+                                response,
+                                admission.disclose(received.identity(), whole),
+                                start)));
   }
 
   /** A large reply counts while it waits for the I/O thread and is encoded, too. */

@@ -18,7 +18,12 @@ import org.jspecify.annotations.Nullable;
 /** Lines that came together, on their way to their groups. Used on the request's thread. */
 final class Submission {
   /** What a node needs to take in requests. */
-  record Door(String self, Groups groups, Credentials credentials, Admission admission) {
+  record Door(
+      String self,
+      Groups groups,
+      Credentials credentials,
+      Admission admission,
+      ReceiptChecks checks) {
     boolean leads(int group) {
       return self.equals(groups.leader(group));
     }
@@ -48,7 +53,16 @@ final class Submission {
     @Override
     public void accept(int slot, Reply reply) {
       Sent request = sent.get(slot);
-      results.accept(request.index, door.admission.disclose(request.sender, reply));
+      door.checks.complete(
+          commands.get(slot),
+          reply,
+          door.credentials.receipts(),
+          whole -> {
+            results.accept(request.index, door.admission.disclose(request.sender, whole));
+            if (ReceiptChecks.isStale(whole)) {
+              results.flush();
+            }
+          });
     }
 
     @Override

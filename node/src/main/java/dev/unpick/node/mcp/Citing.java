@@ -1,5 +1,6 @@
 package dev.unpick.node.mcp;
 
+import static dev.unpick.node.http.ReceiptChecks.isStale;
 import static java.util.Objects.requireNonNull;
 
 import dev.unpick.client.RefusedException;
@@ -24,18 +25,17 @@ import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Bundle;
 import dev.unpick.node.auth.Identity;
 import dev.unpick.node.auth.Permission;
+import dev.unpick.node.http.ReceiptChecks;
 import dev.unpick.node.replica.Groups;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -60,6 +60,7 @@ final class Citing {
   private final Catalog catalog;
   private final Groups groups;
   private final ReadSetQuorum readSets;
+  private final ReceiptChecks checks;
   private final ReadsInMemory memory =
       new ReadsInMemory(HeapShare.CITED_READS.of(Runtime.getRuntime().maxMemory()));
 
@@ -67,6 +68,7 @@ final class Citing {
     this.catalog = catalog;
     this.groups = groups;
     readSets = new ReadSetQuorum(catalog, groups);
+    checks = new ReceiptChecks(catalog, groups);
   }
 
   /** Runs a read or a write, and blocks. */
@@ -82,7 +84,8 @@ final class Citing {
         ? memory.reading(
             agent.identity().principal(),
             group,
-            () -> noted(task, group, command, send(group, command)))
+            () -> send(group, command),
+            reply -> noted(task, group, command, reply))
         : noted(
             task, group, command, write(agent.identity(), task, group, (Command.Write) command));
   }
@@ -109,29 +112,68 @@ final class Citing {
   }
 
   /**
-   * Listing its decisions stands for making those reads again that an agent cannot. For queries and
-   * bundles that takes the refusal's code, which shows that it has been seen.
+   * Listing its decisions stands for making those reads again that an agent cannot. For answers and
+   * bundles that takes the refusal's code, which shows that it has been seen. An agent that can
+   * read no row needs none for a write's answer, so the listing itself must name those.
+   *
+   * @return the answers that the agent has had, and that are wrong
    */
-  void listedDecisions(Agent agent, String code) {
+  List<String> listedDecisions(Agent agent, String code) {
     String task = agent.task();
-    if (task != null) {
-      Set<Long> sources =
-          memory.using(
-              agent.identity().principal(),
-              () -> readSets.list(task),
-              reads -> {
-                boolean wasTold = reads.stream().map(Citing::codeOf).anyMatch(code::equals);
-                return reads.stream()
-                    .filter(
-                        read -> needsCode(read) ? wasTold : !isRepeatable(agent.identity(), read))
-                    .map(Read::source)
-                    .collect(Collectors.toSet());
-              });
-      readSets.change(new ReadSetCommand.DropStale(task, sources, Cells.ALL));
+    Identity identity = agent.identity();
+    return task == null
+        ? List.of()
+        : memory.using(
+            identity.principal(),
+            () -> readSets.list(task),
+            reads -> dropUnrepeatable(identity, task, reads, code));
+  }
+
+  private List<String> dropUnrepeatable(
+      Identity identity, String task, List<Read> reads, String code) {
+    boolean wasTold = reads.stream().map(Citing::codeOf).anyMatch(code::equals);
+    List<Read> due =
+        reads.stream()
+            .filter(read -> needsCode(identity, read) ? wasTold : !isRepeatable(identity, read))
+            .toList();
+    Map<Receipt, Reply> answers =
+        checks.check(
+            receipts(due).stream().filter(it -> it.row().table() == RowRef.ANSWERS).toList(),
+            identity.caller());
+    var sources = new HashSet<Long>();
+    var changes = new ArrayList<ReadSetCommand>();
+    var wrong = new ArrayList<String>();
+    for (Read read : due) {
+      Reply reply = answers.getOrDefault(read.receipt(), new Reply.Accepted());
+      Receipt renewed = Receipt.ofRejection(reply);
+      if (renewed != null && now() - read.micros() <= LIFETIME_MICROS) {
+        changes.add(
+            new ReadSetCommand.AddRead(
+                task, new Read(renewed, read.micros(), read.level()), List.of()));
+      }
+      if (isStale(reply) && wrong.size() < MOST_NAMED) {
+        wrong.add(name(identity, read));
+      }
+      if (isStale(reply)
+          || reply instanceof Reply.Accepted
+          || read.level() == 0
+          || isExpiring(read)) {
+        sources.add(read.source());
+      }
     }
+    changes.addFirst(new ReadSetCommand.DropStale(task, sources, Cells.ALL));
+    readSets.change(changes.toArray(ReadSetCommand[]::new));
+    return wrong;
   }
 
   private Reply write(Identity identity, String task, int group, Command.Write write) {
+    if (!groups.hearsLeader(group)) {
+      // It waits for a leader before its reads take room. Like this it cannot be saved.
+      Reply reply = send(group, write.citing(List.of(Receipt.UNVERIFIED)));
+      if (!isStale(reply)) {
+        return reply;
+      }
+    }
     return memory.using(
         identity.principal(),
         () -> readSets.list(task),
@@ -231,29 +273,15 @@ final class Citing {
 
   private List<Read> staleAmong(List<Read> reads, Caller reader) {
     var stale = new LinkedHashSet<>(uncitable(reads));
-    Map<Integer, List<Read>> bySource =
-        reads.stream()
-            .filter(read -> !stale.contains(read))
-            .collect(Collectors.groupingBy(read -> read.receipt().partition()));
-    var checks = new LinkedHashMap<List<Read>, CompletableFuture<List<Reply>>>();
-    bySource.forEach(
-        (source, some) ->
-            checks.put(
-                some,
-                groups.execute(
-                    source,
-                    receipts(some).stream()
-                        .map(it -> new Command.CheckReceipt(it, reader))
-                        .toList())));
+    List<Read> others = reads.stream().filter(read -> !stale.contains(read)).toList();
+    Map<Receipt, Reply> replies = checks.check(receipts(others), reader);
     Reply.Refused unanswered = null;
-    for (var check : checks.entrySet()) {
-      List<Reply> replies = check.getValue().join();
-      for (int index = 0; index < replies.size(); index++) {
-        if (isStale(replies.get(index))) {
-          stale.add(check.getKey().get(index));
-        } else if (replies.get(index) instanceof Reply.Refused refusal) {
-          unanswered = refusal;
-        }
+    for (Read read : others) {
+      Reply reply = replies.get(read.receipt());
+      if (isStale(reply)) {
+        stale.add(read);
+      } else if (reply instanceof Reply.Refused refusal) {
+        unanswered = refusal;
       }
     }
     if (stale.isEmpty() && unanswered != null) {
@@ -268,7 +296,7 @@ final class Citing {
     String listing =
         "call decisions_list"
             + stale.stream()
-                .filter(this::needsCode)
+                .filter(read -> needsCode(identity, read))
                 .findFirst()
                 .map(read -> " with staleCode " + codeOf(read))
                 .orElse("");
@@ -309,9 +337,20 @@ final class Citing {
         && identity.scope().reads(catalog.ofPartition(partition).name());
   }
 
-  private boolean needsCode(Read read) {
+  private boolean needsCode(Identity identity, Read read) {
     boolean isQuery = read.source() != new Read(read.receipt(), 0, 0).source();
-    return (isQuery || read.level() > 0) && now() - read.micros() <= LIFETIME_MICROS / 2;
+    return read.receipt().row().table() == RowRef.ANSWERS
+        && !isExpiring(read)
+        && (isQuery || read.level() > 0 || readsRows(identity));
+  }
+
+  private boolean readsRows(Identity identity) {
+    return catalog.services().stream()
+        .anyMatch(it -> !it.service().tables().isEmpty() && identity.scope().reads(it.name()));
+  }
+
+  private boolean isExpiring(Read read) {
+    return now() - read.micros() > LIFETIME_MICROS / 2;
   }
 
   private static String codeOf(Read read) {
@@ -320,7 +359,7 @@ final class Citing {
 
   /** Those that are expiring can be thousands. */
   private boolean isRepeatable(Identity identity, Read read) {
-    return isReadableRow(identity, read) && now() - read.micros() <= LIFETIME_MICROS / 2;
+    return isReadableRow(identity, read) && !isExpiring(read);
   }
 
   private Reply send(int group, Command command) {
@@ -329,10 +368,6 @@ final class Citing {
 
   private long now() {
     return ChronoUnit.MICROS.between(Instant.EPOCH, groups.clock().instant());
-  }
-
-  private static boolean isStale(Reply reply) {
-    return reply instanceof Reply.Refused refusal && refusal.problem() == Problem.STALE_RECEIPT;
   }
 
   private static List<Receipt> receipts(List<Read> reads) {

@@ -5,11 +5,15 @@ import dev.unpick.core.live.ReadSets;
 import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.ReadSetCommand.Read;
+import dev.unpick.model.api.Reply;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** Bounds the bytes of all tasks' reads that one node holds at a time. Thread-safe. */
@@ -25,7 +29,11 @@ final class ReadsInMemory {
   /** Principals share these by their hashes, so a crowd of them costs no table. */
   private static final int LINES = 1024;
 
+  private static final int SMALL_CHARS = 4096;
+
   private final Semaphore bytes;
+  private final int mostOfReplies;
+  private final Semaphore replies;
 
   /** One principal, with its delegates, has at most half of the room. */
   private final List<Semaphore> lines;
@@ -34,9 +42,14 @@ final class ReadsInMemory {
   private final List<Semaphore> readers =
       Stream.generate(() -> new Semaphore(READS_AT_ONCE, true)).limit(LINES).toList();
 
+  /** The same for all principals together, since a reply's size is known only once it has come. */
+  private final Map<Integer, Semaphore> allReaders = new ConcurrentHashMap<>();
+
   ReadsInMemory(long share) {
     int most = Math.clamp(share, 3 * LARGEST, Integer.MAX_VALUE);
     bytes = new Semaphore(most, true);
+    mostOfReplies = most / 2;
+    replies = new Semaphore(mostOfReplies);
     lines = Stream.generate(() -> new Semaphore(most / 2, true)).limit(LINES).toList();
   }
 
@@ -54,10 +67,32 @@ final class ReadsInMemory {
     }
   }
 
-  <T> T reading(String principal, int group, Supplier<T> read) {
+  /**
+   * A reply for which there is no room is dropped at once, since it would hold that as it waited.
+   */
+  Reply reading(String principal, int group, Supplier<Reply> read, UnaryOperator<Reply> note) {
     int line = Math.floorMod(Caller.rootOf(principal).hashCode() + group, LINES);
-    try (var _ = new Room(readers.get(line), 1)) {
-      return read.get();
+    try (var _ = new Room(readers.get(line), 1);
+        var _ =
+            new Room(
+                allReaders.computeIfAbsent(group, _ -> new Semaphore(2 * READS_AT_ONCE, true)),
+                1)) {
+      Reply reply = read.get();
+      long chars =
+          switch (reply) {
+            case Reply.Read row -> row.chars();
+            case Reply.Done done -> done.answer().length();
+            default -> 0;
+          };
+      int needed = chars < SMALL_CHARS ? 0 : Math.clamp(2 * COPIES * chars, 0, mostOfReplies);
+      if (!replies.tryAcquire(needed)) {
+        throw new RefusedException(Problem.OVERLOADED, "Too much is being read here at once");
+      }
+      try {
+        return note.apply(reply);
+      } finally {
+        replies.release(needed);
+      }
     }
   }
 

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.LongNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.client.wire.ProblemDetails;
+import dev.unpick.model.Hashes;
 import dev.unpick.model.Json;
 import dev.unpick.node.auth.Identity;
 import dev.unpick.node.http.Responses;
@@ -30,6 +31,16 @@ record Tool(
 
   /** Only text, since a client that parsed structured content would turn 1.10 into 1.1. */
   record Outcome(String text, boolean failed) {}
+
+  /** Clients may refuse a whole listing for one name that is longer. */
+  private static final int NAME_CHARS = 128;
+
+  static String shortened(String name) {
+    String digest = "-%016x".formatted(Hashes.of(0, name));
+    return name.length() <= NAME_CHARS
+        ? name
+        : name.substring(0, NAME_CHARS - digest.length()) + digest;
+  }
 
   Map<String, Object> inputSchema() {
     return Json.MAPPER.convertValue(arguments, new TypeReference<Map<String, Object>>() {});

@@ -5,15 +5,18 @@ import static dev.unpick.node.mcp.Arguments.texts;
 import static dev.unpick.node.mcp.Arguments.typed;
 import static java.util.stream.Collectors.joining;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.client.RefusedException;
 import dev.unpick.client.wire.Op;
 import dev.unpick.client.wire.Schema;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Json;
+import dev.unpick.model.view.Decision;
 import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.DecisionOrder;
 import dev.unpick.model.view.Inspector;
+import dev.unpick.model.view.Page;
 import dev.unpick.model.view.Paging;
 import dev.unpick.node.auth.Identity;
 import dev.unpick.node.auth.Permission;
@@ -40,6 +43,8 @@ final class Tools {
   private final DataRoutes data;
   private final Citing citing;
   private final Function<Identity, Inspector> inspectors;
+
+  record Listing(@JsonUnwrapped Page<Decision> page, @Nullable List<String> doNotRelyOn) {}
 
   Tools(Routes routes, DataRoutes data, Citing citing, Function<Identity, Inspector> inspectors) {
     this.routes = routes;
@@ -106,7 +111,7 @@ final class Tools {
   private Tool call(String service, Schema.Handler handler) {
     Arguments arguments = new Arguments().required("input", handler.input());
     return new Tool(
-        service + "-call-" + handler.name(),
+        Tool.shortened(service + "-call-" + handler.name()),
         "Runs the handler %s of %s. %s"
             .formatted(handler.name(), service, handler.description())
             .strip(),
@@ -152,15 +157,17 @@ final class Tools {
   }
 
   private String decisionsOf(Agent agent, @Nullable String cursor, String staleCode) {
+    List<String> wrong = List.of();
     try {
-      citing.listedDecisions(agent, staleCode);
+      wrong = citing.listedDecisions(agent, staleCode);
     } catch (RefusedException _) {
       // In an outage it still gets its list. Its stale reads stay cited, and its next write says
       // so.
     }
     var own = new DecisionFilter(null, null, agent.identity().principal());
-    return Json.write(
-        inspectors.apply(agent.identity()).decisions(own, new Paging(cursor, DECISIONS_PER_PAGE)));
+    var page =
+        inspectors.apply(agent.identity()).decisions(own, new Paging(cursor, DECISIONS_PER_PAGE));
+    return Json.write(new Listing(page, wrong.isEmpty() ? null : wrong));
   }
 
   private Tool decide() {

@@ -1,5 +1,7 @@
 package dev.unpick.node.signon;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.nimbusds.jwt.JWTClaimsSet;
 import dev.unpick.client.RefusedException;
 import dev.unpick.model.api.Problem;
@@ -44,6 +46,24 @@ record BearerRule(OidcConfig config) {
           "The token names its holder by a claim that can change. Sign on with unpick login"
               + " instead");
     }
+    // Only a sign-on can wait for the coordinator, which has the name of the account.
+    if (!isAgent
+        && !isProgram
+        && !name.equals(Identity.nameFor(config.clientId()))
+        && namesPeopleByOtherClaims()) {
+      throw new RefusedException(
+          Problem.UNAUTHENTICATED,
+          "The token's account may have another name in this cluster. Sign on with unpick login"
+              + " instead");
+    }
+  }
+
+  boolean namesPeopleByOtherClaims() {
+    return config.groups().stream()
+        .filter(group -> Role.parse(group.role()) != Role.AGENT)
+        .anyMatch(
+            group ->
+                !requireNonNullElse(group.principalClaim(), "sub").matches("sub|azp|client_id"));
   }
 
   /** The client to which it was issued, if it says. */

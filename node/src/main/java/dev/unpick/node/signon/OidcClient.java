@@ -40,7 +40,6 @@ import dev.unpick.model.Json;
 import dev.unpick.model.api.Problem;
 import dev.unpick.node.auth.ExternalTokens;
 import dev.unpick.node.auth.Identity;
-import dev.unpick.node.auth.Role;
 import dev.unpick.node.config.OidcConfig;
 import java.io.IOException;
 import java.net.URI;
@@ -81,13 +80,7 @@ public final class OidcClient implements AutoCloseable {
     if (config.clientId().isBlank()) {
       throw new IllegalArgumentException("oidc.clientId is empty");
     }
-    namesPeopleByOtherClaims =
-        config.groups().stream()
-            .filter(group -> Role.parse(group.role()) != Role.AGENT)
-            .anyMatch(
-                group ->
-                    !requireNonNullElse(group.principalClaim(), "sub")
-                        .matches("sub|azp|client_id"));
+    namesPeopleByOtherClaims = new BearerRule(config).namesPeopleByOtherClaims();
     id = new ClientID(config.clientId());
     scope = Scope.parse(requireNonNullElse(config.scopes(), List.of("profile", "email")));
     scope.add("openid");

@@ -89,7 +89,7 @@ class RequestStreamTest {
     var results = new BatchResponse(home, response, credentials.receipts(), new Metrics(), unsent);
     open.add(results);
     Groups groups = fake(Groups.class, (_, _, _) -> InstantSource.system());
-    var door = new Submission.Door("n1", groups, credentials, null);
+    var door = new Submission.Door("n1", groups, credentials, null, null);
     new RequestStream(door, context, results, bodies, paused).start();
     return readers.getFirst();
   }

@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import dev.unpick.client.RefusedException;
 import dev.unpick.core.live.ReadSets;
+import dev.unpick.model.ActionId;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.ReadSetCommand.Read;
+import dev.unpick.model.api.Reply;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 
 class ReadsInMemoryTest {
@@ -38,14 +41,26 @@ class ReadsInMemoryTest {
 
   @Test
   void onePrincipalHasOnlySoManyReadsOfAGroupUnderWay() {
-    assertThat(readAtOnce(16)).isEqualTo(16);
-    assertThatExceptionOfType(RefusedException.class).isThrownBy(() -> readAtOnce(17));
+    assertThat(readAtOnce(16, _ -> "bot", 1)).isInstanceOf(Reply.Done.class);
+    assertThatExceptionOfType(RefusedException.class)
+        .isThrownBy(() -> readAtOnce(17, _ -> "bot", 1));
   }
 
-  private int readAtOnce(int count) {
+  @Test
+  void manyPrincipalsTogetherHoldFewLargeReplies() {
+    assertThat(readAtOnce(30, count -> "p" + count, 100)).isInstanceOf(Reply.Done.class);
+    assertThatExceptionOfType(RefusedException.class)
+        .isThrownBy(() -> readAtOnce(30, count -> "p" + count, 250_000))
+        .matches(it -> it.problem() == Problem.OVERLOADED);
+    assertThat(readAtOnce(1, _ -> "p", 12 << 20)).isInstanceOf(Reply.Done.class);
+  }
+
+  private Reply readAtOnce(int count, IntFunction<String> principal, int chars) {
+    var reply = new Reply.Done(ActionId.parse("1-1"), "x".repeat(count == 0 ? 0 : chars), null);
     return count == 0
-        ? memory.reading("bot", 2, () -> 0)
-        : memory.reading("bot", 1, () -> 1 + readAtOnce(count - 1));
+        ? memory.reading("bot", 2, () -> reply, same -> same)
+        : memory.reading(
+            principal.apply(count), 1, () -> reply, _ -> readAtOnce(count - 1, principal, chars));
   }
 
   private int holdOneEach(int count, List<Read> reads) {

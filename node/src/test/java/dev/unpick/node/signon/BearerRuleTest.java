@@ -21,6 +21,7 @@ class BearerRuleTest {
   @Test
   void onlyAProgramMayComeFromAnotherClient_orHaveANameThatCanChange() {
     send("api", "deployer", "deployer", Role.OPERATOR);
+    send("unpick", "unpick", "u1", Role.OPERATOR);
     send("api", "fleet", "pricer", Role.AGENT);
 
     assertThatThrownBy(() -> send("api", "wiki", "u1", Role.OPERATOR))

@@ -1,0 +1,16 @@
+# K113: Conversations that share a task hide a stale read from each other
+
+**Found** by a model that read the known issues. One conversation is refused and reads again. Another then writes from the old value, unasked.
+
+**Cause.** Without `Unpick-Task`, nothing in a request says whose it is.
+
+**Why the node cannot mend it.** It gets a read, a write that it refuses, the same read, and a write. From one conversation that is what the manual asks for, and the write must be saved with no question. From two, it must be refused or asked about. The bytes are the same.
+
+| Option (argued) | How it fails |
+|---|---|
+| Keep citing the stale read | Every reconsidered write is refused, or needlessly asked about, for 23 hours |
+| Each write repeats a code from the refusal | Sound, but a program that reads again as the manual says never writes again |
+| Refuse writes that name no task | Sound, but it stops every agent without the header, with no repair at all |
+| Tell them apart by `Mcp-Session-Id` | 2026-07-28 has none. Some clients open one for each call, and others share one |
+
+**Test.** `McpCitingTest.eachConversationThatSharesATaskIsToldOfAStaleRead`, expected to fail.
