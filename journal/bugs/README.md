@@ -595,6 +595,10 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2046: `decisions_list` drops a stale answer or bundle](N2046-listing-drops-stale-read.md)
 - [N2047: Polling a row made an MCP task stale](N2047-mcp-polling-is-stale.md)
 - [N2048: After a rejected query, writes needed its service](N2048-rejected-query-needs-its-source.md)
+- [K113: Conversations that share a task hide a stale read from each other](K113-conversations-share-a-task.md)
+- [K125: A session silently stopped citing a value after 23 hours](K125-session-forgets-old-values.md)
+- [N2260: The rejection of a write has no receipt](N2260-rejected-write-has-no-receipt.md)
+- [N2261: A daily job was refused for the reads of its last run](N2261-daily-job-is-refused.md)
 - [N2060: Three kinds of add were not applied to the right value](N2060-adds-taken-for-sets.md)
 - [N2061: A pooled name that needs over 255 characters as `hex:` was not blocked](N2061-long-name-not-blocked.md)
 - [N2062: A key whose type is a domain over an enum refused every undo](N2062-domain-over-enum.md)

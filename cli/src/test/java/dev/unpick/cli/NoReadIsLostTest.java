@@ -26,6 +26,7 @@ import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Rejection;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
+import dev.unpick.testsupport.KnownBug;
 import dev.unpick.testsupport.Ports;
 import java.io.IOException;
 import java.net.URI;

@@ -173,7 +173,10 @@ final class Execution implements Context {
 
   /** Only a request gives its serial numbers back. */
   private Run refused(Run.Status status, String input, Throwable cause) {
-    Run run = Run.refused(status, input, cause.toString(), reads());
+    // A query's rejection can be cited, so its words count, the SDK's own too.
+    String reason =
+        cause instanceof Rejection ? "%.2000s".formatted(cause.getMessage()) : cause.toString();
+    Run run = Run.refused(status, input, reason, reads());
     return subject.action().origin() instanceof Origin.Request
         ? run
         : run.withSerials(List.copyOf(serials));

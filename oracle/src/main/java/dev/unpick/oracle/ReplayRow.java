@@ -131,7 +131,7 @@ final class ReplayRow implements Row {
   private int cellOfExistingRow(Field<?> field) {
     int cell = cellOf(field);
     if (!exists()) {
-      throw new Rejection("There is no row " + ref.key());
+      throw new Rejection(table + " has no row " + ref.key());
     }
     return cell;
   }
@@ -154,7 +154,14 @@ final class ReplayRow implements Row {
 
   @Override
   public <T> T get(Field<T> field) {
-    return find(field).orElseThrow(() -> new Rejection(ref.key() + " has no " + field));
+    return find(field)
+        .orElseThrow(
+            () ->
+                new Rejection(
+                    (read(0).equals(Value.Flag.TRUE)
+                            ? field + " has no value in the row "
+                            : table + " has no row ")
+                        + ref.key()));
   }
 
   @Override
