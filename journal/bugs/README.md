@@ -667,3 +667,4 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2112: `repair stop` says that an overtaker is done, while it is shown as `applying`](N2112-stop-refused-while-applying.md)
 - [N2113: A trigger that stamps a foreign key turned an add into a set](N2113-stamped-foreign-key.md)
 - [N2114: An inch mark in a header made `import` trim spaces](N2114-inch-mark.md)
+- [N2115: A resume just after the nodes started was acknowledged, and did nothing](N2115-early-resume-is-forgotten.md)

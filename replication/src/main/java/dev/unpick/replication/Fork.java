@@ -110,7 +110,13 @@ public record Fork(Census census, Map<String, LogHistory> histories) {
   public Resumption resumptionWithout(List<String> losers, long nowMillis) {
     Resumption order = without(losers).resumption(Math.max(nowMillis, census.latestLineage() + 1));
     return new Resumption(
-        order.from(), order.lineage(), census.latestTerm(), order.last(), order.members(), true);
+        order.from(),
+        order.lineage(),
+        census.latestTerm(),
+        order.last(),
+        order.members(),
+        order.survivors(),
+        true);
   }
 
   /** The nodes whose logs are not blank, the best first. */

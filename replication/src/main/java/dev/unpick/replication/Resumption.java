@@ -10,6 +10,7 @@ import java.util.List;
  * @param term the highest of any survivor
  * @param last the end of that log
  * @param members the voters from here on
+ * @param survivors the replicas that get this order, the best first
  * @param mayLackEntries whether some may have committed that are not in that log
  */
 public record Resumption(
@@ -18,4 +19,5 @@ public record Resumption(
     long term,
     Position last,
     List<String> members,
+    List<String> survivors,
     boolean mayLackEntries) {}

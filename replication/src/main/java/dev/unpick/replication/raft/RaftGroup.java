@@ -62,6 +62,7 @@ final class RaftGroup implements ReplicatedLog {
   private final DiskProver prover;
   private final Leading leading;
   private final Sleep sleep;
+  private final Resuming resuming;
   private final PeerRequests requests;
   private boolean mayBlock;
   private volatile LogStatus status;
@@ -126,6 +127,9 @@ final class RaftGroup implements ReplicatedLog {
             pedigree,
             applier,
             this::describe);
+    resuming =
+        new Resuming(
+            name, host.self(), lock, gate, prover, consensus, membership, snapshotter, writes);
     requests =
         new PeerRequests(
             lock,
@@ -339,29 +343,7 @@ final class RaftGroup implements ReplicatedLog {
   public CompletableFuture<?> resume(Resumption order) {
     CompletableFuture<Boolean> saved =
         promises.make(it -> it.completeExceptionally(new IOException(STOPPED)));
-    lock.step(
-        () -> {
-          Position last = consensus.last();
-          if (order.last().index() == 0 && gate.lineage() == order.lineage() && gate.mayFollow()) {
-            // Those that were told first have started the group, and this replica has found them.
-            lock.then(() -> saved.complete(true));
-            return;
-          }
-          if (consensus.leads()
-              || !order.last().reaches(last)
-              || (last.index() > 0 && gate.lineage() != order.from())) {
-            var moved = new IOException(host.self() + " has moved on meanwhile. Try again");
-            lock.then(() -> saved.completeExceptionally(moved));
-            return;
-          }
-          LOG.warn("{}: resuming with {}, on an operator's word", name, order.members());
-          snapshotter.cancelFetch();
-          if (last.equals(order.last())) {
-            membership.force(order.members());
-          }
-          prover.resume(order);
-          writes.whenDurable(() -> lock.then(() -> saved.complete(true)));
-        });
+    lock.step(() -> resuming.take(order, saved));
     return saved;
   }
 

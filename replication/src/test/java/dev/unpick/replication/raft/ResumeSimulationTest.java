@@ -67,6 +67,44 @@ class ResumeSimulationTest extends SimulatedGroup {
     finishMove();
   }
 
+  /** The replicas have yet to compare their marks, which can make each start its proof again. */
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void aResumeThatComesBeforeTheLinksAreUpHolds(long seed) throws IOException {
+    found(seed);
+    for (String name : names("abc")) {
+      cluster.cutPower(name);
+    }
+    for (String name : names("ab")) {
+      FileUtils.deleteDirectory(cluster.folder(name).toFile());
+    }
+    network.cut.addAll(List.of(names("ac"), names("bc")));
+    network.after(300, network.cut::clear);
+    start("abc", "abc");
+    cluster.resume(1);
+    finishMove();
+    assertThat(leader().state).hasSize(1);
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void aSurvivorThatFindsTheNewLeaderFirstDoesNotRefuseTheResume(long seed) throws IOException {
+    found(seed);
+    cluster.kill("c");
+    wipe("a");
+    wipe("b");
+    start("abc", "abc");
+    network.runFor(3000);
+    var order = cluster.fork().census().resumption(network.now());
+    cluster.forgetTerms();
+    cluster.tell(names("ca"), log -> log.resume(order));
+    finishMove();
+
+    cluster.tell(names("b"), log -> log.resume(order));
+    write(1);
+    assertThat(leader().state).hasSize(2);
+  }
+
   /** Every folder is replaced, with its copy or, for one node, with nothing. */
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")
