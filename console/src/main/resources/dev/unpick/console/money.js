@@ -71,12 +71,20 @@ export function moneyLimit(repair) {
       return { input, element: field(`Most ${currency}`, input, hint) };
     },
   );
-  const given = () => fields.map(({ input }) => input).filter((input) => input.value);
+  const given = () => [
+    ...fields.filter(({ input }) => input.value).map(({ input }) => [input.name, input.valueAsNumber]),
+    ...others.value.split(/\s+/).filter(Boolean).map(namedLimit),
+  ];
+  // What a service that is down pays is not in the sums yet.
+  const others = h("input", { name: "otherMoney", placeholder: "EUR=200 USD=50" });
   return {
-    elements: fields.map((each) => each.element),
-    value: () =>
-      given().length > 0
-        ? Object.fromEntries(given().map((input) => [input.name, input.valueAsNumber]))
-        : undefined,
+    elements: [...fields.map((each) => each.element), field("Most in other currencies", others)],
+    value: () => (given().length > 0 ? Object.fromEntries(given()) : undefined),
   };
+}
+
+function namedLimit(text) {
+  const [, currency, most] = /^([^=]+)=(\d+(?:\.\d+)?)$/.exec(text) ?? [];
+  if (!currency) throw new Error(`“${text}” is no limit such as EUR=200.`);
+  return [currency, Number(most)];
 }

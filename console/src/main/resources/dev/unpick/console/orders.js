@@ -118,7 +118,8 @@ function reopen({ repair }) {
   );
 }
 
-export function commands(state, approved, principals, verdicts, held, latest) {
+export function commands(state, approved, principals, verdicts, held, reversals, latest) {
+  const since = reversals.map(({ what }) => what);
   const button = (tag, label, onclick, disabled) => h(tag, { onclick, disabled }, label);
   if (!session.mayOperate || state === "stopping") return null;
   const { repair } = latest();
@@ -129,8 +130,9 @@ export function commands(state, approved, principals, verdicts, held, latest) {
         !held &&
         button("button.primary", "Approve the effects…", () => apply(latest())),
     ];
-  const choices = principals.length > 4 ? [] : principals.map((name) => [name]);
-  if (principals.length > 1) choices.push(principals);
+  const revoked = principals.filter((name) => !since.includes(`reinstated ${name}`));
+  const choices = revoked.length > 4 ? [] : revoked.map((name) => [name]);
+  if (revoked.length > 1) choices.push(revoked);
   if (state === "done" || state === "discarded" || state === "stopped")
     return [
       state === "done" &&
@@ -138,6 +140,7 @@ export function commands(state, approved, principals, verdicts, held, latest) {
         !isAutomatic(repair) &&
         !isTakeBack(repair) &&
         !reopening(repair) &&
+        since.at(-1) !== "took its decisions back" &&
         button("button", "Take the decisions back…", () => reopen(latest())),
       choices.map((names) => button("button", `Unblock ${some(names)}…`, () => unblock(names))),
       choices.map((names) => button("button", `Reinstate ${some(names)}…`, () => reinstate(names))),

@@ -74,7 +74,7 @@ export function questionCard(question, ticked, closed) {
     h(
       "div.title",
       {},
-      question.count > 0 && h("strong.count", {}, count(question.count)),
+      question.count > 0 && h("strong.count", {}, plural(question.count, question.kind === "fixed-by-hand" ? "counter" : "item")),
       h("h3", {}, question.text),
       h("a", { href: link("repair", { id: question.repair }) }, `Repair ${question.repair}`),
     ),

@@ -86,9 +86,14 @@ function warnings({ repair, relapses, services }) {
   const banner = (text) => h("p.banner.warn", {}, text);
   const reopened = reopening(repair);
   const last = repair.orders.at(-1);
+  const applies = repair.orders.filter(({ command }) => command === "apply");
+  const appliers = [...new Set(applies.map(({ principal }) => principal))];
   return [
     ["lapse", "discard"].includes(last.command) && last.principal.startsWith("$") && banner(last.reason),
     repair.reversals.map(reversalBanner),
+    ["planned", "needs-approval"].includes(repair.state) &&
+      appliers.length > 0 &&
+      h("p.note", {}, `Applied so far by ${appliers.join(", ")}.`),
     ...services.map(({ blindSpot }) => blindSpot && banner(blindSpot)),
     reopened?.left > 0 &&
       banner(
@@ -298,7 +303,7 @@ function overview(page, latest, open) {
     const approved =
       repair.rulings.every((ruling) => ruling["@type"] === "TakeBack") || isApproved(repair);
     const stage = lacksOnlyTheAbsent(repair) ? "planned" : repair.state;
-    buttons.show(stage, approved, principals, summary.verdicts, isHeld(repair));
+    buttons.show(stage, approved, principals, summary.verdicts, isHeld(repair), repair.reversals);
     put(lead, story(summary));
     put(warned, warnings(summary));
     asked.show(repair.questions);

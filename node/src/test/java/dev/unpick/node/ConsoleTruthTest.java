@@ -66,11 +66,14 @@ class ConsoleTruthTest {
         .revoke(new Orders.Revoke(List.of(Orders.Target.of("bot")), "Wrong", true))
         .join();
     signIn("#/repair?id=1");
-    browser.sees("two operators must apply it");
+    browser.sees("two operators must apply it", "Applied so far by ann.");
     browser.click("Apply plan…");
     browser.sees("puts 2 actions to a decision");
+    browser.type("otherMoney", "EUR=200");
     browser.type("reason", "Agreed\n");
     browser.sees("Every stored value was right");
+    assertThat(client.operator(shop.token("ann", Role.OPERATOR)).show(1).join().moneyLimit())
+        .containsKey("EUR");
 
     browser.run("location.hash = '#/decisions'");
     browser.click("Undo all 2…");

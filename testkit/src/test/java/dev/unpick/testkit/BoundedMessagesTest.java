@@ -24,9 +24,11 @@ import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -194,6 +196,38 @@ class BoundedMessagesTest {
     test.as("till").call(SHIP, new Label("k", "1"));
     test.cluster().timeline().jump(Duration.ofSeconds(3));
     wide.run();
+  }
+
+  @Test
+  void aFloodOfSlowCallsTakesTurnsWithOthers_alsoUnderGrants() {
+    var take = new Endpoint<>("depot", "take", Label.class, "key");
+    var ran = new ArrayList<String>();
+    var isLate = new AtomicBoolean();
+    Service shop =
+        Service.named("shop")
+            .handler(Handler.of(SHIP, 1, (context, in) -> context.call("take", take, in)))
+            .build();
+    Service depot =
+        Service.named("depot")
+            .handler(Handler.of(take, 1, (_, in) -> isLate.set(ran.add(in.key))))
+            .build();
+    TestCluster test =
+        TestCluster.of(
+            new Catalog().add(shop, 1).add(depot, 1),
+            Settings.defaults("test").withOvertime(() -> isLate.getAndSet(false)));
+    test.as("till").call(SHIP, new Label("first", ""));
+    test.settleAfterEachWrite(false);
+    test.cluster().partitionOf("depot", "k").stop(0);
+    for (int call = 0; call < 200; call++) {
+      test.as("bot~" + call).call(SHIP, new Label("flood" + call, ""));
+    }
+    test.as("till").call(SHIP, new Label("urgent", ""));
+
+    test.cluster().partitionOf("depot", "k").start();
+    test.advance(Duration.ofSeconds(30));
+
+    assertThat(ran).hasSize(202);
+    assertThat(ran.indexOf("urgent")).isLessThan(50);
   }
 
   private static long bytesToRepair(int rows) {

@@ -25,6 +25,30 @@ record OrderConflicts(Verdicts verdicts) {
     return repair.rulings.stream().allMatch(Ruling.Decide.class::isInstance);
   }
 
+  /** That includes reviewing its principals' answers. */
+  static boolean onlyRevokes(Repair repair) {
+    return !goesAlone(repair)
+        && !repair.rulingsOf(Ruling.Revoke.class).isEmpty()
+        && repair.rulings.stream()
+            .allMatch(
+                it ->
+                    it instanceof Ruling.Revoke
+                        || (it instanceof Ruling.Recall recall
+                            && recall.choice() == Ruling.Choice.REVIEW));
+  }
+
+  boolean shareAnAction(List<Repair> some, List<Repair> others) {
+    if (some.isEmpty()) {
+      return false;
+    }
+    if (Stream.concat(some.stream(), others.stream()).mapToLong(Repair::verdicts).sum()
+        > MAX_VERDICTS) {
+      return true;
+    }
+    Set<Position> named = some.stream().flatMap(this::actionsOf).collect(Collectors.toSet());
+    return others.stream().flatMap(this::actionsOf).anyMatch(named::contains);
+  }
+
   boolean mustFollow(Repair later, Repair earlier) {
     if (goesAlone(later)
         || goesAlone(earlier)

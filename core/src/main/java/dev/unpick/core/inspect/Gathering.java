@@ -116,6 +116,10 @@ final class Gathering {
     throw new Refusal(new Reply.Refused(Problem.UNAVAILABLE, detail, null, partial));
   }
 
+  boolean isWhole() {
+    return silent.isEmpty();
+  }
+
   void requireAll() {
     if (!silent.isEmpty()) {
       throw silent.firstEntry().getValue();

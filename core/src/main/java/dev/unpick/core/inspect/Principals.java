@@ -36,7 +36,8 @@ final class Principals {
 
   List<PrincipalShare> busiest(String nameContains, TimeRange range) {
     var samples = new ArrayList<Query.Sample>();
-    for (int round = 0; round < SAMPLING_ROUNDS; round++) {
+    // In an outage the others have more to do, and a rough answer must come soon.
+    for (int round = 0; round < SAMPLING_ROUNDS && gathering.isWhole(); round++) {
       var query = new Query.SampleRequests(nameContains, range, round);
       samples.addAll(gathering.askEach(partitions.all(), query, Query.Sample.class).values());
     }

@@ -117,7 +117,7 @@ final class Fence {
     boolean stops =
         taint.meetsSwitch()
             || narrow
-            || (wide && !(request && run.isDone() && fenceAdmission.pass(now)));
+            || (wide && !(request && run.isDone() && fenceAdmission.pass(action, now)));
     if (stops && fenced.add(action.key())) {
       count.setLazily(count.get() + 1);
       if (fenced.size() > MAX_FENCED_KEYS) {

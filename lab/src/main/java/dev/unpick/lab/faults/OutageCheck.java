@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.random.RandomGenerator;
 
@@ -30,6 +31,9 @@ final class OutageCheck {
 
   /** Two seconds, on a machine that keeps up. See journal/listings-in-an-outage.md. */
   private static final int TICKS_PER_LISTING = 20;
+
+  /** The proxies reset connections, and a query that is lost so is slow. */
+  private static final int MOST_LATE = 2;
 
   private static final Duration TICK = Duration.ofMillis(100);
 
@@ -58,7 +62,8 @@ final class OutageCheck {
 
   void run(String service, List<GroupSpec> down) {
     checkListing(down);
-    if (!Loops.await(() -> listsInTime(down), PATIENCE)) {
+    var late = new AtomicInteger();
+    if (!Loops.await(() -> listsInTime(down, late), PATIENCE) || late.get() > MOST_LATE) {
       logbook.violation(Violation.HELD_UP_BY_OUTAGES, "Listings wait too long for " + service);
     }
     Loops.await(() -> publishing().isPresent(), AIMING);
@@ -87,17 +92,17 @@ final class OutageCheck {
     }
   }
 
-  /** The listing's range is empty, so that it has nothing to do but wait. */
-  private boolean listsInTime(List<GroupSpec> down) {
+  private boolean listsInTime(List<GroupSpec> down, AtomicInteger late) {
     NodeSpec node = bed.cluster().groups().get(Catalog.COORDINATOR).replicas().getFirst();
     var listing =
         CompletableFuture.supplyAsync(
-            () -> api.get(node, "/v1/principals?untilMicros=1", bed.operatorToken(), PATIENCE),
+            () -> api.get(node, "/v1/principals", bed.operatorToken(), PATIENCE),
             Thread::startVirtualThread);
     int ticks = 0;
     for (; ticks < TICKS_PER_LISTING && !listing.isDone(); ticks++) {
       tick(node, down);
     }
+    late.addAndGet(listing.isDone() ? 0 : 1);
     JsonNode missing = listing.getNow(NodeApi.Answer.NONE).body().at("/partial/missing");
     logbook.note("After %d ticks a listing lacked %s".formatted(ticks, missing));
     List<String> named = missing.valueStream().map(JsonNode::asText).toList();

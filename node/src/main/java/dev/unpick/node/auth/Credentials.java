@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +24,7 @@ public final class Credentials {
   private volatile Keys keys;
   private volatile long nextEarlyReload = System.nanoTime();
   private volatile boolean unreadable;
+  private volatile Supplier<@Nullable Instant> othersTime = () -> null;
   private @Nullable ExternalTokens external;
 
   /** Every process looks each second, and parsing is most of what that would cost. */
@@ -41,9 +43,10 @@ public final class Credentials {
    */
   public Identity authenticate(String token, Instant now) {
     Instant systemNow = Instant.now();
+    Instant othersNow = othersTime.get();
     Keys used = keys;
     try {
-      return used.tokens().verify(token, now, systemNow);
+      return used.tokens().verify(token, now, systemNow, othersNow);
     } catch (RefusedException e) {
       // Its key may have been added since the last look at the file.
       if (System.nanoTime() - nextEarlyReload >= 0) {
@@ -53,8 +56,13 @@ public final class Credentials {
       if (keys.ring().equals(used.ring())) {
         throw e;
       }
-      return keys.tokens().verify(token, now, systemNow);
+      return keys.tokens().verify(token, now, systemNow, othersNow);
     }
+  }
+
+  /** A token must also be valid at the time of most nodes, which is null while it is this one's. */
+  public void compareClocks(Supplier<@Nullable Instant> others) {
+    othersTime = others;
   }
 
   public synchronized void trust(ExternalTokens tokens) {

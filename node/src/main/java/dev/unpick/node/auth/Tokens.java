@@ -106,17 +106,24 @@ public final class Tokens {
 
   /** Throws a {@link RefusedException} unless the token is this cluster's and valid now. */
   public Identity verify(String token, Instant now) {
-    return verify(token, now, now);
+    return verify(token, now, now, null);
   }
 
   /**
-   * The same by two clocks, either of which may be the wrong one. If they disagree about the token,
-   * the refusal is one that another node may not repeat.
+   * The same by several clocks, any of which may be the wrong one. If they disagree about the
+   * token, the refusal is one that another node may not repeat.
    */
-  Identity verify(String token, Instant now, Instant systemNow) {
+  Identity verify(String token, Instant now, Instant systemNow, @Nullable Instant othersNow) {
     TokenReader.Claims claims = claimsOf(token);
     String fault = faultAt(claims, now);
     String systemFault = faultAt(claims, systemNow);
+    if (othersNow != null && (faultAt(claims, othersNow) == null) != (fault == null)) {
+      throw new RefusedException(
+          Problem.UNAVAILABLE,
+          ("This node cannot tell whether the token is valid: its time is %s, and that of most"
+               + " nodes is %s. Set the wrong clocks right, and restart their nodes")
+              .formatted(now, othersNow));
+    }
     if (fault == null && systemFault == null) {
       return claims.identity();
     }

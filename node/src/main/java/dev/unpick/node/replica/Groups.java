@@ -12,6 +12,7 @@ import dev.unpick.node.transport.ReplySink;
 import dev.unpick.replication.link.Address;
 import dev.unpick.replication.link.Lane;
 import dev.unpick.replication.link.Links;
+import dev.unpick.replication.link.PeerClocks;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -127,6 +128,8 @@ public interface Groups extends AutoCloseable {
 
   /** The time that machines are given. It does not follow jumps of the system clock. */
   InstantSource clock();
+
+  PeerClocks peerClocks();
 
   /** A planned stop: hands over each leadership, saves a snapshot of each replica, and closes. */
   @Override

@@ -45,6 +45,7 @@ public record GroupsConfig(
   private static final long MIN_STORE_BYTES = 2 << 20;
   static final long MAX_STORE_BYTES = 512 << 20;
   private static final long SNAPSHOT_BYTES = 128 << 20;
+  private static final long MIN_SNAPSHOT_BYTES = 4 << 20;
 
   /** What a kept entry takes of the heap, without its data. */
   private static final long KEPT_ENTRY_BYTES = 64;
@@ -71,7 +72,7 @@ public record GroupsConfig(
         settings,
         connectors,
         storeBytesFor(replicas, replicas > MemoryPool.FEW),
-        SNAPSHOT_BYTES,
+        snapshotBytesFor(data.toFile().getTotalSpace(), replicas),
         snapshotEntriesFor(Runtime.getRuntime().maxMemory(), replicas),
         Duration.ofDays(1),
         Mark.defaultFolder());
@@ -89,6 +90,13 @@ public record GroupsConfig(
     HeapShare stores = pooled ? HeapShare.POOLED_STORES : HeapShare.STORES;
     long share = stores.of(Runtime.getRuntime().maxMemory()) / Math.max(1, replicas);
     return Math.clamp(share, MIN_STORE_BYTES, MAX_STORE_BYTES);
+  }
+
+  /** All logs together keep at most a quarter of the disk. Its size is 0 if it is unknown. */
+  static long snapshotBytesFor(long diskBytes, int replicas) {
+    return diskBytes == 0
+        ? SNAPSHOT_BYTES
+        : Math.clamp(diskBytes / 8 / replicas, MIN_SNAPSHOT_BYTES, SNAPSHOT_BYTES);
   }
 
   static long snapshotEntriesFor(long heapBytes, int replicas) {

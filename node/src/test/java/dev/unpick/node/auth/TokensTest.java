@@ -259,4 +259,21 @@ class TokensTest {
     assertThat(credentials.authenticate(tokens.mint(agent), behind).principal())
         .isEqualTo("pricing");
   }
+
+  @Test
+  void aNodeThatMostOthersOutvoteJudgesNoTokenByItsOwnClock() {
+    String expired =
+        tokens.mint(
+            new Identity(agent.caller(), agent.role(), agent.scope(), now.minusSeconds(60)));
+    var credentials = new Credentials("shop", secrets);
+
+    credentials.compareClocks(() -> now.plus(Duration.ofDays(400)));
+    assertThatThrownBy(() -> credentials.authenticate(tokens.mint(agent), now))
+        .hasMessageContaining("most nodes");
+    credentials.compareClocks(() -> now.minus(Duration.ofDays(2)));
+    assertThatThrownBy(() -> credentials.authenticate(expired, now))
+        .isInstanceOfSatisfying(
+            RefusedException.class, e -> assertThat(e.problem().retryable()).isTrue());
+    assertThat(credentials.authenticate(tokens.mint(agent), now).principal()).isEqualTo("pricing");
+  }
 }

@@ -34,4 +34,12 @@ class KeptEntriesTest {
       CounterCluster.await("a snapshot is sealed", () -> !cluster.snapshotFiles("a").isEmpty());
     }
   }
+
+  @Test
+  void manyReplicasLogsTogetherLeaveMostOfTheirDisk() {
+    long disk = 40L << 30;
+
+    assertThat(250 * 2 * GroupsConfig.snapshotBytesFor(disk, 250)).isLessThanOrEqualTo(disk / 4);
+    assertThat(GroupsConfig.snapshotBytesFor(disk, 10)).isEqualTo(128 << 20);
+  }
 }

@@ -47,6 +47,8 @@ final class Handshake {
     }
   }
 
+  final PeerClocks peerClocks = new PeerClocks(System::nanoTime);
+
   private final SecureRandom random = new SecureRandom();
   private final String self;
   private final String secret;
@@ -127,7 +129,7 @@ final class Handshake {
         second -> {
           String objection =
               same(new String(second.body(), UTF_8), sign(greeting, hello))
-                  ? judgeClock(greeting)
+                  ? judgeClock(peer, greeting)
                   : "it does not know the cluster secret";
           if (objection == null) {
             proved.run();
@@ -138,12 +140,15 @@ final class Handshake {
     write(connection, hello);
   }
 
-  private @Nullable String judgeClock(String greeting) {
+  private @Nullable String judgeClock(String peer, String greeting) {
     String[] words = greeting.split(" ", -1);
     var theirs = new Times(Long.parseLong(words[2]), Long.parseLong(words[3]));
     Times own = times();
     boolean isAhead = theirs.isFarAheadOf(own);
-    return isAhead || own.isFarAheadOf(theirs)
+    boolean isFar = isAhead || own.isFarAheadOf(theirs);
+    peerClocks.saw(
+        peer, Instant.ofEpochSecond(theirs.system), !isFar, Instant.ofEpochSecond(own.system));
+    return isFar
         ? "its clock is over %d minutes %s this node's. Set the wrong one, and restart its node"
             .formatted(MAX_CLOCK_GAP_MINUTES, isAhead ? "ahead of" : "behind")
         : null;

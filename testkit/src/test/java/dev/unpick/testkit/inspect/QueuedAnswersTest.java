@@ -9,11 +9,13 @@ import dev.unpick.model.history.Ruling;
 import dev.unpick.testkit.TestCluster;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class QueuedAnswersTest {
-  @Test
-  void aRevocationGoesBeforeQueuedAnswers() {
+  @ParameterizedTest
+  @CsvSource({"another, 0", "clerk35, 1"})
+  void aRevocationGoesBeforeQueuedAnswers_butForItsAgentsOwn(String agent, int own) {
     TestCluster test = Teashop.open();
     Teashop.spoil(test, 40);
     List<ActionId> asked =
@@ -27,12 +29,14 @@ class QueuedAnswersTest {
                 id ->
                     test.order(
                         new Control.Decide(
-                            test.author(),
+                            new Control.Author("clerk" + asked.indexOf(id), "Wrong", ""),
                             null,
                             List.of(new Ruling.Verdict(id, Ruling.Choice.UNDO, "", 0)))))
             .toList();
 
-    RepairView urgent = test.revoke("another");
+    RepairView urgent = test.revoke(agent);
+
+    assertThat(test.finish(answers.get(35)).order() < urgent.order()).isEqualTo(own == 1);
 
     assertThat(answers.stream().map(test::finish).filter(it -> it.order() > urgent.order()))
         .hasSizeGreaterThan(10);
