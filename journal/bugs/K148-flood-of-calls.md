@@ -8,4 +8,6 @@
 
 **Test.** `BoundedMessagesTest.aFloodOfCallsIsRefusedFirst_butNotInAnOutage`.
 
-**Not done.** A receiver's time is still charged to nobody, so single calls to a slow handler can pile up.
+Single calls to a slow handler still piled up at the receiver (K221). A call now carries a hash of the principal behind it, through grants and further calls, and those take turns there. `BoundedMessagesTest.aFloodOfSlowCallsTakesTurnsWithOthers_alsoUnderGrants` shows it.
+
+**Limits.** Calls from one partition to one key keep their order, so they wait for a flood to that key. A flood that is there when a node begins to lead looks like a firm's main application. It gets turns, but no throttle.

@@ -4,6 +4,6 @@
 
 **Cause.** Each answer is a repair, and repairs went in the order of their approvals.
 
-**Fix.** A plain revocation goes before the answers at the end of the queue that have not begun, unless `OrderConflicts` makes it follow one. It still waits if its agent has given one of them, or behind another kind of order.
+**Fix.** A plain revocation goes before the answers at the end of the queue that have not begun, and takes its own agent's along, in front. At first one such answer kept it behind them all. It still waits behind another kind of order, or if one of its agent's queued answers shares an action with another's.
 
 **Test.** `QueuedAnswersTest`.

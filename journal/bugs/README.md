@@ -595,6 +595,24 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2046: `decisions_list` drops a stale answer or bundle](N2046-listing-drops-stale-read.md)
 - [N2047: Polling a row made an MCP task stale](N2047-mcp-polling-is-stale.md)
 - [N2048: After a rejected query, writes needed its service](N2048-rejected-query-needs-its-source.md)
+- [K136: A closed account keeps its session for up to eight hours](K136-closed-account-keeps-session.md)
+- [K137: A node with a wrong clock judged tokens by it](K137-wrong-clock-judges-tokens.md)
+- [K147: A wide fence could refuse one writer for a whole repair](K147-wide-fence-starves-writers.md)
+- [K163: Disks could grow without limit](K163-disks-grow.md)
+- [K169: The listing of principals took up to 15 s in an outage](K169-slow-listing-in-an-outage.md)
+- [K170: Three small faults at the edges](K170-handshakes-and-tool-names.md)
+- [N2262: A repeated insert made a save overwrite others' fields](N2262-repeated-insert-makes-save-overwrite.md)
+- [N2263: Of three equal reads, a wrong second one was not cited](N2263-run-of-equal-reads.md)
+- [N2264: A command lost a read that another was marking](N2264-parallel-commands-lose-a-read.md)
+- [N2265: On a full disk the command line saved a write without its read](N2265-full-disk-saves-uncited.md)
+- [N2266: Repeating a read that 0.5.0's command line had made did not drop it](N2266-old-read-is-never-dropped.md)
+- [N2267: A stale answer could not be asked for again](N2267-query-refused-by-bundling.md)
+- [N2268: One agent's reads of a dead service held up another's of a healthy one](N2268-outage-blocks-others-reads.md)
+- [N2269: After a rollback, an MCP agent could not read a row again whole](N2269-mcp-stuck-after-field-rollback.md)
+- [N2270: An unverified email signed on](N2270-unverified-email-in-userinfo.md)
+- [N2271: Another application's token gave orders, if it had no `azp`](N2271-other-apps-token-without-azp.md)
+- [N2272: Agents' tokens that followed 0.5.0's manual were refused](N2272-agents-refused-after-upgrade.md)
+- [N2273: A revoked person came back when the provider got another address](N2273-issuer-moves.md)
 - [K113: Conversations that share a task hide a stale read from each other](K113-conversations-share-a-task.md)
 - [K125: A session silently stopped citing a value after 23 hours](K125-session-forgets-old-values.md)
 - [N2260: The rejection of a write has no receipt](N2260-rejected-write-has-no-receipt.md)

@@ -157,6 +157,16 @@ class ClientTest(unittest.TestCase):
         session.save(*item, {**row, **seen, "note": "new"})
         self.assertEqual(other.get(*item, "price", "note"), {"price": 4, "note": "new"})
 
+    def test_a_repeated_insert_changes_no_later_save(self):
+        session, other, item = self.connect().session(), self.connect().session(), ("shop", "items", "py-twice")
+        session.insert(*item, {"price": 10}, idempotency_key="py-twice")
+        other.set(*item, {"price": 20})
+        row = session.get(*item)
+        session.insert(*item, {"price": 10}, idempotency_key="py-twice")
+        other.set(*item, {"price": 30})
+        session.save(*item, {**row, "note": "checked"})
+        self.assertEqual(other.get(*item, "price"), {"price": 30})
+
     def test_a_save_under_a_new_key_is_no_repeat(self):
         client = self.connect()
         session, item = client.session(), ("shop", "items", "py-new-key")

@@ -23,14 +23,6 @@ class _Read(NamedTuple):
     is_bundle: bool = False
 
 
-class _Latest(NamedTuple):
-    """Of a run of reads that showed the same, only the first and the last are cited."""
-
-    read: _Read
-    shown: str
-    is_repeat: bool
-
-
 class _Stale(NamedTuple):
     """It goes, or is renewed, at the first read after which no row is left to read again."""
 
@@ -45,21 +37,19 @@ class Citations:
     """
 
     def __init__(self) -> None:
-        self._latest: dict[Hashable, _Latest] = {}
+        self._latest: dict[Hashable, _Read] = {}
         self._earlier: list[_Read] = []
         self._earlier_chars = 0
         self._refused: dict[str, _Stale] = {}
         self._has_overflowed = False
 
-    def add(self, source: Hashable, shown: str, receipt: str, *, is_row: bool = False) -> None:
+    def add(self, source: Hashable, receipt: str, *, is_row: bool = False) -> None:
         """An answer may be a write's, which cannot be repeated while an earlier answer to it is refused."""
         last = self._latest.pop(source, None)
-        same = last is not None and last.shown == shown and last.read.receipt not in self._refused
-        rows = frozenset([source] if is_row else [])
-        self._latest[source] = _Latest(_Read(receipt, time.time(), rows), shown, same)
-        if last and not (same and last.is_repeat):
-            self._earlier.append(last.read)
-            self._earlier_chars += len(last.read.receipt)
+        self._latest[source] = _Read(receipt, time.time(), frozenset([source] if is_row else []))
+        if last and last.receipt != receipt:
+            self._earlier.append(last)
+            self._earlier_chars += len(last.receipt)
         if self._refused:  # Only now, so that a write which is merely repeated is refused again.
             self._release(source)
         while self._earlier_chars > _MAX_KEPT_CHARS:
@@ -95,7 +85,7 @@ class Citations:
         self._refused[read.receipt] = _Stale(known.unread if known else set(read.rows), renewed)
 
     def _all(self) -> list[_Read]:
-        return self._earlier + [each.read for each in self._latest.values()]
+        return self._earlier + list(self._latest.values())
 
     def receipts(self) -> list[str]:
         return [read.receipt for read in self._all()]
@@ -137,7 +127,7 @@ class Citations:
         if _older(self._earlier, _LIFETIME / 2):  # A bundle's receipt lasts a day from now.
             while ageing := _older(self._earlier, _LIFETIME / 4):
                 yield _fitting(ageing)
-        room = _MAX_CHARS - sum(len(each.read.receipt) for each in self._latest.values())
+        room = _MAX_CHARS - sum(len(each.receipt) for each in self._latest.values())
         while len(self._earlier) + len(self._latest) > _MAX_RECEIPTS or self._earlier_chars > room:
             if not (members := self._older_half()):
                 return

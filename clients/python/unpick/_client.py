@@ -2,6 +2,7 @@
 
 import secrets
 import time
+from collections import OrderedDict
 from collections.abc import Callable, Hashable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -13,6 +14,10 @@ from ._citations import Citations
 from ._connection import Connection, Refused
 from ._copy import RowCopy
 from ._operator import Operator
+
+_REMEMBERED_INSERTS = 10_000
+# No write that cites this is saved.
+_UNVERIFIABLE = "A" * 32
 
 
 @dataclass(frozen=True)
@@ -130,6 +135,7 @@ class Session:
     def __init__(self, client: Client):
         self._client = client
         self._citations = Citations()
+        self._inserts: OrderedDict[str, None] = OrderedDict()  # The latest ones' keys.
         # By row, and then by the fields selected, in the order of reading.
         self._copies: dict[tuple[str, str, str], dict[Hashable, RowCopy]] = {}
         # By row, fields and key, the saves that may have been saved: their base, and what that held then.
@@ -144,7 +150,7 @@ class Session:
         request = {"service": service, "table": table, "key": key, "select": select}
         found = self._client._read("/v1/get", request)
         fields: dict[str, Any] | None = found["fields"]
-        self._citations.add((service, table, key, select), _json.dumps(fields), found["receipt"], is_row=True)
+        self._citations.add((service, table, key, select), found["receipt"], is_row=True)
         if fields is not None:
             copies = self._copies.setdefault((service, table, key), {})
             copies.pop(select, None)
@@ -174,8 +180,15 @@ class Session:
     def insert(
         self, service: str, table: str, key: str, row: Mapping[str, Any], *, idempotency_key: str = ""
     ) -> Saved:
-        # It shows that the row which was read is gone.
+        idempotency_key = idempotency_key or _new_key()
+
+        # It shows that the row which was read is gone, unless it is a repeat.
         def apply() -> None:
+            if idempotency_key in self._inserts:
+                return
+            self._inserts[idempotency_key] = None
+            if len(self._inserts) > _REMEMBERED_INSERTS:
+                self._inserts.popitem(last=False)
             for copy in self._copies.get((service, table, key), {}).values():
                 copy.inserted(row)
 
@@ -227,7 +240,9 @@ class Session:
     def delete(self, service: str, table: str, key: str, *, idempotency_key: str = "") -> Saved:
         return self._write("delete", idempotency_key, service=service, table=table, key=key)
 
-    def _make_room(self, service: str, key: str) -> None:
+    def _make_room(self, service: str, key: str) -> Refused | None:
+        """Returns a refusal for stale reads, which stop neither a query nor the repeat of a saved write."""
+
         def bundle(receipts: list[str]) -> str:
             request = {"service": service, "key": key, "receipts": receipts}
             return str(self._client._write("/v1/cite", request, None)["receipt"])
@@ -235,22 +250,28 @@ class Session:
         try:
             self._citations.make_room(bundle)
         except Refused as refused:
+            if refused.problem == "stale-receipt":
+                return refused
             refused.idempotency_key = None  # The write itself was not sent.
             raise
+        return None
 
     def _write(self, op: str, idempotency_key: str, **request: Any) -> Saved:
-        self._make_room(request["service"], self._client._connection.key_of(request) or "reads")
-        cited = self.receipts
+        obstacle = self._make_room(request["service"], self._client._connection.key_of(request) or "reads")
+        cited = [_UNVERIFIABLE] if obstacle else self.receipts
         try:
             saved = self._client._write(f"/v1/{op}", {**request, "receipts": cited}, idempotency_key)
         except Refused as refused:
             if refused.problem == "stale-receipt":
+                if obstacle:
+                    obstacle.idempotency_key = refused.idempotency_key
+                    raise obstacle from None
                 self._citations.refused(cited, refused)
             elif refused.receipt:
-                self._citations.add(_json.dumps(request), str(refused.action), refused.receipt)
+                self._citations.add(_json.dumps(request), refused.receipt)
             raise
         if "receipt" in saved:
-            self._citations.add(_json.dumps(request), saved["action"], saved["receipt"])
+            self._citations.add(_json.dumps(request), saved["receipt"])
         else:  # So it was no query, and its reads were found sound.
             self._citations.accepted()
         return Saved(saved["action"], saved.get("answer"))

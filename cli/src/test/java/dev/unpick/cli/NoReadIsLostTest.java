@@ -62,6 +62,7 @@ class NoReadIsLostTest {
   private static final String STALE = "stale-receipt";
   private static final Table ITEMS = Table.of("shop", "items");
   private static final Field<Long> PRICE = ITEMS.integer("price");
+  private static final Field<String> NOTE = ITEMS.text("note");
   private static final Table CREDITS = Table.of("shop", "credits");
   private static final Service SHOP =
       Service.named("shop")
@@ -177,12 +178,15 @@ class NoReadIsLostTest {
     credit();
   }
 
-  @Test
-  void aWrongReadStaysCitedThoughItsValueComesAgain() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aWrongReadStaysCitedThoughItsValueComesAgain(boolean seesOthers) throws Exception {
     int step = 0;
     for (int price : List.of(10, 50, 10, 70, 10)) {
       put(++step == 3 ? "third-for-" + agent : "owner", tea, price);
-      worker.read(tea);
+      if (seesOthers || price == 10) {
+        worker.read(tea);
+      }
     }
     String misled = credit();
     revoke("third-for-" + agent);
@@ -232,6 +236,21 @@ class NoReadIsLostTest {
     assertRefused();
     worker.read(jam);
     assertRefused();
+  }
+
+  @Test
+  void aStaleAnswerThatFitsNoBundleCanBeAskedForAgain() throws Exception {
+    var note = Json.MAPPER.createObjectNode().put(NOTE.name(), "x".repeat(250_000));
+    await(client.write(token("owner", Role.AGENT), Request.set("shop", "items", jam, note)));
+    look("answer", tea);
+    look("answer", tea);
+    revoke("spoiler-of-" + tea);
+    for (int read = 0; read < 14; read++) {
+      worker.read(jam);
+    }
+
+    assertRefused();
+    assertThat(worker.call("answer", tea)).matches("[\\d-]+");
   }
 
   @Test

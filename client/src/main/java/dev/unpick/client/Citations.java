@@ -35,10 +35,7 @@ final class Citations {
   /** A session that only reads would otherwise fill the heap. */
   private static final int MAX_KEPT_CHARS = 32 << 20;
 
-  /** Of a run of reads that showed the same, only the first and the last are cited. */
-  private record Latest(Cited read, String shown, boolean isRepeat) {}
-
-  private final Map<Object, Latest> latest = new LinkedHashMap<>();
+  private final Map<Object, Cited> latest = new LinkedHashMap<>();
   private final SequencedSet<Cited> earlier = new LinkedHashSet<>();
   private final Map<Cited, Stale> refused = new HashMap<>();
   private final InstantSource clock;
@@ -52,21 +49,20 @@ final class Citations {
     this.clock = clock;
   }
 
-  void addRow(Object source, String shown, String receipt) {
-    add(source, shown, new Cited(receipt, Set.of(source), clock.instant(), false));
+  void addRow(Object source, String receipt) {
+    add(source, new Cited(receipt, Set.of(source), clock.instant(), false));
   }
 
   /** It may be a write's, which cannot be repeated while an earlier answer to it is refused. */
-  void addAnswer(Object source, String shown, String receipt) {
-    add(source, shown, new Cited(receipt, Set.of(), clock.instant(), false));
+  void addAnswer(Object source, String receipt) {
+    add(source, new Cited(receipt, Set.of(), clock.instant(), false));
   }
 
-  private void add(Object source, String shown, Cited read) {
-    Latest last = latest.remove(source);
-    boolean same = last != null && last.shown.equals(shown) && !refused.containsKey(last.read);
-    latest.put(source, new Latest(read, shown, same));
-    if (last != null && !(same && last.isRepeat)) {
-      keep(last.read);
+  private void add(Object source, Cited read) {
+    Cited last = latest.remove(source);
+    latest.put(source, read);
+    if (last != null) {
+      keep(last);
     }
     // Only now, so that a write which is merely repeated is refused again.
     refused.values().forEach(stale -> stale.unread.remove(source));
@@ -135,7 +131,6 @@ final class Citations {
     if (!expired.isEmpty()) {
       expired.forEach(read -> mark(read, null));
       latest.values().stream()
-          .map(Latest::read)
           .filter(read -> read.at.isBefore(oldest))
           .forEach(read -> mark(read, null));
       throw new RefusedException(
@@ -151,7 +146,7 @@ final class Citations {
         bundle(old, Limits.RECEIPTS);
       }
     }
-    long room = MAX_CHARS - latest.values().stream().mapToLong(it -> it.read.chars).sum();
+    long room = MAX_CHARS - latest.values().stream().mapToLong(it -> it.chars).sum();
     while ((earlier.size() + latest.size() + others > Limits.RECEIPTS || earlierChars > room)
         && bundleSome()) {
       // There may be many more.
@@ -213,6 +208,6 @@ final class Citations {
   }
 
   private Stream<Cited> all() {
-    return Stream.concat(earlier.stream(), latest.values().stream().map(Latest::read));
+    return Stream.concat(earlier.stream(), latest.values().stream());
   }
 }

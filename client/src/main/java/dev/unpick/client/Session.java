@@ -5,14 +5,17 @@ import dev.unpick.client.wire.Op;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.Receipt;
 import java.io.IOException;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
@@ -26,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Session {
   private static final String ANY_KEY = "reads";
+  private static final int REMEMBERED_INSERTS = 10_000;
 
   private final UnpickClient client;
   private final String token;
@@ -35,6 +39,9 @@ public final class Session {
 
   /** Those that may have been saved, until they are repeated. */
   private final List<OpenSave> doubted = new ArrayList<>();
+
+  /** The keys of the latest inserts. */
+  private final SequencedSet<String> inserts = new LinkedHashSet<>();
 
   Session(UnpickClient client, String token) {
     this.client = client;
@@ -52,39 +59,56 @@ public final class Session {
   }
 
   public CompletableFuture<Saved> write(Request.Write request) {
-    List<Cited> cited;
-    try {
-      cited = cited(request.receipts().size());
-    } catch (RefusedException e) {
-      return CompletableFuture.failedFuture(e);
-    }
     String key = request.idempotencyKey().isEmpty() ? client.newKey() : request.idempotencyKey();
     Optional<OpenSave> save = begin(request.keyed(key));
     Request.Change change = save.<Request.Change>map(this::withLeft).orElse(request.change());
     var write = new Request.Write(request.service(), change, key, request.receipts());
-    CompletableFuture<List<String>> receipts = Cited.receipts(cited, some -> bundle(some, write));
+    CompletableFuture<List<String>> receipts = receiptsFor(write);
     return receipts
-        .thenCompose(
-            all ->
-                send(write.citing(Stream.concat(all.stream(), write.receipts().stream()).toList())))
+        .handle(
+            (all, failure) ->
+                failure == null
+                    ? send(
+                        write.citing(
+                            Stream.concat(all.stream(), write.receipts().stream()).toList()))
+                    : sendUnsavable(write, failure))
+        .thenCompose(sent -> sent)
         .whenComplete(
             (saved, failure) -> {
               if (failure == null) {
-                remember(request, saved.action(), saved.receipt());
+                remember(request, saved.receipt());
                 if (saved.receipt() == null) {
                   accepted(); // It was no query, so its reads were checked.
                 }
               } else if (cause(failure) instanceof RefusedException it) {
-                remember(request, it.refusal().action(), it.refusal().receipt());
+                remember(request, it.refusal().receipt());
               }
               boolean inDoubt =
                   is(failure, Problem.UNAVAILABLE) && !receipts.isCompletedExceptionally();
               save.ifPresent(it -> end(it, failure == null ? saved.action() : null, inDoubt));
               if (failure == null || inDoubt) {
-                mayHaveSaved(request);
+                mayHaveSaved(write);
               }
             })
         .copy(); // A caller that ends the future itself, as with a timeout, would skip all that.
+  }
+
+  private CompletableFuture<List<String>> receiptsFor(Request.Write write) {
+    try {
+      return Cited.receipts(cited(write.receipts().size()), some -> bundle(some, write));
+    } catch (RefusedException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  /** Stale reads stop neither a query nor the repeat of a write that was saved. */
+  private CompletableFuture<Saved> sendUnsavable(Request.Write write, Throwable obstacle) {
+    return is(obstacle, Problem.STALE_RECEIPT)
+        ? client
+            .write(token, write.citing(List.of(Receipt.UNVERIFIABLE)))
+            .exceptionallyCompose(
+                it -> CompletableFuture.failedFuture(is(it, Problem.STALE_RECEIPT) ? obstacle : it))
+        : CompletableFuture.failedFuture(obstacle);
   }
 
   private CompletableFuture<Saved> send(Request.Write write) {
@@ -144,8 +168,7 @@ public final class Session {
   }
 
   private synchronized void remember(Request.Get request, Found found) {
-    String fields = found.fields() == null ? "" : Json.write(found.fields());
-    citations.addRow(request, fields, found.receipt());
+    citations.addRow(request, found.receipt());
     if (found.fields() != null) {
       var copy = new RowCopy(request, found.fields());
       underway.stream().filter(it -> copy.isOf(it.service(), it.edit())).forEach(copy::overlap);
@@ -154,17 +177,20 @@ public final class Session {
     }
   }
 
-  private synchronized void remember(
-      Request.Write request, @Nullable ActionId action, @Nullable String receipt) {
+  private synchronized void remember(Request.Write request, @Nullable String receipt) {
     if (receipt != null) {
-      citations.addAnswer(
-          List.of(request.service(), request.change()), String.valueOf(action), receipt);
+      citations.addAnswer(List.of(request.service(), request.change()), receipt);
     }
   }
 
-  /** An insert shows that the row which was read is gone. */
+  /** An insert shows that the row which was read is gone, unless it is a repeat. */
   private synchronized void mayHaveSaved(Request.Write request) {
-    if (request.change() instanceof Request.Edit edit && edit.op() == Op.INSERT) {
+    if (request.change() instanceof Request.Edit edit
+        && edit.op() == Op.INSERT
+        && inserts.add(request.idempotencyKey())) {
+      if (inserts.size() > REMEMBERED_INSERTS) {
+        inserts.removeFirst();
+      }
       copiesOf(request.service(), edit).forEach(copy -> copy.inserted(edit));
     }
   }

@@ -25,6 +25,7 @@ import dev.unpick.model.view.Decision;
 import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.Page;
 import dev.unpick.node.auth.Role;
+import dev.unpick.testsupport.KnownBug;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
@@ -306,6 +307,26 @@ class ClientTest {
   }
 
   @Test
+  void aRepeatedInsertChangesNoLaterSave() {
+    Session session = client.session(staff);
+    assertThat(priceAfterRepeating(session, session, "own")).isEqualTo(30);
+
+    int price = priceAfterRepeating(client.session(staff), session, "anothers");
+    KnownBug.stillBreaks(() -> assertThat(price).isEqualTo(30));
+  }
+
+  private static int priceAfterRepeating(Session first, Session session, String key) {
+    Request.Write insert = Request.insert("shop", "items", key, json("{'price':10}")).keyed(key);
+    await(first.write(insert));
+    await(client.write(staff, Request.set("shop", "items", key, json("{'price':20}"))));
+    ObjectNode row = requireNonNull(await(session.get(Request.get("shop", "items", key))).fields());
+    await(session.write(insert));
+    await(client.write(staff, Request.set("shop", "items", key, json("{'price':30}"))));
+    await(session.write(Request.save("shop", "items", key, row.put("note", "checked"))));
+    return read("shop", "items", key).path("price").asInt();
+  }
+
+  @Test
   void aSessionStillCitesAValueThatItHasReadAgain() {
     await(client.write(staff, Request.insert("shop", "items", "reread", json("{'price':10}"))));
     await(
@@ -327,7 +348,7 @@ class ClientTest {
                         Request.save("shop", "items", "reread", first.put("note", "fragile")))))
         .isInstanceOfSatisfying(
             RefusedException.class, e -> assertThat(e.problem()).isEqualTo(Problem.STALE_RECEIPT));
-    assertThat(session.receipts()).hasSize(3);
+    assertThat(session.receipts()).hasSize(6);
 
     ObjectNode again = requireNonNull(await(session.get(get)).fields());
     await(session.write(Request.save("shop", "items", "reread", again.put("note", "fragile"))));

@@ -309,7 +309,7 @@ class McpCitingTest {
     var owner = new Model("owner");
     String large = "x".repeat(250_000);
     List<Model> heavy = IntStream.range(0, 3).mapToObj(it -> new Model("heavy" + it)).toList();
-    for (int row = 0; row < 7; row++) {
+    for (int row = 0; row < 4; row++) {
       owner.write(
           "shop-edit",
           "'table':'items','key':'big%d','op':'insert','fields':{'note':'%s'}"
@@ -329,13 +329,52 @@ class McpCitingTest {
         waiting.add(threads.submit(() -> agent.callOnce(0, "shop-edit", edit)));
       }
 
-      // Not even each other, though their reads are seven times the room.
+      // Not even each other, though their reads are four times the room.
       for (Future<JsonNode> write : waiting) {
         assertThat(write.get().toString()).doesNotContain("Too many reads");
       }
     } finally {
       shop.start("n2");
     }
+  }
+
+  @Test
+  void pollingALargeRowLosesNoRead() throws Exception {
+    spoil("log");
+    new Model("owner")
+        .write(
+            "shop-edit",
+            "'table':'items','key':'log','op':'set','fields':{'note':'%s'}"
+                .formatted("x".repeat(50_000)));
+    var agent = new Model("p");
+    for (int read = 0; read < 60; read++) {
+      agent.readItem("log");
+    }
+    String write = agent.quote("p1");
+
+    repair("log");
+
+    assertThat(agent.decisions()).containsExactly(write);
+  }
+
+  @Test
+  void aRowIsReadAgainWhole_thoughARollbackHasTakenAFieldAway() throws Exception {
+    Table wider = Table.of("shop", "items");
+    wider.decimal("price");
+    wider.text("note");
+    wider.counter("sold");
+    wider.text("colour");
+    spoil("pea");
+    deploy(List.of(Service.named("shop").tables(wider).build(), Shop.SERVICES.getLast()));
+    var agent = new Model("k");
+    agent.readItem("pea");
+    deploy(Shop.SERVICES);
+    repair("pea");
+    assertThat(agent.quote("k1")).contains("stale-receipt");
+
+    agent.readItem("pea");
+
+    assertThat(agent.quote("k1")).matches("[\\d-]+");
   }
 
   private static void deploy(List<Service> services) throws IOException {

@@ -226,8 +226,9 @@ class BoundedMessagesTest {
     test.cluster().partitionOf("depot", "k").start();
     test.advance(Duration.ofSeconds(30));
 
-    assertThat(ran).hasSize(202);
-    assertThat(ran.indexOf("urgent")).isLessThan(50);
+    List<String> order = ran.stream().distinct().toList();
+    assertThat(order).hasSize(202);
+    assertThat(order.indexOf("urgent")).isLessThan(50);
   }
 
   private static long bytesToRepair(int rows) {

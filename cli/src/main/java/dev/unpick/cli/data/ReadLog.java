@@ -3,6 +3,7 @@ package dev.unpick.cli.data;
 import dev.unpick.cli.access.StateFolder;
 import dev.unpick.client.wire.Batches;
 import dev.unpick.model.Limits;
+import dev.unpick.model.api.Receipt;
 import dev.unpick.node.auth.Tokens;
 import java.io.File;
 import java.io.IOException;
@@ -15,7 +16,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
+import java.util.Set;
 
 /**
  * A client's session, kept between commands: the receipts of what one principal has read from one
@@ -49,6 +50,11 @@ final class ReadLog {
       return file.toFile().getName();
     }
 
+    /** Those of release 0.5.0 do not. */
+    boolean namesItsSource() {
+      return name().contains("@");
+    }
+
     boolean isExpired() {
       return millis < Instant.now().minus(LIFETIME).toEpochMilli();
     }
@@ -70,10 +76,18 @@ final class ReadLog {
    */
   void remember(Object source, String receipt) throws IOException {
     String ofSource = prefix + StateFolder.name(source);
-    StateFolder.write(folder, ofSource + tag() + StateFolder.name(receipt), receipt);
+    String name = ofSource + tag() + StateFolder.name(receipt);
+    try {
+      StateFolder.write(folder, name, receipt);
+    } catch (IOException e) {
+      var _ = folder.resolve(name).toFile().createNewFile(); // A full disk may still take that.
+      throw e;
+    }
     for (Entry entry : current()) {
+      boolean isRefused = entry.name().endsWith(REFUSED);
       if (entry.name().startsWith(ofSource)
-          && (entry.name().endsWith(REFUSED) || entry.isExpired())) {
+          ? isRefused || entry.isExpired() || entry.file().toFile().length() == 0
+          : isRefused && !entry.namesItsSource()) {
         Files.deleteIfExists(entry.file());
       }
     }
@@ -137,8 +151,8 @@ final class ReadLog {
         continue; // Another command has just moved or bundled it.
       }
       List<Entry> taken = entries.subList(0, receipts.size());
-      // A power cut can leave a file that was never synced empty.
-      receipts.removeIf(String::isEmpty);
+      // A full disk or a power cut leaves a file empty, and its read is then lost.
+      receipts.replaceAll(receipt -> receipt.isEmpty() ? Receipt.UNVERIFIABLE : receipt);
       if (taken.size() == entries.size() && receipts.size() <= Math.max(1, most)) {
         return receipts;
       }
@@ -152,7 +166,7 @@ final class ReadLog {
 
   /** Throws if reads cannot be noted, since some may then be missing. */
   void requireWritable() throws IOException {
-    StateFolder.write(folder, ".writable", "");
+    StateFolder.write(folder, ".writable", "yes");
   }
 
   void forget() throws IOException {
@@ -165,17 +179,39 @@ final class ReadLog {
   private List<Entry> current() throws IOException {
     long oldest = Instant.now().minus(KEPT).toEpochMilli();
     var own = new ArrayList<Entry>();
-    for (File file : Objects.requireNonNullElse(folder.toFile().listFiles(), new File[0])) {
+    for (String name : names()) {
+      File file = folder.resolve(name).toFile();
       long millis = file.lastModified();
-      if (millis < oldest) {
+      if (millis != 0 && millis < oldest) {
         Files.deleteIfExists(file.toPath());
-      } else if (file.getName().startsWith(prefix)) {
-        own.add(new Entry(file.toPath(), millis));
+      } else if (name.startsWith(prefix)) {
+        // One that has just been moved stays listed, so that whoever opens it starts again.
+        own.add(new Entry(file.toPath(), millis == 0 ? Long.MAX_VALUE : millis));
       }
     }
     own.removeIf(
-        it -> it.isExpired() && !reader.equals(Reader.PERSON) && !it.name().contains(tag()));
+        it ->
+            it.isExpired()
+                && !(reader.equals(Reader.PERSON)
+                    ? it.namesItsSource()
+                    : it.name().contains(tag())));
     own.sort(Comparator.comparingLong(Entry::millis));
     return own;
+  }
+
+  /** A listing can miss a file that another command moves meanwhile. */
+  private Set<String> names() {
+    Set<String> last;
+    Set<String> names = list();
+    do {
+      last = names;
+      names = list();
+    } while (!names.containsAll(last));
+    return names;
+  }
+
+  private Set<String> list() {
+    String[] names = folder.toFile().list();
+    return names == null ? Set.of() : Set.copyOf(List.of(names));
   }
 }

@@ -11,6 +11,7 @@ import dev.unpick.model.ActionId;
 import dev.unpick.model.Limits;
 import dev.unpick.model.api.DatedKeys;
 import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.Receipt;
 import dev.unpick.model.api.Reply;
 import dev.unpick.terminal.CommandFailure;
 import dev.unpick.terminal.Terminal;
@@ -73,12 +74,29 @@ abstract class WritingCommand extends SessionCommand {
     return new Written(saved.action(), saved.answer(JsonNode.class), saved.receipt());
   }
 
-  private List<String> cited(Connection connection, String service, ReadLog reads)
+  private Saved cite(Connection connection, Request.Write request, ReadLog reads)
       throws IOException {
-    List<String> recalled =
-        reads.recall(
-            Limits.RECEIPTS - receipts.size(), some -> bundle(connection, service, some, reads));
-    return Stream.concat(recalled.stream(), receipts.stream()).distinct().toList();
+    List<String> recalled;
+    try {
+      recalled =
+          reads.recall(
+              Limits.RECEIPTS - receipts.size(),
+              some -> bundle(connection, request.service(), some, reads));
+    } catch (RefusedException obstacle) {
+      if (obstacle.problem() != Problem.STALE_RECEIPT) {
+        throw obstacle;
+      }
+      // Stale reads stop neither a query nor the repeat of a write that was saved.
+      try {
+        return write(connection, request.citing(List.of(Receipt.UNVERIFIABLE)), reads);
+      } catch (RefusedException refused) {
+        throw refused.problem() == Problem.STALE_RECEIPT ? obstacle : refused;
+      }
+    }
+    return write(
+        connection,
+        request.citing(Stream.concat(recalled.stream(), receipts.stream()).distinct().toList()),
+        reads);
   }
 
   private static Object sourceOf(Request.Write request) {
@@ -110,8 +128,7 @@ abstract class WritingCommand extends SessionCommand {
   private Saved send(Terminal terminal, Connection connection, Request.Write request, ReadLog reads)
       throws IOException {
     try {
-      Request.Write citing = request.citing(cited(connection, request.service(), reads));
-      return write(connection, citing, reads);
+      return cite(connection, request, reads);
     } catch (RefusedException refused) {
       if (refused.problem() == Problem.STALE_RECEIPT) {
         throw new CommandFailure(

@@ -2,6 +2,7 @@ package dev.unpick.cli.data;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.unpick.model.api.Receipt;
 import dev.unpick.node.auth.Identity;
 import dev.unpick.node.auth.KeyRing;
 import dev.unpick.node.auth.Role;
@@ -13,6 +14,8 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -117,6 +120,51 @@ class ReadLogTest {
       reader = other;
       assertThat(log("one", "ann").recall(9, ReadLogTest::bundle)).containsExactly("of monday");
     }
+  }
+
+  @Test
+  void aReadIsCitedWhileAnotherCommandMarksIt() throws Exception {
+    ReadLog log = log("one", "ann");
+    log.requireWritable();
+    log.remember("tea", "stale");
+    try (var other = Executors.newSingleThreadExecutor()) {
+      for (int round = 0; round < 2000; round++) {
+        Future<?> marking =
+            other.submit(
+                () -> {
+                  log.refused(List.of("stale"));
+                  return "";
+                });
+        do {
+          assertThat(log.recall(9, ReadLogTest::bundle)).contains("stale");
+        } while (!marking.isDone());
+        marking.get();
+        log.accepted();
+      }
+    }
+  }
+
+  @Test
+  void aReadThatWasNotNotedWholeStopsWritesUntilItIsMadeAgain() throws IOException {
+    ReadLog log = log("one", "ann");
+    log.remember("tea", "lost");
+    Files.writeString(folder.toFile().listFiles()[0].toPath(), "");
+    assertThat(log.recall(9, ReadLogTest::bundle)).containsExactly(Receipt.UNVERIFIABLE);
+
+    log.remember("tea", "fresh");
+    assertThat(log.recall(9, ReadLogTest::bundle)).containsExactly("fresh");
+  }
+
+  @Test
+  void aStaleReadOfTheLastReleaseCanBeDropped() throws IOException {
+    ReadLog log = log("one", "ann");
+    log.remember("tea at 9", "old");
+    File file = folder.toFile().listFiles()[0];
+    Files.move(file.toPath(), folder.resolve(file.getName().replaceFirst("@.*", "")));
+
+    log.refused(List.of("old"));
+    log.remember("tea", "fresh");
+    assertThat(log.recall(9, ReadLogTest::bundle)).containsExactly("fresh");
   }
 
   /** A process of session 1, as in a container. */

@@ -67,7 +67,7 @@ final class AuditTrail {
 
   private AuditEntry name(AuditCommand.NameAccount naming, long now) {
     String name = naming.name();
-    for (int holder = 2; numbersByOrder.get(Hashes.of(2, name)) != null; holder++) {
+    for (int holder = 2; isAnothers(name, naming.account()); holder++) {
       name = naming.name() + "/" + holder;
     }
     var author = new Control.Author(name, "It is new here", naming.account());
@@ -75,6 +75,13 @@ final class AuditTrail {
     AuditEntry entry = add(note, Hashes.of(1, naming.account()), now);
     numbersByOrder.put(Hashes.of(2, entry.principal()), entry.number());
     return entry;
+  }
+
+  /** With the same subject and name, it is the same account at a provider that has moved. */
+  private boolean isAnothers(String name, String account) {
+    Long number = numbersByOrder.get(Hashes.of(2, name));
+    return number != null
+        && !entry(number).detail().split(" ", 2)[0].equals(account.split(" ", 2)[0]);
   }
 
   private AuditEntry add(AuditCommand.Note note, long order, long now) {

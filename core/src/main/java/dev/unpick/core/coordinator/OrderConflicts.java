@@ -3,6 +3,7 @@ package dev.unpick.core.coordinator;
 import dev.unpick.model.Position;
 import dev.unpick.model.history.Ruling;
 import java.util.Collections;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;

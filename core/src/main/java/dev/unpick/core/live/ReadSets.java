@@ -20,7 +20,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One group's copy of what agents have read, by task. A read leaves only for a bundle that has it,
@@ -108,7 +107,11 @@ public final class ReadSets {
       }
       case ReadSetCommand.AddRead(String name, Read read, List<Long> replaced) -> {
         Task before = task == null ? begin(name, now) : without(task, replaced);
-        tasks.put(name, withinLimits(with(before, read, now)));
+        Task after = withinLimits(with(before, read, now));
+        tasks.put(name, after);
+        if (after.reads > MAX_READS / 2 || after.bytes > MAX_BYTES / 2) {
+          return new Reply.ReadSet(List.of());
+        }
       }
       case ReadSetCommand.MarkStale(String name, List<Long> ids) when task != null ->
           tasks.put(name, task.marking(ids));
@@ -161,33 +164,19 @@ public final class ReadSets {
     return with(without(task, dropped), Read.GAP, task.usedMicros).marking(List.of());
   }
 
-  /** Of a run of reads that showed the same, only the first and the last stay, as in a session. */
+  /** An equal value may be another write's, so no read stands for another. */
   private Task with(Task task, Read read, long now) {
-    long number = Hashes.of(read.source(), Long.toString(read.receipt().mask())) << 2 >>> 1;
-    var first = new Slot(task.name, number);
-    var last = new Slot(task.name, number + 1);
-    Read began = reads.get(first);
-    if (began != null && began.receipt().values().equals(read.receipt().values())) {
-      return put(task, began.id() == read.id() ? first : last, read, now);
-    }
-    Task after = task;
-    for (Slot slot : List.of(first, last)) {
-      Read ended = reads.get(slot);
-      if (ended != null) {
-        after = put(put(after, slot, null, now), new Slot(task.name, ended.id() >>> 1), ended, now);
-      }
-    }
-    return put(after, first, read, now);
+    return put(task, new Slot(task.name, read.id() >>> 1), read, now);
   }
 
-  private Task put(Task task, Slot slot, @Nullable Read read, long now) {
+  private Task put(Task task, Slot slot, Read read, long now) {
     Read earlier = reads.get(slot);
     reads.put(slot, read);
     return new Task(
         task.name,
         now,
-        task.reads + (read == null ? 0 : 1) - (earlier == null ? 0 : 1),
-        task.bytes + (read == null ? 0 : read.bytes()) - (earlier == null ? 0 : earlier.bytes()),
+        task.reads + 1 - (earlier == null ? 0 : 1),
+        task.bytes + read.bytes() - (earlier == null ? 0 : earlier.bytes()),
         task.stale);
   }
 

@@ -24,7 +24,7 @@ class ReadSetsTest {
   private long now;
 
   @Test
-  void theFirstAndLastOfEqualReadsReachANewLeader() {
+  void allOfEqualReadsReachANewLeader() {
     List<Read> reads = List.of(read("t", "tea"), read("t", "tea"), read("t", "tea"));
     read("t2", "jam");
 
@@ -32,7 +32,7 @@ class ReadSetsTest {
     staging = new Staging(store, 2, 64);
     sets = new ReadSets(staging);
 
-    assertThat(list("t")).containsExactlyInAnyOrder(reads.getFirst(), reads.getLast());
+    assertThat(list("t")).containsExactlyInAnyOrderElementsOf(reads);
   }
 
   @Test

@@ -56,7 +56,10 @@ public sealed interface ReadSetCommand extends Command {
   /** It includes the principal's name. */
   String task();
 
-  /** Adds a read, in place of those with some ids. */
+  /**
+   * Adds a read, in place of those with some ids. An empty {@link Reply.ReadSet} says that the task
+   * is half full.
+   */
   record AddRead(String task, Read read, List<Long> replaced) implements ReadSetCommand {}
 
   /** Marks the reads that the agent is about to be told are stale. */

@@ -35,6 +35,9 @@ public record Receipt(
   public static final Receipt UNVERIFIED =
       new Receipt(0, new RowRef(0, ""), 0, 0, Cells.EMPTY, 0, true);
 
+  /** A text that every node takes for that. */
+  public static final String UNVERIFIABLE = "A".repeat(32);
+
   public static final String WHY_UNVERIFIED =
       "A receipt was altered, is another cluster's, or was signed with a retired key. Read again";
 

@@ -121,7 +121,7 @@ public final class Tokens {
       throw new RefusedException(
           Problem.UNAVAILABLE,
           ("This node cannot tell whether the token is valid: its time is %s, and that of most"
-               + " nodes is %s. Set the wrong clocks right, and restart their nodes")
+                  + " nodes is %s. Set the wrong clocks right, and restart their nodes")
               .formatted(now, othersNow));
     }
     if (fault == null && systemFault == null) {

@@ -36,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -64,6 +65,9 @@ final class Citing {
   private final ReadsInMemory memory =
       new ReadsInMemory(HeapShare.CITED_READS.of(Runtime.getRuntime().maxMemory()));
 
+  /** The tasks for which a read is making room. */
+  private final Set<String> crowded = ConcurrentHashMap.newKeySet();
+
   Citing(Catalog catalog, Groups groups) {
     this.catalog = catalog;
     this.groups = groups;
@@ -85,12 +89,16 @@ final class Citing {
             agent.identity().principal(),
             group,
             () -> send(group, command),
-            reply -> noted(task, group, command, reply))
+            reply -> noted(agent.identity(), task, group, command, reply))
         : noted(
-            task, group, command, write(agent.identity(), task, group, (Command.Write) command));
+            agent.identity(),
+            task,
+            group,
+            command,
+            write(agent.identity(), task, group, (Command.Write) command));
   }
 
-  private Reply noted(String task, int group, Command command, Reply reply) {
+  private Reply noted(Identity identity, String task, int group, Command command, Reply reply) {
     Receipt receipt =
         switch (reply) {
           case Reply.Read read -> read.receipt();
@@ -103,12 +111,39 @@ final class Citing {
               ? new Read(
                   receipt, now(), 0, Hashes.of(Hashes.of(group, query.handler()), query.input()))
               : new Read(receipt, now(), 0);
-      readSets.change(
+      // After a rollback, a whole row has fewer cells than it had.
+      boolean isWhole =
+          !receipt.values().exists()
+              || (command instanceof Command.Get get && get.fields().isEmpty());
+      if (readSets.add(
           new ReadSetCommand.DropStale(
-              task, Set.of(read.source()), receipt.values().exists() ? receipt.mask() : Cells.ALL),
-          new ReadSetCommand.AddRead(task, read, List.of()));
+              task, Set.of(read.source()), isWhole ? Cells.ALL : receipt.mask()),
+          new ReadSetCommand.AddRead(task, read, List.of()))) {
+        makeRoom(identity, task, group);
+      }
     }
     return reply;
+  }
+
+  /**
+   * For a task that only reads. If this keeps failing, the task overflows, and its next write is
+   * refused.
+   */
+  private void makeRoom(Identity identity, String task, int group) {
+    if (!crowded.add(task)) {
+      return;
+    }
+    try {
+      var _ =
+          memory.using(
+              identity.principal(),
+              () -> readSets.list(task),
+              reads -> bundleOlder(task, new ArrayList<>(reads), group, identity.caller()) == null);
+    } catch (RefusedException _) {
+      // Its read is noted all the same.
+    } finally {
+      crowded.remove(task);
+    }
   }
 
   /**

@@ -47,6 +47,11 @@ final class ReadSetQuorum {
     var _ = ask(List.of(commands));
   }
 
+  /** The same, ending in an addition. Returns whether the task is half full. */
+  boolean add(ReadSetCommand... commands) {
+    return ask(List.of(commands)).stream().anyMatch(Reply.ReadSet.class::isInstance);
+  }
+
   private List<Reply> ask(List<ReadSetCommand> commands) {
     List<Integer> keepers = keepersOf(commands.getFirst().task());
     var asked = new HashMap<Integer, CompletableFuture<Reply>>();

@@ -29,6 +29,8 @@ final class ReadsInMemory {
   /** Principals share these by their hashes, so a crowd of them costs no table. */
   private static final int LINES = 1024;
 
+  private static final int LINES_OF_A_GROUP = 61;
+
   private static final int SMALL_CHARS = 4096;
 
   private final Semaphore bytes;
@@ -38,12 +40,20 @@ final class ReadsInMemory {
   /** One principal, with its delegates, has at most half of the room. */
   private final List<Semaphore> lines;
 
-  /** For each principal and group, so that no outage holds up other reads. */
-  private final List<Semaphore> readers =
-      Stream.generate(() -> new Semaphore(READS_AT_ONCE, true)).limit(LINES).toList();
+  /** By group, so that no outage holds up other reads. */
+  private final Map<Integer, Readers> readers = new ConcurrentHashMap<>();
 
-  /** The same for all principals together, since a reply's size is known only once it has come. */
-  private final Map<Integer, Semaphore> allReaders = new ConcurrentHashMap<>();
+  /** They are counted, since a reply's size is known only once it has come. */
+  private record Readers(Semaphore all, Map<Integer, Semaphore> lines) {
+    Readers() {
+      this(new Semaphore(2 * READS_AT_ONCE, true), new ConcurrentHashMap<>());
+    }
+
+    Semaphore of(String principal) {
+      int line = Math.floorMod(Caller.rootOf(principal).hashCode(), LINES_OF_A_GROUP);
+      return lines.computeIfAbsent(line, _ -> new Semaphore(READS_AT_ONCE, true));
+    }
+  }
 
   ReadsInMemory(long share) {
     int most = Math.clamp(share, 3 * LARGEST, Integer.MAX_VALUE);
@@ -71,12 +81,9 @@ final class ReadsInMemory {
    * A reply for which there is no room is dropped at once, since it would hold that as it waited.
    */
   Reply reading(String principal, int group, Supplier<Reply> read, UnaryOperator<Reply> note) {
-    int line = Math.floorMod(Caller.rootOf(principal).hashCode() + group, LINES);
-    try (var _ = new Room(readers.get(line), 1);
-        var _ =
-            new Room(
-                allReaders.computeIfAbsent(group, _ -> new Semaphore(2 * READS_AT_ONCE, true)),
-                1)) {
+    Readers ofGroup = readers.computeIfAbsent(group, _ -> new Readers());
+    try (var _ = new Room(ofGroup.of(principal), 1);
+        var _ = new Room(ofGroup.all, 1)) {
       Reply reply = read.get();
       long chars =
           switch (reply) {

@@ -8,6 +8,7 @@ import dev.unpick.model.api.Problem;
 import dev.unpick.node.auth.Identity;
 import dev.unpick.node.auth.Role;
 import dev.unpick.node.config.OidcConfig;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,10 +27,13 @@ record BearerRule(OidcConfig config) {
             ? isAgent
             : claims.getAudience().contains(audience);
     String name = holder.principal();
+    boolean mayBeIdToken =
+        config.clientId().equals(claims.getClaim("azp"))
+            && claims.getAudience().contains(config.clientId());
     // A person's token for another application can have any audience.
     boolean isProgram =
         isForUs
-            && !config.clientId().equals(claims.getClaim("azp"))
+            && !mayBeIdToken
             && (isAgent
                 || (party instanceof String client && name.equals(Identity.nameFor(client))));
     if (!isProgram && !config.clientId().equals(party)) {
@@ -69,8 +73,10 @@ record BearerRule(OidcConfig config) {
   /** The client to which it was issued, if it says. */
   private static @Nullable Object partyOf(JWTClaimsSet claims) {
     Object sole = claims.getAudience().size() == 1 ? claims.getAudience().getFirst() : null;
-    return claims
-        .getClaims()
-        .getOrDefault("azp", claims.getClaims().getOrDefault("client_id", sole));
+    return Stream.of("azp", "client_id", "cid", "appid")
+        .map(claims::getClaim)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(sole);
   }
 }

@@ -46,7 +46,10 @@ final class ClaimMapping {
                     Stream.ofNullable(group.principalClaim()),
                     requireNonNullElse(group.labelClaims(), List.<String>of()).stream()))
         .orElseGet(() -> Stream.of(groupsClaim))
-        .anyMatch(name -> claim(claims, name).isMissingNode());
+        .anyMatch(
+            name ->
+                claim(claims, name).isMissingNode()
+                    || (name.matches("/?email") && !claims.has("email_verified")));
   }
 
   private Optional<OidcConfig.Group> groupOf(JsonNode claims) {

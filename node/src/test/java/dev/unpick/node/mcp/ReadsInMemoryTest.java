@@ -58,7 +58,8 @@ class ReadsInMemoryTest {
   private Reply readAtOnce(int count, IntFunction<String> principal, int chars) {
     var reply = new Reply.Done(ActionId.parse("1-1"), "x".repeat(count == 0 ? 0 : chars), null);
     return count == 0
-        ? memory.reading("bot", 2, () -> reply, same -> same)
+        ? memory.reading(
+            "bos", 2, () -> reply, _ -> memory.reading("bot", 2, () -> reply, same -> same))
         : memory.reading(
             principal.apply(count), 1, () -> reply, _ -> readAtOnce(count - 1, principal, chars));
   }

@@ -22,6 +22,7 @@ class BearerRuleTest {
   void onlyAProgramMayComeFromAnotherClient_orHaveANameThatCanChange() {
     send("api", "deployer", "deployer", Role.OPERATOR);
     send("unpick", "unpick", "u1", Role.OPERATOR);
+    send("api", "unpick", "pricer", Role.AGENT);
     send("api", "fleet", "pricer", Role.AGENT);
 
     assertThatThrownBy(() -> send("api", "wiki", "u1", Role.OPERATOR))
