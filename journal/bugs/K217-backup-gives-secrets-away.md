@@ -5,4 +5,4 @@
 - **Cause:** Nothing stored was encrypted.
 - **Fix:** Nodes seal both with a key that comes from `peers.secret`. Those of 0.5.0 stay as they are until they are added anew.
 - **Test:** `RestoreTest.theBackupHasNoWebhooksSecrets`, on real nodes.
-- **Open:** Plain `http://` is still accepted, since refusing it would stop clusters that the manual allowed.
+- **Also:** Plain `http://` is refused off loopback (`ObjectStoreTest.soIsPlainHttpToAnotherMachine`). `unencrypted+http://` keeps a backup readable whose store has no TLS.

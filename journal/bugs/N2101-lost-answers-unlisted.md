@@ -1,7 +1,8 @@
-# N2101: A restore lists no lost answer about an outside effect, and no removal of a webhook. A payment that was made by hand can then leave again
+# N2101: a restore forgot answers about outside effects, and removed webhooks
 
-**Found** by an outside check of the fixes to the backup, by a model. It showed at least twice, and the control passed.
-
-**Cause,** by reading. `OrderedRevocations.othersIn` reads only the orders of repairs. `restore status` does list the effect as one that may have left.
-
-**Open,** with no test yet.
+- **Found by** an outside check of the fixes to the backup, by a model.
+- **How it showed:** A card that was paid by hand after the cut, and answered with `happened`, left at the release. Nothing listed that answer, or the removal of a webhook.
+- **Cause:** Only the orders of repairs were read, and not the audit trail.
+- **Fix:** Both are listed, with their principals and actions. If any answer was lost, no effect that was open at the cut is repeated on the strength of its key.
+- **Test:** `RestoreTest.whatAPersonHasPaidByHandSinceTheCutDoesNotLeaveAtTheRelease` in the test kit, and `LostOrdersTest`.
+- **Cost:** One lost answer makes a decision of every open effect, since the trail may name only a group.

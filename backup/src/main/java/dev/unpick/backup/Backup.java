@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.SortedMap;
@@ -58,6 +59,15 @@ public final class Backup implements AutoCloseable {
     return all;
   }
 
+  private SortedMap<String, Window> spans(boolean byWall) {
+    var spans = new TreeMap<String, Window>();
+    for (Incarnation each : incarnations().toList()) {
+      each.span()
+          .ifPresent(it -> spans.put(each.name(), byWall ? new WallTimes(each).wallOf(it) : it));
+    }
+    return spans;
+  }
+
   /** See {@link Ownership#claim}. */
   boolean claim(long origin) {
     return new Ownership(store, this).claim(origin);
@@ -79,29 +89,29 @@ public final class Backup implements AutoCloseable {
    */
   public Cut cut(@Nullable String incarnation, @Nullable Instant time) {
     if (time != null) {
-      return planAt(only(incarnation, windows()), time, _ -> microsOf(time));
+      return planAt(only(incarnation, spans(false)), windows(), time, _ -> microsOf(time));
     }
-    SortedMap<String, List<Window>> all = only(incarnation, wallWindows());
+    SortedMap<String, Window> all = only(incarnation, spans(true));
     // A drill may well have uploaded last, and so may an older incarnation with a wrong clock.
-    List<Window> last =
-        Collections.max(all.values(), Comparator.comparingLong(it -> it.getLast().latestMicros()));
-    long since =
-        Math.max(
-            last.getFirst().earliestMicros(),
-            last.getLast().latestMicros() - TimeUnit.DAYS.toMicros(1));
+    Window last = Collections.max(all.values(), Comparator.comparingLong(Window::latestMicros));
+    long since = Math.max(last.earliestMicros(), last.latestMicros() - TimeUnit.DAYS.toMicros(1));
     Incarnation newest = incarnation(all.lastKey());
     all.headMap(newest.name())
         .values()
-        .removeIf(it -> it.getLast().latestMicros() < Math.min(since, newest.restoredMicros()));
+        .removeIf(it -> it.latestMicros() < Math.min(since, newest.restoredMicros()));
     Incarnation source = sole(all);
-    return plan(source, source.windows().getLast().latestMicros());
+    return plan(source, source.span().orElseThrow().latestMicros());
   }
 
   /** The same for a time that the nodes' clocks showed. */
   public Cut cutByWall(@Nullable String incarnation, @Nullable Instant time) {
     return time == null
         ? cut(incarnation, null)
-        : planAt(only(incarnation, wallWindows()), time, it -> commitOf(it, microsOf(time)));
+        : planAt(
+            only(incarnation, spans(true)),
+            wallWindows(),
+            time,
+            it -> commitOf(it, microsOf(time)));
   }
 
   /** The translation is rough, and must not lead out of a window that is listed. */
@@ -112,19 +122,21 @@ public final class Backup implements AutoCloseable {
         .filter(it -> times.wallOf(it).contains(wall))
         .map(it -> Math.clamp(commit, it.earliestMicros(), it.latestMicros()))
         .min(Comparator.comparingLong(it -> Math.abs(it - commit)))
-        .orElse(commit);
+        .orElseGet(() -> Math.min(commit, source.span().orElseThrow().latestMicros()));
   }
 
   /** A gap says only that its times may be lost. An unbroken chain proves that one is not. */
   private Cut planAt(
-      SortedMap<String, List<Window>> all, Instant time, ToLongFunction<Incarnation> commit) {
-    List<Window> windows = all.values().stream().flatMap(List::stream).toList();
+      SortedMap<String, Window> all,
+      Map<String, List<Window>> listed,
+      Instant time,
+      ToLongFunction<Incarnation> commit) {
+    listed.keySet().retainAll(all.keySet());
+    List<Window> windows = listed.values().stream().flatMap(List::stream).toList();
     var uncovered =
         new BackupException("The backup cannot restore %s. It covers %s".formatted(time, windows));
     long micros = microsOf(time);
-    all.values()
-        .removeIf(
-            it -> it.getLast().latestMicros() < micros || it.getFirst().earliestMicros() > micros);
+    all.values().removeIf(it -> !it.contains(micros));
     if (all.isEmpty()) {
       throw uncovered;
     }
@@ -148,8 +160,8 @@ public final class Backup implements AutoCloseable {
     return TimeUnit.MICROSECONDS.convert(Duration.between(Instant.EPOCH, time));
   }
 
-  private static SortedMap<String, List<Window>> only(
-      @Nullable String named, SortedMap<String, List<Window>> all) {
+  private static SortedMap<String, Window> only(
+      @Nullable String named, SortedMap<String, Window> all) {
     all.keySet().removeIf(name -> named != null && !name.equals(named));
     if (all.isEmpty()) {
       throw new BackupException(
@@ -159,7 +171,7 @@ public final class Backup implements AutoCloseable {
     return all;
   }
 
-  private Incarnation sole(SortedMap<String, List<Window>> candidates) {
+  private Incarnation sole(SortedMap<String, Window> candidates) {
     if (candidates.size() > 1) {
       throw new BackupException(
           "These incarnations were running side by side: %s. Name one with --incarnation"

@@ -48,7 +48,7 @@ public final class ChainAudit {
     }
   }
 
-  /** Nothing can bring an earlier object back, so its hour is no longer listed. */
+  /** Nothing can bring an earlier object back, so the rest of its hour is no longer listed. */
   private void sweepNextHour() {
     List<Window> windows = source.windows();
     Optional<Window> next =
@@ -63,11 +63,14 @@ public final class ChainAudit {
             .orElse(Long.MAX_VALUE);
     long to = Math.min(next.map(Window::latestMicros).orElse(0L), following - 1);
     boolean isPast = next.isPresent() && to < windows.getLast().latestMicros();
-    if (isPast
-        && flawIn(from, to).flatMap(_ -> flawIn(from, to)).isPresent()
+    Optional<Flaw> found =
+        isPast ? flawIn(from, to).flatMap(_ -> flawIn(from, to)) : Optional.empty();
+    if (found.isPresent()
         // It may have been pruned meanwhile.
         && source.windows().stream().anyMatch(it -> it.contains(from))) {
-      source.addGap(from - 1, to + 1);
+      long sound = found.get().afterMicros;
+      boolean beginsSound = from <= sound && sound < to && flawIn(from, sound).isEmpty();
+      source.addGap(beginsSound ? sound : from - 1, to + 1);
     }
     sweptThrough = isPast ? to : 0;
   }

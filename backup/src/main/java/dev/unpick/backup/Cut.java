@@ -14,7 +14,6 @@ import java.io.BufferedOutputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -31,7 +30,10 @@ import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** All groups' batches up to one commit time: a state that a power cut could have left. */
+/**
+ * All groups' batches up to one commit time: a state that a power cut could have left. Only a group
+ * whose backup has long stood still ends sooner, so that it holds no other back.
+ */
 public final class Cut {
   private static final int FILES_AT_ONCE = 4;
   private static final int BUFFER_BYTES = 256 << 10;
@@ -43,7 +45,7 @@ public final class Cut {
   private static final long BYTES_PER_GROUP = 192 << 20;
 
   /** The base is null if the chunks begin with the group's first batch. */
-  record Group(int number, Base.@Nullable Id base, List<LogFile.Located> chunks) {
+  record Group(int number, long through, Base.@Nullable Id base, List<LogFile.Located> chunks) {
     boolean leadsTo(Base.Id other) {
       return base == null
           ? other.chain() == 0
@@ -84,11 +86,20 @@ public final class Cut {
     return Window.instant(new WallTimes(source).wallOf(micros));
   }
 
-  /** How much later the furthest group was backed up. */
-  public Duration shortfall() {
-    long furthest =
-        source.heads().stream().mapToLong(Incarnation.Head::time).reduce(micros, Math::max);
-    return Duration.between(time(), Window.instant(furthest));
+  /** By group, the commit time of each whose backup ends sooner. To the others it is resumed. */
+  public SortedMap<Integer, Long> stragglers() {
+    var ends = new TreeMap<Integer, Long>();
+    groups.stream()
+        .filter(it -> it.through < micros)
+        .forEach(it -> ends.put(it.number, it.through));
+    return ends;
+  }
+
+  /** That of the group which ends first. */
+  public Instant earliestWallTime() {
+    return Window.instant(
+        new WallTimes(source)
+            .wallOf(groups.stream().mapToLong(Group::through).reduce(micros, Math::min)));
   }
 
   public long micros() {
@@ -178,10 +189,12 @@ public final class Cut {
         each -> {
           int number = each.getKey();
           Group group =
-              number < groups.size() ? groups.get(number) : new Group(number, null, List.of());
+              number < groups.size()
+                  ? groups.get(number)
+                  : new Group(number, micros, null, List.of());
           install(group, each.getValue());
           try (DiskStore store = DiskStore.open(each.getValue(), StoreOptions.DEFAULT)) {
-            chunksOf(group, Cut::decode).forEachOrdered(chunk -> replay(number, chunk, store));
+            chunksOf(group, Cut::decode).forEachOrdered(chunk -> replay(group, chunk, store));
             finish.accept(number, store);
             built.put(number, store.checkpoint(0).join());
           }
@@ -235,14 +248,14 @@ public final class Cut {
     return batches;
   }
 
-  private void replay(int group, List<Batch> chunk, Store store) {
+  private void replay(Group group, List<Batch> chunk, Store store) {
     long applied = CommitTime.of(store).micros();
     for (Batch batch : chunk) {
       long time = CommitTime.of(batch).micros();
-      if (applied < time && time <= micros && !store.apply(batch)) {
+      if (applied < time && time <= group.through && !store.apply(batch)) {
         throw new BackupException(
             "The backup has two histories of group %d, which part before %s"
-                .formatted(group, Window.instant(time)));
+                .formatted(group.number, Window.instant(time)));
       }
     }
   }

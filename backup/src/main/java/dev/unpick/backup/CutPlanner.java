@@ -39,6 +39,7 @@ final class CutPlanner {
 
   private final Purpose purpose;
   private final Map<Integer, Search> searches = new ConcurrentHashMap<>();
+  private final Map<Integer, Progress> stragglers;
   private @Nullable Deployed deployed;
   private long oldestLog;
 
@@ -56,9 +57,15 @@ final class CutPlanner {
     this.time = time;
     this.purpose = purpose;
     oldestLog = time;
+    stragglers = purpose == Purpose.CLUSTER ? source.stragglersAt(time) : Map.of();
   }
 
   Cut plan() {
+    Progress coordinator = stragglers.get(Catalog.COORDINATOR);
+    if (coordinator != null) {
+      deployed =
+          new CutPlanner(source, coordinator.through(), Purpose.COORDINATOR).plan().deployed();
+    }
     readUntil(
         source.logsFrom(time), _ -> deployed != null && needed().allMatch(it -> it.end != null));
     require(it -> it.end != null);
@@ -149,6 +156,9 @@ final class CutPlanner {
     final int group;
     final List<Base.Id> bases;
 
+    /** The cut's time, or an earlier one at which this group's backup ends. */
+    final long through;
+
     /** Chunks that have yet to join the chain, the latest first. Two leaders' may overlap. */
     final PriorityQueue<LogFile.Located> loose =
         new PriorityQueue<>(Comparator.comparingLong(it -> -it.chunk().last()));
@@ -163,11 +173,16 @@ final class CutPlanner {
     Search(int group) {
       this.group = group;
       bases = source.bases(group);
+      Progress last = stragglers.get(group);
+      through = last == null ? time : last.through();
+      if (last != null) {
+        var _ = endAt(last);
+      }
     }
 
     /** A chain whose first base never arrived, or came later, vouches for nothing. */
     boolean endAt(Progress progress) {
-      if (end != null || progress.through() < time) {
+      if (end != null || progress.through() < through) {
         return false;
       }
       base =
@@ -175,7 +190,7 @@ final class CutPlanner {
               .filter(
                   it ->
                       it.chain() == progress.chain()
-                          && it.time() <= Math.min(time, Math.max(since, it.chain())))
+                          && it.time() <= Math.min(through, Math.max(since, it.chain())))
               .findFirst()
               .orElse(null);
       if (base != null || progress.chain() == 0) {
@@ -218,7 +233,7 @@ final class CutPlanner {
     }
 
     Cut.Group result() {
-      return new Cut.Group(group, base, List.copyOf(linked));
+      return new Cut.Group(group, through, base, List.copyOf(linked));
     }
   }
 }

@@ -16,7 +16,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -53,6 +55,9 @@ public final class Incarnation {
   static final int REQUESTS = 32;
 
   private static final long HOUR_MICROS = TimeUnit.HOURS.toMicros(1);
+
+  /** A group that is further behind the others is down, or cannot upload. */
+  private static final long USUAL_LAG_MICROS = TimeUnit.SECONDS.toMicros(15);
 
   private static final String NODE = "[A-Za-z][A-Za-z0-9_-]*";
 
@@ -112,6 +117,32 @@ public final class Incarnation {
         .min(Comparator.comparingLong(Progress::through))
         .filter(slowest -> slowest.through() > 0 && groups.containsKey(Catalog.COORDINATOR))
         .map(slowest -> new Latest(slowest.through(), slowest.group()));
+  }
+
+  /** By group, the last progress of those whose backup ends before a time. */
+  Map<Integer, Progress> stragglersAt(long micros) {
+    Map<Integer, Progress> groups = merge(heads());
+    groups.values().removeIf(it -> it.through() >= micros);
+    return groups;
+  }
+
+  /**
+   * The times that are worth a try: from the first that is not pruned, to the last of the groups
+   * that kept up. A gap says only that its times may be lost.
+   */
+  Optional<Window> span() {
+    if (latest().isEmpty()) {
+      return Optional.empty();
+    }
+    var ends = new TreeSet<>(Set.of(0L));
+    merge(heads()).values().forEach(it -> ends.add(it.through()));
+    long last = requireNonNull(ends.ceiling(ends.last() - USUAL_LAG_MICROS));
+    long first =
+        list(key("gaps")).stream()
+            .filter(gap -> number(gap, 0) == 0)
+            .mapToLong(gap -> number(gap, 1))
+            .reduce(1, Math::max);
+    return first <= last ? Optional.of(new Window(first, last)) : Optional.empty();
   }
 
   /** The coordinator alone, as far as the backup has it. Empty unless that is after a time. */

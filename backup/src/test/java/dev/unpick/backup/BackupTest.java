@@ -284,7 +284,7 @@ class BackupTest {
     assertThatThrownBy(cluster.backup::latestCut).hasMessageContaining("side by side");
     cluster.assertRestores(cluster.backup.cut(Incarnation.FIRST, null));
     cluster.backup.prune(cluster.incarnation, Duration.ofHours(1));
-    assertThat(store.list("")).containsExactly(Incarnation.FIRST, "owner");
+    assertThat(store.list("")).containsExactly("claimants", Incarnation.FIRST, "owner");
   }
 
   private Cut cutAt(long micros) {

@@ -4,12 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.unpick.storage.file.Folders;
-import dev.unpick.testsupport.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
@@ -64,6 +65,29 @@ class UntrustedPlaceTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void noTwoWinAClaim_thoughTheStoreHasNoConditionalPut(int step) {
+    var place = new WatchedStore(folder.resolve("empty"));
+    place.hasConditionalPut = false;
+    var winners = new ArrayList<Long>();
+    var steps = new AtomicInteger();
+    try (var empty = new Backup(place)) {
+      place.fails =
+          () -> {
+            if (steps.incrementAndGet() == step && empty.claim(2)) {
+              winners.add(2L);
+            }
+            return false;
+          };
+      if (empty.claim(1)) {
+        winners.add(1L);
+      }
+    }
+
+    assertThat(winners).hasSizeLessThan(2);
+  }
+
   @Test
   void whatWentToAnEmptyMountPointIsUploadedAgain() throws IOException {
     Path share = Files.move(store.root, folder.resolve("share"));
@@ -107,6 +131,43 @@ class UntrustedPlaceTest {
     assertLatestHas(last);
     assertThat(cluster.incarnation.windows()).hasSize(2).noneMatch(it -> it.contains(lost));
     assertRestores(cluster.incarnation.windows().getFirst().latestMicros());
+    assertRestores(early);
+  }
+
+  @Test
+  void aLostLogOfTheOldestHourCostsNoEarlierTime_andNoneOnceItIsBack() throws IOException {
+    List<Path> before = store.files();
+    long lost = work(cluster);
+    var holes = new HashMap<Path, byte[]>();
+    for (Path file : store.files().stream().filter(it -> !before.contains(it)).toList()) {
+      holes.put(file, Files.readAllBytes(file));
+    }
+    work(cluster);
+    holes.keySet().forEach(Folders::delete);
+    cluster.runForHours(1);
+    work(cluster);
+    work(cluster);
+    for (int hour = 0; hour < 4; hour++) {
+      cluster.audit.run();
+      work(cluster);
+      cluster.runForHours(1);
+    }
+
+    assertRestores(early);
+    assertThat(cluster.incarnation.windows())
+        .anyMatch(it -> it.earliestMicros() < early)
+        .noneMatch(it -> it.contains(lost));
+    for (var hole : holes.entrySet()) {
+      Files.write(hole.getKey(), hole.getValue());
+    }
+    assertRestores(lost);
+  }
+
+  @Test
+  void aGapAtTheBeginningIsTriedLikeAnyOther() throws IOException {
+    long first = cluster.incarnation.windows().getFirst().earliestMicros();
+    cluster.incarnation.addGap(first - 1, work(cluster));
+
     assertRestores(early);
   }
 
@@ -267,8 +328,22 @@ class UntrustedPlaceTest {
     long write = cluster.groups.getFirst().write(10);
     cluster.ship(0);
 
-    KnownBug.stillBreaks(
-        () -> assertThat(cluster.backup.latestCut().micros()).isGreaterThanOrEqualTo(write));
+    assertLatestHas(write);
+    assertRestores(write);
+    assertThat(cluster.backup.latestCut().stragglers()).containsOnlyKeys(1);
+  }
+
+  @Test
+  void norDoesTheCoordinator() throws IOException {
+    cluster.runForHours(2);
+    work(cluster);
+    cluster.pass(Duration.ofHours(2));
+    long write = cluster.groups.getLast().write(10);
+    cluster.ship(1);
+
+    assertLatestHas(write);
+    assertThat(cluster.backup.latestCut().stragglers()).containsOnlyKeys(0);
+    assertThat(cluster.backup.cutAt(Window.instant(early)).stragglers()).isEmpty();
   }
 
   @Test

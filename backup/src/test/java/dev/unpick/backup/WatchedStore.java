@@ -24,6 +24,8 @@ final class WatchedStore implements ObjectStore {
   /** Whether to say of the next object that there is none. */
   volatile BooleanSupplier denies = () -> false;
 
+  boolean hasConditionalPut = true;
+
   private final ObjectStore folder;
 
   WatchedStore(Path root) {
@@ -58,7 +60,7 @@ final class WatchedStore implements ObjectStore {
 
   @Override
   public void putIfAbsent(String key, byte[] bytes) {
-    change(key, bytes.length, () -> folder.putIfAbsent(key, bytes));
+    change(key, bytes.length, hasConditionalPut ? () -> folder.putIfAbsent(key, bytes) : () -> {});
   }
 
   @Override

@@ -192,12 +192,17 @@ public final class Group {
 
   /** Leaves in the store of a group that is down what {@code unpick restore} does. */
   public void markRestored(long cutMicros, RestoreStatus.LaterRevocation... lost) {
-    markRestored(cutMicros, new LaterOrders(List.of(lost), List.of(), List.of()));
+    markRestored(cutMicros, new LaterOrders(List.of(lost), List.of(), List.of(), false));
   }
 
   public void markRestored(long cutMicros, LaterOrders lost) {
+    markRestored(cutMicros, true, lost);
+  }
+
+  public void markRestored(long cutMicros, boolean isEven, LaterOrders lost) {
     long origin = cluster.coordinator().commitTimes.stream().findFirst().orElse(cutMicros);
-    commit(LastRestore.mark(number, store, origin, cutMicros, cluster.timeline().now(), lost));
+    commit(
+        LastRestore.mark(number, store, origin, cutMicros, isEven, cluster.timeline().now(), lost));
   }
 
   /**

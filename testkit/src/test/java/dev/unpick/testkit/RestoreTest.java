@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.core.Settings;
-import dev.unpick.core.coordinator.OrderedRevocations;
+import dev.unpick.core.coordinator.OrdersAfterCut;
 import dev.unpick.core.inspect.Inspection;
 import dev.unpick.core.inspect.Viewer;
 import dev.unpick.core.link.Envelope;
@@ -48,6 +48,7 @@ import java.util.List;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -63,6 +64,8 @@ final class RestoreTest {
   private static final Endpoint<Sum> BILL = new Endpoint<>("bank", "bill", Sum.class, "account");
   private static final Endpoint<Sum> RAISE = new Endpoint<>("bank", "raise", Sum.class, "account");
   private static final Endpoint<Sum> PAY_AT = new Endpoint<>("bank", "payAt", Sum.class, "account");
+  private static final Endpoint<Sum> PAY_ANN =
+      new Endpoint<>("bank", "payAnn", Sum.class, "account");
   private static final Table ACCOUNTS = Table.of("bank", "accounts");
   private static final Field<Long> LEVEL = ACCOUNTS.integer("level");
   private static final EffectKind<Sum> WIRE =
@@ -83,6 +86,11 @@ final class RestoreTest {
                               1,
                               (c, sum) ->
                                   c.row(ACCOUNTS, sum.account).upsert().set(LEVEL, sum.amount)))
+                      .handler(
+                          Handler.of(
+                              PAY_ANN,
+                              1,
+                              (c, sum) -> c.call("pay", PAY, new Sum("ann", sum.amount))))
                       .handler(Handler.of(PAY_AT, 1, RestoreTest::payAtLevel))
                       .handler(Handler.of(PAY, 1, (c, sum) -> c.effect("w", WIRE, "r", sum)))
                       .handler(Handler.of(ORDER, 1, (c, sum) -> c.call("pay", PAY, sum)))
@@ -311,7 +319,7 @@ final class RestoreTest {
   @Test
   void anUnfinishedRevocationIsOfferedAsItWasGiven() {
     Group coordinator = unpick.cluster().coordinator();
-    var cut = new OrderedRevocations(coordinator.store());
+    var cut = new OrdersAfterCut(coordinator.store());
     var only = new Selector(null, null, "bad");
     var order = new Ruling.Revoke("bot", 5, 9, null, null, null, null, only, null);
     unpick
@@ -320,7 +328,7 @@ final class RestoreTest {
             coordinator,
             new Control.Revoke(new Control.Author("olga", "r", ""), List.of(order), false));
 
-    assertThat(cut.lostOf(coordinator.store()).revocations())
+    assertThat(cut.compare(coordinator.store()).result(0).revocations())
         .containsExactly(new RestoreStatus.LaterRevocation("bot", false, 5L, 9L, only, 0));
   }
 
@@ -379,16 +387,11 @@ final class RestoreTest {
     unpick.as("bot").call(RAISE, new Sum("bob", 2));
     Group coordinator = unpick.cluster().coordinator();
     long cut = unpick.cluster().timeline().now();
-    var then = new OrderedRevocations(coordinator.store());
+    var then = new OrdersAfterCut(coordinator.store());
     unpick.advance(Duration.ofSeconds(1));
     unpick.plan("bot");
     unpick.amend(Amendment.undo(raised));
-    LaterOrders lost = then.lostOf(coordinator.store());
-    unpick.cluster().network().dropAll();
-    for (Group group : unpick.cluster().groups()) {
-      group.goBackTo(group.pointAt(cut));
-      group.markRestored(cut, lost);
-    }
+    LaterOrders lost = loseOrders(then, cut);
     var write =
         new Command.Invoke(Caller.of("bot"), "", "raise", Json.write(new Sum("bob", 3)), List.of());
     Supplier<Reply> answer =
@@ -409,6 +412,54 @@ final class RestoreTest {
     assertThat(unpick.exists(ACCOUNTS, "bob")).isFalse();
     assertThat(((Reply.Restored) unpick.cluster().call(coordinator, SHOW)).status().revocations())
         .isEmpty();
+  }
+
+  @Test
+  void whatAPersonHasPaidByHandSinceTheCutDoesNotLeaveAtTheRelease() {
+    unpick.receivers().behave(WIRE, _ -> Outcome.notSent("HTTP 429", 0));
+    request("pay", "day-1");
+    long cut = unpick.cluster().timeline().now();
+    var then = new OrdersAfterCut(unpick.cluster().coordinator().store());
+    unpick.receivers().behave(WIRE, _ -> Outcome.refused("HTTP 400"));
+    unpick.advance(Duration.ofSeconds(30));
+    answer("happened", null);
+    unpick.receivers().behave(WIRE, _ -> Outcome.done(""));
+
+    LaterOrders lost = loseOrders(then, cut);
+    unpick.cluster().groups().forEach(Group::start);
+    unpick.advance(Duration.ofSeconds(3));
+    release();
+
+    assertThat(lost.others()).singleElement().asString().contains("resolve happened");
+    assertThat(unpick.receivers().standing(WIRE)).isEmpty();
+    assertThat(open()).map(Decision::group).containsExactly("outcome-unknown:bank:wire");
+  }
+
+  @Test
+  void aCalleeWhoseBackupEndedSoonerRunsItsLostCallAgain_andAsks() {
+    String elsewhere =
+        Stream.iterate("b", key -> key + "b")
+            .filter(key -> Catalog.shard(key, 2) != Catalog.shard("ann", 2))
+            .findFirst()
+            .orElseThrow();
+    Group callee = unpick.cluster().partitionOf("bank", "ann");
+    long early = unpick.cluster().timeline().now();
+    unpick.advance(Duration.ofSeconds(30));
+    unpick.as("clerk").call(PAY_ANN, new Sum(elsewhere, 500));
+    unpick.advance(Duration.ofSeconds(30));
+
+    unpick.cluster().network().dropAll();
+    for (Group group : unpick.cluster().groups()) {
+      long cut = group.equals(callee) ? early : unpick.cluster().timeline().now();
+      group.goBackTo(group.pointAt(cut));
+      group.markRestored(cut, false, LaterOrders.NONE);
+    }
+    unpick.cluster().groups().forEach(Group::start);
+    unpick.advance(Duration.ofSeconds(3));
+    release();
+
+    assertThat(unpick.receivers().log()).hasSize(1);
+    assertThat(open()).map(Decision::group).containsExactly("outcome-unknown:bank:wire");
   }
 
   @Test
@@ -468,6 +519,16 @@ final class RestoreTest {
     unpick.cluster().onCommit((group, _) -> cuts.add(unpick.cluster().group(group).commitTime()));
     unpick.revoke(principal);
     return List.copyOf(cuts.reversed());
+  }
+
+  private LaterOrders loseOrders(OrdersAfterCut then, long cut) {
+    LaterOrders lost = then.compare(unpick.cluster().coordinator().store()).result(cut);
+    unpick.cluster().network().dropAll();
+    for (Group group : unpick.cluster().groups()) {
+      group.goBackTo(group.pointAt(cut));
+      group.markRestored(cut, lost);
+    }
+    return lost;
   }
 
   private void release() {

@@ -12,7 +12,6 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -27,10 +26,15 @@ record BackupCuts(Backup backup, @Nullable String incarnation, long repair) {
 
   /** The latest, but not long after the repair, and if possible while no other is publishing. */
   Cut after(Path scratch) {
-    Cut latest = backup.cut(incarnation, null);
+    String name = backup.cut(incarnation, null).incarnation();
+    List<Window> windows = backup.windows().get(name);
+    if (windows == null) {
+      throw new VerifyException("The backup has no time at which it holds all groups");
+    }
+    Cut latest = at(name, windows.getLast().latestMicros());
     List<RepairView> repairs = repairsIn(latest, scratch);
     long done = ClusterCopy.doneAmong(repairs, repair, latest.time()).doneMicros();
-    List<Window> windows = Objects.requireNonNull(backup.windows().get(latest.incarnation()));
+
     long wanted = Math.min(latest.micros(), done + SETTLING_MICROS);
     long quiet = quietBefore(wanted, repairs);
     long from = quiet > done + SURELY_COMMITTED_MICROS ? quiet : wanted;

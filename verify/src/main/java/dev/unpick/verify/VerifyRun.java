@@ -82,6 +82,10 @@ public final class VerifyRun implements AutoCloseable {
         time != null
             ? backup.cutByWall(incarnation, time)
             : new BackupCuts(backup, incarnation, repair).after(folder.resolve("coordinator"));
+    if (!chosen.stragglers().isEmpty()) {
+      throw new VerifyException(
+          "The backup holds all groups only up to " + chosen.earliestWallTime());
+    }
     progress.accept("Restoring " + chosen.time());
     try (LocalCut cut = LocalCut.restore(chosen, folder.resolve("after"))) {
       return judgeFromBefore(

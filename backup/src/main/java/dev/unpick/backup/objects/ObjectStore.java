@@ -27,7 +27,10 @@ public interface ObjectStore extends AutoCloseable {
 
   void put(String key, Path file);
 
-  /** Leaves an object that exists as it is. A reader may find a new one still empty. */
+  /**
+   * Leaves an object that exists as it is. A reader may find a new one still empty. A store that
+   * cannot do this in one step does nothing.
+   */
   void putIfAbsent(String key, byte[] bytes);
 
   boolean exists(String key);

@@ -118,13 +118,13 @@ final class S3Store implements ObjectStore {
         key,
         () -> {
           try {
-            client.putObject(
-                it -> it.bucket(bucket).key(url.prefix() + key).ifNoneMatch("*"),
-                RequestBody.fromBytes(bytes));
+            bounded(
+                () ->
+                    client.putObject(
+                        it -> it.bucket(bucket).key(url.prefix() + key).ifNoneMatch("*"),
+                        RequestBody.fromBytes(bytes)));
           } catch (S3Exception e) {
-            if (e.statusCode() == NOT_IMPLEMENTED) {
-              put(key, bytes);
-            } else if (e.statusCode() != PRECONDITION_FAILED) {
+            if (e.statusCode() != NOT_IMPLEMENTED && e.statusCode() != PRECONDITION_FAILED) {
               throw e;
             }
           }

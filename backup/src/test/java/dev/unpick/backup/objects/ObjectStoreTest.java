@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.unpick.storage.file.Folders;
-import dev.unpick.testsupport.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -57,10 +56,11 @@ class ObjectStoreTest {
 
   @Test
   void soIsPlainHttpToAnotherMachine() {
-    KnownBug.stillBreaks(
-        () ->
-            assertThatThrownBy(() -> BucketUrl.parse("http://s3.example.com/bucket"))
-                .isInstanceOf(IllegalArgumentException.class));
+    assertThatThrownBy(() -> BucketUrl.parse("http://s3.example.com/bucket"))
+        .hasMessageContaining("unencrypted");
+    assertThat(BucketUrl.parse("http://[::1]:9000/bucket").bucket()).isEqualTo("bucket");
+    assertThat(BucketUrl.parse("unencrypted+http://s3.example.com/bucket").endpoint())
+        .hasToString("http://s3.example.com/");
   }
 
   private void keepsObjects(ObjectStore store) throws IOException {

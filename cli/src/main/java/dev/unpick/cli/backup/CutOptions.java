@@ -3,13 +3,13 @@ package dev.unpick.cli.backup;
 import dev.unpick.backup.Backup;
 import dev.unpick.backup.Cut;
 import dev.unpick.terminal.Terminal;
+import dev.unpick.terminal.Words;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** Chooses one moment of a backup. */
 final class CutOptions {
-  private static final long USUAL_LAG_SECONDS = 15;
 
   @Option(
       names = "--at",
@@ -34,11 +34,13 @@ final class CutOptions {
 
   Cut of(Backup backup, Terminal terminal) {
     Cut cut = isCommitTime ? backup.cut(incarnation, at) : backup.cutByWall(incarnation, at);
-    long seconds = at == null ? cut.shortfall().toSeconds() : 0;
-    if (seconds >= USUAL_LAG_SECONDS) {
+    if (!cut.stragglers().isEmpty()) {
       terminal.warn(
-          "Some groups were backed up for %d s after %s, the last time that all were. A restore loses that work"
-              .formatted(seconds, cut.wallTime()));
+          "The backup of the groups %s ends before %s, the earliest at %s. They were down or could not upload, and go back to where they end"
+              .formatted(
+                  Words.some(cut.stragglers().keySet().stream().map(String::valueOf).toList()),
+                  cut.wallTime(),
+                  cut.earliestWallTime()));
     }
     return cut;
   }

@@ -88,6 +88,10 @@ public final class RestoreCommand extends TerminalCommand {
               backup,
               cut,
               given == null ? Instant.now().toEpochMilli() : given.restoredMillis());
+      if (given != null && !given.equals(restore.ticket())) {
+        throw new CommandFailure(
+            "The backup has changed since that ticket was printed. Restore all machines anew");
+      }
       terminal.progress("Restoring " + time);
       var restored =
           new Restored(

@@ -144,7 +144,7 @@ final class Partition implements Machine, Outbox.Host, Repairs.Host {
   }
 
   private void doubtUnfinished(HistoryLost loss, long now) {
-    outbox.resumed(loss.afterClock());
+    outbox.resumed(lastRestore.hasLostAnswers() ? 0 : loss.afterClock());
     inbox.wentBack(now);
   }
 

@@ -40,7 +40,11 @@ public final class LastRestore {
   /** Those that the group has yet to act on. */
   private final Register<LaterOrders> later;
 
+  /** One if the groups were restored to different times. */
+  private final Register<Long> uneven;
+
   public LastRestore(Staging staging) {
+    uneven = staging.register(Spaces.BACKUP, Tables.Backup.UNEVEN, Codec.NUMBER, 0L);
     status =
         staging.register(
             Spaces.BACKUP,
@@ -60,9 +64,16 @@ public final class LastRestore {
    * The batch that turns a group's store at the cut into the first state of a new cluster.
    *
    * @param originMicros the coordinator's first commit time
+   * @param isEven whether all groups go back to the same time
    */
   public static Batch mark(
-      int group, Store store, long originMicros, long cutMicros, long now, LaterOrders lost) {
+      int group,
+      Store store,
+      long originMicros,
+      long cutMicros,
+      boolean isEven,
+      long now,
+      LaterOrders lost) {
     var staging = new Staging(store, 0, 1);
 
     var last = new LastRestore(staging);
@@ -76,6 +87,7 @@ public final class LastRestore {
             group == Catalog.COORDINATOR
                 ? LaterOrders.union(last.status.get().revocations(), lost.revocations())
                 : List.of()));
+    last.uneven.set(isEven ? 0L : 1L);
     last.birth.set(originMicros - CLOCKS_APART_MICROS);
     last.later.set(
         last.later
@@ -84,7 +96,8 @@ public final class LastRestore {
                 new LaterOrders(
                     List.of(),
                     lost.blocked(),
-                    group == Catalog.COORDINATOR ? lost.others() : List.of())));
+                    group == Catalog.COORDINATOR ? lost.others() : List.of(),
+                    lost.answersEffects())));
     if (group == Catalog.COORDINATOR) {
       TopologyStore.forget(staging);
     } else if (store.lastBatch() == 0) {
@@ -97,6 +110,15 @@ public final class LastRestore {
   /** As that of a resume: when it was, in milliseconds, or 0. */
   public long lineage() {
     return status.get().restoredMicros() / 1000;
+  }
+
+  boolean wasUneven() {
+    return uneven.get() != 0;
+  }
+
+  /** Whether a person may have settled an effect that is open here, as by paying it by hand. */
+  public boolean hasLostAnswers() {
+    return later.get().answersEffects();
   }
 
   long birthMicros() {

@@ -9,16 +9,21 @@ import java.util.stream.Stream;
  *
  * @param blocked the principals that were blocked since, and not let in again
  * @param others a line for each order but those revocations
+ * @param answersEffects whether any was an answer about outside effects
  */
 public record LaterOrders(
-    List<RestoreStatus.LaterRevocation> revocations, List<String> blocked, List<String> others) {
-  public static final LaterOrders NONE = new LaterOrders(List.of(), List.of(), List.of());
+    List<RestoreStatus.LaterRevocation> revocations,
+    List<String> blocked,
+    List<String> others,
+    boolean answersEffects) {
+  public static final LaterOrders NONE = new LaterOrders(List.of(), List.of(), List.of(), false);
 
   public LaterOrders plus(LaterOrders more) {
     return new LaterOrders(
         union(revocations, more.revocations),
         union(blocked, more.blocked),
-        union(others, more.others));
+        union(others, more.others),
+        answersEffects || more.answersEffects);
   }
 
   static <T> List<T> union(List<T> first, List<T> second) {

@@ -116,8 +116,8 @@ public final class Recovery implements HistoryCheck.Listener {
     if (isRestored && lastRestore.birthMicros() != 0) {
       parts.serials().skipAllHistories(parts.clock().read() - lastRestore.birthMicros());
     }
-    // A restore's cut is consistent, so no peer has heard more.
-    if (isResumed) {
+    // If all have gone back to one time, no peer has heard more.
+    if (isResumed || lastRestore.wasUneven()) {
       idleLinkProbe.pingEverybody();
     }
   }

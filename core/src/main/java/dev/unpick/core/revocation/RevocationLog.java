@@ -11,8 +11,10 @@ import dev.unpick.model.store.Tables;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
@@ -101,6 +103,20 @@ public final class RevocationLog {
 
   public List<String> blocked() {
     return principals.stream().filter(current::isBlocked).toList();
+  }
+
+  /** By principal, each state that it has had, oldest first. */
+  public Map<String, List<PrincipalState>> trails() {
+    var trails = new TreeMap<String, List<PrincipalState>>();
+    for (var found : changes.all(Tables.Meta.REVOCATION_LOG)) {
+      for (PrincipalState state : found.value().states) {
+        var trail = trails.computeIfAbsent(state.principal(), _ -> new ArrayList<>());
+        if (trail.isEmpty() || !trail.getLast().equals(state)) {
+          trail.add(state);
+        }
+      }
+    }
+    return trails;
   }
 
   /** The latest end of a revocation. A partition's new actions must come after it. */

@@ -1,5 +1,6 @@
 package dev.unpick.node.config;
 
+import static dev.unpick.backup.objects.BucketUrl.isLoopback;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -8,7 +9,6 @@ import dev.unpick.backup.objects.BucketUrl;
 import dev.unpick.model.Mistakes;
 import dev.unpick.model.api.ApprovalPolicy;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -220,15 +220,6 @@ public final class ClusterFile {
 
   static boolean areLocal(List<NodeSpec> nodes) {
     return nodes.stream().allMatch(node -> isLoopback(node.host()) && isLoopback(node.listen()));
-  }
-
-  /** Judged without a name server, so that every machine reads the file alike. */
-  private static boolean isLoopback(String host) {
-    try {
-      return host.equals("localhost") || InetAddress.ofLiteral(host).isLoopbackAddress();
-    } catch (IllegalArgumentException _) {
-      return false;
-    }
   }
 
   static void checkName(String what, String name) {

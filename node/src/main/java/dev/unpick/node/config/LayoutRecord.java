@@ -119,6 +119,11 @@ public record LayoutRecord(
     return data.resolve("founded").resolve(Integer.toString(group));
   }
 
+  /** Whether the node with that folder has seen any group at work. */
+  public static boolean hasSeenACluster(Path data) {
+    return !Files.notExists(data.resolve("founded"));
+  }
+
   public static Path fileIn(Path data) {
     return data.resolve(FILE);
   }

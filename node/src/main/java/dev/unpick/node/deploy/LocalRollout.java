@@ -119,6 +119,11 @@ public final class LocalRollout {
     }
   }
 
+  /** For a node that holds nothing, and so needs no turn. */
+  public void restartNow() {
+    restartDue.complete(true);
+  }
+
   public void awaitRestart() {
     restartDue.join();
   }

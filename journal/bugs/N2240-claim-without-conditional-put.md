@@ -1,0 +1,8 @@
+# N2240: two clusters could both claim a store that has no conditional put
+
+- **Found by** a review of the fix of N1301, by a model.
+- **How it showed:** By reading only.
+- **Cause:** After a 501 the claim was a plain put. The conditional put also lacked the time limit of other uploads.
+- **Fix:** Each claimant first leaves its name, and puts plainly only if it finds no other.
+- **Test:** `UntrustedPlaceTest.noTwoWinAClaim_thoughTheStoreHasNoConditionalPut`.
+- **Cost:** In such a race both may lose, and need an empty place.
