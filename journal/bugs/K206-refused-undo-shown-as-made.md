@@ -1,6 +1,7 @@
-# K206: A refused undo is shown as made (also K124)
+# K206: A refused undo was shown as made (also K124)
 
 - **Found by** a reading of the manual and the journal, by a model.
 - **Cause.** A repair publishes its cells before the database is asked.
-- **Open.** No fix was tried. The action would have to stand until the database confirms, which takes a second repair for each outcome.
-- **Test.** `OpenBugsTest.aRefusedUndoIsNotShownAsMade`, expected to fail.
+- **Fix.** While the database lacks what the last repair made of a transaction, `history`, `action` and the repair's lists give it the status of its undo, and `history` shows its writes as standing.
+- **Test.** `StatusTest.aRefusedUndoIsNotShownAsMade`.
+- **Cost and limits.** A repair's counts of actions stay those of its plan, beside those of the undos. Later writes to the row are still asked about, since it is still wrong.

@@ -1,7 +1,7 @@
-# N2106: `import` takes a joined file's second header for a row if it differs from the first, and takes the rounded key `4.01235e+12`
+# N2106: `import` took a joined file's second header for a row
 
-**Found** by an outside check of the fixes to imports, by a model. It showed at least twice, and the control passed.
-
-**Cause,** by reading. `RowFile.csvRow` knows only an equal header, and `KeyCells` only a capital E. With another order of columns, keys and values swap. It is the rest of N2004.
-
-**Open,** with no test yet.
+- **Found by** an outside check of the fixes to imports, by a model.
+- **Cause.** Only an equal header was known as one, and only a capital E as rounding. A bare quote in a header was paired with one in the first row, so values were trimmed.
+- **Fix.** Any line of several column names, with the key, is a bad row, and the rows after it go by it. A UTF-8 mark in a file of another encoding stops the import. A quote counts only at the start of a name.
+- **Test.** `RowFileTest.norIsOneThatDiffersFromTheFirst`, and the four after it.
+- **Cost and limits.** A true row that holds nothing but column names needs JSON Lines.

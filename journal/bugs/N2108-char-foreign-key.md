@@ -1,7 +1,6 @@
-# N2108: Work in an attached database stands unasked if a `char` column refers to a wrong row's `varchar` key
+# N2108: Work stood unasked if its foreign key had another type than its parent's key
 
-**Found** by an outside check of the fixes to attached databases, by a model. It showed at least twice, and the control passed.
-
-**Cause,** by reading. `unpick.describe` looks only at the parent's type. It is another form of K208.
-
-**Open,** with no test yet.
+- **Found by** an outside check of the fixes to attached databases, by a model.
+- **Cause.** `unpick.describe` looked only at the parent's type.
+- **Fix.** It looks at both, and a `char`'s padding is left out.
+- **Test.** `ParentsTest.norNeedItHaveThatKeysType`.

@@ -1,7 +1,6 @@
-# N2109: An undo in an attached database is refused if a row passed through a deferrable key that was taken
+# N2109: An undo was refused if a row had passed through a deferrable key that was taken
 
-**Found** by an outside check of the fixes to attached databases, by a model. It showed at least twice, and the control passed.
-
-**Cause,** by reading. `Arrivals` probably releases the arrival while the old row holds the key. It is the rest of N1418.
-
-**Open,** with no test yet.
+- **Found by** an outside check of the fixes to attached databases, by a model.
+- **Cause.** `Arrivals` let an arrival go at that row's next change, while the other row still had the key.
+- **Fix.** It holds arrivals by tuple until the transaction ends, and applies their later changes to them.
+- **Test.** `ValuesTest.keysMayShiftInOneStatement`.

@@ -1,7 +1,6 @@
-# N2110: The `history` of one attached field shows an absent row's number as 0
+# N2110: The `history` of one attached field showed an absent row's number as 0
 
-**Found** by an outside check of the fixes to attached databases, by a model. It showed at least twice, and the control passed.
-
-**Cause,** by reading. `DatabaseNames` probably needs the row's change of existence, which the field's filter drops. It is the rest of N1422.
-
-**Open,** with no test yet.
+- **Found by** an outside check of the fixes to attached databases, by a model.
+- **Cause.** The field's filter dropped the change of the row's existence.
+- **Fix.** That is read from the row's first page, whatever is asked for.
+- **Test.** `StatusTest.anAbsentRowHasNoNumber`.

@@ -7,6 +7,7 @@ import dev.unpick.model.attach.Sync;
 import dev.unpick.model.attach.Synced;
 import dev.unpick.postgres.Sql;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -16,6 +17,7 @@ public final class Blocker {
   private final Installation installation;
   private final Function<Sync, Synced> partition;
   private final Blocks blocks;
+  private List<String> blocked;
   private volatile long inForce = Sync.NO_VERSION;
 
   /**
@@ -34,14 +36,15 @@ public final class Blocker {
     }
     installation = Installation.require(sql, service);
     blocks = new Blocks(sql, warnings);
+    blocked = Installation.blocked(sql);
     work();
   }
 
   public void work() throws SQLException {
-    Synced state = partition.apply(Sync.asking(installation.journal()));
+    Synced state = partition.apply(Sync.blocking(installation.journal(), blocked));
     installation.requireOwner(sql, state);
-    inForce =
-        blocks.enforce(requireNonNull(state.blocked())) ? state.revocations() : Sync.NO_VERSION;
+    blocked = requireNonNull(state.blocked());
+    inForce = blocks.enforce(blocked) ? state.revocations() : Sync.NO_VERSION;
   }
 
   /** Whether nobody who is revoked in this version can commit a change any more. */

@@ -26,7 +26,7 @@ final class Entries {
 
   private Entries() {}
 
-  static Sync.Entry of(Commit commit, List<RowName> parents) {
+  static Sync.Entry of(Commit commit, List<RowName> parents, Layouts layouts) {
     var rows = new ArrayList<RowChange>();
     for (Edit edit : commit.edits()) {
       Layout table = edit.layout();
@@ -47,7 +47,25 @@ final class Entries {
         receipts(commit),
         rows,
         parents,
-        commit.beganMicros() == 0 ? null : commit.beganMicros());
+        commit.beganMicros() == 0 ? null : commit.beganMicros(),
+        aliases(commit, layouts));
+  }
+
+  private static List<Sync.Alias> aliases(Commit commit, Layouts layouts) {
+    var aliases = new ArrayList<Sync.Alias>();
+    for (Edit edit : commit.edits()) {
+      Layout table = edit.layout();
+      for (List<Integer> slots : layouts.soughtIn(table)) {
+        if (edit.after() != null) {
+          List<CellChange> cells =
+              table.hasKey() ? List.of() : List.of(copy(edit).cells().getFirst().left());
+          aliases.add(
+              new Sync.Alias(
+                  table.aliasOf(edit.after(), slots), row(edit, RowChange.Op.REFER, cells)));
+        }
+      }
+    }
+    return aliases;
   }
 
   /** Too many become one that is not valid, so that a person is asked. */
@@ -71,12 +89,12 @@ final class Entries {
       if (column.generated() || (how == CellChange.How.SAW && !reads)) {
         continue;
       }
-      String from = before == null ? null : Values.brief(before.get(column.slot()));
+      String from = before == null ? null : Values.reported(before.get(column.slot()));
       if (reads && how != CellChange.How.SET) {
         cells.add(cell(column, CellChange.How.SAW, from, null, null));
       }
       if (after != null && how != CellChange.How.SAW) {
-        String to = Values.brief(after.get(column.slot()));
+        String to = Values.reported(after.get(column.slot()));
         Addition addition = edit.addition(column);
         boolean plain = addition == null || addition.equals(Addition.between(from, to));
         cells.add(cell(column, how, from, to, plain ? null : addition));

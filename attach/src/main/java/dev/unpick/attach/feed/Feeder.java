@@ -9,6 +9,7 @@ import dev.unpick.attach.journal.Layout;
 import dev.unpick.attach.journal.Packer;
 import dev.unpick.attach.setup.Sessions;
 import dev.unpick.attach.undo.Parents;
+import dev.unpick.model.api.Outcome;
 import dev.unpick.model.attach.CellChange;
 import dev.unpick.model.attach.Shape;
 import dev.unpick.model.attach.Sync;
@@ -66,11 +67,26 @@ public final class Feeder {
     state = partition.apply(Sync.asking(id));
     if (journal.hasLost(new Sync.Mark(state.number(), state.micros()))
         || journal.hasLost(state.reached())) {
+      reportLostUndos();
       throw new CommandFailure(
           "The database has lost transactions that Unpick has recorded, as after a restore or a"
-              + " failover to a standby that lagged. Run `unpick attach remove`, and install"
-              + " again");
+              + " failover to a standby that lagged. Each undo that it has lost awaits a decision."
+              + " Run `unpick attach remove`, and install again");
     }
+  }
+
+  private void reportLostUndos() throws SQLException {
+    var outcomes = new ArrayList<Sync.Ended>();
+    do {
+      List<Synced.Step> steps =
+          partition.apply(Sync.losing(id, journal.last(), List.copyOf(outcomes))).steps();
+      Set<String> done = journal.done(steps);
+      outcomes.clear();
+      for (Synced.Step step : steps) {
+        Outcome outcome = done.contains(step.key()) ? Outcome.done("") : Outcome.notFound();
+        outcomes.add(Sync.Ended.of(step, outcome));
+      }
+    } while (!outcomes.isEmpty());
   }
 
   /** Does what there is to do. Returns whether there is more at once. */
@@ -108,7 +124,8 @@ public final class Feeder {
           shapes.computeIfAbsent(layout.id(), _ -> Entries.shapeOf(layout, packer.layouts()));
         }
       }
-      Sync.Entry entry = Entries.of(commit, new Parents(sql, packer.layouts()).of(commit));
+      Sync.Entry entry =
+          Entries.of(commit, new Parents(sql, packer.layouts()).of(commit), packer.layouts());
       entries.add(entry);
       cells += entry.parents().size() + entry.via().size();
       cells += 1 + entry.rows().stream().mapToInt(row -> row.cells().size() + 1).sum();

@@ -1,13 +1,18 @@
 package dev.unpick.attach.journal;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.unpick.model.attach.RowName;
 import java.sql.SQLException;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Under a deferrable primary key, a row can arrive at a key before the one that has it leaves. This
- * holds each arrival of a transaction back, so that the journal has one row to a key at a time.
+ * Under a deferrable primary key, a row can arrive at a key before the one that has it leaves, and
+ * can go on from there. This holds each arrival of a transaction back, and applies that row's later
+ * changes to it, so that the journal has one row to a key at a time.
  */
 final class Arrivals {
   /** Past this the oldest goes on. If its key was taken, an undo of that row may be refused. */
@@ -19,14 +24,10 @@ final class Arrivals {
     void accept(Edit edit) throws SQLException;
   }
 
-  private record Arrival(Edit edit, String tuple) {
-    long bytes() {
-      return 2 * edit.chars() + (long) BYTES_PER_CELL * edit.layout().width();
-    }
-  }
+  private record Place(RowName row, String tuple) {}
 
   private final Sink sink;
-  private final SequencedMap<RowName, Arrival> held = new LinkedHashMap<>();
+  private final SequencedMap<Place, Edit> held = new LinkedHashMap<>();
   private long bytes;
 
   Arrivals(Sink sink) {
@@ -34,28 +35,28 @@ final class Arrivals {
   }
 
   void take(Edit edit, Inbox.Entry entry) throws SQLException {
-    Arrival earlier = held.isEmpty() ? null : held.get(edit.row());
-    boolean ofAnother =
-        earlier != null
-            && edit.before() != null
-            && !entry.oldTuple().isEmpty()
-            && !entry.oldTuple().equals(earlier.tuple);
-    if (earlier != null && !ofAnother) {
-      release(earlier);
-    }
-    if (edit.before() == null && !entry.newTuple().isEmpty()) {
-      hold(new Arrival(edit, entry.newTuple()));
+    Edit arrival =
+        held.isEmpty() || edit.before() == null
+            ? null
+            : remove(new Place(edit.row(), entry.oldTuple()));
+    if (arrival == null && (edit.before() != null || entry.newTuple().isEmpty())) {
+      sink.accept(edit);
       return;
     }
-    sink.accept(edit);
-    if (earlier != null && ofAnother && edit.after() == null) {
-      release(earlier);
+    Image row = edit.after();
+    if (row == null) {
+      return;
     }
-  }
-
-  private void hold(Arrival arrival) throws SQLException {
-    held.put(arrival.edit.row(), arrival);
-    bytes += arrival.bytes();
+    for (int slot = 0; arrival != null && slot < row.width(); slot++) {
+      if (Values.isAbridged(row.get(slot))) {
+        row.set(slot, requireNonNull(arrival.after()).get(slot));
+      }
+    }
+    var insert = new Edit(edit.layout(), null, row, Intent.NONE);
+    var place = new Place(insert.row(), entry.newTuple());
+    release(place); // A rewrite of the table uses tuples again.
+    held.put(place, insert);
+    bytes += bytesOf(insert);
     releaseDownTo(MOST_BYTES);
   }
 
@@ -63,15 +64,35 @@ final class Arrivals {
     releaseDownTo(0);
   }
 
-  private void releaseDownTo(long most) throws SQLException {
-    while (bytes > most) {
-      release(held.sequencedValues().getFirst());
+  /** For a table that is being altered. */
+  void releaseOf(long rel) throws SQLException {
+    for (var arrival : List.copyOf(held.entrySet())) {
+      if (arrival.getValue().layout().rel() == rel) {
+        release(arrival.getKey());
+      }
     }
   }
 
-  private void release(Arrival arrival) throws SQLException {
-    held.remove(arrival.edit.row());
-    bytes -= arrival.bytes();
-    sink.accept(arrival.edit);
+  private void releaseDownTo(long most) throws SQLException {
+    while (bytes > most) {
+      release(held.sequencedKeySet().getFirst());
+    }
+  }
+
+  private void release(Place place) throws SQLException {
+    Edit arrival = remove(place);
+    if (arrival != null) {
+      sink.accept(arrival);
+    }
+  }
+
+  private @Nullable Edit remove(Place place) {
+    Edit arrival = held.remove(place);
+    bytes -= arrival == null ? 0 : bytesOf(arrival);
+    return arrival;
+  }
+
+  private static long bytesOf(Edit edit) {
+    return 2 * edit.chars() + (long) BYTES_PER_CELL * edit.layout().width();
   }
 }

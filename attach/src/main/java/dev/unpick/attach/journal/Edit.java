@@ -87,6 +87,18 @@ public record Edit(Layout layout, @Nullable Image before, @Nullable Image after,
     return this;
   }
 
+  /** One of an update's images, with only the key and the columns that it changed. */
+  public Image changedIn(Image side) {
+    Image part = Image.unknown(side.width());
+    for (int slot = 0; slot < side.width(); slot++) {
+      if (layout.body().key().contains(slot)
+          || !Objects.equals(requireNonNull(before).get(slot), requireNonNull(after).get(slot))) {
+        part.set(slot, side.get(slot));
+      }
+    }
+    return part;
+  }
+
   public boolean isUpdate() {
     return before != null && after != null;
   }

@@ -102,6 +102,7 @@ public final class InboxReader {
         reaches = marked;
       } else {
         layouts.reach(sql, marked);
+        arrivals.releaseOf(layouts.byId(marked).rel());
         layoutsReached.add(marked);
       }
       return;

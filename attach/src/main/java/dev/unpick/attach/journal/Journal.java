@@ -4,6 +4,7 @@ import dev.unpick.model.Hashes;
 import dev.unpick.model.attach.Attached;
 import dev.unpick.model.attach.RowName;
 import dev.unpick.model.attach.Sync;
+import dev.unpick.model.attach.Synced;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.postgres.Sql;
 import java.io.ByteArrayInputStream;
@@ -50,6 +51,14 @@ public record Journal(Sql sql, Layouts layouts) {
 
   public boolean hasLost(Sync.@Nullable Mark mark) throws SQLException {
     return mark != null && mark.number() >= first() && !mark.equals(markOf(mark.number()));
+  }
+
+  /** The keys of those steps that have been carried out. */
+  public Set<String> done(List<Synced.Step> steps) throws SQLException {
+    return Set.copyOf(
+        sql.texts(
+            "select key from unpick.steps where key = any (?::text[])",
+            steps.stream().map(Synced.Step::key).toList()));
   }
 
   /** Some commits from a number on. None if there are no more. */

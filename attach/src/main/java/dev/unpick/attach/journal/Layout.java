@@ -96,6 +96,11 @@ public record Layout(long id, long rel, long generation, Body body) {
     return new RowName(generation, Values.key(row, slots));
   }
 
+  /** Another name of a row, by the values to which a foreign key refers. No key starts like it. */
+  public RowName aliasOf(Image row, List<Integer> slots) {
+    return new RowName(generation, UNKNOWN + slots + Values.key(row, slots));
+  }
+
   /** The first of its stored columns in which two images are known to differ. */
   public @Nullable Column difference(Image one, Image other) {
     for (Column column : body.columns) {

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,7 @@ public final class Layouts {
   private final Map<Long, Layout> byId = new ConcurrentHashMap<>();
   private final Map<Long, Layout> byRel = new ConcurrentHashMap<>();
   private final Map<String, Layout> byName = new ConcurrentHashMap<>();
+  private final Map<String, Set<List<Integer>>> sought = new ConcurrentHashMap<>();
 
   public Layouts(Sql sql) throws SQLException {
     load(sql, "packed = ?", true);
@@ -41,6 +43,13 @@ public final class Layouts {
           byId.put(layout.id(), layout);
           byRel.put(layout.rel(), layout);
           byName.put(layout.name(), layout);
+          for (Layout.Parent key : body.parents()) {
+            if (key.name() != null && key.sought() != null) {
+              sought
+                  .computeIfAbsent(key.name(), _ -> ConcurrentHashMap.newKeySet())
+                  .add(key.sought());
+            }
+          }
         },
         value);
   }
@@ -65,6 +74,11 @@ public final class Layouts {
       }
     }
     return parents;
+  }
+
+  /** The slots by which foreign keys {@linkplain Layout.Parent#sought seek} a table's rows. */
+  public Set<List<Integer>> soughtIn(Layout table) {
+    return sought.getOrDefault(table.name(), Set.of());
   }
 
   /** Those of one generation, oldest first. */

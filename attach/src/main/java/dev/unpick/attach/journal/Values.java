@@ -1,6 +1,7 @@
 package dev.unpick.attach.journal;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import dev.unpick.model.attach.CellChange;
@@ -56,9 +57,7 @@ public final class Values {
 
   /** For a value that an update of format 1 left as it was. */
   static String perhapsAbridged(String value) {
-    return value.length() == DIGEST_CHARS && value.startsWith(DIGEST)
-        ? PERHAPS_ABRIDGED + value
-        : value;
+    return isLikeADigest(value) ? PERHAPS_ABRIDGED + value : value;
   }
 
   public static boolean isAbridged(@Nullable String value) {
@@ -71,6 +70,20 @@ public final class Values {
       return value.substring(ABRIDGED.length());
     }
     return value != null && isLong(value) ? digest(value) : value;
+  }
+
+  /** The same, with a mark wherever it could be either. */
+  public static @Nullable String reported(@Nullable String value) {
+    String brief = brief(value);
+    return value == null
+            || value.startsWith(PERHAPS_ABRIDGED)
+            || !isLikeADigest(requireNonNull(brief))
+        ? brief
+        : CellChange.marked(requireNonNull(brief), isLong(value));
+  }
+
+  private static boolean isLikeADigest(String value) {
+    return value.length() == DIGEST_CHARS && value.startsWith(DIGEST);
   }
 
   static boolean isLong(String value) {

@@ -103,13 +103,17 @@ public record Installation(
         owner == null
             || (isClaimed()
                 ? owner == cluster.claim()
-                : requireNonNull(cluster.blocked())
-                    .containsAll(sql.texts(BLOCKED).stream().map(Principals::of).toList()));
+                : requireNonNull(cluster.blocked()).containsAll(blocked(sql)));
     if (!owns) {
       throw new CommandFailure(
           "This database belongs to another cluster. If that one is gone, run `unpick attach install %s --take-over`. That ends its blocks"
               .formatted(service));
     }
+  }
+
+  /** The principals whom the database refuses. */
+  public static List<String> blocked(Sql sql) throws SQLException {
+    return sql.texts(BLOCKED).stream().map(Principals::of).toList();
   }
 
   /** With null, the cluster of the next adapter to start becomes the owner. */
@@ -179,7 +183,13 @@ public record Installation(
                 from pg_trigger where tgname in ('!unpick', '!unpick truncate') group by tgrelid
                 offset current_setting('max_locks_per_transaction')::int * current_setting('max_connections')::int / 4
                 """));
-    steps.add("drop schema unpick cascade");
+    List<String> rechecks =
+        requireNonNull(find(sql)).format < Journal.FORMAT
+            ? List.of()
+            : sql.texts(
+                "select reversal || ';' from pg_class, unpick.rechecks(oid, 'A') reversal where"
+                    + " reversal is not null");
+    steps.add(String.join("", rechecks) + "drop schema unpick cascade");
     for (int done = 0; done < steps.size(); done++) {
       try {
         yielding(sql, unwatch + steps.get(done));

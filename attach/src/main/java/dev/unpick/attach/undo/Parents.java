@@ -19,9 +19,12 @@ import java.util.List;
 
 /**
  * Names the rows that a commit's rows refer to. Where a foreign key does not spell its row's key,
- * that row is sought in the table as it is now. The connection commits each statement.
+ * that row goes by its alias, and is also sought in the table as it is now. The connection commits
+ * each statement.
  */
 public record Parents(Sql sql, Layouts layouts) {
+  private static final long BPCHAR = 1042;
+
   private record Search(long rel, List<Integer> slots) {}
 
   public List<RowName> of(Commit commit) throws SQLException {
@@ -39,7 +42,15 @@ public record Parents(Sql sql, Layouts layouts) {
         }
         Image wanted = Image.unknown(0);
         for (int at = 0; at < sought.size(); at++) {
-          wanted.set(sought.get(at), reference.row().get(reference.key().slots().get(at)));
+          int slot = reference.key().slots().get(at);
+          String value = requireNonNull(reference.row().get(slot));
+          boolean trims =
+              isPadded(edit.layout(), slot) && !isPadded(reference.table(), sought.get(at));
+          wanted.set(sought.get(at), trims ? value.replaceFirst(" +\\z", "") : value);
+        }
+        parents.add(reference.table().aliasOf(wanted, sought));
+        if (!reference.table().hasKey()) {
+          continue;
         }
         // The row may have gone by now, and it is usually spelled alike.
         if (sought.containsAll(reference.table().body().key())) {
@@ -56,12 +67,16 @@ public record Parents(Sql sql, Layouts layouts) {
     return List.copyOf(parents);
   }
 
+  private static boolean isPadded(Layout table, int slot) {
+    return table.columns().stream().anyMatch(it -> it.slot() == slot && it.type() == BPCHAR);
+  }
+
   /** Finds none in a table that has since been dropped or converted, which must stop no report. */
   private List<RowName> find(Search search, List<Image> wanted) throws SQLException {
     Layout table = requireNonNull(layouts.current(search.rel));
     List<Layout.Column> columns =
         table.columns().stream().filter(column -> search.slots.contains(column.slot())).toList();
-    if (columns.size() < search.slots.size()) {
+    if (!table.hasKey() || columns.size() < search.slots.size()) {
       return List.of();
     }
     sql.connection().setAutoCommit(false);

@@ -18,7 +18,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -128,7 +127,7 @@ public final class Undoer {
     var due = new ArrayList<Unit>();
     for (Unit unit : units.descendingMap().values()) {
       boolean ready = quiet ? unit.stoppedAt < succeeded : unit.stoppedAt < 0 && unit.isWhole();
-      if (ready && leavesAPart(unit)) {
+      if (ready && (leavesAPart(unit, true) || leavesAPart(unit, false))) {
         unit.obstacle = "It waits for the other parts of its transaction to be sent";
       } else if (ready) {
         due.add(unit);
@@ -153,11 +152,11 @@ public final class Undoer {
     return news || !outcomes.isEmpty();
   }
 
-  /** Whether it would undo some of a transaction, and let the rest stand. */
-  private boolean leavesAPart(Unit unit) throws SQLException {
+  /** Whether it would undo, or else bring back, some of a transaction without the rest. */
+  private boolean leavesAPart(Unit unit, boolean ends) throws SQLException {
     var isLast = new HashMap<Long, Boolean>();
     for (Synced.Step step : unit.steps.values()) {
-      if (step.ends() && step.what().as() == null) {
+      if (step.ends() == ends && step.what().as() == null) {
         isLast.put(step.what().number(), step.what().last());
       }
     }
@@ -166,9 +165,7 @@ public final class Undoer {
     for (long number = first; !whole && number < first + PARTS_PER_UNDO; number++) {
       if (isLast.containsKey(number)) {
         whole = isLast.getOrDefault(number, false);
-      } else if (sql.number(
-              "select count(*) from unpick.rulings where number = ? and cancelled", number)
-          == 0) {
+      } else if (!needsNoStep(number, ends)) {
         return true;
       } else {
         whole =
@@ -177,6 +174,14 @@ public final class Undoer {
       }
     }
     return false;
+  }
+
+  /** Release 0.5.0 could undo one part alone, and no reinstatement brings that back. */
+  private boolean needsNoStep(long number, boolean ends) throws SQLException {
+    String cancelled = "select count(*) from unpick.rulings where number = ? and cancelled";
+    return ends
+        ? sql.number(cancelled, number) > 0
+        : sql.number(cancelled + " and whole", number) == 0;
   }
 
   private static boolean isOlder(long nanos, Duration age) {
@@ -207,11 +212,7 @@ public final class Undoer {
       newsNanos = any ? System.nanoTime() : newsNanos;
       return any;
     }
-    var done =
-        new HashSet<>(
-            sql.texts(
-                "select key from unpick.steps where key = any (?::text[])",
-                steps.stream().map(Synced.Step::key).toList()));
+    Set<String> done = new Journal(sql, packer.layouts()).done(steps);
     for (Synced.Step step : steps) {
       if (step.what().journal() != journal) {
         end(step, Outcome.refused("It is from a journal that has been removed"));
@@ -329,6 +330,6 @@ public final class Undoer {
   }
 
   private void end(Synced.Step step, Outcome outcome) {
-    outcomes.add(new Sync.Ended(step.effect(), step.attempt(), outcome));
+    outcomes.add(Sync.Ended.of(step, outcome));
   }
 }

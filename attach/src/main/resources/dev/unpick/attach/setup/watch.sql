@@ -35,15 +35,24 @@ create or replace function unpick.describe(rel oid) returns jsonb language sql s
       select jsonb_build_object('name', (select t.names[1] from (${TABLES}) t where t.oid = f.confrelid))
         || case when f.confkey @> p.conkey and not exists (
             select from pg_attribute left join pg_collation c on c.oid = attcollation
+            join (select attnum, atttypid from pg_attribute where attrelid = rel) own (number, type) on number = f.conkey[array_position(f.confkey, attnum)]
             where attrelid = f.confrelid and attnum = any (p.conkey) and (not collisdeterministic
+              or own.type <> atttypid and own.type <> all ('{int2,int4,int8,text,varchar}'::regtype[])
               or atttypid <> all ('{bool,int2,int4,int8,text,varchar,uuid,bytea,date,timestamp,timestamptz}'::regtype[])))
           then jsonb_build_object('slots', array(select f.conkey[array_position(f.confkey, k)] - 1 from unnest(p.conkey) k))
           else jsonb_build_object('slots', array(select unnest(f.conkey) - 1), 'sought', array(select unnest(f.confkey) - 1)) end
-      from pg_constraint f join pg_constraint p on p.conrelid = f.confrelid and p.contype = 'p'
+      from pg_constraint f left join pg_constraint p on p.conrelid = f.confrelid and p.contype = 'p'
       where f.conrelid = rel and f.contype = 'f'
         and (select relkind from pg_class where oid = f.confrelid) = 'r' order by f.conname),
     'reacts', exists (select from pg_rewrite where ev_class = rel) or exists (
       select from pg_trigger where tgrelid = rel and not tgisinternal and tgtype & 16 <> 0 and tgname <> '!unpick'))
+$$;
+
+-- PostgreSQL checks deferrable unique and exclusion constraints by triggers that are off for a
+-- replica. This gives the statement that turns on those in state O, or turns back those in state A.
+create or replace function unpick.rechecks(rel regclass, state "char") returns text language sql stable set search_path = pg_catalog, pg_temp as $$
+  select 'alter table only ' || rel || string_agg(format(' enable %s trigger %I', case state when 'O' then 'always' end, tgname), ',')
+  from pg_trigger where tgrelid = rel and tgfoid = 'unique_key_recheck'::regproc and tgenabled = state
 $$;
 
 -- Gives a table its triggers, and notes its columns if they have changed. Its own statements call
@@ -85,6 +94,11 @@ begin
     if disabled is not null then
       execute format('alter table %s %s', target, disabled);
     end if;
+  end if;
+  -- An undo writes as a replica. An upgrade must lock no table, and leaves this to the first undo.
+  if watched and not converted and unpick.rechecks(target, 'O') is not null and exists (
+      select from pg_locks where (pid, relation) = (pg_backend_pid(), target) and mode in ('ShareRowExclusiveLock', 'AccessExclusiveLock')) then
+    execute unpick.rechecks(target, 'O');
   end if;
   if not watched then
     if not recorded then

@@ -6,11 +6,22 @@ import java.util.Set;
 
 /**
  * A restore without {@code --clean} loads old rows into the tables that stand, and changes nothing
- * else that a mirror could notice. So whoever else fills or empties one clears the cursor.
+ * else that a mirror could notice. So whoever else changes its rows clears the cursor.
  */
 record Intrusions(Sql sql, String service) {
   /** For the mirror's own session. */
   static final String EXEMPTION = "set unpick.mirror = 'on'";
+
+  private static final String CLEAR =
+      "update unpick_mirror.services set cursor = null, copying = true where service = ";
+
+  /** Users may keep columns of their own. */
+  private static final String IF_MIRRORED =
+      """
+       and cursor is not null and (tg_op = 'DELETE' or exists (
+        select from jsonb_each_text(to_jsonb(old)) was join jsonb_each_text(to_jsonb(new)) changed using (key)
+        where was.value is distinct from changed.value and (key = '_key' or tg_table_name || '.' || key = any (layout))))
+      """;
 
   /** A table that is being restored is about to get its trigger from the dump. */
   boolean mayWatch(String table, Set<String> layout) throws SQLException {
@@ -19,8 +30,14 @@ record Intrusions(Sql sql, String service) {
   }
 
   void watch(String table) throws SQLException {
+    watch(table, "_recopy", "insert or truncate on " + table + " for each statement", "");
+    watch(table, "_recopy_row", "update or delete on " + table + " for each row", IF_MIRRORED);
+  }
+
+  private void watch(String table, String name, String events, String condition)
+      throws SQLException {
     // In the service's schema, so that a dump of that alone is whole.
-    String function = Sql.quote(service) + "._recopy";
+    String function = Sql.quote(service) + "." + name;
     // A role that may only write rows, as a second mirror's may, leaves this to the owner's.
     String owned =
         """
@@ -38,24 +55,23 @@ record Intrusions(Sql sql, String service) {
           create function %1$s() returns trigger language plpgsql security definer
           set search_path = pg_catalog, pg_temp as $$ begin
             if to_regclass('unpick_mirror.services') is not null then
-              update unpick_mirror.services set cursor = null, copying = true where service = %2$s;
+              %2$s;
             end if;
             return null;
           end $$;
           revoke all on function %1$s() from public
           """
-              .formatted(function, Sql.literal(service)));
+              .formatted(function, CLEAR + Sql.literal(service) + condition));
     }
-    String present =
-        "select 1 from pg_trigger where tgrelid = to_regclass(?) and tgname = '_recopy'";
-    if (sql.texts(present, table).isEmpty()) {
+    String present = "select 1 from pg_trigger where tgrelid = to_regclass(?) and tgname = ?";
+    if (sql.texts(present, table, name).isEmpty()) {
       sql.run(
           """
-          create trigger _recopy after insert or truncate on %1$s for each statement
+          create trigger %3$s after %4$s
           when (current_setting('unpick.mirror', true) is distinct from 'on') execute function %2$s();
-          alter table %1$s enable always trigger _recopy
+          alter table %1$s enable always trigger %3$s
           """
-              .formatted(table, function));
+              .formatted(table, function, name, events));
     }
   }
 }

@@ -82,7 +82,7 @@ final class Mirror {
       try {
         run(false);
       } catch (SQLException e) {
-        if (!begun || !Postgres.mayPass(e)) {
+        if (!(begun && Postgres.mayPass(e)) && !MirroredTable.IN_USE.equals(e.getSQLState())) {
           throw failure(e);
         }
         report("waiting for PostgreSQL: " + e.getMessage());
@@ -163,6 +163,7 @@ final class Mirror {
   }
 
   private @Nullable String prepare(Target target, Schema schema) throws SQLException {
+    target.requireOwnCluster(source, recopy);
     String cursor = target.prepare(schema.cluster(), ownIn(schema), selection, recopy);
     recopy = false;
     return cursor;

@@ -20,7 +20,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One table's form in PostgreSQL. A field's name starts with a letter, so none is {@code _key}. */
 final class MirroredTable {
+  /** The state of a failure that lasts until a user drops a view. */
+  static final String IN_USE = "55006";
+
   private static final String COMMENT = "Mirrored from Unpick";
+  private static final String NOT_SUPPORTED = "0A000";
   private static final Set<String> SYSTEM_COLUMNS =
       Set.of("tableoid", "xmin", "cmin", "xmax", "cmax", "ctid");
 
@@ -246,9 +250,20 @@ final class MirroredTable {
         column.kind.equals("counter")
             ? "type bigint using 0, alter %2$s set default 0, alter %2$s set not null"
             : "drop not null, alter %2$s type " + column.type + " using null";
-    sql.run(
-        ("alter table %1$s alter %2$s drop default, alter %2$s " + change)
-            .formatted(qualified, column.quoted()));
+    try {
+      sql.run(
+          ("alter table %1$s alter %2$s drop default, alter %2$s " + change)
+              .formatted(qualified, column.quoted()));
+    } catch (SQLException e) {
+      if (!NOT_SUPPORTED.equals(e.getSQLState())) {
+        throw e;
+      }
+      throw new SQLException(
+          "%s.%s needs another type. Drop what uses it, and make that again afterwards. %s"
+              .formatted(qualified, column.quoted(), e.getMessage()),
+          IN_USE,
+          e);
+    }
   }
 
   /** Whether the fields that both know have the same types. */

@@ -41,9 +41,9 @@ record Shapes(List<String> names, List<String> identities, List<String> columns)
     Object array = names.toArray(String[]::new);
     String triggers =
         """
-        select concat_ws(' ', '#trigger', tgrelid::oid, pg_trigger.xmin)
+        select concat_ws(' ', '#trigger', tgrelid::oid, tgname, pg_trigger.xmin)
         from unnest(?::text[]) name join pg_trigger on tgrelid = to_regclass(name)
-        where tgname = '_recopy'
+        where tgname in ('_recopy', '_recopy_row')
         """;
     return sql.texts(query + " union all " + triggers, array, array);
   }

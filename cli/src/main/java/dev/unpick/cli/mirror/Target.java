@@ -4,7 +4,6 @@ import dev.unpick.client.wire.Schema;
 import dev.unpick.model.view.FeedPage;
 import dev.unpick.postgres.Postgres;
 import dev.unpick.postgres.Sql;
-import dev.unpick.terminal.CommandFailure;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -45,9 +44,6 @@ final class Target implements AutoCloseable {
   private static final String SECONDS =
       "select extract(epoch from clock_timestamp() - '2025-01-01Z')::integer";
 
-  /** Begins a layout's entry for a partition, which its number and its origin follow. */
-  private static final String ORIGIN = "#origin ";
-
   private static final int DELETED_AT_ONCE = 1024;
 
   private final Connection connection;
@@ -56,7 +52,7 @@ final class Target implements AutoCloseable {
   private final Map<String, MirroredTable> tables = new LinkedHashMap<>();
   private final Map<String, Set<String>> metFields = new HashMap<>();
   private final RefusedRows refused;
-  private final Set<String> origins = new HashSet<>();
+  private final Origins origins;
   private Shapes shapes = Shapes.NONE;
   private @Nullable String cursor;
   private boolean copying;
@@ -68,6 +64,7 @@ final class Target implements AutoCloseable {
     this.connection = connection;
     this.service = service;
     sql = new Sql(connection);
+    origins = new Origins(service);
     refused = new RefusedRows(sql, service);
   }
 
@@ -81,12 +78,37 @@ final class Target implements AutoCloseable {
 
   /** For a mirror that has run here before. A restore must find none of its tables made. */
   void requireNotEmptied() throws SQLException {
-    if (sql.texts("select 1 where to_regclass(?) is not null", STATE_TABLE).isEmpty()) {
+    if (!hasState()) {
       throw new SQLException(
           STATE_TABLE
               + " is gone, as before a restore. To copy all again instead, restart the mirror",
           Postgres.NO_TABLE);
     }
+  }
+
+  /** Comes before any change, since another cluster's schema could empty a column. */
+  void requireOwnCluster(Mirror.Source source, boolean recopy) throws SQLException {
+    if (!hasState()) {
+      return;
+    }
+    String own = " from unpick_mirror.services where service = ?";
+    origins.load(sql.texts("select unnest(layout)" + own, service));
+    if (!origins.all().isEmpty()) {
+      origins.admit(source.feed(service, null));
+      return;
+    }
+    for (String stored :
+        sql.texts("select cursor" + own + " and num_nonnulls(cursor, current_at) > 0", service)) {
+      FeedPage page = source.feed(service, stored);
+      if (!recopy) {
+        origins.requireContinued(page);
+      }
+      origins.admit(page);
+    }
+  }
+
+  private boolean hasState() throws SQLException {
+    return !sql.texts("select 1 where to_regclass(?) is not null", STATE_TABLE).isEmpty();
   }
 
   /** Creates what is missing, and returns the cursor to go on from: null to copy every row. */
@@ -111,8 +133,8 @@ final class Target implements AutoCloseable {
     var intrusions = new Intrusions(sql, service);
     boolean whole = !recopy;
     int lastCopy = Math.max(copy, Integer.parseInt(sql.texts(SECONDS).getFirst()));
-    kept.stream().filter(entry -> entry.startsWith(ORIGIN)).forEach(origins::add);
-    var layout = new ArrayList<>(origins);
+    origins.load(kept);
+    var layout = new ArrayList<>(origins.all());
     var names = new ArrayList<>(List.of(RefusedRows.TABLE));
     tables.clear();
     for (Schema.Table table : withThoseKept(schema, kept)) {
@@ -162,37 +184,13 @@ final class Target implements AutoCloseable {
         ResultSet state = query.executeQuery()) {
       state.next();
       if (!state.getString("cluster").equals(cluster)) {
-        throw otherCluster(
+        throw origins.otherCluster(
             "the cluster %s, not of %s".formatted(state.getString("cluster"), cluster));
       }
       cursor = state.getString("cursor");
       copying = state.getBoolean("copying");
       copy = state.getInt("copy");
       return new HashSet<>(List.of((String[]) state.getArray("layout").getArray()));
-    }
-  }
-
-  private CommandFailure otherCluster(String which) {
-    return new CommandFailure(
-        "This database mirrors %s of %s. To replace that, delete its row in unpick_mirror.services and drop its schema"
-            .formatted(service, which));
-  }
-
-  private void requireSameOrigins(FeedPage page) throws SQLException {
-    for (var origin : page.origins().entrySet()) {
-      String partition = ORIGIN + origin.getKey() + " ";
-      String entry = partition + origin.getValue();
-      if (origins.contains(entry)) {
-        continue;
-      }
-      if (origins.stream().anyMatch(known -> known.startsWith(partition))) {
-        throw otherCluster("another cluster with this name, or of this one before it was emptied");
-      }
-      origins.add(entry);
-      sql.run(
-          "update unpick_mirror.services set layout = layout || ?::text where service = ?",
-          entry,
-          service);
     }
   }
 
@@ -237,7 +235,12 @@ final class Target implements AutoCloseable {
   @Nullable String write(FeedPage page, List<FeedPage.Row> rows, Instant asked)
       throws SQLException {
     shapes.requireUnchanged(sql);
-    requireSameOrigins(page);
+    for (String entry : origins.admit(page)) {
+      sql.run(
+          "update unpick_mirror.services set layout = layout || ?::text where service = ?",
+          entry,
+          service);
+    }
     if (page.reset()) {
       // The tables may be older or newer than the count, as after a restore of them alone.
       for (MirroredTable table : tables.values()) {

@@ -68,6 +68,15 @@ final class Columns {
     }
   }
 
+  /** Whether cells are several names of columns, with those of the key. */
+  boolean areNames(List<String> cells) {
+    List<String> names = cells.stream().filter(cell -> !cell.isBlank()).toList();
+    return names.size() > 1
+        && names.stream().allMatch(it -> fieldOf(it) != null || withoutField.contains(plain(it)))
+        && names.stream().distinct().count() == names.size()
+        && !keyPlaces(names).contains(-1);
+  }
+
   /** The field that a column fills, if it fills one. */
   @Nullable String fieldOf(String column) {
     return fields.getOrDefault(column, fields.get(plain(column)));

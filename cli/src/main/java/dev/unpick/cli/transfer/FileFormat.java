@@ -10,6 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
+import java.util.regex.Pattern;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.io.IOUtils;
@@ -78,7 +79,8 @@ enum FileFormat {
     text.mark(start.length);
     int length = IOUtils.read(text, start);
     text.reset();
-    String unquoted = new String(start, 0, length).replaceAll("\\B\"[^\"]*\"", "_");
+    String quotedName = "(?m)((?:^|" + Pattern.quote(delimiter) + ") *)(?:\"[^\"]*\")++";
+    String unquoted = new String(start, 0, length).replaceAll(quotedName, "$1_");
     String header = unquoted.strip().lines().findFirst().orElse("");
     return !delimiter.equals(" ")
         && (header.contains(delimiter + " ") || header.contains(" " + delimiter));

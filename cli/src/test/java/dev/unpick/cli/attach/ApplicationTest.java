@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.unpick.attach.journal.Principals;
 import dev.unpick.attach.setup.Installation;
 import dev.unpick.model.Json;
+import dev.unpick.model.api.Control;
 import dev.unpick.postgres.Sql;
+import dev.unpick.testsupport.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,6 +41,7 @@ class ApplicationTest extends OnPostgres {
     assertThat(shop.admin.texts("select note from items order by id"))
         .containsExactly("x", "bun", "tea");
     assertThat(shop.refusals()).singleElement().asString().contains("\"one\"");
+    Installation.remove(shop.own());
     assertThat(shop.admin.texts("select tgenabled from pg_trigger where tgisinternal"))
         .containsExactly("O");
   }
@@ -55,6 +58,36 @@ class ApplicationTest extends OnPostgres {
     assertThat(shop.rows("items")).isEqualTo(before);
     assertThat(shop.rows("lines")).hasSize(1);
     assertThat(shop.faults()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "deferrable"})
+  void neitherTakesTheTablesLock(String kind) throws Exception {
+    attach(ITEMS + "alter table items alter stock set not null, add unique (stock) " + kind);
+    List<String> right = shop.rows("items");
+    shop.as("bot", "update items set stock = -stock; update items set stock = 150 + stock");
+    List<String> swapped = shop.rows("items");
+    shop.as("clerk", "begin", "insert into items values (3, 1, 1, 'open')");
+
+    shop.revoke("bot");
+    assertThat(shop.rows("items")).isEqualTo(right);
+    shop.order(new Control.Reinstate(shop.unpick.author(), "bot", true));
+    assertThat(shop.rows("items")).isEqualTo(swapped);
+    assertThat(shop.faults()).isEmpty();
+  }
+
+  @Test
+  void aSwapWithNoValueToSpareWaitsForTheTablesWriters() throws Exception {
+    attach(
+        "create table sides (id int primary key, up boolean not null unique); insert into sides"
+            + " values (1, true), (2, false)");
+    shop.as("bot", "delete from sides; insert into sides values (1, false), (2, true)");
+    shop.as("clerk", "begin", "delete from sides where id = 3");
+    shop.revoke("bot");
+    KnownBug.stillBreaks(() -> assertThat(shop.rows("sides")).contains("(1,t)"));
+    shop.as("clerk", "commit");
+    shop.settle();
+    assertThat(shop.rows("sides")).containsExactly("(1,t)", "(2,f)");
   }
 
   @Test

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.unpick.attach.setup.Installation;
+import dev.unpick.model.Json;
 import dev.unpick.model.api.Control;
+import dev.unpick.model.api.Question;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.attach.Sync;
 import dev.unpick.testkit.Group;
@@ -36,12 +38,32 @@ class LifecycleTest extends OnPostgres {
   }
 
   @Test
-  void aBlockThatARestoreHasLostEndsInTheDatabaseToo() throws Exception {
+  void aBlockThatARestoreHasLostIsListedWithItsUndos_andEndsWithThatQuestion() throws Exception {
     attach(ITEMS);
+    shop.as("clerk", BAD_PRICE);
     List<Group.Point> backup = backUp();
     shop.revoke("clerk");
 
     restore(backup);
+
+    assertThatThrownBy(() -> shop.as("clerk", BAD_PRICE)).hasMessageContaining("is revoked");
+    Question loss = shop.unpick.questions().getFirst();
+    assertThat(Json.write(shop.unpick.listed(loss))).contains("refuses clerk", "items 1");
+    shop.unpick.close(loss);
+    shop.settle();
+
+    shop.as("clerk", "delete from items");
+    assertThat(shop.rows("items")).isEmpty();
+  }
+
+  @Test
+  void orWithAnUnblockingOnceItIsOrderedAgain() throws Exception {
+    attach(ITEMS);
+    List<Group.Point> backup = backUp();
+    shop.revoke("clerk");
+    restore(backup);
+    shop.revoke("clerk");
+    shop.order(new Control.Reinstate(shop.unpick.author(), "clerk", true));
 
     shop.as("clerk", "delete from items");
     assertThat(shop.rows("items")).isEmpty();

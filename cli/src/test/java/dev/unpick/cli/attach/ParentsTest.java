@@ -125,4 +125,47 @@ class ParentsTest extends OnPostgres {
     shop.revoke("clerk");
     assertThat(shop.rows("lines")).isEmpty();
   }
+
+  @Test
+  void aParentIsFoundThoughItsUniqueValueChangedBeforeTheAdapterLooked() throws Exception {
+    attach(
+        ITEMS
+            + "alter table items add unique (note); create table lines (id int primary key, note"
+            + " text references items (note) on update cascade)");
+    shop.as("bot", BAD_PRICE);
+    shop.as("clerk", "insert into lines values (1, 'tea')");
+    shop.as("bot", "update items set note = 'chai' where id = 1");
+    shop.revoke("bot");
+    assertThat(shop.asked("wrong-row")).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "varchar(8), char(8), tea",
+    "timestamp, date, 2020-01-02",
+    "date, timestamp, 2020-01-02"
+  })
+  void norNeedItHaveThatKeysType(String parent, String child, String code) throws Exception {
+    attach(
+        "create table items (code %s primary key, price int); insert into items values ('%s', 1); create table lines (code %s references items)"
+            .formatted(parent, code, child));
+    shop.as("bot", "update items set price = 250");
+    shop.as("clerk", "insert into lines values ('" + code + "')");
+    shop.revoke("bot");
+    assertThat(shop.asked("wrong-row")).hasSize(1);
+  }
+
+  @Test
+  void theParentNeedsNoPrimaryKey() throws Exception {
+    attach(ITEMS.replace("primary key", "unique") + LINES.replace("items", "items (id)"));
+    shop.as("clerk", "update items set stock = 7");
+    shop.as("bot", BAD_PRICE);
+    shop.as("clerk", "insert into lines values (1, 1)", "insert into lines values (2, 2)");
+    shop.revoke("bot");
+    assertThat(shop.asked("wrong-row")).hasSize(1);
+
+    shop.as("clerk", "insert into lines values (3, 1)");
+    shop.settle();
+    assertThat(shop.asked("wrong-row")).hasSize(1);
+  }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.unpick.attach.setup.Installation;
 import dev.unpick.attach.setup.Survey;
+import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.postgres.Sql;
 import java.util.List;
@@ -285,5 +286,21 @@ class TrapsTest extends OnPostgres {
 
     shop.decide("send", shop.asked("refused").getFirst(), "");
     assertThat(shop.admin.number("select count(*) from n where v > 0")).isEqualTo(1500);
+  }
+
+  @Test
+  void sendingOnePartOfARefusedReinstatementLeavesNoHalf() throws Exception {
+    attach(
+        "create table n (id int primary key, v int unique); insert into n select i, i from"
+            + " generate_series(1, 1500) i");
+    shop.as("bot", "update n set v = -v");
+    shop.revoke("bot");
+    shop.as("clerk", "insert into n values (0, -1)");
+    shop.order(new Control.Reinstate(shop.unpick.author(), "bot", true));
+    shop.as("clerk", "delete from n where id = 0");
+    shop.decide("send", shop.asked("refused").getFirst(), "");
+    assertThat(shop.admin.number("select count(distinct sign(v)) from n")).isOne();
+    shop.decide("send", shop.asked("refused").getFirst(), "");
+    assertThat(shop.admin.number("select max(v) from n")).isNegative();
   }
 }

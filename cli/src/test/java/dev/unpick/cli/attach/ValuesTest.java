@@ -169,6 +169,12 @@ class ValuesTest extends OnPostgres {
   @ValueSource(
       strings = {
         "update slots set hour = hour + 1",
+        "set constraints all deferred; update slots set hour = 3, free = false where hour = 1;"
+            + " update slots set hour = 0 where not free",
+        "set constraints all deferred; insert into slots values (2, false); update slots set free ="
+            + " null where not free; update slots set hour = hour + 1 where hour > 1 and free",
+        "set constraints all deferred; insert into slots values (2, false), (2, null); delete from"
+            + " slots where hour = 2 and free is not null",
         "update slots set hour = 4 - hour where hour < 4",
         "update slots set hour = 0 where hour = 1; update slots set hour = -1 where hour = 0",
         "set constraints all deferred; insert into slots values (1, true); delete from slots where"
@@ -348,5 +354,14 @@ class ValuesTest extends OnPostgres {
     shop.revoke("bot");
 
     assertThat(shop.admin.texts("select stock from items where id = 1")).containsExactly("99");
+  }
+
+  @Test
+  void aLongValueIsToldFromItsChecksum() throws Exception {
+    attach(ITEMS + "update items set note = repeat('x', 200)");
+    shop.as("bot", "update items set note = 'sha256:' || encode(sha256(note::bytea), 'hex')");
+    shop.as("clerk", "update items set stock = length(note)");
+    shop.revoke("bot");
+    assertThat(shop.asked("wrong-row")).isNotEmpty();
   }
 }

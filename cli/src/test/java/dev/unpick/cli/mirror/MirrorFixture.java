@@ -51,6 +51,7 @@ abstract class MirrorFixture {
   volatile Supplier<List<Schema.Service>> schema = () -> List.of(described("Shop"));
   String cluster = "test";
   long origin = 1;
+  int partition = 1;
   String database;
   final StringWriter said = new StringWriter();
 
@@ -86,7 +87,7 @@ abstract class MirrorFixture {
         public synchronized FeedPage feed(String service, @Nullable String cursor) {
           FeedPage page = test.cluster().inspector(Viewer.operator("olga")).feed(service, cursor);
           ObjectNode json = Json.MAPPER.valueToTree(page);
-          json.putObject("origins").put("1", origin); // Only real nodes stamp their stores.
+          json.putObject("origins").put("" + partition, origin); // Only real nodes have one.
           return Json.read(Json.escapeSurrogates(Json.write(json)), FeedPage.class);
         }
       };
@@ -96,13 +97,17 @@ abstract class MirrorFixture {
   }
 
   long mirror(boolean once, String... names) throws Exception {
+    return mirror(once, false, names);
+  }
+
+  long mirror(boolean once, boolean recopy, String... names) throws Exception {
     var quiet = new PrintWriter(said, true);
     while (!ask(database, "select 1 from pg_locks where locktype = 'advisory'").isEmpty()) {
       Thread.sleep(10); // The server ends the last run's session a moment after it was closed.
     }
     var terminal = new Terminal(quiet, quiet, false, false);
     return new Mirrors(source, new Postgres("mirror", database, null), terminal)
-        .run(List.of(names), once, false);
+        .run(List.of(names), once, recopy);
   }
 
   List<String> keys(String table) throws SQLException {

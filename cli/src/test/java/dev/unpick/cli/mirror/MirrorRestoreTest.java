@@ -4,6 +4,9 @@ import static dev.unpick.cli.mirror.TestPostgres.ask;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.unpick.client.wire.Schema;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
@@ -136,5 +139,81 @@ class MirrorRestoreTest extends MirrorFixture {
 
     assertThatThrownBy(this::mirror).hasMessageContaining("another cluster with this name");
     assertThat(keys("secret")).containsExactly("ours");
+  }
+
+  @Test
+  void norDoesOneWithOtherPartitions_whichChangesNoColumnEither() throws Exception {
+    test.as("ann").insert(THING, "ours", Map.of("select", "tea"));
+    mirror();
+    List<String> before = things();
+
+    origin++;
+    partition++;
+    var table = new Schema.Table("order", List.of(new Schema.Field("select", "flag")), false);
+    schema = () -> List.of(new Schema.Service("Shop", 1, List.of(table), List.of()));
+
+    assertThatThrownBy(this::mirror).hasMessageContaining("another cluster with this name");
+    assertThat(things()).isEqualTo(before);
+  }
+
+  @Test
+  void tablesThatNameNoClusterAreTakenOnTheProofOfTheirCursor_orOnAPersonsWord() throws Exception {
+    String forget =
+        "update unpick_mirror.services set layout = array_remove(layout, '#origin 1 1')";
+    test.as("ann").insert(SECRET, "ours", Map.of());
+    mirror();
+    sql(forget);
+    mirror();
+
+    sql(forget);
+    test.advance(Duration.ofHours(2));
+    test.as("ann").delete(SECRET, "ours");
+    assertThatThrownBy(this::mirror).hasMessageContaining("--recopy");
+    assertThat(keys("secret")).containsExactly("ours");
+
+    mirror(true, true);
+    assertThat(keys("secret")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"delete from %s", "update %s set sold = 9", "update %s set _key = 'x'"})
+  void rowsThatSomebodyChangesAreCopiedAgain_butNotForAColumnOfTheirOwn(String change)
+      throws Exception {
+    test.as("ann").insert(THING, "tea", Map.of());
+    mirror();
+    sql("alter table \"Shop\".order add own int; update \"Shop\".order set own = 1");
+    sql("update \"Shop\".order set own = null");
+    assertThat(mirror()).isZero();
+    List<String> right = things();
+
+    sql(change.formatted("\"Shop\".order"));
+    mirror();
+
+    assertThat(things()).isEqualTo(right);
+  }
+
+  @Test
+  void aViewThatKeepsAColumnFromItsTypeIsWaitedFor_andHoldsUpNoOtherService() throws Exception {
+    var table = new Schema.Table("order", List.of(new Schema.Field("select", "flag")), false);
+    schema = () -> List.of(new Schema.Service("Shop", 1, List.of(table), List.of()));
+    mirror();
+    sql("create view shown as table \"Shop\".order");
+    schema = () -> List.of(described("Shop"), described("later"));
+    test.as("ann").insert(THING, "tea", Map.of("select", "green"));
+    test.as("ann").insert(EXCLUDED, "other", Map.of());
+    try (var threads = Executors.newSingleThreadExecutor()) {
+      var running = threads.submit(() -> mirror(false));
+      try {
+        while (!said.toString().contains("view shown")) {
+          assertThat(running).isNotDone();
+          Thread.sleep(50);
+        }
+        assertThat(awaitRow("later", "excluded")).isEqualTo("other");
+        sql("drop view shown");
+        assertThat(awaitRow("Shop", "order")).isEqualTo("tea");
+      } finally {
+        threads.shutdownNow();
+      }
+    }
   }
 }

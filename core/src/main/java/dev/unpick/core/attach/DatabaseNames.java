@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.BooleanNode;
 import com.fasterxml.jackson.databind.node.DecimalNode;
 import com.fasterxml.jackson.databind.node.LongNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import dev.unpick.core.history.Rows;
 import dev.unpick.model.Json;
 import dev.unpick.model.Limits;
@@ -44,18 +45,20 @@ public record DatabaseNames(String service, Rows rows) {
         service + "." + shape.name(),
         page.row().key(),
         column.name(),
-        beside ? uncounted(before, column) : scaled(before, column),
-        beside ? uncounted(after, column) : scaled(after, column),
+        beside ? uncounted(before, column) : shown(before, column),
+        beside ? uncounted(after, column) : shown(after, column),
         delta);
   }
 
   /** What a number's text adds to its counter. */
   private static @Nullable JsonNode uncounted(@Nullable JsonNode text, Shape.Column column) {
     if (text == null) {
-      return scaled(LongNode.valueOf(0), column);
+      return shown(LongNode.valueOf(0), column);
     }
     BigDecimal number = CellChange.number(text.textValue());
-    return number == null || Limits.isTooLong(number) ? text : DecimalNode.valueOf(number);
+    return number == null || Limits.isTooLong(number)
+        ? shown(text, column)
+        : DecimalNode.valueOf(number);
   }
 
   /**
@@ -106,7 +109,10 @@ public record DatabaseNames(String service, Rows rows) {
     return named.table() + "." + named.field();
   }
 
-  private static @Nullable JsonNode scaled(@Nullable JsonNode value, Shape.Column column) {
+  private static @Nullable JsonNode shown(@Nullable JsonNode value, Shape.Column column) {
+    if (value != null && value.isTextual()) {
+      return TextNode.valueOf(CellChange.unmarked(value.textValue()));
+    }
     return value != null && value.isIntegralNumber() && column.scale() != null && column.scale() > 0
         ? DecimalNode.valueOf(BigDecimal.valueOf(value.longValue(), column.scale()))
         : value;

@@ -10,10 +10,9 @@ import dev.unpick.model.attach.Attached;
 import dev.unpick.model.attach.Sync;
 import dev.unpick.model.attach.Synced;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The attempts that wait for the adapter to come for them. A new leader's outbox makes them anew.
@@ -39,22 +38,20 @@ public final class StepQueue {
    * The database remembers the keys of steps that this partition has lost, and may have reversed
    * them since. So each loss gives the steps new keys, and one that is done again does no harm.
    */
-  public List<Synced.Step> take(int most, long lossFoundAt, long now) {
+  public Synced.@Nullable Step take(long lossFoundAt, long now) {
     tick(now);
-    var steps = new ArrayList<Synced.Step>();
-    while (steps.size() < most && !waiting.isEmpty()) {
-      Attempt attempt = waiting.remove();
-      fetched.put(attempt.effect(), attempt);
-      steps.add(
-          new Synced.Step(
-              attempt.effect().toString(),
-              attempt.number(),
-              outbox.views().repairOf(attempt.effect()),
-              attempt.key() + "@" + lossFoundAt,
-              attempt.verb() == Attempt.Verb.VOID,
-              Json.read(attempt.payload(), Attached.Stands.class)));
+    Attempt attempt = waiting.poll();
+    if (attempt == null) {
+      return null;
     }
-    return steps;
+    fetched.put(attempt.effect(), attempt);
+    return new Synced.Step(
+        attempt.effect().toString(),
+        attempt.number(),
+        outbox.views().repairOf(attempt.effect()),
+        attempt.key() + "@" + lossFoundAt,
+        attempt.verb() == Attempt.Verb.VOID,
+        Json.read(attempt.payload(), Attached.Stands.class));
   }
 
   /** Otherwise the outbox would wait over a minute for the steps of an adapter that has gone. */

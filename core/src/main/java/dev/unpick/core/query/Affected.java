@@ -9,6 +9,7 @@ import dev.unpick.model.Position;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.Query;
 import dev.unpick.model.api.Tally;
+import dev.unpick.model.attach.Attached;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Status;
@@ -58,7 +59,7 @@ final class Affected {
               if (touch != null
                   && (handler == null || handler.equals(touch.action().handler()))
                   && (status == null
-                      || status == touch.resolution().status()
+                      || status == statusOf(touch)
                       || (status == Status.PENDING && touch.isDraft()))) {
                 items.add(Comparison.whole(evidence).affected(touch, filter.detail()));
               }
@@ -66,11 +67,19 @@ final class Affected {
     return new Query.Effects(items, next);
   }
 
+  private Status statusOf(Touch touch) {
+    Unmet unmet = Unmet.of(evidence, touch);
+    return unmet != null ? unmet.status() : touch.resolution().status();
+  }
+
   /**
    * A listing holds statuses as they were published, and one that awaited a decision may have
    * risen.
    */
-  private static long mask(@Nullable String handler, @Nullable Status status) {
+  private long mask(@Nullable String handler, @Nullable Status status) {
+    if (Attached.is(evidence.parts.service().service())) {
+      return Cells.ALL;
+    }
     if (handler != null && status != Status.AWAITING_DECISION) {
       return Listings.bit(handler);
     }

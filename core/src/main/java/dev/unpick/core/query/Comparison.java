@@ -48,6 +48,11 @@ final class Comparison {
   }
 
   AffectedAction affected(Touch touch, boolean detail) {
+    Unmet unmet = Unmet.of(evidence, touch);
+    if (unmet != null) {
+      return new AffectedAction(
+          words.label(touch.action()), unmet.status(), null, unmet.note(), false, null, null);
+    }
     Revision resolution = touch.resolution();
     return new AffectedAction(
         words.label(touch.action()),

@@ -23,6 +23,7 @@ import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Run;
+import dev.unpick.model.history.Status;
 import dev.unpick.model.history.Write;
 import dev.unpick.model.store.Archive;
 import dev.unpick.model.store.Store;
@@ -125,13 +126,25 @@ final class Provenance {
       Write write = run.write(row);
       evidence.budget.spendOnChars(write == null ? 0 : write.values().only(mask).chars());
     }
+    Unmet unmet = Unmet.of(evidence, action);
+    List<Change> original = words.written(action.action().run(), row, mask);
     return new Version(
         words.label(action.action()),
-        words.written(action.current().write(row), mask),
-        action.revisions().isEmpty() ? null : words.written(action.action().run().write(row), mask),
+        unmet == null
+            ? words.written(action.current(), row, mask)
+            : unmet.stands() ? original : List.of(),
+        action.revisions().isEmpty() ? null : original,
         action.revisions().stream()
-            .map(each -> new Version.Mark(each.repair(), each.status()))
+            .map(each -> new Version.Mark(each.repair(), status(action, each)))
             .toList());
+  }
+
+  private Status status(Revised action, Revision revision) {
+    Unmet unmet =
+        revision.repair() == action.revisions().getLast().repair()
+            ? Unmet.of(evidence, action)
+            : null;
+    return unmet != null ? unmet.status() : revision.status();
   }
 
   Reply action(Position position) {
@@ -231,7 +244,7 @@ final class Provenance {
       repairs.add(
           new ActionRecord.Repaired(
               revision.repair(),
-              revision.status(),
+              status(revised, revision),
               revision.verdicts().word(),
               execution(revision.run())));
     }

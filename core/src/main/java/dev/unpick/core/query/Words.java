@@ -16,6 +16,7 @@ import dev.unpick.model.attach.Attached;
 import dev.unpick.model.attach.CellTable;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;
+import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Write;
 import dev.unpick.model.view.ActionLabel;
 import dev.unpick.model.view.Change;
@@ -141,6 +142,19 @@ final class Words {
   long cells(RowRef row) {
     return parts.schema().cells(row.table())
         & (isAttached(partition, row) ? ~CellTable.OWN : Cells.ALL);
+  }
+
+  /** What a run does to some cells. Only an attached row's first page says whether it exists. */
+  List<Change> written(Run run, RowRef row, long mask) {
+    List<Change> changes = written(run.write(row), mask);
+    if (!isAttached(partition, row) || Cells.has(mask, CellTable.PRESENT)) {
+      return changes;
+    }
+    RowRef first = CellTable.Page.of(CellTable.Page.parse(row.key()).row(), 0).ref();
+    var all = new ArrayList<>(written(run.write(first), Cells.bit(CellTable.PRESENT)));
+    int existence = all.size();
+    all.addAll(changes);
+    return DatabaseNames.joined(all).stream().skip(existence).toList();
   }
 
   /** What a write does to some cells, each beside the value that it replaces. */

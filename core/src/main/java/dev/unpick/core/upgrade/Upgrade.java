@@ -15,6 +15,7 @@ import java.util.List;
  */
 public final class Upgrade {
   private static final long THIRD = 3;
+  private static final long FOURTH = 4;
 
   private static final List<Conversion> FROM_FIRST =
       List.of(new EarlierCode(), new EarlierTexts(), new RevocationLists());
@@ -64,6 +65,9 @@ public final class Upgrade {
       return;
     }
     if (format == THIRD && RepairPhases.convertSome(group, staging)) {
+      return;
+    }
+    if (format == FOURTH && ReplacedRows.convertSome(staging)) {
       return;
     }
     for (Conversion conversion : BY_FORMAT.get(Math.toIntExact(format - ValueFormat.FIRST))) {

@@ -26,6 +26,9 @@ public record CellChange(
   /** Longer values are reported by a digest, and a change of one is never an add. */
   public static final int MOST_CHARS = 100;
 
+  /** No text of PostgreSQL's has it. */
+  private static final char MARK = 0;
+
   private static final Pattern FINITE = Pattern.compile("-?\\d++(\\.\\d++)?");
 
   /** What it did. */
@@ -48,6 +51,23 @@ public record CellChange(
       }
       return recast == Recast.ADDS && exact && difference(before, after) != null ? ADD : SET;
     }
+  }
+
+  /** For a digest, or a value that looks like one. Release 0.5.0 marked neither. */
+  public static String marked(String text, boolean isDigest) {
+    return text + MARK + (isDigest ? "digest" : "");
+  }
+
+  public static @Nullable String unmarked(@Nullable String value) {
+    return value == null || value.indexOf(MARK) < 0
+        ? value
+        : value.substring(0, value.indexOf(MARK));
+  }
+
+  public static boolean areSame(@Nullable String one, @Nullable String other) {
+    return Objects.equals(one, other)
+        || Objects.equals(unmarked(one), other)
+        || Objects.equals(one, unmarked(other));
   }
 
   /** Null unless both are finite numbers, and short. */

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * @param detach the journal is being removed, so no repair is to wait for it until an adapter
  *     starts
  * @param reached with outcomes: a journal that has this entry has their undos
+ * @param blocks the principals whom the database refuses, if it says so
+ * @param lostAfter the journal has lost what followed this entry. It asks for the steps that it had
+ *     confirmed since, and its outcomes say which of those stand
  */
 public record Sync(
     long journal,
@@ -31,7 +34,9 @@ public record Sync(
     int room,
     boolean anew,
     boolean detach,
-    @Nullable Mark reached) {
+    @Nullable Mark reached,
+    @Nullable List<String> blocks,
+    @Nullable Long lostAfter) {
 
   /** Not 0, at which nobody is revoked: the database may have blocks that a restore has lost. */
   public static final long NO_VERSION = -1;
@@ -60,15 +65,36 @@ public record Sync(
       List<String> receipts,
       List<RowChange> rows,
       List<RowName> parents,
-      @Nullable Long beganMicros) {}
+      @Nullable Long beganMicros,
+      @Nullable List<Alias> aliases) {}
 
-  /** What became of a {@link Synced.Step}. */
-  public record Ended(String effect, int attempt, Outcome outcome) {}
+  /**
+   * A name by which later entries' parents may mean a row that an entry has written.
+   *
+   * @param row it has cells only if its table has no key
+   */
+  public record Alias(RowName name, RowChange row) {}
+
+  /**
+   * What became of a {@link Synced.Step}.
+   *
+   * @param undo the step, if it has ended something
+   */
+  public record Ended(String effect, int attempt, Outcome outcome, Synced.@Nullable Step undo) {
+    public static Ended of(Synced.Step step, Outcome outcome) {
+      return new Ended(
+          step.effect(),
+          step.attempt(),
+          outcome,
+          step.ends() && outcome.isCarriedOut() ? step : null);
+    }
+  }
 
   public static Sync feeding(
       long journal, long enforced, List<Shape> tables, List<Entry> entries, boolean current) {
     return new Sync(
-        journal, enforced, tables, entries, current, List.of(), List.of(), 0, false, false, null);
+        journal, enforced, tables, entries, current, List.of(), List.of(), 0, false, false, null,
+        null, null);
   }
 
   /** It reports nothing. */
@@ -79,15 +105,52 @@ public record Sync(
   public static Sync undoing(
       long journal, List<Exposure> exposures, List<Ended> outcomes, int room, boolean anew) {
     return new Sync(
-        journal, 0, List.of(), List.of(), false, exposures, outcomes, room, anew, false, null);
+        journal, 0, List.of(), List.of(), false, exposures, outcomes, room, anew, false, null, null,
+        null);
+  }
+
+  public static Sync blocking(long journal, List<String> blocks) {
+    return new Sync(
+        journal,
+        NO_VERSION,
+        List.of(),
+        List.of(),
+        false,
+        List.of(),
+        List.of(),
+        0,
+        false,
+        false,
+        null,
+        blocks,
+        null);
+  }
+
+  public static Sync losing(long journal, long after, List<Ended> outcomes) {
+    return new Sync(
+        journal,
+        NO_VERSION,
+        List.of(),
+        List.of(),
+        false,
+        List.of(),
+        outcomes,
+        0,
+        false,
+        false,
+        null,
+        null,
+        after);
   }
 
   public static Sync detaching() {
-    return new Sync(0, 0, List.of(), List.of(), false, List.of(), List.of(), 0, false, true, null);
+    return new Sync(
+        0, 0, List.of(), List.of(), false, List.of(), List.of(), 0, false, true, null, null, null);
   }
 
   public Sync reaching(Mark mark) {
     return new Sync(
-        journal, enforced, tables, entries, current, exposures, outcomes, room, anew, detach, mark);
+        journal, enforced, tables, entries, current, exposures, outcomes, room, anew, detach, mark,
+        blocks, lostAfter);
   }
 }

@@ -1,0 +1,148 @@
+package dev.unpick.core.attach;
+
+import dev.unpick.core.partition.Parts;
+import dev.unpick.core.state.Register;
+import dev.unpick.model.api.Question;
+import dev.unpick.model.attach.Sync;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What only the database still knows after this partition has lost history. Its blocks stay until
+ * each is ordered again or the loss's question is closed. That question lists them, and its undos.
+ */
+public final class Aftermath {
+  private static final int MOST_UNDOS = 200;
+  private static final int ROWS_SHOWN = 3;
+
+  /**
+   * Of one loss.
+   *
+   * @param kept null until the adapter has named the database's blocks
+   * @param notes those that are yet to be listed
+   * @param knownThrough the undos up to this entry were on record
+   */
+  private record State(
+      long foundAt, @Nullable List<String> kept, List<String> notes, int undos, long knownThrough) {
+    State with(@Nullable List<String> blocks, List<String> more, int counted) {
+      var all = new ArrayList<>(notes);
+      all.addAll(more);
+      return new State(foundAt, blocks, all, counted, knownThrough);
+    }
+  }
+
+  private final Parts parts;
+  private final Register<State> stored;
+
+  public Aftermath(Parts parts) {
+    this.parts = parts;
+    stored =
+        parts
+            .staging()
+            .register(
+                Spaces.ATTACHED,
+                Tables.Attached.AFTERMATH,
+                Codec.json(State.class),
+                new State(0, List.of(), List.of(), 0, 0));
+  }
+
+  /** Comes before anything else is made of a report. */
+  public void hear(Sync sync, Sync.@Nullable Mark reached) {
+    if (stored.get().foundAt != parts.loss().foundAt()) {
+      stored.set(
+          new State(
+              parts.loss().foundAt(), null, List.of(), 0, reached == null ? 0 : reached.number()));
+    }
+    State state = stored.get();
+    if (state.kept == null && sync.blocks() != null) {
+      List<String> kept = unordered(sync.blocks());
+      List<String> notes =
+          kept.stream()
+              .map(
+                  name ->
+                      "still refuses %s, whose revocation is lost. Give it again: closing this question lifts the block"
+                          .formatted(name))
+              .toList();
+      stored.set(state.with(kept, notes, state.undos));
+    }
+  }
+
+  private List<String> unordered(List<String> names) {
+    return parts.loss().inQuestionThrough() == 0
+        ? List.of()
+        : names.stream().filter(name -> !parts.revocations().current().isBlocked(name)).toList();
+  }
+
+  /** All whom the database is to refuse. */
+  public List<String> blocked() {
+    var all = new ArrayList<>(parts.revocations().blocked());
+    all.addAll(unordered(Objects.requireNonNullElse(stored.get().kept, List.of())));
+    return all;
+  }
+
+  public void follow(Sync.Entry entry) {
+    State state = stored.get();
+    if (!entry.principal().isEmpty()
+        || entry.part() > 0
+        || entry.micros() > state.foundAt
+        || entry.number() <= state.knownThrough
+        || state.undos > MOST_UNDOS) {
+      return;
+    }
+    String rows =
+        entry.rows().stream()
+            .limit(ROWS_SHOWN)
+            .map(row -> row.table() + " " + row.key())
+            .collect(Collectors.joining("; "));
+    String note =
+        state.undos == MOST_UNDOS
+            ? "has more such undos, which are not listed"
+            : "has an undo of %s (xid %d) that is not on record%s"
+                .formatted(
+                    Instant.ofEpochMilli(entry.micros() / 1000),
+                    entry.xid(),
+                    rows.isEmpty() ? "" : ", in rows such as " + rows);
+    stored.set(state.with(state.kept, List.of(note), state.undos + 1));
+  }
+
+  public void tick() {
+    State state = stored.get();
+    List<String> kept = state.kept == null ? null : unordered(state.kept);
+    long redo = state.notes.isEmpty() ? 0 : redo();
+    for (String note : redo == 0 ? List.<String>of() : state.notes) {
+      parts
+          .questions()
+          .add(
+              new Question.Key(redo, Question.Kind.HISTORY_LOST, ""),
+              null,
+              "The database " + parts.service().name() + " " + note);
+    }
+    if (redo != 0 || !Objects.equals(kept, state.kept)) {
+      stored.set(
+          new State(
+              state.foundAt,
+              kept,
+              redo == 0 ? state.notes : List.of(),
+              state.undos,
+              state.knownThrough));
+    }
+  }
+
+  /** The repair that asks about the last loss, or 0 until that has begun here. */
+  private long redo() {
+    for (var redo : parts.loss().redone().byRepair().reversed().entrySet()) {
+      var lost = redo.getValue().byPartition().get(parts.id());
+      if (lost != null && lost.untilClock() >= parts.loss().get().untilClock()) {
+        return redo.getKey();
+      }
+    }
+    return 0;
+  }
+}

@@ -1,0 +1,78 @@
+package dev.unpick.core.attach;
+
+import dev.unpick.core.outbox.Outbox;
+import dev.unpick.core.state.Staging;
+import dev.unpick.core.state.StateTable;
+import dev.unpick.model.Json;
+import dev.unpick.model.api.Control;
+import dev.unpick.model.api.EffectId;
+import dev.unpick.model.api.OutboxCommand;
+import dev.unpick.model.attach.Attached;
+import dev.unpick.model.attach.Sync;
+import dev.unpick.model.attach.Synced;
+import dev.unpick.model.store.Tables;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The undos that the database has confirmed, and could lose in a failover or a restore. */
+public final class ConfirmedUndos {
+  private static final char TAG = Tables.Attached.CONFIRMED_UNDOS;
+  private static final int PAGE = 256;
+  private static final String LOST = "The database has lost this undo";
+
+  private record Confirmed(String place, long micros, Synced.Step step) {}
+
+  private final Outbox outbox;
+  private final StateTable<String, Confirmed> byPlace;
+
+  public ConfirmedUndos(Outbox outbox, Expiry expiry) {
+    this.outbox = outbox;
+    byPlace = expiry.table(TAG, String.class, Confirmed.class, Confirmed::micros);
+  }
+
+  public void add(Synced.Step step, Sync.Mark reached, long now) {
+    String place = prefix(step.what().journal(), reached.number()) + step.effect();
+    byPlace.put(place, new Confirmed(place, now, step));
+  }
+
+  /** Takes the adapter's word about the last page, and returns the next. */
+  public List<Synced.Step> check(Sync sync, long lostAfter, long now) {
+    var stands = new HashMap<String, Boolean>();
+    sync.outcomes()
+        .forEach(it -> stands.merge(it.effect(), it.outcome().isCarriedOut(), Boolean::logicalAnd));
+    for (Confirmed undo : after(sync.journal(), lostAfter)) {
+      Boolean kept = stands.get(undo.step.effect());
+      if (kept == null) {
+        break;
+      }
+      var effect = EffectId.parse(undo.step.effect());
+      if (!kept && outbox.views().wasLastChangedBy(effect, undo.step.repair())) {
+        var author = new Control.Author(Attached.PRINCIPAL, LOST, "");
+        String repair = Json.write(Map.of("repair", undo.step.repair()));
+        outbox.submit(
+            new OutboxCommand.Resolve(
+                author, List.of(effect), OutboxCommand.Resolution.FAILED, repair, Map.of()),
+            now);
+      }
+      byPlace.put(undo.place, null);
+    }
+    return after(sync.journal(), lostAfter).stream().map(Confirmed::step).toList();
+  }
+
+  private List<Confirmed> after(long journal, long number) {
+    return byPlace.scan(bound(journal, number + 1), bound(journal + 1, 0), PAGE).stream()
+        .map(StateTable.Found::value)
+        .toList();
+  }
+
+  /** Keys are stored as JSON. */
+  private static byte[] bound(long journal, long number) {
+    return Staging.tagged(TAG, ('"' + prefix(journal, number)).getBytes(StandardCharsets.UTF_8));
+  }
+
+  private static String prefix(long journal, long number) {
+    return "%016x%016x".formatted(journal, number);
+  }
+}
