@@ -1,6 +1,7 @@
 package dev.unpick.attach.feed;
 
 import static dev.unpick.model.attach.Sync.NO_VERSION;
+import static java.util.Objects.requireNonNull;
 
 import dev.unpick.attach.journal.Commit;
 import dev.unpick.attach.journal.Edit;
@@ -127,7 +128,8 @@ public final class Feeder {
       Sync.Entry entry =
           Entries.of(commit, new Parents(sql, packer.layouts()).of(commit), packer.layouts());
       entries.add(entry);
-      cells += entry.parents().size() + entry.via().size();
+      cells +=
+          entry.parents().size() + entry.via().size() + 2 * requireNonNull(entry.aliases()).size();
       cells += 1 + entry.rows().stream().mapToInt(row -> row.cells().size() + 1).sum();
       cells += entry.receipts().stream().mapToInt(String::length).sum() / CellChange.MOST_CHARS;
     }

@@ -8,6 +8,7 @@ import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Tables;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -76,6 +77,7 @@ class StaleSavesTest extends OnPostgres {
 
     for (int day = 0; day < Settings.defaults("test").retention().toDays() + 3; day++) {
       shop.unpick.advance(Duration.ofDays(1));
+      shop.unpick.as("ann").insert(Shop.RATES, "day" + day, Map.of());
       shop.unpick.cluster().timeline().runFor(Duration.ofSeconds(5));
     }
 

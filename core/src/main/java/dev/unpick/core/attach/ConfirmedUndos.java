@@ -27,9 +27,9 @@ public final class ConfirmedUndos {
   private final Outbox outbox;
   private final StateTable<String, Confirmed> byPlace;
 
-  public ConfirmedUndos(Outbox outbox, Expiry expiry) {
+  public ConfirmedUndos(Outbox outbox, ExpiringTables expiring) {
     this.outbox = outbox;
-    byPlace = expiry.table(TAG, String.class, Confirmed.class, Confirmed::micros);
+    byPlace = expiring.table(TAG, String.class, Confirmed.class, Confirmed::micros);
   }
 
   public void add(Synced.Step step, Sync.Mark reached, long now) {

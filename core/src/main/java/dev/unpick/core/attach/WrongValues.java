@@ -46,11 +46,12 @@ public final class WrongValues {
   private final StateTable<Held, Added> added;
   private final StateTable<Cell, Spans> spans;
 
-  public WrongValues(Expiry expiry) {
-    rows = expiry.table(Tables.Attached.UNDONE_ROWS, RowName.class, Row.class, Row::micros);
-    undone = expiry.table(Tables.Attached.UNDONE_VALUES, Held.class, Undone.class, Undone::micros);
-    added = expiry.table(Tables.Attached.ADDED_VALUES, Held.class, Added.class, Added::micros);
-    spans = expiry.table(Tables.Attached.UNDONE_SPANS, Cell.class, Spans.class, Spans::micros);
+  public WrongValues(ExpiringTables expiring) {
+    rows = expiring.table(Tables.Attached.UNDONE_ROWS, RowName.class, Row.class, Row::micros);
+    undone =
+        expiring.table(Tables.Attached.UNDONE_VALUES, Held.class, Undone.class, Undone::micros);
+    added = expiring.table(Tables.Attached.ADDED_VALUES, Held.class, Added.class, Added::micros);
+    spans = expiring.table(Tables.Attached.UNDONE_SPANS, Cell.class, Spans.class, Spans::micros);
   }
 
   @Nullable Row of(RowName row) {

@@ -1,6 +1,6 @@
 package dev.unpick.core.upgrade;
 
-import dev.unpick.core.attach.Expiry;
+import dev.unpick.core.attach.ExpiringTables;
 import dev.unpick.core.attach.WrongValues;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.Quota;
@@ -37,7 +37,7 @@ final class ReplacedRows {
     if (page.isEmpty()) {
       return false;
     }
-    var wrong = new WrongValues(new Expiry(staging));
+    var wrong = new WrongValues(new ExpiringTables(staging));
     for (Store.Entry entry : page) {
       Replaced old = CODEC.decode(entry.value());
       RowName row = CellTable.Page.parse(Keys.row(Staging.untagged(entry.key())).key()).row();

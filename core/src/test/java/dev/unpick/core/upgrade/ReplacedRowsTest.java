@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.unpick.core.attach.Expiry;
+import dev.unpick.core.attach.ExpiringTables;
 import dev.unpick.core.attach.WrongValues;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.Json;
@@ -38,7 +38,7 @@ class ReplacedRowsTest {
       staging = new Staging(store, 1, 16);
     } while (ReplacedRows.convertSome(staging));
 
-    var wrong = new WrongValues(new Expiry(staging));
+    var wrong = new WrongValues(new ExpiringTables(staging));
     var save = new CellChange("n", 1, null, CellChange.How.SET, "good", "bad", null);
     for (int key = 0; key < 2500; key++) {
       assertThat(wrong.isRestoredBy(new RowName(7, "a/" + key), save, 8)).isTrue();

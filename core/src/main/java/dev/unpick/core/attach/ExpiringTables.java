@@ -15,7 +15,7 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Tables whose entries go once the history of their time has. One pass a day looks for those. */
-public final class Expiry {
+public final class ExpiringTables {
   private static final long PERIOD_MICROS = TimeUnit.DAYS.toMicros(1);
   private static final int ENTRIES_PER_TICK = 512;
 
@@ -41,7 +41,7 @@ public final class Expiry {
   private int table;
   private byte @Nullable [] next;
 
-  public Expiry(Staging staging) {
+  public ExpiringTables(Staging staging) {
     this.staging = staging;
     sweptAt = staging.register(Spaces.ATTACHED, Tables.Attached.SWEPT_AT, Codec.NUMBER, 0L);
   }
