@@ -1,25 +1,15 @@
 package dev.unpick.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.unpick.client.Operator;
-import dev.unpick.client.UnpickClient;
-import dev.unpick.client.wire.ClusterStatus;
-import dev.unpick.core.topology.NodeReport;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Json;
-import dev.unpick.model.topology.ClusterTopology;
-import dev.unpick.model.topology.Rollout;
 import dev.unpick.node.auth.Role;
 import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.ClusterFile;
 import dev.unpick.node.config.Fingerprint;
-import dev.unpick.node.config.NodeSpec;
-import dev.unpick.node.deploy.LocalRollout;
-import dev.unpick.node.deploy.Uploader;
 import dev.unpick.node.services.KeptCode;
 import dev.unpick.node.services.ServiceJar;
 import dev.unpick.sdk.Declaration;
@@ -31,16 +21,11 @@ import dev.unpick.sdk.ServiceProvider;
 import dev.unpick.sdk.Table;
 import dev.unpick.storage.file.Folders;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.IntFunction;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -73,9 +58,10 @@ class KeptCodeTest {
                     .insert()
                     .set(amount, plain + (plain < 1000 ? fee : 0));
               });
-      return List.of(
-          Service.named("shop").tables(items).build(),
-          Service.named("sales").tables(quotes).handler(quote).build());
+      Service shop = Service.named("shop").tables(items).build();
+      return settings.containsKey("shopOnly")
+          ? List.of(shop)
+          : List.of(shop, Service.named("sales").tables(quotes).handler(quote).build());
     }
   }
 
@@ -105,23 +91,25 @@ class KeptCodeTest {
 
   @BeforeEach
   void buildTheClasses() throws IOException {
-    build(Fees.class);
+    build(folder, Fees.class);
   }
 
-  private void build(Class<?> provider) throws IOException {
+  static void build(Path folder, Class<?> provider) throws IOException {
     var types = new ArrayList<Class<?>>(List.of(KeptCodeTest.class, provider));
     types.addAll(List.of(provider.getDeclaredClasses()));
     for (Class<?> type : types) {
       String name = type.getName().replace('.', '/') + ".class";
       try (var in = type.getClassLoader().getResourceAsStream(name)) {
-        save(name, in.readAllBytes());
+        save(folder, name, in.readAllBytes());
       }
     }
     save(
-        "META-INF/services/" + ServiceProvider.class.getName(), provider.getName().getBytes(UTF_8));
+        folder,
+        "META-INF/services/" + ServiceProvider.class.getName(),
+        provider.getName().getBytes(UTF_8));
   }
 
-  private void save(String name, byte[] bytes) throws IOException {
+  static void save(Path folder, String name, byte[] bytes) throws IOException {
     Path file = folder.resolve("classes").resolve(name);
     Files.createDirectories(file.getParent());
     Files.write(file, bytes);
@@ -133,7 +121,7 @@ class KeptCodeTest {
     return shop.start(ServiceJar.loadAll(shop.cluster.jars()));
   }
 
-  private static String post(ShopCluster shop, String principal, String path, String body)
+  static String post(ShopCluster shop, String principal, String path, String body)
       throws Exception {
     String token = shop.token(principal, Role.OPERATOR);
     while (true) {
@@ -152,12 +140,12 @@ class KeptCodeTest {
     }
   }
 
-  private static void quote(ShopCluster shop, String id) throws Exception {
+  static void quote(ShopCluster shop, String id) throws Exception {
     post(
         shop, "ann", "invoke", "{'service':'sales','handler':'quote','input':{'id':'" + id + "'}}");
   }
 
-  private static long amount(ShopCluster shop, String id) throws Exception {
+  static long amount(ShopCluster shop, String id) throws Exception {
     String row =
         post(shop, "ann", "get", "{'service':'sales','table':'quotes','key':'" + id + "'}");
     return Json.MAPPER.readTree(row).at("/fields/amount").asLong();
@@ -239,7 +227,7 @@ class KeptCodeTest {
   }
 
   private ShopCluster startPayments(String key) throws IOException {
-    build(Payments.class);
+    build(folder, Payments.class);
     var shop = new ShopCluster(folder, 1, "jars: [{path: classes, settings: {key: " + key + "}}]");
     return shop.startFromJars();
   }
@@ -247,7 +235,7 @@ class KeptCodeTest {
   @Test
   void aNodeRunsOnThoughItsJarIsOverwritten() throws Exception {
     try (var shop = startPayments("payer")) {
-      save(Payments.Paid.class.getName().replace('.', '/') + ".class", new byte[0]);
+      save(folder, Payments.Paid.class.getName().replace('.', '/') + ".class", new byte[0]);
 
       assertThat(
               post(
@@ -312,7 +300,7 @@ class KeptCodeTest {
 
   @Test
   void aHandlerIsInternalOnceItsReleaseIsActive_andARetryStillGetsItsAnswer() throws Exception {
-    build(Payments.class);
+    build(folder, Payments.class);
     String jars = "jars: [{path: classes, settings: {key: payer}}]";
     try (var shop = new ShopCluster(folder, 3, jars).startFromJars()) {
       Path file = shop.cluster.file();
@@ -343,170 +331,5 @@ class KeptCodeTest {
               .statusCode();
     } while (status == 503);
     return status;
-  }
-
-  @Test
-  void aDeploymentAddsAServiceToNodesWhoseFilesLackIt_andToOneThatLosesItsDisk() throws Exception {
-    var nodes = new HashMap<String, RestartingNode>();
-    try (var shop =
-        new ShopCluster(
-            folder,
-            3,
-            "jars: [{path: classes, settings: {fee: '0'}}]",
-            "services: [{name: shop}]")) {
-      Path file = shop.cluster.file();
-      for (NodeSpec node : shop.cluster.nodes()) {
-        nodes.put(node.name(), run(file, node.name()));
-      }
-      post(
-          shop,
-          "ann",
-          "insert",
-          "{'service':'shop','table':'items','key':'tea','fields':{'price':400}}");
-      String next =
-          Files.readString(file)
-              .replace("'0'", "'50'")
-              .replace("{name: shop}", "{name: shop}, {name: sales}");
-      try (UnpickClient client = shop.client()) {
-        Operator operator = client.operator(shop.token("olga", Role.OPERATOR));
-        Uploader.deploy(
-            ClusterFile.read(Files.writeString(folder.resolve("next.yaml"), next)),
-            operator,
-            "Add sales");
-        awaitDeployment(operator);
-
-        requireNonNull(nodes.get("n1")).close();
-        Folders.delete(shop.cluster.nodeOrThrow("n1").data());
-        nodes.put("n1", run(file, "n1"));
-        awaitDeployment(operator);
-        quote(shop, "new");
-        assertThat(amount(shop, "new")).isEqualTo(450);
-
-        assertThatThrownBy(() -> Uploader.deploy(shop.cluster, operator, "Drop sales"))
-            .hasMessageContaining("services may only be added");
-      }
-    } finally {
-      nodes.values().parallelStream().forEach(RestartingNode::close);
-    }
-  }
-
-  private static RestartingNode run(Path file, String name) throws IOException {
-    var node = new RestartingNode(file, name, false);
-    Thread.ofPlatform()
-        .daemon()
-        .start(
-            () -> {
-              try {
-                node.run();
-              } catch (IOException e) {
-                throw new UncheckedIOException(e);
-              }
-            });
-    return node;
-  }
-
-  private static void awaitDeployment(Operator operator) throws InterruptedException {
-    for (ClusterStatus status = operator.status().join();
-        !status.allLed()
-            || status.groups().size() < 3
-            || status.groups().stream().anyMatch(it -> !it.troubles().isEmpty());
-        status = operator.status().join()) {
-      Thread.sleep(100);
-    }
-  }
-
-  @Test
-  void aMachinesOwnFilesWinOnceTheyChange_andTheDeploymentIsThenWithdrawn() throws Exception {
-    try (var shop = new ShopCluster(folder, 1, "jars: [{path: classes, settings: {fee: '0'}}]")) {
-      Cluster own = shop.cluster;
-      NodeSpec node = own.nodeOrThrow("n1");
-      IntFunction<Cluster> withFee =
-          fee ->
-              ClusterFile.parse(
-                  own.file(), own.source().replace("\"0\"", "\"" + fee + "\"").getBytes(UTF_8));
-      Rollout rollout = rolloutOfAFee(own, node);
-
-      new LocalRollout(own, node).keepUp(ClusterTopology.NONE.withRollout(rollout), () -> {});
-      assertThat(Fingerprint.of(new LocalRollout(own, node).started().jars()))
-          .isEqualTo(rollout.release());
-
-      String mail =
-          "\nconnectors: {post: {type: smtp, host: localhost, port: 1, from: a@example.com}}\n";
-      Cluster halfEdited =
-          ClusterFile.parse(own.file(), (Files.readString(own.file()) + mail).getBytes(UTF_8));
-      assertThatThrownBy(() -> new LocalRollout(halfEdited, node))
-          .hasMessageContaining("jars from before");
-
-      Cluster edited = withFee.apply(70);
-      var later = new LocalRollout(edited, node);
-      later.keepUp(ClusterTopology.NONE.withRollout(rollout), () -> {});
-      assertThat(later.code().stage()).isEqualTo(NodeReport.Stage.OVERRIDDEN);
-      later.keepUp(ClusterTopology.NONE, () -> {});
-      assertThat(later.started()).isEqualTo(edited);
-      assertThat(new LocalRollout(own, node).started()).isEqualTo(own);
-    }
-  }
-
-  @Test
-  void aCopyOfTheDeployedFileDoesNotBringTheOldJarBack() throws Exception {
-    try (var shop = new ShopCluster(folder, 1, "jars: [{path: classes, settings: {fee: '0'}}]")) {
-      NodeSpec node = shop.cluster.nodeOrThrow("n1");
-      save("added", new byte[1]);
-      Rollout rollout = rolloutOfAFee(shop.cluster, node);
-      Files.delete(folder.resolve("classes/added"));
-      new LocalRollout(shop.cluster, node)
-          .keepUp(ClusterTopology.NONE.withRollout(rollout), () -> {});
-
-      Cluster copied = ClusterFile.parse(shop.cluster.file(), rollout.file().getBytes(UTF_8));
-
-      Files.createFile(folder.resolve("new.jar"));
-      String longer =
-          Files.readString(shop.cluster.file())
-              .replace("jars: [", "jars: [{path: new.jar, settings: {a: b}}, ");
-      Cluster shifted = ClusterFile.parse(shop.cluster.file(), longer.getBytes(UTF_8));
-
-      assertThatThrownBy(() -> new LocalRollout(shifted, node))
-          .hasMessageContaining("still has the jar with");
-      assertThatThrownBy(() -> new LocalRollout(copied, node))
-          .hasMessageContaining("still has the jar with");
-    }
-  }
-
-  @Test
-  void aNodeDoesNotStartWithWhatItHasOnlyChecked() throws Exception {
-    try (var shop = new ShopCluster(folder, 1, "jars: [{path: classes, settings: {fee: '0'}}]")) {
-      NodeSpec node = shop.cluster.nodeOrThrow("n1");
-      var proposal = new ClusterTopology.Proposal(rolloutOfAFee(shop.cluster, node), Map.of());
-      var local = new LocalRollout(shop.cluster, node);
-
-      local.keepUp(ClusterTopology.NONE.withProposal(proposal), () -> {});
-
-      assertThat(local.code().stage()).isEqualTo(NodeReport.Stage.READY);
-      assertThat(new LocalRollout(shop.cluster, node).started()).isEqualTo(shop.cluster);
-    }
-  }
-
-  @Test
-  void aNodeThatMissedADeploymentRestartsOutOfTurn() throws Exception {
-    try (var shop = new ShopCluster(folder, 1, "jars: [{path: classes, settings: {fee: '0'}}]")) {
-      NodeSpec node = shop.cluster.nodeOrThrow("n1");
-      var topology = ClusterTopology.NONE.withRollout(rolloutOfAFee(shop.cluster, node));
-      var local = new LocalRollout(shop.cluster, node);
-
-      local.keepUp(topology, () -> {});
-
-      assertThat(local.hasMissed(topology)).isTrue();
-      assertThat(CompletableFuture.runAsync(local::awaitRestart))
-          .succeedsWithin(Duration.ofMinutes(1));
-      assertThat(new LocalRollout(shop.cluster, node).hasMissed(topology)).isFalse();
-    }
-  }
-
-  private static Rollout rolloutOfAFee(Cluster own, NodeSpec node) throws IOException {
-    Cluster deployed =
-        ClusterFile.parse(own.file(), own.source().replace("\"0\"", "\"50\"").getBytes(UTF_8));
-    long release = Fingerprint.of(deployed.jars());
-    new KeptCode(node.data()).store(release, KeptCode.pack(release, deployed.jars()));
-    return new Rollout(1, release, deployed.source());
   }
 }

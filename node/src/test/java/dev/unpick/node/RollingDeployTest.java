@@ -1,15 +1,10 @@
 package dev.unpick.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.unpick.node.auth.Role;
-import dev.unpick.node.config.ClusterFile;
-import dev.unpick.node.config.LayoutRecord;
-import dev.unpick.node.config.TopologyCache;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
-import dev.unpick.testsupport.KnownBug;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -97,28 +92,6 @@ class RollingDeployTest {
       assertThat(shop.send(token, "POST", "/v1/batch", request.replace('\'', '"')).body())
           .as(request)
           .contains("urn:unpick:problem:" + problem);
-    }
-  }
-
-  @Test
-  void aServiceThatNeverStartedCanBeDroppedAgain() throws Exception {
-    try (var shop = new ShopCluster(folder, 3, "").start()) {
-      Path data = shop.cluster.nodeOrThrow("n3").data();
-      StoredCluster.await("the topology", () -> !TopologyCache.read(data).groups().isEmpty());
-      Path file = shop.cluster.file();
-      String first = Files.readString(file);
-      Files.writeString(file, first.replace("{name: sales}", "{name: sales}, {name: returns}"));
-      var services = new ArrayList<>(Shop.SERVICES);
-      services.add(Service.named("returns").build());
-      shop.restart("n3", services);
-
-      Files.writeString(file, first);
-      var earlier = ClusterFile.read(file);
-
-      KnownBug.stillBreaks(
-          () ->
-              assertThatCode(() -> LayoutRecord.verify(earlier, earlier.nodeOrThrow("n3")))
-                  .doesNotThrowAnyException());
     }
   }
 }

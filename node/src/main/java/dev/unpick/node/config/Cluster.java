@@ -53,9 +53,16 @@ public record Cluster(
   }
 
   /** Nodes store it, and earlier releases stored no {@code attached}. So false is null. */
-  public record ServiceSpec(String name, int partitions, @Nullable Boolean attached) {
+  public record ServiceSpec(
+      String name, int partitions, @Nullable Boolean attached, @Nullable Boolean rolledBack) {
     public ServiceSpec {
       attached = Boolean.TRUE.equals(attached) ? attached : null;
+      rolledBack = Boolean.TRUE.equals(rolledBack) ? rolledBack : null;
+    }
+
+    /** What decides where its data lies. */
+    ServiceSpec layout() {
+      return new ServiceSpec(name, partitions, attached, null);
     }
   }
 
@@ -158,6 +165,9 @@ public record Cluster(
           spec.attached() != null
               ? List.of(Attached.service(spec.name()))
               : provided.stream().filter(service -> service.name().equals(spec.name())).toList();
+      if (matches.isEmpty() && spec.rolledBack() != null) {
+        matches = List.of(Service.named(spec.name()).build());
+      }
       if (matches.size() != 1) {
         throw new IllegalArgumentException(
             "%s: exactly one jar must provide the service %s. The jars provide: %s"

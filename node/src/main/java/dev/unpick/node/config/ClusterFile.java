@@ -103,7 +103,8 @@ public final class ClusterFile {
                         new Cluster.ServiceSpec(
                             service.name(),
                             partitions(document, service),
-                            Boolean.TRUE.equals(service.attached())))
+                            service.attached(),
+                            service.rolledBack()))
                 .toList(),
             nodes,
             groups,

@@ -9,6 +9,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.client.wire.Orders;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /** Makes one machine's cluster file out of another's. */
 public final class DerivedFiles {
@@ -79,6 +81,35 @@ public final class DerivedFiles {
     }
     copy(deployed, file, "jars", "services", "partitions", "connectors");
     return ClusterFile.parse(own.file(), PlainYaml.write(file).getBytes(UTF_8));
+  }
+
+  /**
+   * A file to deploy, with the services of the last one that it leaves out and that never ran. Some
+   * node may have started with such a service, and a node that is down may yet found it. So it
+   * keeps its partitions' numbers, and needs no code.
+   *
+   * @param hasRun by a group's number
+   */
+  public static String withRolledBack(String source, Cluster last, IntPredicate hasRun) {
+    ObjectNode file = PlainYaml.tree(source);
+    ArrayNode services = file.withArrayProperty("services");
+    JsonNode earlier = PlainYaml.tree(last.source()).path("services");
+    int firstGroup = 1;
+    for (int index = 0; index < last.services().size(); index++) {
+      Cluster.ServiceSpec spec = last.services().get(index);
+      IntStream groups = IntStream.range(firstGroup, firstGroup + spec.partitions());
+      firstGroup += spec.partitions();
+      if (services.valueStream().noneMatch(it -> it.path("name").asText().equals(spec.name()))
+          && (spec.rolledBack() != null || groups.noneMatch(hasRun))) {
+        services.insert(
+            index,
+            ((ObjectNode) earlier.get(index))
+                .retain("name", "attached", "nodes", "placement")
+                .put("partitions", spec.partitions())
+                .put("rolledBack", true));
+      }
+    }
+    return PlainYaml.write(file);
   }
 
   private static void copy(JsonNode from, ObjectNode to, String... keys) {

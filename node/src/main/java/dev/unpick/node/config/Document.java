@@ -33,6 +33,7 @@ record Document(
       String name,
       @Nullable Integer partitions,
       @Nullable Boolean attached,
+      @Nullable Boolean rolledBack,
       @Nullable List<String> nodes,
       @Nullable List<List<String>> placement,
       @Nullable List<String> writes,

@@ -223,11 +223,19 @@ public record LayoutRecord(
   /** Throws an {@link IllegalArgumentException} if a file would renumber partitions. */
   public void checkServices(Cluster next) {
     check(
-        next.services().size() >= services.size()
-            && next.services().subList(0, services.size()).equals(services),
+        next.services().stream()
+            .limit(services.size())
+            .map(Cluster.ServiceSpec::layout)
+            .toList()
+            .equals(services.stream().map(Cluster.ServiceSpec::layout).toList()),
         "services may only be added at the end, and their partitions cannot change. They were: %s",
         services.stream()
-            .map(it -> it.name() + " (" + it.partitions() + ")")
+            .map(
+                it ->
+                    it.name()
+                        + " ("
+                        + it.partitions()
+                        + (it.rolledBack() == null ? ")" : ", with `rolledBack: true`)"))
             .collect(joining(", ")));
   }
 

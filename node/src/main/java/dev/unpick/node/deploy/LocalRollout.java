@@ -86,6 +86,12 @@ public final class LocalRollout {
     return rollout == null ? own : AcceptedRollout.over(own, rollout, self.data());
   }
 
+  /** The machine's file with the last rollout, which this node may have yet to run. */
+  public Cluster deployedIn(ClusterTopology topology) {
+    Rollout rollout = topology.rollout();
+    return rollout == null ? file() : AcceptedRollout.over(own, rollout, self.data());
+  }
+
   public NodeReport.Code code() {
     return code;
   }

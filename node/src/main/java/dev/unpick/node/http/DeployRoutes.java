@@ -9,6 +9,7 @@ import dev.unpick.model.topology.ClusterTopology;
 import dev.unpick.model.topology.Rollout;
 import dev.unpick.node.auth.PeerProof;
 import dev.unpick.node.auth.Permission;
+import dev.unpick.node.config.DerivedFiles;
 import dev.unpick.node.services.KeptCode;
 import dev.unpick.node.topology.KeyedOrder;
 import dev.unpick.node.topology.LocalTopology;
@@ -73,17 +74,19 @@ final class DeployRoutes {
     new KeyedOrder(
             topology, exchange.author(order.reason()), "deploy " + order.release() + order.file())
         .carryOut(
-            _ -> {
-              var proposal = new ClusterTopology.Proposal(checked(exchange, order), Map.of());
+            latest -> {
+              String file =
+                  DerivedFiles.withRolledBack(
+                      order.file(), agent.rollout().deployedIn(latest), topology::hasRun);
+              var proposal = new ClusterTopology.Proposal(checked(exchange, order, file), Map.of());
               return it -> it.withProposal(proposal);
             });
     return new NodeListing(agent).list();
   }
 
-  private Rollout checked(Exchange exchange, Orders.Deploy order) throws IOException {
+  private Rollout checked(Exchange exchange, Orders.Deploy order, String file) throws IOException {
     var rollout =
-        new Rollout(
-            ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE), order.release(), order.file());
+        new Rollout(ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE), order.release(), file);
 
     Path upload = uploadOf(order.release());
     boolean isKept = kept.isSound(order.release());

@@ -140,4 +140,7 @@ public interface Groups extends AutoCloseable {
 
   /** Whether this node may have missed a deployment, so that its services are not the cluster's. */
   boolean isBehind();
+
+  /** Whether this node knows that the group has been founded, or cannot rule that out. */
+  boolean hasRun(int group);
 }

@@ -1,0 +1,275 @@
+package dev.unpick.node;
+
+import static dev.unpick.node.KeptCodeTest.amount;
+import static dev.unpick.node.KeptCodeTest.build;
+import static dev.unpick.node.KeptCodeTest.post;
+import static dev.unpick.node.KeptCodeTest.quote;
+import static dev.unpick.node.KeptCodeTest.save;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.unpick.client.Operator;
+import dev.unpick.client.UnpickClient;
+import dev.unpick.client.wire.ClusterStatus;
+import dev.unpick.core.topology.NodeReport;
+import dev.unpick.model.topology.ClusterTopology;
+import dev.unpick.model.topology.Rollout;
+import dev.unpick.node.auth.Role;
+import dev.unpick.node.config.Cluster;
+import dev.unpick.node.config.ClusterFile;
+import dev.unpick.node.config.Fingerprint;
+import dev.unpick.node.config.NodeSpec;
+import dev.unpick.node.deploy.LocalRollout;
+import dev.unpick.node.deploy.Uploader;
+import dev.unpick.node.services.KeptCode;
+import dev.unpick.storage.file.Folders;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** How nodes take up what `unpick deploy` has sent. */
+@Timeout(300)
+class RolloutTest {
+  private static final String TEA =
+      "{'service':'shop','table':'items','key':'tea','fields':{'price':400}}";
+
+  @TempDir Path folder;
+
+  @BeforeEach
+  void buildTheClasses() throws IOException {
+    build(folder, KeptCodeTest.Fees.class);
+  }
+
+  @Test
+  void aDeploymentAddsAServiceToNodesWhoseFilesLackIt_andToOneThatLosesItsDisk() throws Exception {
+    var nodes = new HashMap<String, RestartingNode>();
+    try (var shop =
+        new ShopCluster(
+            folder,
+            3,
+            "jars: [{path: classes, settings: {fee: '0'}}]",
+            "services: [{name: shop}]")) {
+      Path file = shop.cluster.file();
+      for (NodeSpec node : shop.cluster.nodes()) {
+        nodes.put(node.name(), run(file, node.name()));
+      }
+      post(shop, "ann", "insert", TEA);
+      String next =
+          Files.readString(file)
+              .replace("'0'", "'50'")
+              .replace("{name: shop}", "{name: shop}, {name: sales}");
+      try (UnpickClient client = shop.client()) {
+        Operator operator = client.operator(shop.token("olga", Role.OPERATOR));
+        Uploader.deploy(
+            ClusterFile.read(Files.writeString(folder.resolve("next.yaml"), next)),
+            operator,
+            "Add sales");
+        awaitDeployment(operator);
+
+        requireNonNull(nodes.get("n1")).close();
+        Folders.delete(shop.cluster.nodeOrThrow("n1").data());
+        nodes.put("n1", run(file, "n1"));
+        awaitDeployment(operator);
+        quote(shop, "new");
+        assertThat(amount(shop, "new")).isEqualTo(450);
+
+        assertThatThrownBy(() -> Uploader.deploy(shop.cluster, operator, "Drop sales"))
+            .hasMessageContaining("services may only be added");
+      }
+    } finally {
+      nodes.values().parallelStream().forEach(RestartingNode::close);
+    }
+  }
+
+  /** Only n1 obeys the order to restart, so the new service is not founded. */
+  @Test
+  void aDeploymentWhoseNewServiceNeverStartedIsRolledBack_andMadeAgain() throws Exception {
+    var nodes = new ArrayList<RestartingNode>();
+    try (var shop =
+        new ShopCluster(
+            folder,
+            3,
+            "jars: [{path: classes, settings: {fee: '0', shopOnly: 'yes'}}]",
+            "services: [{name: shop}]")) {
+      Path file = shop.cluster.file();
+      String withSales =
+          Files.readString(file)
+              .replace(", shopOnly: 'yes'", "")
+              .replace("{name: shop}", "{name: shop}, {name: sales}");
+      Cluster next = ClusterFile.parse(file, withSales.getBytes(UTF_8));
+      nodes.add(run(file, "n1"));
+      try (var _ = Node.startFromJars(shop.cluster, "n2", () -> {});
+          var _ = Node.startFromJars(shop.cluster, "n3", () -> {})) {
+        post(shop, "ann", "insert", TEA);
+        deploy(shop, next);
+        Path data = shop.cluster.nodeOrThrow("n1").data();
+        while (LayoutRecord.readFrom(data).services().size() < 2) {
+          Thread.sleep(100);
+        }
+
+        deploy(shop, shop.cluster);
+      }
+
+      nodes.addAll(List.of(run(file, "n2"), run(file, "n3")));
+      awaitRelease(shop, shop.cluster);
+      deploy(shop, shop.cluster);
+      deploy(shop, next);
+      awaitRelease(shop, next);
+      quote(shop, "new");
+      assertThat(amount(shop, "new")).isEqualTo(400);
+    } finally {
+      nodes.parallelStream().forEach(RestartingNode::close);
+    }
+  }
+
+  private static void deploy(ShopCluster shop, Cluster file) throws IOException {
+    try (UnpickClient client = shop.client()) {
+      Uploader.deploy(file, client.operator(shop.token("olga", Role.OPERATOR)), "Test");
+    }
+  }
+
+  private static void awaitRelease(ShopCluster shop, Cluster file) throws Exception {
+    for (NodeSpec node : file.nodes()) {
+      while (new KeptCode(node.data()).unchanged(file.jars()).isEmpty()) {
+        Thread.sleep(100);
+      }
+    }
+    try (UnpickClient client = shop.client()) {
+      awaitDeployment(client.operator(shop.token("olga", Role.OPERATOR)));
+    }
+  }
+
+  private static RestartingNode run(Path file, String name) throws IOException {
+    var node = new RestartingNode(file, name, false);
+    Thread.ofPlatform()
+        .daemon()
+        .start(
+            () -> {
+              try {
+                node.run();
+              } catch (IOException e) {
+                throw new UncheckedIOException(e);
+              }
+            });
+    return node;
+  }
+
+  private static void awaitDeployment(Operator operator) throws InterruptedException {
+    for (ClusterStatus status = operator.status().join();
+        !status.allLed()
+            || status.groups().size() < 3
+            || status.groups().stream().anyMatch(it -> !it.troubles().isEmpty());
+        status = operator.status().join()) {
+      Thread.sleep(100);
+    }
+  }
+
+  @Test
+  void aMachinesOwnFilesWinOnceTheyChange_andTheDeploymentIsThenWithdrawn() throws Exception {
+    try (var shop = new ShopCluster(folder, 1, "jars: [{path: classes, settings: {fee: '0'}}]")) {
+      Cluster own = shop.cluster;
+      NodeSpec node = own.nodeOrThrow("n1");
+      IntFunction<Cluster> withFee =
+          fee ->
+              ClusterFile.parse(
+                  own.file(), own.source().replace("\"0\"", "\"" + fee + "\"").getBytes(UTF_8));
+      Rollout rollout = rolloutOfAFee(own, node);
+
+      new LocalRollout(own, node).keepUp(ClusterTopology.NONE.withRollout(rollout), () -> {});
+      assertThat(Fingerprint.of(new LocalRollout(own, node).started().jars()))
+          .isEqualTo(rollout.release());
+
+      String mail =
+          "\nconnectors: {post: {type: smtp, host: localhost, port: 1, from: a@example.com}}\n";
+      Cluster halfEdited =
+          ClusterFile.parse(own.file(), (Files.readString(own.file()) + mail).getBytes(UTF_8));
+      assertThatThrownBy(() -> new LocalRollout(halfEdited, node))
+          .hasMessageContaining("jars from before");
+
+      Cluster edited = withFee.apply(70);
+      var later = new LocalRollout(edited, node);
+      later.keepUp(ClusterTopology.NONE.withRollout(rollout), () -> {});
+      assertThat(later.code().stage()).isEqualTo(NodeReport.Stage.OVERRIDDEN);
+      later.keepUp(ClusterTopology.NONE, () -> {});
+      assertThat(later.started()).isEqualTo(edited);
+      assertThat(new LocalRollout(own, node).started()).isEqualTo(own);
+    }
+  }
+
+  @Test
+  void aCopyOfTheDeployedFileDoesNotBringTheOldJarBack() throws Exception {
+    try (var shop = new ShopCluster(folder, 1, "jars: [{path: classes, settings: {fee: '0'}}]")) {
+      NodeSpec node = shop.cluster.nodeOrThrow("n1");
+      save(folder, "added", new byte[1]);
+      Rollout rollout = rolloutOfAFee(shop.cluster, node);
+      Files.delete(folder.resolve("classes/added"));
+      new LocalRollout(shop.cluster, node)
+          .keepUp(ClusterTopology.NONE.withRollout(rollout), () -> {});
+
+      Cluster copied = ClusterFile.parse(shop.cluster.file(), rollout.file().getBytes(UTF_8));
+
+      Files.createFile(folder.resolve("new.jar"));
+      String longer =
+          Files.readString(shop.cluster.file())
+              .replace("jars: [", "jars: [{path: new.jar, settings: {a: b}}, ");
+      Cluster shifted = ClusterFile.parse(shop.cluster.file(), longer.getBytes(UTF_8));
+
+      assertThatThrownBy(() -> new LocalRollout(shifted, node))
+          .hasMessageContaining("still has the jar with");
+      assertThatThrownBy(() -> new LocalRollout(copied, node))
+          .hasMessageContaining("still has the jar with");
+    }
+  }
+
+  @Test
+  void aNodeDoesNotStartWithWhatItHasOnlyChecked() throws Exception {
+    try (var shop = new ShopCluster(folder, 1, "jars: [{path: classes, settings: {fee: '0'}}]")) {
+      NodeSpec node = shop.cluster.nodeOrThrow("n1");
+      var proposal = new ClusterTopology.Proposal(rolloutOfAFee(shop.cluster, node), Map.of());
+      var local = new LocalRollout(shop.cluster, node);
+
+      local.keepUp(ClusterTopology.NONE.withProposal(proposal), () -> {});
+
+      assertThat(local.code().stage()).isEqualTo(NodeReport.Stage.READY);
+      assertThat(new LocalRollout(shop.cluster, node).started()).isEqualTo(shop.cluster);
+    }
+  }
+
+  @Test
+  void aNodeThatMissedADeploymentRestartsOutOfTurn() throws Exception {
+    try (var shop = new ShopCluster(folder, 1, "jars: [{path: classes, settings: {fee: '0'}}]")) {
+      NodeSpec node = shop.cluster.nodeOrThrow("n1");
+      var topology = ClusterTopology.NONE.withRollout(rolloutOfAFee(shop.cluster, node));
+      var local = new LocalRollout(shop.cluster, node);
+
+      local.keepUp(topology, () -> {});
+
+      assertThat(local.hasMissed(topology)).isTrue();
+      assertThat(CompletableFuture.runAsync(local::awaitRestart))
+          .succeedsWithin(Duration.ofMinutes(1));
+      assertThat(new LocalRollout(shop.cluster, node).hasMissed(topology)).isFalse();
+    }
+  }
+
+  private static Rollout rolloutOfAFee(Cluster own, NodeSpec node) throws IOException {
+    Cluster deployed =
+        ClusterFile.parse(own.file(), own.source().replace("\"0\"", "\"50\"").getBytes(UTF_8));
+    long release = Fingerprint.of(deployed.jars());
+    new KeptCode(node.data()).store(release, KeptCode.pack(release, deployed.jars()));
+    return new Rollout(1, release, deployed.source());
+  }
+}
