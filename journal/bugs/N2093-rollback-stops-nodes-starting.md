@@ -3,4 +3,4 @@
 - **Found by.** An outside check of the fixes, by a model.
 - **How it showed, and cause.** A fix for N1012 accepted the rollback as the service had never run. A node that came back then founded it, and the others' saved deployment no longer fitted.
 - **Fix.** That fix was undone. No release had it.
-- **Test.** `RollingDeployTest.aServiceThatNeverStartedCanBeDroppedAgain` fails if such a rollback is accepted.
+- **Test.** `RolloutTest.aDeploymentWhoseNewServiceNeverStartedIsRolledBack_andMadeAgain`.

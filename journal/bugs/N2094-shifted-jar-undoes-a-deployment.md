@@ -3,4 +3,4 @@
 - **Found by.** An outside check of the fixes, by a model.
 - **How it showed, and cause.** The check for N1007 compared jars by their places in the list.
 - **Fix.** It compares them by their contents.
-- **Test.** `KeptCodeTest.aCopyOfTheDeployedFileDoesNotBringTheOldJarBack`.
+- **Test.** `RolloutTest.aCopyOfTheDeployedFileDoesNotBringTheOldJarBack`.

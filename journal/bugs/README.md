@@ -668,3 +668,8 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2113: A trigger that stamps a foreign key turned an add into a set](N2113-stamped-foreign-key.md)
 - [N2114: An inch mark in a header made `import` trim spaces](N2114-inch-mark.md)
 - [N2115: A resume just after the nodes started was acknowledged, and did nothing](N2115-early-resume-is-forgotten.md)
+- [N2116: A new disk brought back a deployment that the machines' files had replaced](N2116-new-disk-revives-a-deployment.md)
+- [N2117: A stale cluster file undid a deployment on the machine that had made it](N2117-deploying-machine-goes-back.md)
+- [N2118: Nodes that a resume had left out brought an old deployment back](N2118-returning-nodes-bring-an-old-topology.md)
+- [N2119: A node that was away for a deployment sent effects to the replaced provider](N2119-returning-node-leads-too-soon.md)
+- [N2120: A group waited for a dead node that no resume could name](N2120-resume-cannot-name-a-bystander.md)

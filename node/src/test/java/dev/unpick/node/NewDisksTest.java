@@ -11,6 +11,8 @@ import dev.unpick.node.auth.Role;
 import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.LayoutRecord;
 import dev.unpick.node.config.NodeSpec;
+import dev.unpick.node.config.TopologyCache;
+import dev.unpick.replication.disk.Mark;
 import dev.unpick.storage.file.Folders;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
@@ -102,6 +104,41 @@ class NewDisksTest {
       assertThat(sell(shop.onceHealthy())).isOne();
       assertThat(shop.awaitAnswer(0, "/v1/repairs", "repairs")).contains("[]");
       assertThat(order(shop, "found", "").body()).contains("founded already");
+    }
+  }
+
+  @Test
+  void aResumeCanNameADeadNodeThatHoldsNoReplica() throws Exception {
+    String layout =
+        """
+        coordinator: {placement: [n1, n2, n3]}
+        services: [{name: shop, placement: [[n1, n2, n3]]}, {name: sales, placement: [[n2]]}]
+        """;
+    try (var shop = new ShopCluster(folder, 3, "", layout).start()) {
+      sell(shop);
+      try (var _ = Node.start(shop.joiner(), "j", Shop.SERVICES, () -> {})) {
+        for (NodeSpec node : shop.cluster.nodes()) {
+          StoredCluster.await("j", () -> TopologyCache.read(node.data()).node("j").isPresent());
+        }
+      }
+      for (NodeSpec node : shop.cluster.nodes()) {
+        shop.stop(node.name());
+        try (var mark =
+            new Mark(
+                Mark.defaultFolder(), LayoutRecord.replicaFolder(node.data(), 1).resolve("raft"))) {
+          mark.erase();
+        }
+      }
+      Folders.delete(LayoutRecord.replicaFolder(shop.cluster.nodeOrThrow("n1").data(), 1));
+      for (NodeSpec node : shop.cluster.nodes()) {
+        shop.start(node.name());
+      }
+      shop.awaitAnswer(0, "/v1/admin/groups/1", "(hear from \\[j].*){3}");
+
+      var answer = order(shop, "groups/1/resume", "\"gone\": [\"j\"],");
+
+      assertThat(answer.statusCode()).as(answer.body()).isEqualTo(200);
+      assertThat(sell(shop)).isEqualTo(2);
     }
   }
 

@@ -132,4 +132,14 @@ class NodeOrdersTest {
     } while (status == 503);
     return status;
   }
+
+  @Test
+  void ofTwoSidesOfAResumeTheOneWithTheLaterOrderWins() {
+    ClusterTopology common = ClusterTopology.NONE.withAnswer(1, false, 100).next(100);
+    ClusterTopology healed = common.next(200).next(500).withAnswer(2, true, 600).next(600);
+    ClusterTopology deployedTo = common.withAnswer(3, false, 300).next(300);
+
+    assertThat(deployedTo.stamp().isAfter(healed.stamp())).isTrue();
+    assertThat(healed.stamp().isAfter(deployedTo.stamp())).isFalse();
+  }
 }

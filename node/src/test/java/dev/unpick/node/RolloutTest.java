@@ -20,6 +20,7 @@ import dev.unpick.node.auth.Role;
 import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.ClusterFile;
 import dev.unpick.node.config.Fingerprint;
+import dev.unpick.node.config.LayoutRecord;
 import dev.unpick.node.config.NodeSpec;
 import dev.unpick.node.deploy.LocalRollout;
 import dev.unpick.node.deploy.Uploader;
@@ -35,11 +36,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntFunction;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** How nodes take up what `unpick deploy` has sent. */
 @Timeout(300)
@@ -183,10 +185,6 @@ class RolloutTest {
     try (var shop = new ShopCluster(folder, 1, "jars: [{path: classes, settings: {fee: '0'}}]")) {
       Cluster own = shop.cluster;
       NodeSpec node = own.nodeOrThrow("n1");
-      IntFunction<Cluster> withFee =
-          fee ->
-              ClusterFile.parse(
-                  own.file(), own.source().replace("\"0\"", "\"" + fee + "\"").getBytes(UTF_8));
       Rollout rollout = rolloutOfAFee(own, node);
 
       new LocalRollout(own, node).keepUp(ClusterTopology.NONE.withRollout(rollout), () -> {});
@@ -200,7 +198,7 @@ class RolloutTest {
       assertThatThrownBy(() -> new LocalRollout(halfEdited, node))
           .hasMessageContaining("jars from before");
 
-      Cluster edited = withFee.apply(70);
+      Cluster edited = withFee(own, 70);
       var later = new LocalRollout(edited, node);
       later.keepUp(ClusterTopology.NONE.withRollout(rollout), () -> {});
       assertThat(later.code().stage()).isEqualTo(NodeReport.Stage.OVERRIDDEN);
@@ -265,9 +263,53 @@ class RolloutTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNewDiskRunsTheFilesThatHaveReplacedTheDeploymentElsewhere(boolean startsFirst)
+      throws Exception {
+    try (var shop = new ShopCluster(folder, 3, "jars: [{path: classes, settings: {fee: '0'}}]")) {
+      NodeSpec kept = shop.cluster.nodeOrThrow("n1");
+      NodeSpec wiped = shop.cluster.nodeOrThrow("n2");
+      Rollout rollout = rolloutOfAFee(shop.cluster, kept);
+      rolloutOfAFee(shop.cluster, wiped);
+      var deployed = ClusterTopology.NONE.withRollout(rollout);
+      new LocalRollout(shop.cluster, kept).keepUp(deployed, () -> {});
+      Cluster edited = withFee(shop.cluster, 70);
+      if (startsFirst) {
+        new LocalRollout(edited, wiped).keepUp(deployed, () -> {});
+      }
+
+      var other = new LocalRollout(edited, kept);
+      other.keepUp(deployed, () -> {});
+      var noted = deployed.withRollout(rollout.replacedBy(other.code().ownFiles()));
+      new LocalRollout(edited, wiped).keepUp(noted, () -> {});
+
+      var restarted = new LocalRollout(edited, wiped);
+      assertThat(restarted.started()).isEqualTo(edited);
+      assertThat(restarted.hasMissed(noted)).isFalse();
+    }
+  }
+
+  @Test
+  void theMachineThatDeploysDoesNotGoBackToItsEarlierFile() throws Exception {
+    try (var shop = new ShopCluster(folder, 1, "jars: [{path: classes, settings: {fee: '0'}}]")) {
+      NodeSpec node = shop.cluster.nodeOrThrow("n1");
+      var local = new LocalRollout(shop.cluster, node);
+      local.takeUp(withFee(shop.cluster, 50));
+      local.keepUp(ClusterTopology.NONE.withRollout(rolloutOfAFee(shop.cluster, node)), () -> {});
+
+      assertThatThrownBy(() -> new LocalRollout(shop.cluster, node))
+          .hasMessageContaining("from before the last deployment");
+    }
+  }
+
+  private static Cluster withFee(Cluster own, int fee) {
+    return ClusterFile.parse(
+        own.file(), own.source().replace("\"0\"", "\"" + fee + "\"").getBytes(UTF_8));
+  }
+
   private static Rollout rolloutOfAFee(Cluster own, NodeSpec node) throws IOException {
-    Cluster deployed =
-        ClusterFile.parse(own.file(), own.source().replace("\"0\"", "\"50\"").getBytes(UTF_8));
+    Cluster deployed = withFee(own, 50);
     long release = Fingerprint.of(deployed.jars());
     new KeptCode(node.data()).store(release, KeptCode.pack(release, deployed.jars()));
     return new Rollout(1, release, deployed.source());

@@ -235,7 +235,9 @@ class SecondApprovalTest {
   void aLeaderWithALaxerFileKeepsToTheClustersPolicyAndRetention() {
     unpick = under(ApprovalPolicy.NONE);
     var stricter = Safeguards.of(new ApprovalPolicy(0L, null, null), Duration.ofDays(90));
-    var save = new Command.SaveTopology(ClusterTopology.NONE.withSafeguards(stricter).next(0));
+    var save =
+        new Command.SaveTopology(
+            ClusterTopology.NONE.withSafeguards(stricter).next(0), ClusterTopology.NONE.stamp());
     unpick.cluster().call(unpick.cluster().coordinator(), save);
     bot(take, 1);
     unpick.cluster().timeline().jump(Duration.ofDays(40));

@@ -27,9 +27,17 @@ public record NodeReport(
     Code code,
     Safeguards safeguards) {
 
-  /** How far a node has got with the rollout of that serial number. */
-  public record Code(long serial, Stage stage, @Nullable String refusal) {
+  /**
+   * How far a node has got with the rollout of that serial number.
+   *
+   * @param ownFiles a hash of those that it runs instead, if it has overridden the rollout
+   */
+  public record Code(long serial, Stage stage, @Nullable String refusal, long ownFiles) {
     public static final Code NONE = new Code(0, Stage.RUNNING, null);
+
+    public Code(long serial, Stage stage, @Nullable String refusal) {
+      this(serial, stage, refusal, 0);
+    }
   }
 
   /** A node that is ready has checked the rollout, and takes it up when it next starts. */

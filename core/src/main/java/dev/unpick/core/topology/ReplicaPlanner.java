@@ -81,9 +81,7 @@ public final class ReplicaPlanner {
     failures.observe(topology, round, elapsedMillis);
     var restarter = new RestartPlanner(topology, round, failures);
     restarts = restarter.plan(restarts);
-    if (restarter.isOverriddenEverywhere()) {
-      topology = topology.withRollout(null);
-    }
+    topology = topology.withRollout(restarter.remainingRollout());
     topology = RestartPlanner.decideProposal(topology, restarts);
     emptied = emptied(topology, round);
     weights.observe(topology.groups().keySet(), round, elapsedMillis);

@@ -6,8 +6,8 @@ import dev.unpick.model.topology.Member;
 import dev.unpick.model.topology.Rollout;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Restarts nodes for a rollout, one at a time. It begins once all have checked it, and goes no
@@ -81,17 +81,26 @@ final class RestartPlanner {
         : topology;
   }
 
-  /** A node with a new disk takes the rollout up for as long as any other may be running it. */
-  boolean isOverriddenEverywhere() {
+  /**
+   * Notes what machines run in place of the rollout, for a node that gets those files with a new
+   * disk. Any other new disk takes the rollout up, for as long as some node may be running it.
+   */
+  @Nullable Rollout remainingRollout() {
     Rollout rollout = topology.rollout();
     if (rollout == null) {
-      return false;
+      return null;
     }
-    var overridden = new NodeReport.Code(rollout.serial(), NodeReport.Stage.OVERRIDDEN, null);
-    return topology.nodes().stream()
-        .filter(node -> node.state() != Member.State.REMOVED && !failures.isDead(node.name()))
-        .map(node -> Optional.ofNullable(round.of(node.name())).map(NodeReport::code))
-        .allMatch(Optional.of(overridden)::equals);
+    boolean isOverriddenEverywhere = true;
+    for (Member node : topology.nodes()) {
+      NodeReport report = round.of(node.name());
+      NodeReport.Code code = report == null ? NodeReport.Code.NONE : report.code();
+      if (code.serial() == rollout.serial() && code.stage() == NodeReport.Stage.OVERRIDDEN) {
+        rollout = rollout.replacedBy(code.ownFiles());
+      } else if (node.state() != Member.State.REMOVED && !failures.isDead(node.name())) {
+        isOverriddenEverywhere = false;
+      }
+    }
+    return isOverriddenEverywhere ? null : rollout;
   }
 
   private boolean isReady(String node) {

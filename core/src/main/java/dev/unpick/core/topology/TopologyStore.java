@@ -31,8 +31,9 @@ public final class TopologyStore {
     return own.stricterOf(stored.get().safeguards());
   }
 
-  public Reply save(ClusterTopology offered) {
-    if (offered.version() > stored.get().version()) {
+  public Reply save(ClusterTopology offered, ClusterTopology.Stamp basedOn) {
+    ClusterTopology.Stamp latest = stored.get().stamp();
+    if (offered.stamp().isAfter(latest) && !latest.isAfter(basedOn)) {
       stored.set(offered);
     }
     return new Reply.StoredTopology(stored.get());

@@ -97,7 +97,7 @@ class RestartPlannerTest {
   void aRolloutIsWithdrawnOnlyOnceNoNodeRunsIt() {
     turnOnce(NodeReport.Stage.RUNNING, "n0", "n1", "n2");
     assertThat(turnOnce(NodeReport.Stage.OVERRIDDEN, "n0", "n1")).isNull();
-    assertThat(cluster.topology.rollout()).isNotNull();
+    assertThat(cluster.topology.rollout().replacements()).hasSize(1);
     turnOnce(NodeReport.Stage.OVERRIDDEN, "n2");
     assertThat(cluster.topology.rollout()).isNull();
   }

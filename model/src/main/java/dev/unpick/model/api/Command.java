@@ -156,10 +156,10 @@ public sealed interface Command
   record ListVerdicts(long repair, @Nullable ActionId action, Paging paging) implements Command {}
 
   /**
-   * Has the coordinator keep this, if its version is higher than the stored one's. Answered with
+   * Has the coordinator keep this, unless it has a later one than this is based on. Answered with
    * {@link Reply.StoredTopology}.
    */
-  record SaveTopology(ClusterTopology topology) implements Command {}
+  record SaveTopology(ClusterTopology topology, ClusterTopology.Stamp basedOn) implements Command {}
 
   /**
    * Asks whether an order about outside effects, known by a hash, may be carried out now.

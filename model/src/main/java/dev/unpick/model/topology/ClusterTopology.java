@@ -1,12 +1,14 @@
 package dev.unpick.model.topology;
 
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,15 +49,27 @@ public record ClusterTopology(
    */
   public record Proposal(Rollout rollout, Map<String, String> refusals) {}
 
-  /** An order that has had its answer, by a hash of its idempotency key. */
-  public record Answered(long key, boolean refused) {}
+  /**
+   * An order that has had its answer, by a hash of its idempotency key.
+   *
+   * @param orderedMillis the {@link Stamp}'s, from then on
+   */
+  public record Answered(long key, boolean refused, long orderedMillis) {}
 
-  /** Tells versions apart without their contents. */
-  public record Stamp(long version, long changedMillis) {
+  /**
+   * Tells versions apart without their contents. Two sides of a resume count versions apart, so the
+   * side with the later order wins, however much the other has changed by itself.
+   *
+   * @param orderedMillis when an operator's order last took effect. It only rises.
+   */
+  public record Stamp(long orderedMillis, long version, long changedMillis) {
+    private static final Comparator<Stamp> ORDER =
+        Comparator.comparingLong(Stamp::orderedMillis)
+            .thenComparingLong(Stamp::version)
+            .thenComparingLong(Stamp::changedMillis);
+
     public boolean isAfter(Stamp other) {
-      return version != other.version
-          ? version > other.version
-          : changedMillis > other.changedMillis;
+      return ORDER.compare(this, other) > 0;
     }
   }
 
@@ -66,7 +80,8 @@ public record ClusterTopology(
   }
 
   public Stamp stamp() {
-    return new Stamp(version, changedMillis);
+    long orderedMillis = orders == null ? 0 : orders.getLast().orderedMillis();
+    return new Stamp(orderedMillis, version, changedMillis);
   }
 
   public Optional<Member> node(String name) {
@@ -75,17 +90,11 @@ public record ClusterTopology(
 
   /** The same contents as the next version. */
   public ClusterTopology next(long nowMillis) {
-    return new ClusterTopology(
-        version + 1,
-        nowMillis,
-        fileHash,
-        nodes,
-        groups,
-        rollout,
-        safeguards,
-        removed,
-        proposal,
-        orders);
+    return edited(
+        it -> {
+          it.version++;
+          it.changedMillis = nowMillis;
+        });
   }
 
   public ClusterTopology withNodes(List<Member> others) {
@@ -94,17 +103,11 @@ public record ClusterTopology(
         .filter(it -> it.origin() == Member.Origin.JOINED)
         .forEach(it -> gone.add(it.name()));
     others.forEach(it -> gone.remove(it.name()));
-    return new ClusterTopology(
-        version,
-        changedMillis,
-        fileHash,
-        others,
-        groups,
-        rollout,
-        safeguards,
-        List.copyOf(gone),
-        proposal,
-        orders);
+    return edited(
+        it -> {
+          it.nodes = others;
+          it.removed = List.copyOf(gone);
+        });
   }
 
   public boolean hasRemoved(String node) {
@@ -118,45 +121,15 @@ public record ClusterTopology(
   }
 
   public ClusterTopology withGroups(Map<Integer, Assignment> others) {
-    return new ClusterTopology(
-        version,
-        changedMillis,
-        fileHash,
-        nodes,
-        others,
-        rollout,
-        safeguards,
-        removed,
-        proposal,
-        orders);
+    return edited(it -> it.groups = others);
   }
 
   public ClusterTopology withRollout(@Nullable Rollout other) {
-    return new ClusterTopology(
-        version,
-        changedMillis,
-        fileHash,
-        nodes,
-        groups,
-        other,
-        safeguards,
-        removed,
-        proposal,
-        orders);
+    return edited(it -> it.rollout = other);
   }
 
   public ClusterTopology withProposal(@Nullable Proposal other) {
-    return new ClusterTopology(
-        version,
-        changedMillis,
-        fileHash,
-        nodes,
-        groups,
-        rollout,
-        safeguards,
-        removed,
-        other,
-        orders);
+    return edited(it -> it.proposal = other);
   }
 
   /** Whether a proposal waits for the nodes' checks. */
@@ -173,22 +146,14 @@ public record ClusterTopology(
     return answers().filter(it -> it.key() == key).findFirst();
   }
 
-  public ClusterTopology withAnswer(Answered answer) {
+  public ClusterTopology withAnswer(long key, boolean refused, long nowMillis) {
+    long before = stamp().orderedMillis();
+    var answer = new Answered(key, refused, refused ? before : Math.max(before + 1, nowMillis));
     List<Answered> latest =
         Stream.concat(answers(), Stream.of(answer))
             .skip(Math.max(0, answers().count() + 1 - MAX_ORDERS))
             .toList();
-    return new ClusterTopology(
-        version,
-        changedMillis,
-        fileHash,
-        nodes,
-        groups,
-        rollout,
-        safeguards,
-        removed,
-        proposal,
-        latest);
+    return edited(it -> it.orders = latest);
   }
 
   private Stream<Answered> answers() {
@@ -196,17 +161,7 @@ public record ClusterTopology(
   }
 
   public ClusterTopology withSafeguards(@Nullable Safeguards others) {
-    return new ClusterTopology(
-        version,
-        changedMillis,
-        fileHash,
-        nodes,
-        groups,
-        rollout,
-        others,
-        removed,
-        proposal,
-        orders);
+    return edited(it -> it.safeguards = others);
   }
 
   /** In place of its namesake, or else at the end. */
@@ -215,5 +170,43 @@ public record ClusterTopology(
     nodes.forEach(node -> all.put(node.name(), node));
     all.put(member.name(), member);
     return withNodes(List.copyOf(all.values()));
+  }
+
+  /** A file's nodes leave no record of their removal. */
+  ClusterTopology withFile(long hash, List<Member> members) {
+    return edited(
+        it -> {
+          it.fileHash = hash;
+          it.nodes = members;
+        });
+  }
+
+  private ClusterTopology edited(Consumer<Draft> edit) {
+    var it = new Draft();
+    edit.accept(it);
+    return new ClusterTopology(
+        it.version,
+        it.changedMillis,
+        it.fileHash,
+        it.nodes,
+        it.groups,
+        it.rollout,
+        it.safeguards,
+        it.removed,
+        it.proposal,
+        it.orders);
+  }
+
+  private final class Draft {
+    long version = version();
+    long changedMillis = changedMillis();
+    long fileHash = fileHash();
+    List<Member> nodes = nodes();
+    Map<Integer, Assignment> groups = groups();
+    @Nullable Rollout rollout = rollout();
+    @Nullable Safeguards safeguards = safeguards();
+    List<String> removed = removed();
+    @Nullable Proposal proposal = proposal();
+    @Nullable List<Answered> orders = orders();
   }
 }

@@ -39,17 +39,7 @@ public record Declaration(List<Member> nodes, List<Assignment> groups) {
     placed.replaceAll(
         (number, known) ->
             number < groups.size() ? under(groups.get(number).rule(), known) : known);
-    return new ClusterTopology(
-        topology.version(),
-        topology.changedMillis(),
-        hash(),
-        List.copyOf(members.values()),
-        placed,
-        topology.rollout(),
-        topology.safeguards(),
-        topology.removed(),
-        topology.proposal(),
-        topology.orders());
+    return topology.withFile(hash(), List.copyOf(members.values())).withGroups(placed);
   }
 
   private static Assignment under(PlacementRule rule, Assignment known) {

@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -29,16 +30,25 @@ import org.jspecify.annotations.Nullable;
  * services and connectors stay as they were, so whichever changed last wins.
  *
  * @param replaced the {@link #contentsOf contents} of the machine's own file at the time
- * @param replacedPieces the same {@link #piecesOf in detail}; null if release 0.5.0 saved it
+ * @param pastPieces the {@link #piecesOf pieces} that the machine has had, up to that time; null if
+ *     release 0.5.0 saved it
+ * @param missed true if the node took it up late, when its own files may have been the newer
  */
 public record AcceptedRollout(
-    Rollout rollout, List<Long> replaced, @Nullable Map<String, Long> replacedPieces) {
+    Rollout rollout,
+    List<Long> replaced,
+    @Nullable Set<Long> pastPieces,
+    @Nullable Boolean missed) {
   private static final String FILE = "deployed.json";
   private static final List<String> PARTS = List.of("jars", "services", "connectors");
 
   /** A hash of each of the parts that a rollout replaces. */
   static List<Long> contentsOf(Cluster cluster) {
     return contentsOf(Fingerprint.of(cluster.jars()), cluster);
+  }
+
+  static List<Long> contentsOf(Rollout rollout, Cluster own, Path data) {
+    return contentsOf(rollout.release(), over(own, rollout, data));
   }
 
   private static List<Long> contentsOf(long release, Cluster cluster) {
@@ -48,12 +58,10 @@ public record AcceptedRollout(
         Hashes.of(0, Json.write(cluster.connectors())));
   }
 
-  static AcceptedRollout inPlaceOf(Cluster own, Rollout rollout) {
-    return new AcceptedRollout(rollout, contentsOf(own), piecesOf(own));
-  }
-
-  /** A hash of each thing that can reach a machine without the others, by its name. */
-  private static Map<String, Long> piecesOf(Cluster cluster) {
+  /**
+   * A hash of the name and the contents of each thing that can reach a machine without the others.
+   */
+  static Map<String, Long> piecesOf(Cluster cluster) {
     var pieces = new TreeMap<String, Long>();
     for (int index = 0; index < cluster.jars().size(); index++) {
       Cluster.Jar jar = cluster.jars().get(index);
@@ -69,6 +77,7 @@ public record AcceptedRollout(
         .forEach(
             (name, connector) ->
                 pieces.put("connector " + name, Hashes.of(0, Json.write(connector))));
+    pieces.replaceAll((name, contents) -> Hashes.of(contents, name));
     return pieces;
   }
 
@@ -82,30 +91,28 @@ public record AcceptedRollout(
     if (now.equals(replaced)) {
       return true;
     }
-    Cluster next = over(own, rollout, data);
-    List<Long> deployed = contentsOf(rollout.release(), next);
+    List<Long> deployed = contentsOf(rollout, own, data);
     for (int part = 0; part < PARTS.size(); part++) {
-      checkNotTakenBack(
-          own, PARTS.get(part), replaced.get(part), deployed.get(part), now.get(part));
+      if (now.get(part).equals(replaced.get(part)) && !now.get(part).equals(deployed.get(part))) {
+        throw takenBack(own, PARTS.get(part));
+      }
     }
-    if (replacedPieces != null && !now.equals(deployed)) {
+    if (pastPieces != null && !now.equals(deployed)) {
       Map<String, Long> deployedPieces = piecesOf(unpack(own, rollout, data));
       for (Map.Entry<String, Long> piece : piecesOf(own).entrySet()) {
-        String name = piece.getKey();
-        checkNotTakenBack(
-            own, name, replacedPieces.get(name), deployedPieces.get(name), piece.getValue());
+        if (pastPieces.contains(piece.getValue())
+            && !deployedPieces.containsValue(piece.getValue())) {
+          throw takenBack(own, piece.getKey());
+        }
       }
     }
     return false;
   }
 
-  private static void checkNotTakenBack(
-      Cluster own, String name, @Nullable Long before, @Nullable Long deployed, Long now) {
-    if (now.equals(before) && !now.equals(deployed)) {
-      throw new IllegalArgumentException(
-          "%s or its jars have changed, but it still has the %s from before the last deployment. Give this machine all that was deployed, or take the change back and make it with `unpick deploy`"
-              .formatted(own.file(), name));
-    }
+  private static IllegalArgumentException takenBack(Cluster own, String name) {
+    return new IllegalArgumentException(
+        "%s or its jars have changed, but it still has the %s from before the last deployment. Give this machine all that was deployed, or take the change back and make it with `unpick deploy`"
+            .formatted(own.file(), name));
   }
 
   /** Either the zip or the unpacked jars may be damaged, and a start makes each from the other. */

@@ -1,8 +1,11 @@
 package dev.unpick.node.deploy;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.unpick.connectors.Connectors;
 import dev.unpick.core.topology.NodeReport;
 import dev.unpick.model.Catalog;
+import dev.unpick.model.Hashes;
 import dev.unpick.model.topology.ClusterTopology;
 import dev.unpick.model.topology.Rollout;
 import dev.unpick.node.config.Cluster;
@@ -15,6 +18,7 @@ import dev.unpick.node.services.ServiceJar;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.InstantSource;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +37,13 @@ public final class LocalRollout {
 
   private final List<Long> runningContents;
   private final Cluster started;
+
+  /** Of the machine's own files, at the start. */
+  private final List<Long> ownContents;
+
+  /** The files of the machine from which one deploys have changed before the rollout comes. */
+  private final Set<Long> pastPieces = new HashSet<>();
+
   private final CompletableFuture<Boolean> restartDue = new CompletableFuture<>();
   private volatile Cluster own;
 
@@ -48,6 +59,11 @@ public final class LocalRollout {
   /** The serial of the one that the next start takes up. */
   private volatile long accepted;
 
+  /** The serial of one that it took up late. */
+  private volatile long missed;
+
+  private long saved;
+  private @Nullable Rollout examined;
   private volatile NodeReport.Code code = NodeReport.Code.NONE;
 
   /** Unpacks the jars of the rollout that the node is to start with, if there is one. */
@@ -68,6 +84,12 @@ public final class LocalRollout {
       started = own;
     }
     runningContents = AcceptedRollout.contentsOf(started);
+    ownContents = AcceptedRollout.contentsOf(own);
+    pastPieces.addAll(AcceptedRollout.piecesOf(own).values());
+    if (accepted != null) {
+      pastPieces.addAll(requireNonNullElse(accepted.pastPieces(), Set.of()));
+      missed = Boolean.TRUE.equals(accepted.missed()) ? accepted.rollout().serial() : 0;
+    }
   }
 
   /** What the node starts with. */
@@ -109,8 +131,19 @@ public final class LocalRollout {
     Rollout deployed = topology.rollout();
     return deployed != null
         && !isSame(deployed, running)
-        && !isSame(deployed, outdated)
+        && !overrides(deployed)
         && !checkedInTime.contains(deployed.serial());
+  }
+
+  /** Whether the machine's own files are known to be later, by this node or by another. */
+  private boolean overrides(Rollout rollout) {
+    return isSame(rollout, outdated)
+        || (rollout.isReplacedBy(ownFiles())
+            && (!isSame(rollout, running) || missed == rollout.serial()));
+  }
+
+  private long ownFiles() {
+    return Hashes.of(0, ownContents.toString());
   }
 
   private static boolean isSame(Rollout one, @Nullable Rollout other) {
@@ -155,18 +188,21 @@ public final class LocalRollout {
         outdated = null;
       }
       code = NodeReport.Code.NONE;
+      examined = null;
       return false;
     }
-    if (wanted.serial() != code.serial() || code.stage() == NodeReport.Stage.FETCHING) {
+    if (!wanted.equals(examined) || code.stage() == NodeReport.Stage.FETCHING) {
       if (topology.awaitsChecks() && !hasMissed(topology)) {
         checkedInTime.add(wanted.serial());
       }
       examine(wanted, fetchCode);
+      examined = wanted;
+      accepted = 0;
     }
     if (topology.awaitsChecks() || wanted.serial() != code.serial()) {
       return false;
     }
-    boolean changed = accept(wanted);
+    boolean changed = accept(wanted, hasMissed(topology));
     if (hasMissed(topology)) {
       // It leads nothing, and its turn may never come while another node is down.
       restartFor(wanted.serial());
@@ -175,6 +211,15 @@ public final class LocalRollout {
   }
 
   private void examine(Rollout wanted, Runnable fetchCode) throws IOException {
+    if (overrides(wanted)
+        && !AcceptedRollout.contentsOf(wanted, own, self.data()).equals(ownContents)) {
+      NodeReport.Stage stage =
+          ownContents.equals(runningContents)
+              ? NodeReport.Stage.OVERRIDDEN
+              : NodeReport.Stage.READY;
+      code = new NodeReport.Code(wanted.serial(), stage, null, ownFiles());
+      return;
+    }
     if (!Files.exists(kept.fileOf(wanted.release()))) {
       code = new NodeReport.Code(wanted.serial(), NodeReport.Stage.FETCHING, null);
       fetchCode.run();
@@ -183,8 +228,6 @@ public final class LocalRollout {
     try {
       if (AcceptedRollout.contentsOf(unpack(wanted)).equals(runningContents)) {
         code = new NodeReport.Code(wanted.serial(), NodeReport.Stage.RUNNING, null);
-      } else if (wanted.equals(outdated)) {
-        code = new NodeReport.Code(wanted.serial(), NodeReport.Stage.OVERRIDDEN, null);
       } else {
         check(wanted);
         code = new NodeReport.Code(wanted.serial(), NodeReport.Stage.READY, null);
@@ -197,18 +240,34 @@ public final class LocalRollout {
     }
   }
 
-  private boolean accept(Rollout wanted) throws IOException {
+  private boolean accept(Rollout wanted, boolean isLate) throws IOException {
     boolean runsIt = code.stage() == NodeReport.Stage.RUNNING;
     if (accepted == wanted.serial() || !(runsIt || code.stage() == NodeReport.Stage.READY)) {
       return false;
     }
+    if (!runsIt && overrides(wanted)) {
+      AcceptedRollout.forget(self.data());
+    } else {
+      missed = isLate ? wanted.serial() : missed;
+      save(wanted);
+    }
     if (runsIt) {
       running = wanted;
     }
-    AcceptedRollout.inPlaceOf(own, wanted).save(self.data());
     outdated = null;
     accepted = wanted.serial();
     return runsIt;
+  }
+
+  /** Only once, since an edit of the machine's files that comes afterwards is the later change. */
+  private void save(Rollout wanted) throws IOException {
+    if (saved != wanted.serial()) {
+      pastPieces.addAll(AcceptedRollout.piecesOf(own).values());
+      new AcceptedRollout(
+              wanted, AcceptedRollout.contentsOf(own), pastPieces, missed == wanted.serial())
+          .save(self.data());
+      saved = wanted.serial();
+    }
   }
 
   private Cluster unpack(Rollout rollout) throws IOException {

@@ -61,6 +61,6 @@ public final class KeyedOrder {
         it ->
             it.answerTo(key).isPresent()
                 ? it
-                : edit.apply(it).withAnswer(new ClusterTopology.Answered(key, refused)));
+                : edit.apply(it).withAnswer(key, refused, topology.nowMillis()));
   }
 }

@@ -16,8 +16,10 @@ import dev.unpick.replication.link.Lane;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -35,6 +37,7 @@ public final class TopologyAgent implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
   private static final long UNPOLLED_NANOS = Duration.ofSeconds(3).toNanos();
   private static final long OUTLOOK_NANOS = Duration.ofSeconds(30).toNanos();
+  private static final int MAX_COMPARING_ROUNDS = 50;
   private static final Executor WORKERS = Thread::startVirtualThread;
 
   private record Told(Outlook outlook, long atNanos) {}
@@ -48,6 +51,11 @@ public final class TopologyAgent implements AutoCloseable {
   private volatile @Nullable Told told;
   private int turn;
 
+  /** The coordinator's nodes that have shown their topology since this one started. */
+  private final Set<String> compared = ConcurrentHashMap.newKeySet();
+
+  private int comparingRounds;
+
   public TopologyAgent(LocalTopology local, LocalRollout rollout, Groups groups) {
     this.rollout = rollout;
     this.local = local;
@@ -57,6 +65,7 @@ public final class TopologyAgent implements AutoCloseable {
   public void start() {
     groups.serve(
         Lane.TOPOLOGY, (_, request, respond) -> WORKERS.execute(() -> handle(request, respond)));
+    PeriodicTasks.repeat(timer, Duration.ZERO, TopologyController.BUSY_ROUND, this::compare);
     PeriodicTasks.repeat(timer, Duration.ZERO, Duration.ofSeconds(1), this::askNextPeer);
     PeriodicTasks.repeat(timer, Duration.ZERO, Duration.ofSeconds(1), this::announce);
     PeriodicTasks.repeat(
@@ -106,6 +115,21 @@ public final class TopologyAgent implements AutoCloseable {
         .map(Told::outlook);
   }
 
+  /** Writes need no coordinator, so a node whose coordinator stays silent goes on without. */
+  private void compare() {
+    if (local.isUncompared()) {
+      List<String> nodes = local.layout().groups().getFirst().nodeNames();
+      if (nodes.stream().filter(compared::contains).count() > nodes.size() / 2
+          || ++comparingRounds > MAX_COMPARING_ROUNDS) {
+        local.compared();
+        return;
+      }
+      for (String node : nodes) {
+        var _ = askForLater(node).thenRun(() -> compared.add(node));
+      }
+    }
+  }
+
   private void announce() {
     if (toldWithin(UNPOLLED_NANOS).isPresent()) {
       local.announcePeerPort();
@@ -116,11 +140,13 @@ public final class TopologyAgent implements AutoCloseable {
     if (toldWithin(UNPOLLED_NANOS).isEmpty()) {
       List<NodeSpec> nodes = local.layout().nodes();
       var _ =
-          send(
-                  nodes.get(Math.floorMod(turn++, nodes.size())).name(),
-                  new Poll(local.current().stamp(), null, null, List.of()))
+          askForLater(nodes.get(Math.floorMod(turn++, nodes.size())).name())
               .thenAccept(answer -> local.rejoinIfForgotten(answer.stamp()));
     }
+  }
+
+  private CompletableFuture<Poll.Answer> askForLater(String node) {
+    return send(node, new Poll(local.current().stamp(), null, null, List.of()));
   }
 
   private void handle(byte[] request, Consumer<byte[]> respond) {
@@ -142,6 +168,9 @@ public final class TopologyAgent implements AutoCloseable {
     Outlook outlook = poll.outlook();
     if (outlook != null) {
       told = new Told(outlook, System.nanoTime());
+      if (!poll.stamp().isAfter(own)) {
+        local.compared();
+      }
       if (local.self().equals(outlook.restarts().now())) {
         rollout.restartFor(outlook.restarts().serial());
       }

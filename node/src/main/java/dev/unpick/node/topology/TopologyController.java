@@ -113,7 +113,7 @@ final class TopologyController {
     last = plan;
     if (!plan.topology().equals(topology)
         && topology.stamp().equals(local.current().stamp())
-        && local.saveAsNext(plan.topology())) {
+        && local.saveAsNext(plan.topology(), topology.stamp())) {
       plan.topology()
           .groups()
           .forEach((group, after) -> log(group, topology.groups().get(group), after));
