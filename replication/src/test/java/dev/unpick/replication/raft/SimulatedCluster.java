@@ -87,15 +87,20 @@ final class SimulatedCluster implements AutoCloseable {
 
   /** If the machine has another name, the replica can dial the others, but nobody dials it. */
   void start(String machine, String name, List<String> firstMembers) throws IOException {
+    List<String> others = nodes.stream().filter(it -> !firstMembers.contains(it)).toList();
+    start(
+        machine,
+        name,
+        new Whereabouts.Fixed(firstMembers, others, network.knowThatItHasRun.contains(name)));
+  }
+
+  void start(String machine, String name, Whereabouts where) throws IOException {
     var replica = new Replica(machine);
     replica.log =
         new RaftGroup(
             "test",
             folder(machine),
-            new Whereabouts.Fixed(
-                firstMembers,
-                nodes.stream().filter(it -> !firstMembers.contains(it)).toList(),
-                network.knowThatItHasRun.contains(name)),
+            where,
             replica,
             network.host(name, marks(machine), logWindow, replica.sharedLog));
     replicas.put(machine, replica);

@@ -87,6 +87,11 @@ final class SimulatedNetwork {
     started.remove(name);
   }
 
+  /** Its node is down, whether or not it has a replica. */
+  void silence(String name) {
+    started.add(name);
+  }
+
   /** Peers notice at once if only the process has died. */
   void stop(String name, boolean noticed) {
     groups.remove(name).close();
