@@ -4,4 +4,4 @@
 - **Cause.** It led its only replica for the seconds until it heard of the deployment.
 - **Fix.** After a start it leads nothing until most of the coordinator's nodes have shown their topology.
 - **Cost.** Up to ten seconds at a start while the coordinator is down. It then goes on, since writes are promised to need no coordinator. To a node that is wholly cut off, a deployment and none look alike.
-- **Test.** `RollingDeployTest.aNodeThatWasAwayForADeploymentLeadsNothingBeforeItHasHeardOfIt`.
+- **Test.** `RollingDeployTest.aNodeThatStartsLeadsNothingUntilItHasAskedForDeployments`.

@@ -2,9 +2,7 @@ package dev.unpick.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.unpick.model.topology.Rollout;
 import dev.unpick.node.auth.Role;
-import dev.unpick.node.config.NodeSpec;
 import dev.unpick.node.config.TopologyCache;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
@@ -99,37 +97,26 @@ class RollingDeployTest {
   }
 
   @Test
-  void aNodeThatWasAwayForADeploymentLeadsNothingBeforeItHasHeardOfIt() throws Exception {
+  void aNodeThatStartsLeadsNothingUntilItHasAskedForDeployments() throws Exception {
     String layout =
         """
         replicas: 1
-        coordinator: {placement: [n4]}
+        coordinator: {placement: [n2]}
         services: [{name: shop, placement: [[n1]]}, {name: sales, placement: [[n1]]}]
         """;
-    try (var shop = new ShopCluster(folder, 4, "", layout).start()) {
-      for (NodeSpec node : shop.cluster.nodes()) {
-        StoredCluster.await(
-            "the topology", () -> TopologyCache.read(node.data()).groups().size() == 3);
-        shop.stop(node.name());
-      }
-      Path data = shop.cluster.nodeOrThrow("n4").data();
-      var rollout = new Rollout(1, 1, shop.cluster.source());
-      TopologyCache.save(
-          data, TopologyCache.read(data).withRollout(rollout).withAnswer(1, false, 1).next(1));
-      shop.start("n4");
+    try (var shop = new ShopCluster(folder, 2, "", layout).start()) {
+      Path data = shop.cluster.nodeOrThrow("n1").data();
+      StoredCluster.await("the topology", () -> TopologyCache.read(data).groups().size() == 3);
+      shop.stop("n1");
+      shop.stop("n2");
 
       shop.start("n1");
 
-      String sale = "{'service':'shop','handler':'sell','input':{'item':'tea','count':1}}";
-      var answer =
-          shop.send(
-              shop.token("ann", Role.STAFF),
-              "POST",
-              "/v1/invoke",
-              sale.replace('\'', '"'),
-              "Idempotency-Key",
-              "k");
-      assertThat(answer.statusCode()).as(answer.body()).isEqualTo(503);
+      String leads = "\"state\":\"leader";
+      assertThat(shop.awaitAnswer(0, "/v1/admin/groups/1", "missed a deployment|" + leads))
+          .contains("missed a deployment");
+      shop.start("n2");
+      shop.awaitAnswer(0, "/v1/admin/groups/1", leads);
     }
   }
 }

@@ -10,10 +10,12 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.client.Operator;
 import dev.unpick.client.UnpickClient;
 import dev.unpick.client.wire.ClusterStatus;
 import dev.unpick.core.topology.NodeReport;
+import dev.unpick.model.Json;
 import dev.unpick.model.topology.ClusterTopology;
 import dev.unpick.model.topology.Rollout;
 import dev.unpick.node.auth.Role;
@@ -208,15 +210,23 @@ class RolloutTest {
     }
   }
 
-  @Test
-  void aCopyOfTheDeployedFileDoesNotBringTheOldJarBack() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCopyOfTheDeployedFileDoesNotBringTheOldJarBack(boolean byTheLastRelease) throws Exception {
     try (var shop = new ShopCluster(folder, 1, "jars: [{path: classes, settings: {fee: '0'}}]")) {
       NodeSpec node = shop.cluster.nodeOrThrow("n1");
+      new KeptCode(node.data()).keep(Fingerprint.of(shop.cluster.jars()), shop.cluster.jars());
       save(folder, "added", new byte[1]);
       Rollout rollout = rolloutOfAFee(shop.cluster, node);
       Files.delete(folder.resolve("classes/added"));
       new LocalRollout(shop.cluster, node)
           .keepUp(ClusterTopology.NONE.withRollout(rollout), () -> {});
+
+      if (byTheLastRelease) {
+        Path note = node.data().resolve("deployed.json");
+        ObjectNode members = Json.read(Files.readString(note), ObjectNode.class);
+        Files.writeString(note, Json.write(members.retain("rollout", "replaced")));
+      }
 
       Cluster copied = ClusterFile.parse(shop.cluster.file(), rollout.file().getBytes(UTF_8));
 

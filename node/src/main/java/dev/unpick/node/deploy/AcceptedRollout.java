@@ -18,6 +18,7 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -62,21 +63,22 @@ public record AcceptedRollout(
    * A hash of the name and the contents of each thing that can reach a machine without the others.
    */
   static Map<String, Long> piecesOf(Cluster cluster) {
+    return piecesOf(cluster.jars(), cluster.connectors());
+  }
+
+  private static Map<String, Long> piecesOf(List<Cluster.Jar> jars, Map<String, ?> connectors) {
     var pieces = new TreeMap<String, Long>();
-    for (int index = 0; index < cluster.jars().size(); index++) {
-      Cluster.Jar jar = cluster.jars().get(index);
+    for (int index = 0; index < jars.size(); index++) {
+      Cluster.Jar jar = jars.get(index);
       String name = "jar " + (index + 1);
       // By its contents, since its place in the list can change.
       long code = Fingerprint.of(List.of(new Cluster.Jar(jar.path(), Map.of())));
       pieces.put("jar with the checksum " + Long.toHexString(code), code);
       pieces.put("settings of " + name, Hashes.of(0, Json.write(new TreeMap<>(jar.settings()))));
     }
-    pieces.put("declarations", Hashes.of(0, Json.write(Declarations.ofRelease(cluster.jars()))));
-    cluster
-        .connectors()
-        .forEach(
-            (name, connector) ->
-                pieces.put("connector " + name, Hashes.of(0, Json.write(connector))));
+    pieces.put("declarations", Hashes.of(0, Json.write(Declarations.ofRelease(jars))));
+    connectors.forEach(
+        (name, connector) -> pieces.put("connector " + name, Hashes.of(0, Json.write(connector))));
     pieces.replaceAll((name, contents) -> Hashes.of(contents, name));
     return pieces;
   }
@@ -97,16 +99,22 @@ public record AcceptedRollout(
         throw takenBack(own, PARTS.get(part));
       }
     }
-    if (pastPieces != null && !now.equals(deployed)) {
+    if (!now.equals(deployed)) {
+      Collection<Long> past = pastPieces != null ? pastPieces : piecesOfReplacedRelease(data);
       Map<String, Long> deployedPieces = piecesOf(unpack(own, rollout, data));
       for (Map.Entry<String, Long> piece : piecesOf(own).entrySet()) {
-        if (pastPieces.contains(piece.getValue())
-            && !deployedPieces.containsValue(piece.getValue())) {
+        if (past.contains(piece.getValue()) && !deployedPieces.containsValue(piece.getValue())) {
           throw takenBack(own, piece.getKey());
         }
       }
     }
     return false;
+  }
+
+  private Collection<Long> piecesOfReplacedRelease(Path data) throws IOException {
+    var kept = new KeptCode(data);
+    long release = replaced.getFirst();
+    return kept.isSound(release) ? piecesOf(kept.unpack(release), Map.of()).values() : Set.of();
   }
 
   private static IllegalArgumentException takenBack(Cluster own, String name) {

@@ -220,7 +220,7 @@ public final class KeptCode {
     }
   }
 
-  private List<Cluster.Jar> unpack(long fingerprint) throws IOException {
+  public List<Cluster.Jar> unpack(long fingerprint) throws IOException {
     return unpack(
         fingerprint, folder.resolve("unpacked").resolve(Catalog.releaseName(fingerprint)));
   }
