@@ -14,6 +14,15 @@ import java.util.List;
 public record CommittedTerm(Position start, long token, long priorTerm) {
   private static final int BYTES = 4 * Long.BYTES;
 
+  /** Stands for a log's part from before release 0.4.0. Every reign has a later term. */
+  public static CommittedTerm unrecordedThrough(long term) {
+    return new CommittedTerm(new Position(term, 0), 0, 0);
+  }
+
+  public boolean isRecorded() {
+    return start.index() > 0;
+  }
+
   /** In one history each term starts once, and terms never fall along the log. */
   public boolean contradicts(CommittedTerm other) {
     if (start.index() == other.start.index()) {

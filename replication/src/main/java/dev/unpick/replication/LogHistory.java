@@ -13,6 +13,23 @@ public record LogHistory(long lineage, Position last, List<CommittedTerm> reigns
 
   /** Whether these cannot both be from one history. */
   public static boolean contradict(List<CommittedTerm> some, List<CommittedTerm> others) {
+    return beginsTooEarly(some, others)
+        || beginsTooEarly(others, some)
+        || cross(recorded(some), recorded(others));
+  }
+
+  private static boolean beginsTooEarly(List<CommittedTerm> some, List<CommittedTerm> others) {
+    return !others.isEmpty()
+        && !others.getFirst().isRecorded()
+        && recorded(some).stream()
+            .anyMatch(it -> it.start().term() <= others.getFirst().start().term());
+  }
+
+  private static List<CommittedTerm> recorded(List<CommittedTerm> reigns) {
+    return reigns.stream().filter(CommittedTerm::isRecorded).toList();
+  }
+
+  private static boolean cross(List<CommittedTerm> some, List<CommittedTerm> others) {
     int next = 0;
     for (CommittedTerm reign : some) {
       while (next < others.size() && others.get(next).start().index() < reign.start().index()) {
@@ -34,7 +51,7 @@ public record LogHistory(long lineage, Position last, List<CommittedTerm> reigns
 
   /** How many entries at the end of this log the other may lack. Any of them may have committed. */
   public long entriesBeyond(LogHistory other) {
-    Set<CommittedTerm> theirs = Set.copyOf(other.reigns);
+    Set<CommittedTerm> theirs = Set.copyOf(recorded(other.reigns));
     return last.index()
         - reigns.reversed().stream()
             .filter(theirs::contains)

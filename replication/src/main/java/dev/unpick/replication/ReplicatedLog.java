@@ -54,6 +54,9 @@ public interface ReplicatedLog extends AutoCloseable {
   /** Whether it takes no part because of another history of its group. It never blocks. */
   boolean isDisputed();
 
+  /** Whether its fellows' disks have lately been much quicker. */
+  boolean hasSlowDisk();
+
   /**
    * Zero, unless the group has gone on while most voters were empty, restored or gone. Then
    * committed entries may be lost after those of the terms up to this one. Each leader is told by

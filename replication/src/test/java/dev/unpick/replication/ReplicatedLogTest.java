@@ -16,6 +16,8 @@ import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ReplicatedLogTest {
@@ -123,8 +125,10 @@ class ReplicatedLogTest {
     }
   }
 
-  @Test
-  void aLaggingFollowerFetchesOnlyTheFilesThatItLacks() throws IOException {
+  /** The argument ends the name of a staged file that is damaged. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", ".whole"})
+  void aLaggingFollowerFetchesOnlyTheFilesThatItLacks(String suffix) throws IOException {
     try (var group = new TestGroup(root, "a", "b", "c").startAll()) {
       String large = "x".repeat(3 << 20);
       group.write(large);
@@ -144,7 +148,7 @@ class ReplicatedLogTest {
               staging.resolve(stagedName("entry-1", large + "y")), large.substring(12_345));
       Path resumed = Files.createLink(root.resolve("resumed"), begun);
       // After a power cut, a part can hold anything.
-      Files.writeString(staging.resolve(stagedName("entry-2", "last")), "??");
+      Files.writeString(staging.resolve(stagedName("entry-2", "last") + suffix), "??");
 
       for (String entry : List.of(large + "y", "last")) {
         group.write(entry);

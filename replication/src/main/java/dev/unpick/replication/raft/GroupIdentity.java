@@ -30,7 +30,10 @@ final class GroupIdentity {
     this.writes = writes;
     List<CommittedTerm> stored = disk.storedReigns();
     add(stored, last);
-    if (byIndex.size() < stored.size()) {
+    if (stored.isEmpty() && last.index() > 0 && disk.mayPredateReigns()) {
+      add(List.of(CommittedTerm.unrecordedThrough(last.term())), last);
+    }
+    if (byIndex.size() != stored.size()) {
       writes.saveReigns(all());
     }
   }

@@ -183,7 +183,7 @@ final class RaftGroup implements ReplicatedLog {
           prover.tick();
           elections.tick();
           snapshotter.tick();
-          writes.tick();
+          writes.tick(consensus.state().commitIndex());
           applier.tick();
           leading.tick();
           handover.tick();
@@ -260,6 +260,11 @@ final class RaftGroup implements ReplicatedLog {
   @Override
   public LogHistory history() {
     return new LogHistory(disk.lineage(), status.last(), pedigree.all());
+  }
+
+  @Override
+  public boolean hasSlowDisk() {
+    return writes.isSlow();
   }
 
   @Override

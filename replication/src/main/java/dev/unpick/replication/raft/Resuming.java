@@ -32,7 +32,7 @@ record Resuming(
    * floor, and so the order. So each is heard first.
    */
   private void take(Resumption order, CompletableFuture<Boolean> saved, int ticksLeft) {
-    if (hasFoundTheOthers(order)) {
+    if (hasFoundTheOthers(order) || isNoFounder(order)) {
       lock.then(() -> saved.complete(true));
       return;
     }
@@ -54,6 +54,14 @@ record Resuming(
   /** Whether those that were told first have started the group, and this replica has joined it. */
   private boolean hasFoundTheOthers(Resumption order) {
     return gate.lineage() == order.lineage() && gate.mayFollow();
+  }
+
+  /**
+   * An empty log that is current takes its members from the placement at its next start, and could
+   * found the group again. So one that a new start leaves out waits for a leader.
+   */
+  private boolean isNoFounder(Resumption order) {
+    return order.last().index() == 0 && !order.members().contains(self);
   }
 
   private boolean hasMovedOn(Resumption order) {

@@ -100,12 +100,11 @@ final class StagedSnapshot {
 
   private Path download(String name, PeerSnapshot.Check check) throws IOException {
     Path whole = pathOf(name, WHOLE);
-    if (Files.exists(whole)) {
-      return whole;
-    }
-    Path file = pathOf(name, "");
+    Path file = Files.exists(whole) ? whole : pathOf(name, "");
     try {
-      downloads.complete(name, file);
+      if (!file.equals(whole)) {
+        downloads.complete(name, file);
+      }
       check.accept(file);
       return Files.move(file, whole);
     } catch (CorruptionException e) {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.replication.LogStatus.Disk;
 import dev.unpick.replication.raft.SimulatedCluster.Replica;
-import dev.unpick.testsupport.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -314,17 +313,25 @@ class MoveSimulationTest extends SimulatedGroup {
   }
 
   @Test
-  void aLeaderWhoseDiskIsOnlySlowGivesWay() throws IOException {
+  void aDiskIsCalledSlowOnlyWhileOthersAreQuicker() throws IOException {
     found(1);
     String slow = leader().name;
-    network.diskMillis.put(slow, 2000);
+    names("abc").forEach(name -> network.diskMillis.put(name, 600));
+    assertThat(slowAfterAMinute()).isEmpty();
 
+    network.diskMillis.clear();
+    network.diskMillis.put(slow, 2000);
+    assertThat(slowAfterAMinute()).containsExactly(slow);
+
+    network.diskMillis.clear();
+    assertThat(slowAfterAMinute()).isEmpty();
+  }
+
+  private List<String> slowAfterAMinute() {
     for (int second = 0; second < 60; second++) {
       var _ = leader().write();
       network.runFor(1000);
     }
-
-    String after = leader().name;
-    KnownBug.stillBreaks(() -> assertThat(after).isNotEqualTo(slow));
+    return names("abc").stream().filter(it -> cluster.replicas.get(it).log.hasSlowDisk()).toList();
   }
 }

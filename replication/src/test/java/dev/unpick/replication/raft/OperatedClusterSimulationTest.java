@@ -72,10 +72,18 @@ class OperatedClusterSimulationTest extends SimulatedGroup {
   }
 
   private void harm() throws IOException {
+    List<String> members = shuffled(String.join("", nodes.get(controller.name()).placed()));
+    if (network.random.nextInt(3) == 0) {
+      // It falls behind, and is then all that is left.
+      nodes.get(members.getFirst()).stop(false);
+      run(4);
+    }
     List<String> some =
-        network.random.nextInt(3) == 0
-            ? SimulatedNode.FOUNDERS
-            : shuffled(NODES).subList(0, 1 + network.random.nextInt(3));
+        switch (network.random.nextInt(3)) {
+          case 0 -> SimulatedNode.FOUNDERS;
+          case 1 -> members.subList(1, members.size());
+          default -> shuffled(NODES).subList(0, 1 + network.random.nextInt(3));
+        };
     int fault = network.random.nextInt(4);
     for (String name : some) {
       SimulatedNode node = nodes.get(name);

@@ -105,6 +105,26 @@ class ResumeSimulationTest extends SimulatedGroup {
     assertThat(leader().state).hasSize(2);
   }
 
+  @Test
+  void emptyReplicasThatANewStartLeavesOutFoundNoSecondGroup() throws IOException {
+    found(1);
+    for (String name : names("abc")) {
+      wipe(name);
+    }
+    network.knowThatItHasRun.addAll(names(NODES));
+    start("b", "abc");
+    start("df", "bdf");
+    network.runFor(3000);
+    cluster.resume(0);
+    write(1);
+
+    names("bdf").forEach(cluster::kill);
+    start("df", "bdf");
+    network.runFor(5000);
+
+    assertThat(cluster.leaders()).isEmpty();
+  }
+
   /** Every folder is replaced, with its copy or, for one node, with nothing. */
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")

@@ -30,6 +30,10 @@ final class SimulatedController {
     planner = new ReplicaPlanner(SimulatedNode.GRACE_MILLIS, self.told);
   }
 
+  String name() {
+    return self.name;
+  }
+
   boolean isOf(Replica other) {
     return other.equals(leader) && other.term == term;
   }

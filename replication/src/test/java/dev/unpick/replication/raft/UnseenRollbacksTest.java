@@ -3,9 +3,7 @@ package dev.unpick.replication.raft;
 import static dev.unpick.testsupport.KnownBug.stillBreaks;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.unpick.replication.CommittedTerm;
-import dev.unpick.replication.LogHistory;
-import dev.unpick.replication.Position;
+import dev.unpick.replication.LogStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -86,14 +84,28 @@ class UnseenRollbacksTest extends SimulatedGroup {
   }
 
   @Test
-  void aLogWithNoReignsDoesNotPassForOneWhoseTermItHas() throws IOException {
+  void aFolderFromBeforeReignsDoesNotPassForOneOfALaterFounding() throws IOException {
     found(1);
-    LogHistory own = leader().log.history();
-    CommittedTerm reign = own.reigns().getLast();
+    write(3);
+    finishMove();
+    Path earlier = backUp("abc");
+    restore(root.resolve("nothing"), "abc");
+    cluster.goBackTo(0);
+    finishMove();
+    write(6);
+    finishMove();
+    cluster.cutPower("c");
+    putBackUnseen(earlier, "c");
+    for (String later : List.of("reigns", "serials")) {
+      Files.deleteIfExists(cluster.folder("c").resolve(later));
+    }
 
-    var earlier = new LogHistory(0, new Position(reign.start().term(), 1000), List.of());
+    cluster.forked = true;
+    start("c", "abc");
+    network.runFor(5000);
 
-    stillBreaks(() -> assertThat(own.fits(earlier)).isFalse());
+    assertThat(cluster.fork().needsChoiceFor("c")).isTrue();
+    assertThat(status("c").disk()).isEqualTo(LogStatus.Disk.SUPERSEDED);
   }
 
   private void resumeFromCAndStartTheOthersWithoutIt() throws IOException {
