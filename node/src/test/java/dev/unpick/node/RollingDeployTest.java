@@ -1,15 +1,11 @@
 package dev.unpick.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.unpick.node.auth.Role;
-import dev.unpick.node.config.ClusterFile;
-import dev.unpick.node.config.LayoutRecord;
 import dev.unpick.node.config.TopologyCache;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
-import dev.unpick.testsupport.KnownBug;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -101,24 +97,26 @@ class RollingDeployTest {
   }
 
   @Test
-  void aServiceThatNeverStartedCanBeDroppedAgain() throws Exception {
-    try (var shop = new ShopCluster(folder, 3, "").start()) {
-      Path data = shop.cluster.nodeOrThrow("n3").data();
-      StoredCluster.await("the topology", () -> !TopologyCache.read(data).groups().isEmpty());
-      Path file = shop.cluster.file();
-      String first = Files.readString(file);
-      Files.writeString(file, first.replace("{name: sales}", "{name: sales}, {name: returns}"));
-      var services = new ArrayList<>(Shop.SERVICES);
-      services.add(Service.named("returns").build());
-      shop.restart("n3", services);
+  void aNodeThatStartsLeadsNothingUntilItHasAskedForDeployments() throws Exception {
+    String layout =
+        """
+        replicas: 1
+        coordinator: {placement: [n2]}
+        services: [{name: shop, placement: [[n1]]}, {name: sales, placement: [[n1]]}]
+        """;
+    try (var shop = new ShopCluster(folder, 2, "", layout).start()) {
+      Path data = shop.cluster.nodeOrThrow("n1").data();
+      StoredCluster.await("the topology", () -> TopologyCache.read(data).groups().size() == 3);
+      shop.stop("n1");
+      shop.stop("n2");
 
-      Files.writeString(file, first);
-      var earlier = ClusterFile.read(file);
+      shop.start("n1");
 
-      KnownBug.stillBreaks(
-          () ->
-              assertThatCode(() -> LayoutRecord.verify(earlier, earlier.nodeOrThrow("n3")))
-                  .doesNotThrowAnyException());
+      String leads = "\"state\":\"leader";
+      assertThat(shop.awaitAnswer(0, "/v1/admin/groups/1", "missed a deployment|" + leads))
+          .contains("missed a deployment");
+      shop.start("n2");
+      shop.awaitAnswer(0, "/v1/admin/groups/1", leads);
     }
   }
 }

@@ -119,6 +119,11 @@ public record LayoutRecord(
     return data.resolve("founded").resolve(Integer.toString(group));
   }
 
+  /** Whether the node with that folder has seen any group at work. */
+  public static boolean hasSeenACluster(Path data) {
+    return !Files.notExists(data.resolve("founded"));
+  }
+
   public static Path fileIn(Path data) {
     return data.resolve(FILE);
   }
@@ -223,11 +228,19 @@ public record LayoutRecord(
   /** Throws an {@link IllegalArgumentException} if a file would renumber partitions. */
   public void checkServices(Cluster next) {
     check(
-        next.services().size() >= services.size()
-            && next.services().subList(0, services.size()).equals(services),
+        next.services().stream()
+            .limit(services.size())
+            .map(Cluster.ServiceSpec::layout)
+            .toList()
+            .equals(services.stream().map(Cluster.ServiceSpec::layout).toList()),
         "services may only be added at the end, and their partitions cannot change. They were: %s",
         services.stream()
-            .map(it -> it.name() + " (" + it.partitions() + ")")
+            .map(
+                it ->
+                    it.name()
+                        + " ("
+                        + it.partitions()
+                        + (it.rolledBack() == null ? ")" : ", with `rolledBack: true`)"))
             .collect(joining(", ")));
   }
 
