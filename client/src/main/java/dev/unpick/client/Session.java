@@ -65,14 +65,15 @@ public final class Session {
     var write = new Request.Write(request.service(), change, key, request.receipts());
     CompletableFuture<List<String>> receipts = receiptsFor(write);
     return receipts
-        .handle(
-            (all, failure) ->
+        .handle((_, failure) -> failure)
+        .thenCompose(
+            failure ->
                 failure == null
                     ? send(
                         write.citing(
-                            Stream.concat(all.stream(), write.receipts().stream()).toList()))
+                            Stream.concat(receipts.join().stream(), write.receipts().stream())
+                                .toList()))
                     : sendUnsavable(write, failure))
-        .thenCompose(sent -> sent)
         .whenComplete(
             (saved, failure) -> {
               if (failure == null) {
