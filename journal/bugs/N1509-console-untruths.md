@@ -8,4 +8,6 @@
 
 **Test.** `ConsoleTruthTest`, for the lost change, the list, the count of decisions and the two operators. The others have none.
 
-**Not done.** In an outage the dialog has no field for money. Only the Record tab says who has approved. Buttons stay after their orders are done, a question's count has no unit, and the Cluster tab is too wide for a phone.
+**Later.** The dialog got a field for currencies that a plan does not show yet, as in an outage, and a plan's page says who has applied it. The test covers both. A question's count got its unit, *Reinstate* and *Take the decisions back* go once that is done, and cards scroll on a phone. Those have no test.
+
+**Not done.** *Unblock* stays after an unblocking.

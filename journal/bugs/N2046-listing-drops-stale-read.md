@@ -4,6 +4,6 @@
 
 **Cause.** The listing is the way out for reads that cannot be made again, and does not show that the agent has seen the refusal.
 
-**Fix.** The listing must repeat a code from the refusal. An agent that can read no row was promised that a plain listing lets it go on. For it, the listing's own result names the wrong answers, as a row's second read shows the right value.
+**Fix.** The listing must repeat a code from the refusal, and itself names the wrong answers. Demanding the code for every answer brought N1511 back: programs that follow 0.5.0's manual never wrote again. So a write's answer also goes after a second refusal and listing, or after the first for an agent that can read no row. An agent can ignore all that, just as it can ignore a row that it reads again.
 
 **Tests.** In `McpCitingTest`: `listingDecisionsDoesNotDropAStaleAnswer`, `aReadBehindHundredsOfOthersIsStillCited` and `anAnswerIsCitedToo_andAnAgentThatCannotReadGoesOnAfterListingItsDecisions`.

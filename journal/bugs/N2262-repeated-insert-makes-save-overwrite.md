@@ -4,8 +4,8 @@
 
 **Cause.** The fix of N2001 took every insert for proof that the row which was read is gone.
 
-**Fix.** A session remembers the keys of its last 10,000 inserts.
+**Fix.** An insert counts only if its action is later than the read's receipt. One with an unknown outcome counts only after the session's own delete.
 
 **Test.** `ClientTest.aRepeatedInsertChangesNoLaterSave`, and `test_a_repeated_insert_changes_no_later_save`.
 
-**Still open.** If another session made the first insert, the answer does not show that it is a repeat. That case of the Java test is expected to fail.
+**Dropped.** Remembering the session's own keys missed an insert that another session had made first.

@@ -158,7 +158,7 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(other.get(*item, "price", "note"), {"price": 4, "note": "new"})
 
     def test_a_repeated_insert_changes_no_later_save(self):
-        session, other, item = self.connect().session(), self.connect().session(), ("shop", "items", "py-repeated")
+        session, other, item = self.connect().session(), self.connect().session(), ("shop", "items", "py-répété")
         session.insert(*item, {"price": 10}, idempotency_key="py-repeated")
         other.set(*item, {"price": 20})
         row = session.get(*item)

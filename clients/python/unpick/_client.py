@@ -2,7 +2,6 @@
 
 import secrets
 import time
-from collections import OrderedDict
 from collections.abc import Callable, Hashable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -15,7 +14,6 @@ from ._connection import Connection, Refused
 from ._copy import RowCopy
 from ._operator import Operator
 
-_REMEMBERED_INSERTS = 10_000
 # No write that cites this is saved.
 _UNVERIFIABLE = "A" * 32
 
@@ -135,7 +133,6 @@ class Session:
     def __init__(self, client: Client):
         self._client = client
         self._citations = Citations()
-        self._inserts: OrderedDict[str, None] = OrderedDict()  # The latest ones' keys.
         # By row, and then by the fields selected, in the order of reading.
         self._copies: dict[tuple[str, str, str], dict[Hashable, RowCopy]] = {}
         # By row, fields and key, the saves that may have been saved: their base, and what that held then.
@@ -156,7 +153,7 @@ class Session:
             copies.pop(select, None)
             for copy in copies.values():
                 copy.read_again(select, fields)
-            copies[select] = RowCopy(select, fields)
+            copies[select] = RowCopy(select, fields, found["receipt"])
         return fields
 
     def invoke(
@@ -180,21 +177,13 @@ class Session:
     def insert(
         self, service: str, table: str, key: str, row: Mapping[str, Any], *, idempotency_key: str = ""
     ) -> Saved:
-        idempotency_key = idempotency_key or _new_key()
-
-        # It shows that the row which was read is gone, unless it is a repeat.
-        def apply() -> None:
-            if idempotency_key in self._inserts:
-                return
-            self._inserts[idempotency_key] = None
-            if len(self._inserts) > _REMEMBERED_INSERTS:
-                self._inserts.popitem(last=False)
+        def apply(action: str | None = None) -> None:
             for copy in self._copies.get((service, table, key), {}).values():
-                copy.inserted(row)
+                copy.inserted(row, action)
 
         with _if_in_doubt(apply):
             saved = self._write("insert", idempotency_key, service=service, table=table, key=key, fields=row)
-        apply()
+        apply(saved.action)
         return saved
 
     def upsert(
@@ -238,6 +227,8 @@ class Session:
         return saved
 
     def delete(self, service: str, table: str, key: str, *, idempotency_key: str = "") -> Saved:
+        for copy in self._copies.get((service, table, key), {}).values():
+            copy.deleted = True
         return self._write("delete", idempotency_key, service=service, table=table, key=key)
 
     def _make_room(self, service: str, key: str) -> Refused | None:

@@ -1,5 +1,7 @@
 """What one read of a session showed of a row, and what the session's own saves made of that."""
 
+import base64
+import re
 from collections.abc import Mapping, Sequence
 from typing import Any
 
@@ -7,8 +9,10 @@ from . import _json
 
 
 class RowCopy:
-    def __init__(self, select: Sequence[str], fields: Mapping[str, Any]):
+    def __init__(self, select: Sequence[str], fields: Mapping[str, Any], receipt: str = ""):
         self.select = select
+        self.deleted = False
+        self._receipt = receipt
         self._applied: set[str] = set()
         self._edited = False
         # By field, what a later read has shown, if that is not what it has.
@@ -35,8 +39,13 @@ class RowCopy:
         changed = [name for name in certain if name in self.reread or _differ(own, fields, name)]
         self.reread.update(dict.fromkeys(changed, _snapshot(fields)))
 
-    def inserted(self, fields: Mapping[str, Any]) -> None:
-        """The caller's copy is now the row that it has read, or the one that it has inserted."""
+    def inserted(self, fields: Mapping[str, Any], action: str | None) -> None:
+        """The caller's copy is now the row that it has read, or the one that it has inserted since.
+
+        `action` is None if the outcome is unknown. On a row that was still there, it was rejected.
+        """
+        if int(action.split("-")[1]) <= _clock_of(self._receipt) if action else not self.deleted:
+            return
         new = {name: value for name, value in _snapshot(fields).items() if not self.select or name in self.select}
         self._possible = list({_json.dumps(row): row for row in (*self._possible, new)}.values())
         self._edited |= len(self._possible) > 1
@@ -79,6 +88,13 @@ class RowCopy:
             rows = [after(row) for row in self._possible]
         self._possible = list({_json.dumps(row): row for row in rows}.values())
         self._edited = True
+
+
+def _clock_of(receipt: str) -> int:
+    """A receipt begins with varints: format, partition, table, twice its key's length, that key, and its clock."""
+    found = re.finditer(rb"[\x80-\xff]*[\x00-\x7f]", base64.urlsafe_b64decode(receipt[:2048] + "=="))
+    numbers = [sum((byte & 0x7F) << 7 * at for at, byte in enumerate(each[0])) for each in found]
+    return numbers[4 + numbers[3] // 2]
 
 
 def _differ(one: Mapping[str, Any], other: Mapping[str, Any], name: str) -> bool:

@@ -47,6 +47,9 @@ public final class Cafe implements ServiceProvider {
 
   @Override
   public List<Service> services(Map<String, String> settings) {
+    if (settings.containsKey("warehouse")) {
+      return List.of(Warehouse.SERVICE);
+    }
     return List.of(
         Service.named("cafe")
             .tables(MENU, TAB, STOCK, STOCK_COPY, SCROLL)

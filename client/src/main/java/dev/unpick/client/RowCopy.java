@@ -4,6 +4,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Json;
+import dev.unpick.model.api.Receipt;
+import java.util.Base64;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +22,9 @@ final class RowCopy {
   /** More than one after a save whose outcome is unknown. */
   private List<ObjectNode> possible;
 
+  private final String receipt;
   private boolean edited;
+  private boolean deleted;
 
   /** By field, what a later read has shown, if that is not what it has. */
   private final Map<String, JsonNode> reread = new TreeMap<>();
@@ -30,8 +34,9 @@ final class RowCopy {
 
   private @Nullable String lastSaved;
 
-  RowCopy(Request.Get read, ObjectNode fields) {
+  RowCopy(Request.Get read, ObjectNode fields, String receipt) {
     this.read = read;
+    this.receipt = receipt;
     possible = List.of(fields.deepCopy());
   }
 
@@ -78,8 +83,22 @@ final class RowCopy {
     }
   }
 
-  /** The caller's copy is now the row that it has read, or the one that it has inserted. */
-  void inserted(Request.Edit insert) {
+  void deleted() {
+    deleted = true;
+  }
+
+  /**
+   * The caller's copy is now the row that it has read, or the one that it has inserted since.
+   *
+   * @param action null if the outcome is unknown. On a row that was still there, it was rejected
+   */
+  void inserted(Request.Edit insert, @Nullable ActionId action) {
+    if (action == null
+        ? !deleted
+        : action.position().clock()
+            <= Receipt.fromBytes(Base64.getUrlDecoder().decode(receipt)).clock()) {
+      return;
+    }
     ObjectNode row = fieldsOf(insert);
     if (!read.fields().isEmpty()) {
       row.retain(read.fields());

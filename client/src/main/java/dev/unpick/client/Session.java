@@ -10,12 +10,10 @@ import java.io.IOException;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
-import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
@@ -29,7 +27,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Session {
   private static final String ANY_KEY = "reads";
-  private static final int REMEMBERED_INSERTS = 10_000;
 
   private final UnpickClient client;
   private final String token;
@@ -39,9 +36,6 @@ public final class Session {
 
   /** Those that may have been saved, until they are repeated. */
   private final List<OpenSave> doubted = new ArrayList<>();
-
-  /** The keys of the latest inserts. */
-  private final SequencedSet<String> inserts = new LinkedHashSet<>();
 
   Session(UnpickClient client, String token) {
     this.client = client;
@@ -88,7 +82,7 @@ public final class Session {
                   is(failure, Problem.UNAVAILABLE) && !receipts.isCompletedExceptionally();
               save.ifPresent(it -> end(it, failure == null ? saved.action() : null, inDoubt));
               if (failure == null || inDoubt) {
-                mayHaveSaved(write);
+                mayHaveSaved(request, failure == null ? saved.action() : null);
               }
             })
         .copy(); // A caller that ends the future itself, as with a timeout, would skip all that.
@@ -171,7 +165,7 @@ public final class Session {
   private synchronized void remember(Request.Get request, Found found) {
     citations.addRow(request, found.receipt());
     if (found.fields() != null) {
-      var copy = new RowCopy(request, found.fields());
+      var copy = new RowCopy(request, found.fields(), found.receipt());
       underway.stream().filter(it -> copy.isOf(it.service(), it.edit())).forEach(copy::overlap);
       copies.values().forEach(earlier -> earlier.readAgain(copy));
       copies.putLast(request, copy);
@@ -184,15 +178,11 @@ public final class Session {
     }
   }
 
-  /** An insert shows that the row which was read is gone, unless it is a repeat. */
-  private synchronized void mayHaveSaved(Request.Write request) {
-    if (request.change() instanceof Request.Edit edit
-        && edit.op() == Op.INSERT
-        && inserts.add(request.idempotencyKey())) {
-      if (inserts.size() > REMEMBERED_INSERTS) {
-        inserts.removeFirst();
-      }
-      copiesOf(request.service(), edit).forEach(copy -> copy.inserted(edit));
+  private synchronized void mayHaveSaved(Request.Write request, @Nullable ActionId action) {
+    if (request.change() instanceof Request.Edit edit && edit.op() == Op.INSERT) {
+      copiesOf(request.service(), edit).forEach(copy -> copy.inserted(edit, action));
+    } else if (request.change() instanceof Request.Edit edit && edit.op() == Op.DELETE) {
+      copiesOf(request.service(), edit).forEach(RowCopy::deleted);
     }
   }
 

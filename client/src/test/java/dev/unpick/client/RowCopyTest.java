@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class RowCopyTest {
-  private final RowCopy copy = new RowCopy(Request.get("shop", "items", "tea"), row(0));
+  private final RowCopy copy = new RowCopy(Request.get("shop", "items", "tea"), row(0), "");
 
   private static ObjectNode row(int count) {
     return Json.read("{\"n\":" + count + "}", ObjectNode.class);

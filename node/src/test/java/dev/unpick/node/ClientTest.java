@@ -25,7 +25,6 @@ import dev.unpick.model.view.Decision;
 import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.Page;
 import dev.unpick.node.auth.Role;
-import dev.unpick.testsupport.KnownBug;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
@@ -311,8 +310,7 @@ class ClientTest {
     Session session = client.session(staff);
     assertThat(priceAfterRepeating(session, session, "own")).isEqualTo(30);
 
-    int price = priceAfterRepeating(client.session(staff), session, "anothers");
-    KnownBug.stillBreaks(() -> assertThat(price).isEqualTo(30));
+    assertThat(priceAfterRepeating(client.session(staff), session, "anothers")).isEqualTo(30);
   }
 
   private static int priceAfterRepeating(Session first, Session session, String key) {

@@ -377,6 +377,21 @@ class McpCitingTest {
     assertThat(agent.quote("k1")).matches("[\\d-]+");
   }
 
+  @Test
+  void aProgramThatKnowsNoCodeGoesOnOnceItHasBeenToldTwice() throws Exception {
+    spoil("eel");
+    var agent = new Model("m");
+    agent.write("sales-call-quote", "'input':{'id':71,'item':'eel'}");
+    repair("eel");
+
+    for (int round = 0; round < 2; round++) {
+      assertThat(agent.quote("m1")).contains("stale-receipt");
+      agent.decisions();
+      agent.decisions();
+    }
+    assertThat(agent.quote("m1")).matches("[\\d-]+");
+  }
+
   private static void deploy(List<Service> services) throws IOException {
     for (String node : List.of("n1", "n2", "n3")) {
       shop.restart(node, services);

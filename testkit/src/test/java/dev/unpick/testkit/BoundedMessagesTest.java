@@ -111,7 +111,7 @@ class BoundedMessagesTest {
     test.plan("idle");
 
     test.revoke("bot");
-    for (int second = 0; second < 30; second++) {
+    for (int second = 0; second < 8; second++) {
       test.advance(Duration.ofSeconds(1));
     }
 

@@ -7,12 +7,15 @@ import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Tables;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Says whose turn it is: approved repairs publish in order, and plans are drafted in between.
  * {@link Overtakers} sees to those that need not wait.
  */
 final class Scheduler {
+  /** Large follow-ups come a page at a time, so they cannot wait through a turn together. */
+  private static final int PAGES_PER_TURN = 8;
 
   private final RepairStore repairStore;
   private final SecondApproval second;
@@ -64,8 +67,14 @@ final class Scheduler {
 
   private boolean isPlansTurn() {
     Repair next = repairStore.applying();
+    CoordinatorState state = repairStore.coordinatorState();
+    boolean isNextPage = isFollowUp(next) && isFollowUp(repairStore.find(state.lastDone));
     return (next == null || next.phase() == Phase.QUEUED)
-        && plansTurn.get().precedes(repairStore.coordinatorState().lastOrder + 1);
+        && plansTurn.get().precedes(state.lastOrder + 1 - (isNextPage ? PAGES_PER_TURN : 0));
+  }
+
+  private static boolean isFollowUp(@Nullable Repair repair) {
+    return repair != null && repair.kind == Repair.Kind.FOLLOW_UP;
   }
 
   /** The unapproved repairs that are drafted whenever none is publishing. */

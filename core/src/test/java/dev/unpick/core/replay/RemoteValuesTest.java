@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.Value;
+import dev.unpick.testsupport.KnownBug;
+import java.lang.ref.WeakReference;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -37,6 +39,26 @@ class RemoteValuesTest {
 
     writer.join();
     assertThat(wrong).isZero();
+  }
+
+  @Test
+  void theChangedCellsOfALargeRepairAreNotAllKeptInTheHeap() {
+    var first = new WeakReference<>(assignRow(0));
+    for (int row = 1; row < 200_000; row++) {
+      assignRow(row);
+    }
+    System.gc();
+
+    KnownBug.stillBreaks(() -> assertThat(first.get()).isNull());
+    assertThat(values.at(1, new RowRef(0, "0"), 1, Position.after(10), null, Value::ofCount))
+        .isEqualTo(NEW);
+  }
+
+  private RowRef assignRow(int number) {
+    var row = new RowRef(0, Integer.toString(number));
+    values.assign(
+        new RemoteValues.Assignment(1, row, 1, Position.after(10), Position.after(20), NEW));
+    return row;
   }
 
   private void assign(long lastClock, Value value) {

@@ -148,8 +148,8 @@ final class Citing {
 
   /**
    * Listing its decisions stands for making those reads again that an agent cannot. For answers and
-   * bundles that takes the refusal's code, which shows that it has been seen. An agent that can
-   * read no row needs none for a write's answer, so the listing itself must name those.
+   * bundles that takes the refusal's code, which shows that it has been seen. For a write's answer
+   * a second refusal and listing do too, and for an agent that can read no row the first.
    *
    * @return the answers that the agent has had, and that are wrong
    */
@@ -169,7 +169,11 @@ final class Citing {
     boolean wasTold = reads.stream().map(Citing::codeOf).anyMatch(code::equals);
     List<Read> due =
         reads.stream()
-            .filter(read -> needsCode(identity, read) ? wasTold : !isRepeatable(identity, read))
+            .filter(
+                read ->
+                    needsCode(identity, read)
+                        ? wasTold || isWritesAnswer(read)
+                        : !isRepeatable(identity, read))
             .toList();
     Map<Receipt, Reply> answers =
         checks.check(
@@ -189,16 +193,27 @@ final class Citing {
       if (isStale(reply) && wrong.size() < MOST_NAMED) {
         wrong.add(name(identity, read));
       }
-      if (isStale(reply)
-          || reply instanceof Reply.Accepted
-          || read.level() == 0
-          || isExpiring(read)) {
+      boolean lacksCode = !wasTold && needsCode(identity, read) && !read.equals(asListed(read));
+      if (lacksCode && isStale(reply)) {
+        changes.add(new ReadSetCommand.AddRead(task, asListed(read), List.of()));
+      }
+      boolean needsNoCheck =
+          reply instanceof Reply.Accepted || read.level() == 0 || isExpiring(read);
+      if (isStale(reply) || (needsNoCheck && !lacksCode)) {
         sources.add(read.source());
       }
     }
     changes.addFirst(new ReadSetCommand.DropStale(task, sources, Cells.ALL));
     readSets.change(changes.toArray(ReadSetCommand[]::new));
     return wrong;
+  }
+
+  /** The same read under another id, so that it takes another refusal to mark it. */
+  private static Read asListed(Read read) {
+    Receipt it = read.receipt();
+    var unchecked =
+        new Receipt(it.partition(), it.row(), it.clock(), it.mask(), it.values(), -1, true);
+    return new Read(unchecked, read.micros(), read.level(), read.source());
   }
 
   private Reply write(Identity identity, String task, int group, Command.Write write) {
@@ -373,10 +388,13 @@ final class Citing {
   }
 
   private boolean needsCode(Identity identity, Read read) {
-    boolean isQuery = read.source() != new Read(read.receipt(), 0, 0).source();
     return read.receipt().row().table() == RowRef.ANSWERS
         && !isExpiring(read)
-        && (isQuery || read.level() > 0 || readsRows(identity));
+        && (!isWritesAnswer(read) || readsRows(identity));
+  }
+
+  private static boolean isWritesAnswer(Read answer) {
+    return answer.equals(new Read(answer.receipt(), answer.micros(), 0));
   }
 
   private boolean readsRows(Identity identity) {
