@@ -106,9 +106,8 @@ The trigger's cost is mostly that of having one. With no adapter running, on 15,
 ## Left open
 
 - The target was 90,000 transactions in 30 s, and it takes about 75.
-- A transaction of over 4,000 cells is several actions. They are undone together, [with two exceptions](bugs/K214-large-transactions.md).
+- A transaction of over 4,000 cells is several actions.
 - A refused undo leaves Unpick's cells right and the database's wrong, so later writes there go on being asked about.
 - An application that saves whole rows keeps a bad value standing through its first save, so its questions come one round at a time.
 - The simulator and `lab faults` have no attached service.
-- After Unpick is restored, nothing lists the undos that only the database still knows of.
 - Managed databases that give no true superuser are refused.

@@ -89,12 +89,12 @@ final class Entries {
       if (column.generated() || (how == CellChange.How.SAW && !reads)) {
         continue;
       }
-      String from = before == null ? null : Values.reported(before.get(column.slot()));
+      String from = before == null ? null : reported(edit, before, column.slot());
       if (reads && how != CellChange.How.SET) {
         cells.add(cell(column, CellChange.How.SAW, from, null, null));
       }
       if (after != null && how != CellChange.How.SAW) {
-        String to = Values.reported(after.get(column.slot()));
+        String to = reported(edit, after, column.slot());
         Addition addition = edit.addition(column);
         boolean plain = addition == null || addition.equals(Addition.between(from, to));
         cells.add(cell(column, how, from, to, plain ? null : addition));
@@ -106,6 +106,13 @@ final class Entries {
             ? RowChange.Op.UPDATE
             : after == null ? RowChange.Op.DELETE : RowChange.Op.INSERT,
         cells);
+  }
+
+  private static @Nullable String reported(Edit edit, Image row, int slot) {
+    List<String> names = edit.layout().namesOf(slot, row.get(slot));
+    return names.isEmpty()
+        ? Values.reported(row.get(slot))
+        : CellChange.renamed(names.getLast(), names.getFirst());
   }
 
   private static CellChange cell(

@@ -32,6 +32,9 @@ public final class Feeder {
   /** A partition records one report in one step, so this bounds how long others wait. */
   private static final int CELLS_PER_REPORT = 6000;
 
+  /** A character can take six bytes of a request. */
+  private static final int CHARS_PER_REPORT = 400_000;
+
   /** Autovacuum comes once a minute, and the inbox would be large by then. */
   private static final int EDITS_PER_VACUUM = 100_000;
 
@@ -117,8 +120,13 @@ public final class Feeder {
     var entries = new ArrayList<Sync.Entry>();
     var shapes = new TreeMap<Long, Shape>();
     int cells = 0;
+    long chars = 0;
     for (var next = unsent.iterator(); next.hasNext() && cells < CELLS_PER_REPORT; ) {
       Commit commit = next.next();
+      chars += commit.edits().stream().mapToLong(Edit::chars).sum();
+      if (chars > CHARS_PER_REPORT && !entries.isEmpty()) {
+        break;
+      }
       for (Edit edit : commit.edits()) {
         Layout layout = edit.layout();
         if (!namedLayouts.contains(layout.id())) {

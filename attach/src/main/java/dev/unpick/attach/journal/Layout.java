@@ -1,16 +1,29 @@
 package dev.unpick.attach.journal;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import dev.unpick.model.attach.RowName;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A table's columns at one time. A row's image is an array of their text, by slot.
  *
  * @param generation shared by the layouts between which values keep their meaning
+ * @param firstWidth that of the generation's first layout
+ * @param renames by slot and by any of them, all names that an enum's value has had, oldest first
  */
-public record Layout(long id, long rel, long generation, Body body) {
+public record Layout(
+    long id,
+    long rel,
+    long generation,
+    Body body,
+    int firstWidth,
+    Map<Integer, Map<String, List<String>>> renames) {
   /** In an image, a slot that its layout lacks. No text of PostgreSQL's has this character. */
   public static final String UNKNOWN = "\0";
 
@@ -31,18 +44,19 @@ public record Layout(long id, long rel, long generation, Body body) {
       boolean reacts) {}
 
   /**
-   * See {@link CellChange} for the scale. Only the database needs what is inside a type.
+   * See {@link CellChange} for the scale. Only the database needs the attributes of a type.
    *
    * @param places its fixed decimal places, if they are too many for a scale
    */
-  @JsonIgnoreProperties({"labels", "attributes"})
+  @JsonIgnoreProperties("attributes")
   public record Column(
       int slot,
       String name,
       boolean generated,
       long type,
       @Nullable Integer scale,
-      @Nullable Integer places) {}
+      @Nullable Integer places,
+      @Nullable List<String> labels) {}
 
   /**
    * A foreign key, with its slots in the order of the other table's primary key. Format 1 gave a
@@ -53,6 +67,51 @@ public record Layout(long id, long rel, long generation, Body body) {
    */
   public record Parent(
       @Nullable String name, List<Integer> slots, @Nullable List<Integer> sought) {}
+
+  /** The earlier one is the table's last, if it has any. */
+  static Layout following(@Nullable Layout earlier, long id, long rel, long generation, Body body) {
+    if (earlier == null || earlier.generation != generation) {
+      return new Layout(id, rel, generation, body, widthOf(body), Map.of());
+    }
+    var renames = new HashMap<>(earlier.renames);
+    for (Column now : body.columns) {
+      for (Column was : now.labels == null ? List.<Column>of() : earlier.columns()) {
+        if (was.slot == now.slot
+            && was.labels != null
+            && was.labels.size() == requireNonNull(now.labels).size()) {
+          renames.put(
+              now.slot, renamed(renames.getOrDefault(now.slot, Map.of()), was.labels, now.labels));
+        }
+      }
+    }
+    return new Layout(id, rel, generation, body, earlier.firstWidth, renames);
+  }
+
+  private static Map<String, List<String>> renamed(
+      Map<String, List<String>> earlier, List<String> was, List<String> now) {
+    var all = new HashMap<>(earlier);
+    for (int at = 0; at < was.size(); at++) {
+      if (!now.contains(was.get(at))) {
+        var names = new ArrayList<>(earlier.getOrDefault(was.get(at), List.of(was.get(at))));
+        names.add(now.get(at));
+        names.forEach(name -> all.put(name, names));
+      }
+    }
+    return all;
+  }
+
+  /** All that a value has been called in this generation. Empty unless it was renamed. */
+  public List<String> namesOf(int slot, @Nullable String value) {
+    return value == null
+        ? List.of()
+        : renames.getOrDefault(slot, Map.of()).getOrDefault(value, List.of());
+  }
+
+  /** A value of this generation, as it is now called. */
+  public @Nullable String current(int slot, @Nullable String value) {
+    List<String> names = namesOf(slot, value);
+    return names.isEmpty() ? value : names.getLast();
+  }
 
   public String name() {
     return body.name;
@@ -71,6 +130,10 @@ public record Layout(long id, long rel, long generation, Body body) {
   }
 
   public int width() {
+    return widthOf(body);
+  }
+
+  private static int widthOf(Body body) {
     return body.columns.isEmpty() ? 0 : body.columns.getLast().slot + 1;
   }
 
@@ -87,13 +150,33 @@ public record Layout(long id, long rel, long generation, Body body) {
     return image;
   }
 
-  /** Without a primary key, a row goes by all of its values. */
+  /**
+   * Without a primary key, a row goes by all of its values, but for nulls in the newest columns.
+   */
   public RowName nameOf(Image row) {
-    List<Integer> slots =
-        hasKey()
-            ? body.key
-            : body.columns.stream().filter(each -> !each.generated).map(Column::slot).toList();
-    return new RowName(generation, Values.key(row, slots));
+    if (hasKey()) {
+      return new RowName(generation, Values.key(row, body.key));
+    }
+    Image whole = widened(row);
+    var slots =
+        new ArrayList<>(
+            body.columns.stream().filter(each -> !each.generated).map(Column::slot).toList());
+    long first = slots.stream().filter(slot -> slot < firstWidth).count();
+    while (slots.size() > first && whole.get(slots.getLast()) == null) {
+      slots.removeLast();
+    }
+    // A single value is not quoted, and could read like several.
+    return new RowName(
+        generation, (first < 2 && slots.size() > 1 ? "\"\"" : "") + Values.key(whole, slots));
+  }
+
+  /** A row with no key, with null in the columns that have been added since. */
+  public Image widened(Image row) {
+    Image whole = row.copy();
+    for (int slot = row.width(); slot < width(); slot++) {
+      whole.set(slot, null);
+    }
+    return whole;
   }
 
   /** Another name of a row, by the values to which a foreign key refers. No key starts like it. */
@@ -107,7 +190,9 @@ public record Layout(long id, long rel, long generation, Body body) {
       if (!column.generated
           && one.knows(column.slot)
           && other.knows(column.slot)
-          && !Values.areSame(one.get(column.slot), other.get(column.slot))) {
+          && !Values.areSame(
+              current(column.slot, one.get(column.slot)),
+              current(column.slot, other.get(column.slot)))) {
         return column;
       }
     }

@@ -39,7 +39,9 @@ public final class Layouts {
             + " order by id",
         row -> {
           Layout.Body body = Json.read(row.getString(4), Layout.Body.class);
-          var layout = new Layout(row.getLong(1), row.getLong(2), row.getLong(3), body);
+          var layout =
+              Layout.following(
+                  byRel.get(row.getLong(2)), row.getLong(1), row.getLong(2), row.getLong(3), body);
           byId.put(layout.id(), layout);
           byRel.put(layout.rel(), layout);
           byName.put(layout.name(), layout);

@@ -198,7 +198,7 @@ record Tokens(List<String> all) {
             at + 2 < all.size() && all.get(at + 1).equals("::") ? all.get(at + 2) : "numeric";
         boolean exact =
             type.equals("numeric") || (WHOLE_TYPES.contains(type) && !text.contains("."));
-        constants.add(exact ? text : "");
+        constants.add(exact && !hasModifier(at) ? text : "");
       }
     }
     return constants;
@@ -217,7 +217,7 @@ record Tokens(List<String> all) {
       String following = at + 1 < all.size() ? all.get(at + 1) : "";
       if (token.startsWith(CONSTANT)) {
         sketch.append('k');
-        at += following.equals("::") ? 2 : 0;
+        at += hasModifier(at) ? 4 + from(at + 4).find(")") : following.equals("::") ? 2 : 0;
       } else if (following.equals(".")) {
         at++;
       } else if (token.equals("coalesce") && following.equals("(")) {
@@ -230,6 +230,11 @@ record Tokens(List<String> all) {
       }
     }
     return sketch.toString();
+  }
+
+  /** Whether a constant is cast to a type such as {@code numeric(10, 2)}. */
+  private boolean hasModifier(int at) {
+    return at + 3 < all.size() && all.get(at + 1).equals("::") && all.get(at + 3).equals("(");
   }
 
   private static String nameOf(String token) {

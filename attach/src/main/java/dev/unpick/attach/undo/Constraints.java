@@ -32,7 +32,8 @@ final class Constraints {
         array(select attname::text from unnest(confkey) with ordinality k (attnum, n) join pg_attribute using (attnum)
           where attrelid = confrelid order by n),
         array(select format('operator(%s.%s)', oprnamespace::regnamespace, oprname)
-          from unnest(conpfeqop) with ordinality k (oid, n) join pg_operator using (oid) order by n)
+          from unnest(conpfeqop) with ordinality k (oid, n) join pg_operator using (oid) order by n),
+        to_jsonb(c) -> 'conperiod' = 'true'
       from pg_constraint c
       where conparentid = 0 and contype = 'f' and to_jsonb(c) -> 'conenforced' is distinct from 'false'
         and (conrelid in (table family) or confrelid in (table family))
@@ -50,6 +51,18 @@ final class Constraints {
                           equalities.get(at),
                           Sql.quote(given.get(at).name())))
           .collect(joining(" and ", "select from " + table + " s where ", ""));
+    }
+
+    /** Whether one of those has a period, its last column, that its parents' do not cover. */
+    String uncovered(List<Layout.Column> given, Side parent) {
+      var anyTime =
+          new Side(parent.table, parent.columns.subList(0, columns.size() - 1), equalities);
+      String periods =
+          "select s."
+              + Sql.quote(parent.columns.getLast())
+              + anyTime.matching(given).substring("select".length());
+      return "exists (%s and (s.%s operator(pg_catalog.<@) (select pg_catalog.range_agg(p) from (%s for key share) held (p))) is not true)"
+          .formatted(matching(given), Sql.quote(columns.getLast()), periods);
     }
   }
 
@@ -73,10 +86,13 @@ final class Constraints {
     List<String> equalities = Sql.texts(row, 9);
     var own = new Side(row.getString(5), columns, equalities);
     var parent = new Side(row.getString(7), Sql.texts(row, 8), equalities);
+    boolean temporal = row.getBoolean(10);
     Function<List<Layout.Column>, String> orphaned =
         given ->
-            "not exists (%s for key share) and exists (%s)"
-                .formatted(parent.matching(given), own.matching(given));
+            temporal
+                ? own.uncovered(given, parent)
+                : "not exists (%s for key share) and exists (%s)"
+                    .formatted(parent.matching(given), own.matching(given));
     String reason = "A row would be left without the one that it refers to by " + name;
     if (row.getBoolean(3)) {
       refuseAny(own.columns, true, orphaned, reason);

@@ -73,7 +73,7 @@ final class Swaps {
               layout.nameOf(stage), name -> requireNonNull(there.get(name)).copy());
       for (int slot = 0; slot < stage.width(); slot++) {
         if (stage.knows(slot)) {
-          row.set(slot, stage.get(slot));
+          row.set(slot, layout.current(slot, stage.get(slot)));
         }
       }
     }

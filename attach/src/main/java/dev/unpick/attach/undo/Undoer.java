@@ -37,7 +37,7 @@ public final class Undoer {
   /** About as many rows are locked at once, unless one transaction had more. */
   private static final int ROWS_PER_UNDO = 6000;
 
-  /** A transaction of more parts is undone this many at a time. */
+  /** About as many parts are read at once, unless one transaction has more. */
   private static final int PARTS_PER_UNDO = 256;
 
   /** So many stopped steps may be what keeps Unpick from handing out those that would free them. */
@@ -76,10 +76,8 @@ public final class Undoer {
     }
 
     boolean isWhole() {
-      return steps.size() >= PARTS_PER_UNDO
-          || steps.values().stream()
-              .anyMatch(
-                  step -> step.what().last() && step.what().part() % PARTS_PER_UNDO < steps.size());
+      return steps.values().stream()
+          .anyMatch(step -> step.what().last() && step.what().part() < steps.size());
     }
   }
 
@@ -162,7 +160,7 @@ public final class Undoer {
     }
     long first = unitOf(unit.any());
     boolean whole = isLast.isEmpty();
-    for (long number = first; !whole && number < first + PARTS_PER_UNDO; number++) {
+    for (long number = first; !whole; number++) {
       if (isLast.containsKey(number)) {
         whole = isLast.getOrDefault(number, false);
       } else if (!needsNoStep(number, ends)) {
@@ -227,7 +225,7 @@ public final class Undoer {
   }
 
   private static long unitOf(Synced.Step step) {
-    return step.what().number() - step.what().part() % PARTS_PER_UNDO;
+    return step.what().number() - step.what().part();
   }
 
   private void carryOut(List<Unit> due) throws SQLException {

@@ -119,10 +119,21 @@ begin
       or earlier.oid <> target and exists (
         select from unnest('{$.columns.slot,$.columns.name}'::jsonpath[]) path
         where jsonb_path_query_array(earlier.body, path) <> jsonb_path_query_array(described, path))
-      or described -> 'key' = '[]' and jsonb_path_query_array(earlier.body, '$.columns.slot') <> jsonb_path_query_array(described, '$.columns.slot')
+      -- A row with no key goes by its values, so it outlasts only a new column that is null.
+      or described -> 'key' = '[]' and (
+        not jsonb_path_query_array(earlier.body, '$.columns.slot') <@ jsonb_path_query_array(described, '$.columns.slot')
+        or exists (select from pg_attribute where attrelid = target and atthasmissing
+          and not jsonb_path_query_array(earlier.body, '$.columns.slot') @> to_jsonb(attnum - 1)))
       or exists (
         select from jsonb_array_elements(earlier.body -> 'columns') a join jsonb_array_elements(described -> 'columns') b on a -> 'slot' = b -> 'slot'
-        where not b -> 'labels' @> (a -> 'labels')
+        where not b -> 'labels' @> (a -> 'labels') and (described -> 'key' = '[]' or described -> 'key' @> (b -> 'slot')
+            or jsonb_array_length(a -> 'labels') <> jsonb_array_length(b -> 'labels')
+            or (select typtype from pg_type where oid = (b ->> 'type')::oid) <> 'e')
+          -- A renamed value is followed, for as long as no label has meant two.
+          or exists (
+            select from jsonb_array_elements(b -> 'labels') label, unpick.layouts l, jsonb_array_elements(l.body -> 'columns') c
+            where not a -> 'labels' @> label and (l.rel, l.generation, c -> 'slot') = (target, earlier.generation, b -> 'slot')
+              and c -> 'labels' @> label)
           or a -> 'attributes' <> b -> 'attributes'
           or a - '{name,labels,attributes,places}'::text[] <> b - '{name,labels,attributes,places}'::text[]
             and not array[(a ->> 'type')::oid, (b ->> 'type')::oid] <@ '{text,varchar}'::regtype[]::oid[]
@@ -143,7 +154,8 @@ create or replace function unpick.follow_ddl() returns event_trigger
 language plpgsql security definer set search_path = pg_catalog, pg_temp as $$
 begin
   if tg_event = 'table_rewrite' then
-    if pg_event_trigger_table_rewrite_reason() & 4 <> 0 then
+    if pg_event_trigger_table_rewrite_reason() & 4 <> 0 or pg_event_trigger_table_rewrite_reason() & 2 <> 0
+        and unpick.describe(pg_event_trigger_table_rewrite_oid()) -> 'key' = '[]' then
       perform unpick.watch(pg_event_trigger_table_rewrite_oid(), true);
     end if;
   elsif tg_event = 'sql_drop' then

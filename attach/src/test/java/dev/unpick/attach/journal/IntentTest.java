@@ -8,7 +8,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class IntentTest {
   private static final Layout ITEMS =
-      new Layout(
+      Layout.following(
+          null,
           1,
           1,
           1,
@@ -16,9 +17,9 @@ class IntentTest {
               "items",
               List.of("items"),
               List.of(
-                  new Layout.Column(0, "id", false, 0, 0, null),
-                  new Layout.Column(1, "n", false, 0, 0, null),
-                  new Layout.Column(2, "Note", false, 0, null, null)),
+                  new Layout.Column(0, "id", false, 0, 0, null, null),
+                  new Layout.Column(1, "n", false, 0, 0, null, null),
+                  new Layout.Column(2, "Note", false, 0, null, null, null)),
               List.of(0),
               List.of(),
               false));

@@ -2,6 +2,7 @@ package dev.unpick.cli.attach;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.unpick.attach.journal.Principals;
 import dev.unpick.attach.setup.Installation;
@@ -196,5 +197,35 @@ class ApplicationTest extends OnPostgres {
     shop.revoke(Principals.of(name));
     assertThatThrownBy(() -> shop.as("pool", "set unpick.principal = '" + name + "'", BAD_PRICE))
         .hasMessageContaining("is revoked");
+  }
+
+  @Test
+  void theDatabasesLimitsOnTransactionsAreNotTheAdapters() throws Exception {
+    attach(ITEMS);
+    String limits = " from pg_settings where name in ('transaction_timeout', 'temp_file_limit')";
+    for (String change :
+        shop.admin.texts(
+            "select format('alter database %I set %s = 5000', current_database(), name)"
+                + limits)) {
+      shop.admin.script(change);
+    }
+    assertThat(shop.own().texts("select setting" + limits)).isNotEmpty().doesNotContain("5000");
+  }
+
+  @Test
+  void aForeignKeyWithAPeriodStaysCovered() throws Exception {
+    attach("create extension btree_gist");
+    assumeTrue(shop.admin.number("show server_version_num") >= 180_000);
+    shop.admin.script(
+        """
+        create table rates (id int, days int4range, primary key (id, days without overlaps));
+        create table stays (id int, days int4range, foreign key (id, period days) references rates);
+        insert into rates values (1, '[1,5)')
+        """);
+    shop.as("bot", "update rates set days = '[1,9)'", "insert into rates values (1, '[9,12)')");
+    shop.as("clerk", "insert into stays values (1, '[3,7)')");
+    shop.revoke("bot");
+    assertThat(shop.refusals()).hasSize(1);
+    assertThat(shop.admin.texts("select days from rates")).containsExactly("[1,9)");
   }
 }

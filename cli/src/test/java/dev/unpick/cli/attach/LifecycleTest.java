@@ -103,7 +103,7 @@ class LifecycleTest extends OnPostgres {
   }
 
   @Test
-  void renamingAnEnumsValueIsAConversionAndAddingOneIsNot() throws Exception {
+  void addingOrRenamingAnEnumsValueMakesNoRowWrong() throws Exception {
     attach(
         ITEMS + "create type state as enum ('new'); alter table items add s state default 'new'");
     shop.as("bot", BAD_PRICE);

@@ -7,6 +7,8 @@ import dev.unpick.postgres.Sql;
 import java.util.List;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The recorded layouts follow what happens to the types of their columns. */
 class MigrationsTest extends OnPostgres {
@@ -60,5 +62,68 @@ class MigrationsTest extends OnPostgres {
     shop.as("bot", BAD_PRICE);
     shop.revoke("bot");
     assertThat(shop.admin.texts("select price from items where id = 1")).containsExactly("2.50");
+  }
+
+  @Test
+  void anUndoCrossesTheRenamingOfAnEnumsValue() throws Exception {
+    attach(
+        ITEMS
+            + "create type state as enum ('new', 'old'); alter table items add s state default"
+            + " 'new'");
+    shop.as("clerk", "update items set note = 'a'");
+    shop.as("bot", "update items set s = 'old' where id = 1");
+    shop.settle();
+    shop.admin.script("alter type state rename value 'new' to 'raw'");
+    shop.as("clerk", "update items set note = 'b' where id = 2");
+    shop.admin.script(
+        "alter type state rename value 'raw' to 'fresh'; alter type state rename value 'old' to"
+            + " 'stale'");
+    assertThat(shop.faults()).isEmpty();
+    shop.restartAdapter();
+    shop.revoke("bot");
+    assertThat(shop.admin.texts("select s from items")).containsExactly("fresh", "fresh");
+    assertThat(shop.asked("wrong-row")).isEmpty();
+
+    shop.as("clerk", "update items set s = 'stale' where id = 1");
+    shop.settle();
+    assertThat(shop.asked("wrong-row")).hasSize(1);
+  }
+
+  @Test
+  void butGivesNoValueANameThatAnotherHasTaken() throws Exception {
+    attach(
+        ITEMS
+            + "create type state as enum ('a', 'b', 'c'); alter table items add s state default"
+            + " 'a'");
+    shop.as("bot", "update items set s = 'c'");
+    shop.admin.script(
+        "alter type state rename value 'a' to 'x'; alter type state rename value 'b' to 'a'");
+    shop.revoke("bot");
+    assertThat(shop.admin.texts("select s from items")).containsOnly("c");
+    assertThat(shop.refusals()).hasSize(1);
+  }
+
+  @Test
+  void anUndoCrossesANewColumnOfATableWithNoKey() throws Exception {
+    attach("create table log (line text); insert into log values ('kept')");
+    shop.as("bot", "delete from log", "insert into log values ('a,1')");
+    shop.admin.script("alter table log add level int");
+    shop.as("clerk", "insert into log values ('a', 1)", "delete from log where level = 1");
+    shop.revoke("bot");
+    assertThat(shop.rows("log")).containsExactly("(kept,)");
+    assertThat(shop.asked("wrong-row")).isEmpty();
+    assertThat(shop.faults()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"default 5", "default 5 + random()"})
+  void butTakesNoOtherRowIfThatWasFilled(String filling) throws Exception {
+    attach("create table log (line text)");
+    shop.as("bot", "insert into log values ('a')");
+    shop.admin.script("alter table log add level int " + filling);
+    shop.as("clerk", "insert into log values ('a', null)");
+    shop.revoke("bot");
+    assertThat(shop.rows("log")).contains("(a,)");
+    assertThat(shop.refusals()).hasSize(1);
   }
 }

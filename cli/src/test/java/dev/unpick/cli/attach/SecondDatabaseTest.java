@@ -3,6 +3,7 @@ package dev.unpick.cli.attach;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.unpick.model.api.Control;
 import dev.unpick.model.view.Change;
 import dev.unpick.postgres.Sql;
 import java.sql.DriverManager;
@@ -13,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,13 +28,31 @@ import org.junit.jupiter.params.provider.MethodSource;
 class SecondDatabaseTest extends OnPostgres {
   private static final int ROWS = 30;
   private static final int STEPS = 200;
-  private static final Pattern LACKING = Pattern.compile("t (\\d+) would come back with no value");
+  private static final Pattern LACKING =
+      Pattern.compile("t\\d? (\\d+)\\S* would come back with no value");
   private static final String LONG_TEXT =
       "(select string_agg(md5(i::text), '') from generate_series(1, 300) i)";
 
   private record Type(String name, boolean adds, List<String> values) {}
 
   private record Column(String name, Type type) {}
+
+  /** How the table tells its rows apart. */
+  private enum Key {
+    PLAIN(", primary key (id))"),
+    COMPOSITE(", realm text default 'a,\"b', unique (id), primary key (id, realm))"),
+    DEFERRED(", primary key (id) initially deferred)"),
+    PARTITIONED(
+        ", primary key (id)) partition by range (id); create table t1 partition of t for values"
+            + " from (0) to (15); create table t2 partition of t default"),
+    NONE(")");
+
+    final String ending;
+
+    Key(String ending) {
+      this.ending = ending;
+    }
+  }
 
   private static final List<Type> TYPES =
       List.of(
@@ -56,37 +76,55 @@ class SecondDatabaseTest extends OnPostgres {
 
   private final List<Column> columns = new ArrayList<>();
   private final Random random = new Random();
+  private Key key = Key.PLAIN;
+  private int rows;
   private int names;
+  private String calm = "'calm'";
 
   static IntStream seeds() {
-    return IntStream.range(0, Integer.getInteger("seeds", 6));
+    return IntStream.range(0, Integer.getInteger("seeds", 10));
   }
 
   @ParameterizedTest
   @MethodSource("seeds")
   void eachCellIsWhatTheOtherStatementsMakeIt(int seed) throws Exception {
     random.setSeed(seed);
+    key = Key.values()[seed % Key.values().length];
+    // With no key, each row that both have written is in question.
+    rows = key == Key.NONE ? 4 * ROWS : ROWS;
     String schema =
-        "create type mood as enum ('calm', 'cross'); create table t (id int primary key, %s); insert into t select generate_series(5, %d)"
+        "create type mood as enum ('calm', 'cross'); create table t (id int, %s%s; insert into t select generate_series(5, %d)"
             .formatted(
                 IntStream.range(0, 5)
                     .mapToObj(at -> newColumn(TYPES.get((5 * seed + at) % TYPES.size())))
                     .collect(joining(", ")),
-                ROWS - 1);
+                key.ending,
+                rows - 1);
     attach(schema);
     try (var connection = DriverManager.getConnection(server.newDatabase())) {
       var judge = new Sql(connection);
       judge.script(schema);
       String story = schema + play(judge);
 
+      List<String> damaged = shop.rows("t");
       shop.revoke("bot");
 
       Set<String> asked = rowsInQuestion();
-      String query = "select t::text from t where id <> all (?::int[]) order by id";
+      String query = "select t::text from t where id <> all (?::int[]) order by 1";
       assertThat(shop.admin.texts(query, asked))
           .as(story)
           .containsExactlyElementsOf(judge.texts(query, asked));
-      assertThat(asked).hasSizeLessThan(ROWS / 2);
+      assertThat(asked).hasSizeLessThan(rows / 2);
+
+      if (shop.refusals().isEmpty()) {
+        shop.order(new Control.Reinstate(shop.unpick.author(), "bot", true));
+        Set<String> refused = refusedRows();
+        Predicate<String> settled = row -> !refused.contains(idIn(row.substring(1)));
+        assertThat(shop.rows("t"))
+            .as(story)
+            .filteredOn(settled)
+            .isEqualTo(damaged.stream().filter(settled).toList());
+      }
       assertThat(shop.faults()).isEmpty();
     }
   }
@@ -98,7 +136,7 @@ class SecondDatabaseTest extends OnPostgres {
     var story = new StringBuilder();
     for (int step = 0; step < STEPS; step++) {
       int who = random.nextInt(40);
-      String statement = who == 0 ? migration() : write();
+      String statement = who == 0 ? migration() : write().replace("'calm'", calm);
       if (who == 0) {
         shop.admin.script(statement);
         judge.script(statement);
@@ -116,11 +154,20 @@ class SecondDatabaseTest extends OnPostgres {
   }
 
   private Set<String> rowsInQuestion() {
-    var keys = new HashSet<String>();
+    Set<String> keys = refusedRows();
     shop.asked("wrong-row").stream()
         .flatMap(decision -> decision.reads().stream())
         .filter(cell -> cell.field().equals(Change.EXISTS))
-        .forEach(cell -> keys.add(cell.key()));
+        .forEach(cell -> keys.add(idIn(cell.key())));
+    return keys;
+  }
+
+  private static String idIn(String key) {
+    return key.replaceFirst("(?s),.*", "");
+  }
+
+  private Set<String> refusedRows() {
+    var keys = new HashSet<String>();
     for (String refusal : shop.refusals()) {
       assertThat(refusal).containsPattern(LACKING);
       LACKING.matcher(refusal).results().forEach(match -> keys.add(match.group(1)));
@@ -129,7 +176,7 @@ class SecondDatabaseTest extends OnPostgres {
   }
 
   private String write() {
-    int id = random.nextInt(ROWS);
+    int id = random.nextInt(rows);
     Collections.shuffle(columns, random);
     Column first = columns.getFirst();
     String sets =
@@ -144,9 +191,7 @@ class SecondDatabaseTest extends OnPostgres {
     String update = "update t set %s where id = %d".formatted(sets, id);
     return switch (random.nextInt(20)) {
       case 0 -> "delete from t where id = " + id;
-      case 1 -> "insert into t values (%d) on conflict do nothing".formatted(id);
-      case 2, 3 ->
-          "insert into t values (%d) on conflict (id) do update set %s".formatted(id, sets);
+      case 1, 2, 3 -> insert(id, random.nextInt(3) == 0 ? "do nothing" : "update set " + sets);
       case 4, 5 ->
           "merge into t using (select) s on id = %d when matched then update set %s"
               .formatted(id, sets);
@@ -164,12 +209,29 @@ class SecondDatabaseTest extends OnPostgres {
     };
   }
 
+  private String insert(int id, String otherwise) {
+    return switch (key) {
+      case NONE -> "insert into t values (%d)".formatted(rows++);
+      case DEFERRED ->
+          "merge into t using (select) s on id = %d when matched then %s when not matched then insert values (%1$d)"
+              .formatted(id, otherwise);
+      default ->
+          "insert into t values (%d) on conflict (id) %s"
+              .formatted(id, otherwise.replaceFirst("^update", "do update"));
+    };
+  }
+
   private String migration() {
+    if (key != Key.NONE && random.nextInt(4) == 0) {
+      String old = calm;
+      calm = "'calm" + ++names + "'";
+      return "alter type mood rename value " + old + " to " + calm;
+    }
     if (columns.size() < 4 || random.nextInt(3) == 0) {
       return "alter table t add " + newColumn(any(TYPES));
     }
     Column old = columns.removeLast();
-    if (random.nextBoolean()) {
+    if (key != Key.NONE && random.nextBoolean()) {
       return "alter table t drop " + old.name;
     }
     columns.add(new Column("c" + ++names, old.type));

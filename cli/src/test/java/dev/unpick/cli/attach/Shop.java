@@ -11,6 +11,7 @@ import dev.unpick.attach.setup.Installation;
 import dev.unpick.attach.setup.Sessions;
 import dev.unpick.attach.setup.Verifier;
 import dev.unpick.attach.undo.Undoer;
+import dev.unpick.client.wire.Batches;
 import dev.unpick.core.Settings;
 import dev.unpick.core.inspect.Viewer;
 import dev.unpick.model.Catalog;
@@ -36,6 +37,7 @@ import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
 import dev.unpick.testkit.TestCluster;
+import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -118,7 +120,9 @@ final class Shop implements AutoCloseable {
               .map(it -> receipts.getOrDefault(it, Receipt.UNVERIFIED))
               .toList());
     }
-    Sync sent = Json.read(Json.write(sync), Sync.class);
+    String body = Json.write(sync);
+    assertThat(body.getBytes(StandardCharsets.UTF_8).length).isLessThan(Batches.MAX_BYTES);
+    Sync sent = Json.read(body, Sync.class);
     Reply reply =
         unpick
             .cluster()

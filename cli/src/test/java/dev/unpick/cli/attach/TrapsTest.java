@@ -1,5 +1,6 @@
 package dev.unpick.cli.attach;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -7,8 +8,11 @@ import dev.unpick.attach.setup.Installation;
 import dev.unpick.attach.setup.Survey;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
+import dev.unpick.model.view.Decision;
+import dev.unpick.model.view.DecisionOrder;
 import dev.unpick.postgres.Sql;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -302,5 +306,53 @@ class TrapsTest extends OnPostgres {
     assertThat(shop.admin.number("select count(distinct sign(v)) from n")).isOne();
     shop.decide("send", shop.asked("refused").getFirst(), "");
     assertThat(shop.admin.number("select max(v) from n")).isNegative();
+  }
+
+  /** A wide parent makes each part small. */
+  @Test
+  void aTransactionOfHundredsOfPartsIsUndoneWholeOrNotAtAll() throws Exception {
+    attach(
+        IntStream.range(0, 1500)
+                .mapToObj(n -> ", c" + n + " int")
+                .collect(joining("", "create table wide (id int primary key", ");"))
+            + "insert into wide select generate_series(1, 3000); create table n (id int primary key"
+            + " references wide); insert into n select id from wide");
+    shop.as("bot", "delete from n");
+    shop.admin.script("alter table n add constraint small check (id < 3000)");
+    shop.revoke("bot");
+    assertThat(shop.rows("n")).isEmpty();
+
+    shop.admin.script("alter table n drop constraint small");
+    List<String> parts = shop.asked("refused").stream().map(Decision::id).toList();
+    assertThat(parts).hasSize(300);
+    var _ = shop.inspect().decide(DecisionOrder.of("send", "test", parts));
+    shop.settle();
+    assertThat(shop.rows("n")).hasSize(3000);
+  }
+
+  @Test
+  void workOnARowWithNoKeyThatWasSetBackIsAskedAbout() throws Exception {
+    attach("create table state (s text); insert into state values ('a'), ('twin'), ('twin')");
+    shop.as(
+        "clerk", "update state set s = 'b' where s = 'a'", "delete from state where s = 'twin'");
+    shop.as("bot", "update state set s = 'a'");
+    shop.as("clerk", "update state set s = 'c'");
+    shop.revoke("bot");
+    assertThat(shop.asked("wrong-row")).hasSize(1);
+  }
+
+  @Test
+  void noReportIsLargerThanANodeTakes() throws Exception {
+    attach(
+        "create table t (id int primary key, a text, b text, c text, d text, e text, f text);"
+            + " insert into t select generate_series(1, 1200)");
+    for (String letter : List.of("1", "2", "30000", "30001")) {
+      shop.as(
+          "bot",
+          "update t set (a, b, c, d, e, f) = (select x, x, x, x, x, x from repeat(chr(%s), 100) x)"
+              .formatted(letter));
+    }
+    shop.revoke("bot");
+    assertThat(shop.admin.number("select count(a) from t")).isZero();
   }
 }

@@ -364,4 +364,13 @@ class ValuesTest extends OnPostgres {
     shop.revoke("bot");
     assertThat(shop.asked("wrong-row")).isNotEmpty();
   }
+
+  @Test
+  void anAmountMayBeCastToANumberOfPlaces() throws Exception {
+    attach(ITEMS);
+    shop.as("bot", BAD_PRICE);
+    shop.as("clerk", "update items set price = price + 1.04::numeric(10, 1) where id = 1");
+    shop.revoke("bot");
+    assertThat(shop.rows("items")).contains("(1,3.50,100,tea)");
+  }
 }

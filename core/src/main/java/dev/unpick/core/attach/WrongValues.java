@@ -22,7 +22,7 @@ public final class WrongValues {
 
   private record Held(RowName row, int slot, @Nullable String value) {
     Held {
-      value = CellChange.unmarked(value);
+      value = CellChange.identity(value);
     }
   }
 

@@ -27,7 +27,10 @@ public record CellChange(
   public static final int MOST_CHARS = 100;
 
   /** No text of PostgreSQL's has it. */
-  private static final char MARK = 0;
+  private static final String MARK = "\0";
+
+  private static final String DIGEST = MARK + "digest";
+  private static final String FORMERLY = MARK + "was ";
 
   private static final Pattern FINITE = Pattern.compile("-?\\d++(\\.\\d++)?");
 
@@ -55,7 +58,7 @@ public record CellChange(
 
   /** For a digest, or a value that looks like one. Release 0.5.0 marked neither. */
   public static String marked(String text, boolean isDigest) {
-    return text + MARK + (isDigest ? "digest" : "");
+    return text + (isDigest ? DIGEST : MARK);
   }
 
   public static @Nullable String unmarked(@Nullable String value) {
@@ -64,10 +67,28 @@ public record CellChange(
         : value.substring(0, value.indexOf(MARK));
   }
 
+  /** For an enum's value that had another name at first. */
+  public static String renamed(String name, String first) {
+    return name + FORMERLY + first;
+  }
+
+  /** What a value is called whenever it is reported. */
+  public static @Nullable String identity(@Nullable String value) {
+    int at = value == null ? -1 : value.indexOf(FORMERLY);
+    return value == null || at < 0 ? unmarked(value) : value.substring(at + FORMERLY.length());
+  }
+
   public static boolean areSame(@Nullable String one, @Nullable String other) {
-    return Objects.equals(one, other)
-        || Objects.equals(unmarked(one), other)
-        || Objects.equals(one, unmarked(other));
+    if (one == null || other == null) {
+      return Objects.equals(one, other);
+    }
+    return Objects.equals(identity(one), identity(other))
+        && !isDigestOf(one, other)
+        && !isDigestOf(other, one);
+  }
+
+  private static boolean isDigestOf(String digest, String checksum) {
+    return digest.endsWith(DIGEST) && checksum.endsWith(MARK);
   }
 
   /** Null unless both are finite numbers, and short. */
