@@ -146,7 +146,12 @@ public final class InboxReader {
       arrivals.take(new Edit(layout, before, after, Intent.NONE), entry);
     } else if (layout.hasKey() && layout.nameOf(before).equals(layout.nameOf(after))) {
       if (statement == null || !statement.is(said, layout)) {
-        statement = new Statement(said, layout, name -> viewsOf(layout).contains(name));
+        statement =
+            new Statement(
+                said,
+                layout,
+                name -> viewsOf(layout).contains(name),
+                layouts.circularKeysOf(layout));
       }
       arrivals.take(
           new Edit(layout, before, after, statement.intentFor(before, after))

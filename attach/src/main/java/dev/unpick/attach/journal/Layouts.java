@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import dev.unpick.model.Json;
 import dev.unpick.postgres.Sql;
 import java.sql.SQLException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -76,6 +78,30 @@ public final class Layouts {
       }
     }
     return parents;
+  }
+
+  /**
+   * The foreign keys of a table with triggers that lead back to it, or to one that is not recorded.
+   */
+  List<Layout.Parent> circularKeysOf(Layout table) {
+    return table.body().reacts()
+        ? table.body().parents().stream().filter(key -> mayLeadTo(table, key)).toList()
+        : List.of();
+  }
+
+  private boolean mayLeadTo(Layout table, Layout.Parent start) {
+    var passed = new HashSet<String>();
+    for (var keys = new ArrayDeque<>(List.of(start)); !keys.isEmpty(); ) {
+      String name = keys.remove().name();
+      Layout parent = name == null ? null : byName.get(name);
+      if (parent == null || parent.rel() == table.rel()) {
+        return true;
+      }
+      if (passed.add(parent.name())) {
+        keys.addAll(parent.body().parents());
+      }
+    }
+    return false;
   }
 
   /** The slots by which foreign keys {@linkplain Layout.Parent#sought seek} a table's rows. */

@@ -20,6 +20,10 @@ final class Statement {
 
   private final String text;
   private final Layout table;
+
+  /** Only by these foreign keys can an update of the table cascade to the table itself. */
+  private final List<Layout.Parent> circular;
+
   private @Nullable Intent plain;
 
   /** The slots of each {@code SET} list that is for this table. */
@@ -35,7 +39,9 @@ final class Statement {
     boolean have(String name) throws SQLException;
   }
 
-  Statement(String text, Layout table, Views views) throws SQLException {
+  Statement(String text, Layout table, Views views, List<Layout.Parent> circular)
+      throws SQLException {
+    this.circular = circular;
     this.text = text;
     this.table = table;
     Tokens all = Tokens.of(text);
@@ -75,7 +81,7 @@ final class Statement {
     var possible = new ArrayList<List<Integer>>();
     own.stream().filter(slots -> explains(slots, changed)).forEach(possible::add);
     throughViews.forEach(slots -> possible.add(slots.containsAll(changed) ? slots : List.of()));
-    if (possible.isEmpty() || (mayCascade && isCascade(changed))) {
+    if (possible.isEmpty() || (mayCascade && isCascade(changed, table.body().parents()))) {
       return Intent.NONE;
     }
     var proved = new ArrayList<>(possible.getFirst());
@@ -86,13 +92,12 @@ final class Statement {
   /** A trigger can change more than its statement did. */
   private boolean explains(List<Integer> named, List<Integer> changed) {
     List<Integer> rest = changed.stream().filter(slot -> !named.contains(slot)).toList();
-    boolean mayBeACascade = rest.size() == changed.size() && isCascade(rest);
+    boolean mayBeACascade = rest.size() == changed.size() && isCascade(rest, circular);
     return rest.isEmpty() || (table.body().reacts() && !mayBeACascade);
   }
 
-  private boolean isCascade(List<Integer> changed) {
-    return table.body().parents().stream()
-        .anyMatch(key -> changed.stream().anyMatch(key.slots()::contains));
+  private static boolean isCascade(List<Integer> changed, List<Layout.Parent> keys) {
+    return keys.stream().anyMatch(key -> changed.stream().anyMatch(key.slots()::contains));
   }
 
   private List<Integer> named(Tokens assignments) {

@@ -60,7 +60,7 @@ class IntentTest {
           """)
   void onlyWhatAStatementPlainlySaysCounts(String statement, String expected) throws Exception {
     Intent intent =
-        new Statement(statement, ITEMS, "shelf"::equals)
+        new Statement(statement, ITEMS, "shelf"::equals, List.of())
             .intentFor(Image.unknown(3), Image.unknown(3));
     assertThat(intent.named() + " " + intent.added().keySet() + " " + intent.blind())
         .isEqualTo(expected);

@@ -373,4 +373,20 @@ class ValuesTest extends OnPostgres {
     shop.revoke("bot");
     assertThat(shop.rows("items")).contains("(1,3.50,100,tea)");
   }
+
+  @Test
+  void anUnchangedValueIsAssignedThoughATriggerStampsAForeignKey() throws Exception {
+    attach(
+        ITEMS
+            + """
+            create table users (name text primary key); insert into users values ('bot'), ('clerk');
+            alter table items add who text references users;
+            create function stamp() returns trigger language plpgsql as $$ begin new.who := session_user; return new; end $$;
+            create trigger stamp before update on items for each row execute function stamp()
+            """);
+    shop.as("bot", BAD_PRICE);
+    shop.as("clerk", BAD_PRICE);
+    shop.revoke("bot");
+    assertThat(shop.rows("items")).contains("(1,250.00,100,tea,clerk)");
+  }
 }
