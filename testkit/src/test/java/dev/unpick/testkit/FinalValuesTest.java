@@ -199,9 +199,7 @@ final class FinalValuesTest {
 
   @Test
   void evenIfThatWorkCameJustBeforeTheSwitch() {
-    Set<Long> seen = balancesAroundALateCollection(1);
-
-    KnownBug.stillBreaks(() -> assertThat(seen).containsExactly(0L, 20L));
+    assertThat(balancesAroundALateCollection(1)).containsExactly(0L, 20L);
   }
 
   @Test

@@ -16,7 +16,6 @@ import dev.unpick.core.Settings;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.testkit.ShopAndBank.In;
-import dev.unpick.testsupport.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -89,7 +88,7 @@ final class NeedlessWaitsTest {
     RepairView repair = unpick.startRevoking("bot");
     unpick.cluster().timeline().runFor(Duration.ofSeconds(3));
 
-    KnownBug.stillBreaks(() -> assertThat(unpick.get(PRICE, "b/1")).isNull());
+    assertThat(unpick.get(PRICE, "b/1")).isNull();
     unpick.cluster().group(2).start();
     unpick.finish(repair);
     assertThat(unpick.get(PRICE, "b/1")).isNull();

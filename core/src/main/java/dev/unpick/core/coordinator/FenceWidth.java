@@ -60,7 +60,7 @@ final class FenceWidth {
    * The frontier is then always a turn behind, so a key that is written in every turn would never
    * switch. An outage that lasts much longer than the others is no turn.
    */
-  private boolean isTakingTurns() {
+  boolean isTakingTurns() {
     return outages >= TURNS
         && latest.at - movedAt < Math.min(2 * longestOutage, LONGEST_TURN_MICROS);
   }

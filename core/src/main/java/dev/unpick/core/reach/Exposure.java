@@ -58,12 +58,6 @@ public final class Exposure {
     reach.fields().keySet().forEach(name -> remote.put(name, reach.citable(name)));
   }
 
-  /** That of any service while no partition is absent. */
-  public static Exposure none(Catalog catalog) {
-    return new Exposure(
-        catalog, "", Flows.NONE, Set.of(), new Reach(Map.of(), Callees.NONE), Position.END);
-  }
-
   public Position floor() {
     return floor;
   }

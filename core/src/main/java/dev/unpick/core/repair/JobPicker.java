@@ -15,7 +15,6 @@ final class JobPicker {
   private final Arrivals arrivals;
   private final Surveys surveys;
   private final Publisher publisher;
-  private final AwaitedKeys awaitedKeys;
   private final Sweeps sweeps;
   private final Drafter drafter;
   private long arrivalsTurnClock;
@@ -29,7 +28,6 @@ final class JobPicker {
       Arrivals arrivals,
       Surveys surveys,
       Publisher publisher,
-      AwaitedKeys awaitedKeys,
       Sweeps sweeps,
       Drafter drafter) {
     this.history = history;
@@ -40,7 +38,6 @@ final class JobPicker {
     this.arrivals = arrivals;
     this.surveys = surveys;
     this.publisher = publisher;
-    this.awaitedKeys = awaitedKeys;
     this.sweeps = sweeps;
     this.drafter = drafter;
   }
@@ -62,7 +59,6 @@ final class JobPicker {
     }
     job = job != null ? job : surveys.next(through);
     job = job != null ? job : publisher.next(through);
-    job = job != null || alone ? job : awaitedKeys.next(through, frontier);
     if (job != null) {
       return job;
     }

@@ -74,16 +74,17 @@ final class Taint {
   }
 
   /**
-   * Whether a run that failed may have done so because of a wrong value. Its key is then awaited.
+   * Whether a run that failed may have done so because of a wrong value.
    *
    * @param failsToo whether it also fails on a key's draft
    */
-  boolean mayHaveFailed(Predicate<OpenKey> failsToo, AwaitedKeys awaited) {
-    boolean may = misreadElsewhere || (misreadHere && key != null && !failsToo.test(key));
-    if (may && key != null) {
-      awaited.add(key);
-    }
-    return may;
+  boolean mayHaveFailed(Predicate<OpenKey> failsToo) {
+    return misreadElsewhere || (misreadHere && key != null && !failsToo.test(key));
+  }
+
+  /** Its own key, if it has met a wrong cell of that. */
+  @Nullable OpenKey key() {
+    return key;
   }
 
   /** It saw or replaced a value that the draft has otherwise, so it must join the queue. */

@@ -1,5 +1,6 @@
 package dev.unpick.core.replay;
 
+import dev.unpick.core.history.Rows;
 import dev.unpick.core.history.Terms;
 import dev.unpick.core.reach.Exposure;
 import dev.unpick.core.reach.HeldCells;
@@ -54,8 +55,8 @@ final class KeyActions {
     rows.forEach(
         (row, cells) -> {
           uncertain |= (cells & exposure.uncertain(row.table())) != 0;
-          if ((cells & exposure.edited(row.table())) != 0 && edited.add(row)) {
-            unsearched.add(row);
+          if ((cells & exposure.edited(row.table())) != 0) {
+            search(row);
           }
         });
   }
@@ -68,13 +69,41 @@ final class KeyActions {
     for (long term : Terms.ofKey(view.draft.key, view.setting.schema())) {
       loadAll(term, Cells.ALL, last);
     }
-    for (RowRef row; (row = unsearched.poll()) != null; ) {
+    for (RowRef row; !quota.isSpent() && (row = unsearched.poll()) != null; ) {
       if (Terms.isRange(row)) {
-        return false; // No term finds the edits that insert and delete under a key.
+        searchRowsOf(row);
+      } else {
+        loadAll(Terms.row(row), Terms.writes(exposure.edited(row.table())), last);
       }
-      loadAll(Terms.row(row), Terms.writes(exposure.edited(row.table())), last);
     }
     return !quota.isSpent();
+  }
+
+  /**
+   * No term finds the edits that insert and delete under a key, so each of its rows is searched.
+   */
+  private void searchRowsOf(RowRef range) {
+    int table = range.table();
+    if (!view.setting.schema().isScannable(table)) {
+      return;
+    }
+    String key = view.draft.key;
+    String end = key + (char) ('/' + 1);
+    search(new RowRef(table, key));
+    for (String from = key + '/'; from.compareTo(end) < 0 && !quota.isSpent(); ) {
+      Rows.Candidates page = view.history().pastKeys(table, from, end, quota.itemsLeft());
+      for (String each : page.keys()) {
+        search(new RowRef(table, each));
+        quota.spend(each.length());
+      }
+      from = page.until();
+    }
+  }
+
+  private void search(RowRef row) {
+    if (edited.add(row)) {
+      unsearched.add(row);
+    }
   }
 
   private void loadAll(long term, long mask, Position last) {

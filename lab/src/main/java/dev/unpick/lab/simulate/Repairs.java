@@ -15,6 +15,7 @@ import dev.unpick.testkit.Group;
 import dev.unpick.testkit.MemoryCluster;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -98,7 +99,7 @@ final class Repairs {
     return Objects.requireNonNull(lives.get(repair), () -> "There is no repair " + repair);
   }
 
-  /** Takes in a batch of the coordinator, and returns the repairs that it completed. */
+  /** Takes in a batch of the coordinator, and returns the repairs that it completed, in order. */
   List<RepairView> committed(Batch batch) {
     List<Long> changed =
         batch.puts().stream()
@@ -113,6 +114,7 @@ final class Repairs {
         completed.add(view);
       }
     }
+    completed.sort(Comparator.comparingLong(RepairView::order));
     return completed;
   }
 
