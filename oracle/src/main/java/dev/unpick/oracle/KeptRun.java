@@ -7,6 +7,8 @@ import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Snapshot;
 import dev.unpick.sdk.Field;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -16,6 +18,7 @@ import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +40,9 @@ final class KeptRun {
 
   /** What was seen, with the latest in front. */
   private List<Reads> reads;
+
+  /** What step 2 leaves as it was recorded. */
+  private Reads chosen = Reads.NONE;
 
   /**
    * Step 1: the first run that succeeds on what was recorded.
@@ -125,6 +131,58 @@ final class KeptRun {
     }
   }
 
+  /** Step 2, but for the wrong values that the action's author had cited. */
+  void approachButForCitations() {
+    Reads first = subject.action().run().reads().uncited();
+    int own = subject.partition();
+    var rows = new ArrayList<Reads.Local>();
+    var whole = new HashSet<RowRef>();
+    for (Reads.Local read : first.rows()) {
+      long cells = citedAlike(own, read.row(), read.values()) & read.mask();
+      if (cells != 0 && read.values().exists() != world.rows(own).get(read.row()).exists()) {
+        whole.add(read.row());
+      }
+      rows.add(
+          whole.contains(read.row()) ? read : new Reads.Local(read.row(), cells, read.values()));
+    }
+    Predicate<Reads.Guard> stays =
+        guard ->
+            whole.contains(guard.row())
+                || wrongCitations(own, guard.row())
+                    .anyMatch(
+                        it ->
+                            Cells.has(it.mask(), guard.cell())
+                                && guard.held()
+                                    == (it.values().get(guard.cell()).count() >= guard.floor()));
+    UnaryOperator<Reads.Remote> narrow =
+        read -> {
+          long cells = citedAlike(read.partition(), read.row(), read.values()) & read.mask();
+          return cells != 0 && read.values().exists() != now(read).exists()
+              ? read
+              : read.with(cells, read.values());
+        };
+    chosen =
+        new Reads(
+            rows,
+            first.guards().stream().filter(stays).toList(),
+            List.of(),
+            first.remotes().stream().map(narrow).toList());
+    approachToday();
+  }
+
+  /** Each with only the cells that have changed. */
+  private Stream<Reads.Remote> wrongCitations(int partition, RowRef row) {
+    return subject.action().run().reads().citations().stream()
+        .filter(it -> it.partition() == partition && it.row().equals(row))
+        .map(it -> it.with(it.mask() & now(it).differences(it.values()), it.values()));
+  }
+
+  private long citedAlike(int partition, RowRef row, Cells values) {
+    return wrongCitations(partition, row)
+        .mapToLong(it -> it.mask() & ~values.differences(it.values()))
+        .reduce(0, (one, other) -> one | other);
+  }
+
   private boolean take(UnaryOperator<Reads> change) {
     return take(offered, inputs, reads.stream().map(change).toList());
   }
@@ -134,7 +192,7 @@ final class KeptRun {
     Run tried =
         input.equals(run.input()) && otherReads.equals(reads)
             ? run
-            : attempt(code, input, otherReads);
+            : attempt(code, input, Stream.concat(otherReads.stream(), Stream.of(chosen)).toList());
     if (tried.isDone()) {
       run = tried;
       offered = otherOffer;

@@ -242,6 +242,12 @@ final class Trial {
     KeptRun kept = keptRun(copies);
     if ((cause == Cause.NOW_REJECTED || cause == Cause.NOW_THROWS) && !code(input).isFact()) {
       kept.approachToday();
+    } else if (cause == Cause.CITED_READ_CHANGED
+        && !citationsHold()
+        && !isEdit()
+        && !code(input).isFact()
+        && !world.stillShows(subject.partition(), first.reads())) {
+      kept.approachButForCitations();
     }
     Run results =
         KeptWrites.inDoubt(kept.run(), first, world.rows(subject.partition()))

@@ -176,6 +176,7 @@ final class FinalValuesTest {
     RepairView plan = unpick.plan("bot");
     unpick.settleAfterEachWrite(false);
     cluster.partitions().forEach(each -> each.holdRepair(true));
+    unpick.as("ann").set(DAYS, "odd", 2L);
     unpick.order(new Control.Apply(unpick.author(), plan.id(), null));
     run(50);
     unpick.as("ann").call(COLLECT, new In("c", 80));

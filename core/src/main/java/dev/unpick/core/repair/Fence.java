@@ -24,7 +24,7 @@ import java.util.SequencedSet;
  * passed it. So it is fenced while the frontier is that near, which lapses by itself in an outage.
  * Where damage spreads between keys as fast as it is repaired, the coordinator has the fence
  * widened to every cell that is wrong or that the repair keeps changing. Losing either is safe.
- * Only the fence around a key that is switching must hold, and it is stored with the key.
+ * Only the {@link Seal} and the fence around a key that is switching must hold, and are stored.
  */
 final class Fence {
   /** How near the clock the frontier must be for an overdue key to be fenced. */
@@ -45,6 +45,7 @@ final class Fence {
   private final OpenKeys keys;
   private final FenceAdmission fenceAdmission;
   private final Register<Position> frontier;
+  private final Seal seal;
 
   /** The clock when it was widened. It is stored, or each new leader would let the waiting in. */
   private final Register<Long> widenedAt;
@@ -78,7 +79,12 @@ final class Fence {
     this.frontier = frontier;
     widenedAt = staging.register(space, Tables.Epoch.FENCE_WIDENED_AT, Codec.NUMBER, NARROW);
     count = staging.register(space, Tables.Epoch.FENCE_COUNT, Codec.NUMBER, 0L);
+    seal = new Seal(staging, space, clock.read());
     inherited = isWidened();
+  }
+
+  Seal seal() {
+    return seal;
   }
 
   void drive(Directive.Drive drive, long now) {
@@ -116,6 +122,7 @@ final class Fence {
             && isWide(now);
     boolean stops =
         taint.meetsSwitch()
+            || (taint.isWrong() && seal.holds())
             || narrow
             || (wide && !(request && run.isDone() && fenceAdmission.pass(now)));
     if (stops && fenced.add(action.key())) {
