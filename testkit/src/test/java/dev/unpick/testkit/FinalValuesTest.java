@@ -42,12 +42,16 @@ final class FinalValuesTest {
   private static final Endpoint<In> CREATE = new Endpoint<>("crm", "create", In.class, "key");
   private static final Endpoint<In> WITHDRAW = new Endpoint<>("crm", "withdraw", In.class, "key");
   private static final Endpoint<In> SET_PHONE = new Endpoint<>("crm", "setPhone", In.class, "key");
+  private static final Endpoint<In> QUOTE = new Endpoint<>("crm", "quote", In.class, "key");
   private static final Endpoint<In> SELL = new Endpoint<>("sales", "sell", In.class, "key");
   private static final Endpoint<In> COLLECT = new Endpoint<>("sales", "collect", In.class, "key");
   private static final int SALES = 2;
+  private static final int POST = 3;
 
   private final TestCluster unpick =
-      TestCluster.of(new Catalog().add(crm(), 1).add(sales(), 1), Settings.defaults("test"));
+      TestCluster.of(
+          new Catalog().add(crm(), 1).add(sales(), 1).add(Service.named("post").build(), 1),
+          Settings.defaults("test"));
   private final MemoryCluster cluster = unpick.cluster();
 
   private static Service crm() {
@@ -58,6 +62,12 @@ final class FinalValuesTest {
                 .writes(CUSTOMERS))
         .handler(Handler.of(WITHDRAW, 1, FinalValuesTest::withdraw).writes(CASH))
         .handler(Handler.of(SET_PHONE, 1, FinalValuesTest::setPhone).writes(CUSTOMERS))
+        .handler(
+            Handler.of(
+                    QUOTE,
+                    1,
+                    (it, _) -> customer(it).set(PHONE, it.lookUp(TERMS, "usual").get(DAYS)))
+                .writes(PHONE))
         .build();
   }
 
@@ -201,6 +211,73 @@ final class FinalValuesTest {
   @Test
   void evenIfThatWorkCameJustBeforeTheSwitch() {
     assertThat(balancesAroundALateCollection(1)).containsExactly(0L, 20L);
+  }
+
+  @Test
+  void oneThatComesOnceKeysSwitchWaitsForTheFinalValue_alsoUnderANewLeader() {
+    unpick.as("ann").insert(CUSTOMERS, "c", Map.of("cash", 100));
+    unpick.as("bot").call(WITHDRAW, new In("c", 100));
+    frontierStopsHere();
+    RepairView plan = unpick.plan("bot");
+    unpick.settleAfterEachWrite(false);
+    cluster.partitions().forEach(each -> each.holdRepair(true));
+    unpick.order(new Control.Apply(unpick.author(), plan.id(), null));
+    run(300);
+    cluster.groups().forEach(Group::restart);
+    run(1000);
+
+    assertWaits(() -> unpick.as("ann").call(COLLECT, new In("c", 80)));
+
+    cluster.partitions().forEach(each -> each.holdRepair(false));
+    unpick.finish(plan);
+    assertThat(unpick.get(CASH, "c")).isEqualTo(100);
+  }
+
+  @Test
+  void norIsAThirdValueSeenInAnOutage() {
+    unpick.as("ann").insert(CUSTOMERS, "c", Map.of("cash", 100));
+    unpick.as("bot").call(WITHDRAW, new In("c", 100));
+    frontierStopsHere();
+    RepairView plan = unpick.plan("bot");
+    unpick.settleAfterEachWrite(false);
+    cluster.group(POST).stop(0);
+    cluster.partitions().forEach(each -> each.holdRepair(true));
+    unpick.order(new Control.Apply(unpick.author(), plan.id(), null));
+    run(3000);
+    unpick.as("ann").call(COLLECT, new In("c", 80));
+    cluster.group(1).holdRepair(false);
+    run(500);
+
+    long balance = unpick.get(CASH, "c");
+    KnownBug.stillBreaks(() -> assertThat(balance).isIn(0L, 20L));
+  }
+
+  /** The key's first switch corrects what a write found that lies within its second draft. */
+  @Test
+  void aStaleReceiptIsRefusedWhileItsKeyIsDraftedASecondTime() {
+    TestCluster quiet = withoutCalls();
+    quiet.as("ann").insert(CUSTOMERS, "c", Map.of("credit", 30));
+    quiet.as("bot").set(CREDIT, "c", 999L);
+    var stale = quiet.as("reader").readRow(CUSTOMERS, "c", "credit").receipt();
+    quiet.as("bot").set(DAYS, "usual", 1L);
+    quiet.as("ann").call(QUOTE, new In("c", 0));
+    quiet.as("ann").set(CREDIT, "c", 4L);
+    quiet.settleAfterEachWrite(false);
+    quiet.cluster().group(SALES).stop(0);
+    RepairView repair = quiet.startRevoking("bot");
+    quiet.cluster().timeline().runFor(Duration.ofSeconds(4));
+    assertThat(quiet.revised().keySet()).anyMatch(id -> id.partition() == 1);
+    Network.Hold frontier = quiet.cluster().network().hold((from, to) -> from == 0 && to == 1);
+    quiet.cluster().group(SALES).start();
+    quiet.cluster().timeline().runFor(Duration.ofSeconds(2));
+    assertThat(quiet.get(PHONE, "c")).as("the row has yet to switch again").isEqualTo(1);
+
+    assertThatExceptionOfType(RefusedException.class)
+        .isThrownBy(() -> quiet.as("ann").cite(stale).insert(TERMS, "odd", Map.of("days", 2)))
+        .withMessageContaining("STALE_RECEIPT");
+
+    frontier.release();
+    quiet.finish(repair);
   }
 
   @Test
@@ -354,8 +431,8 @@ final class FinalValuesTest {
     quiet.cluster().group(1).start();
     quiet.advance(Duration.ofSeconds(4));
 
-    Long credit = quiet.get(CREDIT, "c");
-    KnownBug.stillBreaks(() -> assertThat(credit).isEqualTo(30));
+    assertThat(quiet.get(CREDIT, "c")).isEqualTo(30);
+    assertThat(quiet.decisions()).hasSize(1);
   }
 
   @Test
@@ -385,6 +462,23 @@ final class FinalValuesTest {
     unpick.stop(repair);
 
     assertThat(unpick.exists(CARDS, "c")).isTrue();
+    assertThat(unpick.revised()).doesNotContainKey(card);
+  }
+
+  @Test
+  void norDoesOneThatHasBegunToSwitchThem() {
+    ActionId card = unpick.as("bot").insert(CARDS, "c", Map.of(NUMBER.name(), 1)).action();
+    frontierStopsHere();
+    RepairView plan = unpick.plan("bot");
+    cluster.group(1).holdRepair(true);
+    unpick.order(new Control.Apply(unpick.author(), plan.id(), null));
+    run(300);
+
+    unpick.order(new Control.Stop(unpick.author(), plan.id()));
+    run(300);
+    cluster.group(1).holdRepair(false);
+    unpick.await(plan, RepairView.State.STOPPED);
+
     KnownBug.stillBreaks(() -> assertThat(unpick.revised()).doesNotContainKey(card));
   }
 }

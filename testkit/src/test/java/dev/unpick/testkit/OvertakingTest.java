@@ -341,6 +341,47 @@ class OvertakingTest extends SlowRepair {
   }
 
   @Test
+  void itCanBeStoppedMeanwhile() {
+    unpick.as("small").set(COUNT, "tea", 5L);
+    unpick.as("ann").call(BUY, new In("tea", 0));
+    frontierStopsHere();
+    RepairView large = startLarge();
+    RepairView small = unpick.startRevoking("small");
+    Network.Hold outage = cutOffTheBankAfterItsVote(small);
+
+    unpick.order(new Control.Stop(unpick.author(), small.id()));
+
+    assertThat(after(small).state()).isEqualTo(RepairView.State.STOPPING);
+    outage.drop();
+    cluster.setConditions(Conditions.CALM);
+    unpick.advance(BACKLOG);
+    unpick.finish(large);
+    unpick.await(small, RepairView.State.STOPPED);
+    unpick.settle();
+    assertThat(unpick.get(COUNT, "tea")).isEqualTo(5);
+    assertThat(unpick.get(OWED, "tea")).isEqualTo(10);
+    assertThat(unpick.receivers().sent(LABEL).getLast().number()).isEqualTo(10);
+  }
+
+  @Test
+  void aPlanThatStayedOpenThroughManyRepairsLetsManyPassOnceItIsApplied() {
+    unpick.as("large").set(PRICE, "tea", 100L);
+    RepairView large = unpick.plan("large");
+    for (long price = 0; price < 18; price++) {
+      unpick.finish(
+          startAmending(Amendment.undo(unpick.as("ann").set(PRICE, "jam", price).action())));
+      unpick.await(large, RepairView.State.PLANNED);
+    }
+    cluster.group(SLOW).stop(0);
+    unpick.order(new Control.Apply(unpick.author(), large.id(), null));
+
+    for (long price = 0; price < 25; price++) {
+      assertOvertakes(
+          startAmending(Amendment.undo(unpick.as("ann").set(PRICE, "jam", price).action())), large);
+    }
+  }
+
+  @Test
   void norCanItsWrongValuesBeCitedMeanwhile() {
     unpick.as("small").set(COUNT, "tea", 5L);
     unpick.as("ann").call(BUY, new In("tea", 0));

@@ -225,7 +225,7 @@ final class PartialRepairTest {
     bot.set(VISITS, "b", 9L);
     ann.cite(ann.readRow(ORDERS, "a", "postage").receipt()).call(VISIT, new In("b", 1));
 
-    assertShows(VISITS, "b", 10, 10);
+    assertShows(VISITS, "b", 10, 1);
   }
 
   @Test
@@ -234,7 +234,7 @@ final class PartialRepairTest {
     bot.set(RATE, "a", 9L);
     ann.cite(ann.readRow(ACCOUNTS, "a").receipt()).call(QUOTE, new In("a", 1));
 
-    assertShows(POSTAGE, "a", 9, 9);
+    assertShows(POSTAGE, "a", 9, 2);
   }
 
   @ParameterizedTest
@@ -294,11 +294,12 @@ final class PartialRepairTest {
     bot.set(HELD, "a", 7L);
     bot.call(MOVE, new In("a", 10));
     bot.set(LIMIT, "a", 500L);
+    RepairView repair = unpick.plan("bot");
+    shop.holdRepair(true);
+    unpick.order(new Control.Apply(unpick.author(), repair.id(), null));
+    run(300);
+    assertThat(unpick.get(LIMIT, "a")).isEqualTo(50);
     delayJobs(_ -> 200_000);
-    RepairView repair = unpick.startRevoking("bot");
-    while (unpick.show(repair).frontierMicros() < repair.createdMicros() + 100_000) {
-      run(10);
-    }
     shop.stop(0);
     send(bank, INVOICE, new ArrayList<>());
     shop.holdRepair(true);

@@ -59,10 +59,6 @@ final class RerunTest {
     shop.unpick.revoke("bot");
     assertThat(shop.onlyGroup().cause()).isEqualTo("fact-changed");
 
-    System.out.println(
-        "DBG " + shop.unpick.now() + shop.corrections("ann") + shop.unpick.repairs());
-    shop.unpick.advance(java.time.Duration.ofSeconds(5));
-    System.out.println("DBG " + shop.corrections("ann"));
     shop.answer("rerun");
 
     assertCorrectedOnce(shop, "ann");

@@ -60,7 +60,6 @@ final class Fence {
 
   private long until;
   private boolean inherited;
-  private boolean outage;
 
   private record Switched(long cells, Position last) {}
 
@@ -94,7 +93,6 @@ final class Fence {
     }
     until = now + LEASE_MICROS;
     inherited = false;
-    outage = drive.outage() != null;
   }
 
   /**
@@ -113,10 +111,7 @@ final class Fence {
    */
   boolean stops(Action action, Run run, Taint taint, boolean amended, boolean old, long now) {
     boolean request = action.origin() instanceof Origin.Request;
-    // In an outage the frontier would not pass this call, so its key would miss its turn for long.
-    boolean narrow =
-        ((taint.delaysSwitch() || amended) && isFrontierNear())
-            || (outage && !request && taint.meetsDueKey(frontier.get()));
+    boolean narrow = (taint.delaysSwitch() || amended) && isFrontierNear();
     boolean wide =
         ((taint.isWrong() && !(request && old)) || amended || (request && taint.isCirculating()))
             && isWide(now);

@@ -102,15 +102,6 @@ final class Taint {
     return key != null && key.overdue;
   }
 
-  /** It touches a wrong cell of a key that only waits for a job to switch it. */
-  boolean meetsDueKey(Position frontier) {
-    return key != null
-        && key.status != null
-        && key.queue == null
-        && key.dueAt != null
-        && Position.max(key.dueAt, key.status.last()).isBefore(frontier);
-  }
-
   /** It read a cell that the repair keeps changing. */
   boolean isCirculating() {
     return circulating;

@@ -1,6 +1,7 @@
 package dev.unpick.lab.simulate;
 
 import dev.unpick.model.ActionId;
+import dev.unpick.model.Cells;
 import dev.unpick.model.Deployment;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.Value;
@@ -135,8 +136,9 @@ final class FixesByHandAreListed implements Checker {
           && added == before.values().get(cell).count()
           && added * (counter.after - found) > 0
           && added * (counter.after - counter.before) > 0
-          && (doubt == null || doubt.cause() != Doubt.Cause.CITED_READ_CHANGED)
-          && !mayBeFact(partition, action.action())) {
+          && !(doubt != null
+              && doubt.cause() == Doubt.Cause.CITED_READ_CHANGED
+              && cites(action.action(), partition, after.row()))) {
         counter.sameWay().add(new ActionId(partition, action.action().position()));
       }
     }
@@ -153,11 +155,14 @@ final class FixesByHandAreListed implements Checker {
     return application.blueprints().getFirst().item.counter();
   }
 
-  private boolean mayBeFact(int partition, Action action) {
-    return application.releases().stream()
-        .flatMap(release -> release.ofPartition(partition).service().handlers().stream())
+  /** Such a fix raises an ordinary decision. */
+  private boolean cites(Action action, int partition, RowRef row) {
+    return action.run().reads().citations().stream()
         .anyMatch(
-            handler -> handler.isFact() && handler.endpoint().name().equals(action.handler()));
+            it ->
+                it.partition() == partition
+                    && it.row().equals(row)
+                    && Cells.has(it.mask(), counter().number()));
   }
 
   @Override

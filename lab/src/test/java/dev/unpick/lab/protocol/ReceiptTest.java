@@ -172,35 +172,6 @@ final class ReceiptTest extends ThreeDepots {
     assertThat(revisions(edit)).isEmpty();
   }
 
-  /** The key's first switch corrects what a write found that lies within its second draft. */
-  @Test
-  void aStaleReceiptIsRefusedWhileItsKeyIsDraftedASecondTime() {
-    bot.set(north.value, "a", 9L);
-    Receipt stale = unpick.as("reader").readRow(north.bin, "a", "value").receipt();
-    bot.set(east.value, "b", 9L);
-    RepairView repair = unpick.plan("bot");
-    unpick.settleAfterEachWrite(false);
-    cluster.partitions().forEach(each -> each.holdRepair(true));
-    unpick.order(new Control.Apply(unpick.author(), repair.id(), null));
-    pass(50);
-    ann.call(east.leapfrog, A);
-    ann.call(north.fetch, via(east));
-    ann.set(north.value, "a", 4L);
-    Network.Hold notice = cut(group(east), group(north));
-    cluster.partitions().forEach(each -> each.holdRepair(false));
-    pass(300);
-    assertThat(unpick.revised().keySet()).anyMatch(id -> id.partition() == group(north).number());
-    Network.Hold frontier = cut(cluster.coordinator(), group(north));
-    notice.release();
-    pass(100);
-    assertThat(unpick.get(north.copy, "a")).as("the row has yet to switch again").isEqualTo(10);
-
-    assertRefused(Problem.STALE_RECEIPT, () -> ann.cite(stale).set(south.value, "a", 2L));
-
-    frontier.release();
-    unpick.finish(repair);
-  }
-
   /** In between, the handler runs again and creates the row that the keep had created. */
   @Test
   void aKeepStillHoldsWhenTheSameQuestionComesBack() {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.unpick.core.inspect.Viewer;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.api.RepairView;
+import dev.unpick.model.history.Write;
 import dev.unpick.model.view.Amendment;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Field;
@@ -14,6 +15,7 @@ import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
 import dev.unpick.testkit.Actor;
 import dev.unpick.testkit.TestCluster;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -33,7 +35,11 @@ final class HiddenInsertTest {
               .build());
 
   @Test
-  void aReopenedAmendmentsRunDoesNotComeBackWhenItsRowGoes() {
+  void aReopenedAmendmentLeavesNoTraceInAKeptRun() {
+    assertThat(keptWrites(true)).hasSize(1).isEqualTo(new HiddenInsertTest().keptWrites(false));
+  }
+
+  private List<Write> keptWrites(boolean withMistake) {
     unpick.as("owner").insert(items, "tea", Map.of("price", 1));
     unpick.as("bot").set(price, "tea", 2L);
     unpick.as("first").call(mark, new Key("tea"));
@@ -42,16 +48,17 @@ final class HiddenInsertTest {
     Actor clerk = unpick.as("clerk");
     clerk.read(price, "tea");
     ActionId asked = clerk.call(mark, new Key("tea")).action();
-    RepairView mistake = unpick.amend(Amendment.undo(second));
+    RepairView mistake = withMistake ? unpick.amend(Amendment.undo(second)) : null;
     unpick.revoke("bot");
     unpick.revoke("cleaner");
-    unpick.cluster().inspector(Viewer.operator("operator")).reopen(mistake.id(), "a test");
+    if (mistake != null) {
+      unpick.cluster().inspector(Viewer.operator("operator")).reopen(mistake.id(), "a test");
+    }
     unpick.settle();
 
     unpick.revoke("first", "second");
 
     assertThat(unpick.decisions()).hasSize(1);
-    var writes = requireNonNull(unpick.revised().get(asked)).current().writes();
-    assertThat(writes).isEmpty();
+    return requireNonNull(unpick.revised().get(asked)).current().writes();
   }
 }
