@@ -404,6 +404,7 @@ final class LostWorkTest {
     List.of(coordinator, shop, bank).forEach(Group::start);
 
     assertThat(causes()).singleElement().asString().startsWith("read-lost");
+    assertThat(HaltedStores.openEpochs(bank)).isEmpty();
   }
 
   @Test

@@ -341,6 +341,26 @@ class OvertakingTest extends SlowRepair {
   }
 
   @Test
+  void whatAnEarlierReleasesOvertakerPublishesJoinsTheRepairAhead() {
+    frontierStopsHere();
+    unpick.as("large").set(PRICE, "jam", 100L);
+    unpick.as("small").set(COUNT, "tea", 0L);
+    unpick.as("ann").call(OFFER, new In("tea", 1));
+    startLarge();
+    HaltedStores.withNoSetsNoted(cluster.group(1));
+    RepairView small = unpick.startRevoking("small");
+    Network.Hold outage = cutOffTheBankAfterItsVote(small);
+    HaltedStores.withAnEarlierOvertaker(cluster.group(BANK));
+    outage.drop();
+    assertThat(after(after(small)).state()).isEqualTo(RepairView.State.DONE);
+    assertThat(unpick.get(OWED, "jam")).isEqualTo(100);
+
+    finishAll();
+
+    assertThat(unpick.get(OWED, "jam")).isEqualTo(2);
+  }
+
+  @Test
   void itCanBeStoppedMeanwhile() {
     unpick.as("small").set(COUNT, "tea", 5L);
     unpick.as("ann").call(BUY, new In("tea", 0));

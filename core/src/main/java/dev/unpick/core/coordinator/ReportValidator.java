@@ -1,5 +1,6 @@
 package dev.unpick.core.coordinator;
 
+import dev.unpick.core.control.Epochs;
 import dev.unpick.core.control.HistoryLost;
 import dev.unpick.core.control.Lineage;
 import dev.unpick.core.control.Report;
@@ -112,6 +113,7 @@ final class ReportValidator {
   boolean admit(int partition, Report report, Lineage.Footing footing, long now) {
     if (!isAhead(footing) && lostRevocations.knows(footing.digest())) {
       vetted.put(partition, footing.obeyed());
+      closeStrayEpochs(report);
       if (footing.lossFoundAt() > heededOf(partition).foundAt) {
         lossReports.add(new LossReports.Loss(partition, report, footing), now);
         heedLosses(now);
@@ -171,6 +173,18 @@ final class ReportValidator {
       CoordinatorState state = repairStore.amend();
       for (int index = 0; index < service.partitions(); index++) {
         state.nettingLostThrough.put(service.firstPartition() + index, state.lastDone);
+      }
+    }
+  }
+
+  /** A partition may know of a lost epoch only from a peer. Passing its number closes it there. */
+  private void closeStrayEpochs(Report report) {
+    for (Report.Progress each : report.drafts()) {
+      long epoch = each.epoch();
+      boolean odd = Epochs.isOdd(epoch);
+      CoordinatorState state = repairStore.coordinatorState();
+      if (epoch > (odd ? state.lastOddEpoch() : state.lastEpoch)) {
+        repairStore.amend().begun(odd ? 0 : epoch, odd ? epoch : 0);
       }
     }
   }

@@ -122,6 +122,8 @@ final class RunAheadWindow {
     boolean stuck = percent > WASTEFUL && width <= narrowest;
     if (stuck) {
       resize(percent > FUTILE ? FEW : width);
+    } else if (percent > FUTILE) {
+      resize(narrowest);
     } else if (percent > WASTEFUL) {
       resize(width == FREE ? SHRINK * narrowest : Math.max(narrowest, width / SHRINK));
     } else {

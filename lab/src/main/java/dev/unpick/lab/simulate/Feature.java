@@ -143,7 +143,7 @@ enum Feature {
     if (dice.percent(50)) {
       more.removeAll(EnumSet.of(TIME_RANGES, SELECTORS));
     }
-    more.removeAll(EnumSet.of(HOT_ROWS, RETENTION, EXPIRY_AMID_ORDERS));
+
     if (dice.percent(40)) {
       // Clients cite at random, which soon ties every field to every other.
       more.remove(RECEIPTS);
@@ -166,7 +166,7 @@ enum Feature {
         more.remove(feature);
       }
     }
-    more.remove(HOT_ROWS);
+
     return switch (dice.below(5)) {
       case 0 -> withLongOutages(more, dice);
       case 1 -> withLosses(more, dice);

@@ -8,6 +8,7 @@ import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Row;
 import dev.unpick.testkit.Group;
 import dev.unpick.testkit.TestCluster;
+import dev.unpick.testsupport.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -193,6 +194,17 @@ final class KeptRunTest {
     RepairView plan = depot.revocation("first");
     unpick.advance(Duration.ofSeconds(1));
     return plan;
+  }
+
+  @Test
+  void aRelapseIsNotPublishedBeforeAnOperatorHasSeenIt() {
+    unpick.discard(planARelapse());
+
+    unpick.startRevoking("first");
+    unpick.advance(Duration.ofSeconds(2));
+
+    long owed = depot.owed();
+    KnownBug.stillBreaks(() -> assertThat(owed).isNotEqualTo(999));
   }
 
   @Test
