@@ -170,10 +170,10 @@ One is left:
 
 ## Open on 7ac0bac3
 
-Of 2,000 seeds from 79704965270, these fail. None is traced.
+Of 2,000 seeds from 79704965270, these failed.
 
 | Seed | Check | It says |
 |---|---|---|
 | 79704965719, 79704966268 | `EffectsOutliveDeployments` | A result stands for what was voided |
-| 79704966629 | `CellsSwitchWhole` | A read saw a cell that the check does not allow |
-| 79704966319 | `OutagesHoldUpLittle` | A repair waited for a service that cannot reach two of its actions |
+| 79704966629 | `CellsSwitchWhole` | [The simulator judged two repairs in the wrong order](bugs/N2200-repairs-judged-out-of-order.md) |
+| 79704966319 | `OutagesHoldUpLittle` | [An insert under another key held it](bugs/K153-insert-under-another-key.md) |

@@ -11,6 +11,11 @@ Found in a reading of the manual and the journal, by a model. A script then show
 - In an outage it asked for answers to decisions that it did not list, and others came and went with each draft.
 - A second `revoke --apply`, or an approval of one relapse, accepted relapses that nobody had read.
 
-**Argued, and not built.** Running every action in doubt on the right values would charge the repaired price for an order whose author chose it on the wrong one, before anybody had decided. Nor does it help N32, whose call succeeds only on the revoked price.
+**Fix, for citations.** An action whose citation has changed now takes the right values, as a rejected one does. The rule is still pure, so the three laws hold. We had argued that it would charge the repaired price for an order that was chosen on the wrong one.
+So the values that the author cited stay (`ChosenValues`). No earlier repair can have put those right without raising the doubt.
 
-**Open.** `FinalValuesTest.aRelapseThatShowsOnlyAfterAnOutageIsNotPublished` is expected to fail.
+**Cost.** `keep` no longer keeps a wrong value that the author never saw, or saw only in an answer. Doubts that 0.5.0 published stand until a repair reaches them.
+
+**Open.** A handler that rejects the right value still keeps the revoked one, as N32's call does. The first law forces that: in the other sequence it is an ordinary `now-rejected`.
+
+**Tests.** `CitedValuesTest`. `KeptRunTest.aRelapseIsNotPublishedBeforeAnOperatorHasSeenIt` is expected to fail.

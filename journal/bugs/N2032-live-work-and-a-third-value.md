@@ -2,10 +2,16 @@
 
 Found on real nodes in an outside check of the fixes of N1101 to N1120, by a model.
 
-**Cause.** Keys switched once the frontier had passed the approval, though seconds of acknowledged work were still to be replayed.
+**Cause.** Keys switched while live actions could still join the repair, and the replay of one can change any key. A first fix only waited for the backlog, which left the last 0.2 s, and more after a failover.
 
-**Fix, in part.** A partition first waits, up to three times, until the frontier has reached its clock (`LiveBacklog`).
+**Fix.** The repair has a commit point (`Sealing`). Each partition stores a seal, and refuses what reads a wrong value. Once all are at rest, by the same count of packets that ends a repair, the coordinator stores that the drafts are final. Only then do keys switch.
+A key that an action waits for goes first, which replaced `AwaitedKeys`.
 
-**Open.** Work in the last 0.2 s can still do it, and older work after a change of leader or in an outage. To close that, every partition would have to refuse all readers of wrong values from one moment until the last key had switched, which for a large repair is many seconds.
+**A wrong guess.** We had thought that this would refuse writes until the last key had switched.
 
-**Tests.** `FinalValuesTest.norIsThatSeenWhileLiveWorkWaitsToBeReplayed`. `evenIfThatWorkCameJustBeforeTheSwitch` is expected to fail.
+**Cost.** A repair takes two more round trips. Writes that read wrong values wait for those, and for as long as the coordinator is down if it fails just then.
+
+**Open, in an outage.** Fields switch there with no seal. One that was lifted after the switch would prove nothing, since the held cells stay wrong and their next reader may write a switched field. One that stayed would refuse those cells for the whole outage, and still miss those that only the absent service knows to be wrong.
+So it needs either no publishing in an outage, or declared reads. Neither was built.
+
+**Tests.** `FinalValuesTest.evenIfThatWorkCameJustBeforeTheSwitch`, and the next. `norIsAThirdValueSeenInAnOutage` is expected to fail.

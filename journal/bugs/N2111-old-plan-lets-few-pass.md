@@ -4,4 +4,6 @@
 
 **Cause,** by reading. `RepairStore.roomToOvertake` takes its attempt for forgotten.
 
-**Open,** with no test yet.
+**Fix.** Such a plan is drafted again when it is applied, with the usual room.
+
+**Test.** `OvertakingTest.aPlanThatStayedOpenThroughManyRepairsLetsManyPassOnceItIsApplied`.

@@ -4,4 +4,6 @@
 
 **Cause,** by reading. Since the fix of N1118, a done overtaker whose partition went down is shown as `applying`.
 
-**Open,** with no test yet.
+**Fix.** A stop withholds it, and takes it back. A reinstatement has let its agents in by then, so its stop is still refused, and says why.
+
+**Test.** `OvertakingTest.itCanBeStoppedMeanwhile`.

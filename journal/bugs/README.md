@@ -444,6 +444,12 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2033: A repair that has read many cells bars overtaking](N2033-many-reads-bar-overtaking.md)
 - [N2034: An upsert of no field publishes a false decision in an outage](N2034-empty-upsert.md)
 - [N2035: An order about a drafted call is dropped while the call moves](N2035-order-misses-a-moving-call.md)
+- [K121: A deployment in an outage changes what was published](K121-deployment-in-an-outage.md)
+- [K117: The order of new calls depends on the sequence of orders](K117-order-of-new-calls.md)
+- [K144: A lost epoch stays open in a partition](K144-stray-epoch.md)
+- [K222: `repair stop` first publishes the rest of the mistake](K222-stop-publishes-the-rest.md)
+- [K153: In an outage, an insert waits for one under another key](K153-insert-under-another-key.md)
+- [N2200: The simulator judged a repair before the one that overtook it](N2200-repairs-judged-out-of-order.md)
 - [N1001: Drained nodes with new disks founded a second cluster](N1001-drained-nodes-found-a-cluster.md)
 - [N1002: A group that had lost its disks started empty, and reported no loss](N1002-lost-disks-start-empty.md)
 - [N1003: Removing nodes took away every copy of a service](N1003-remove-loses-a-service.md)
