@@ -62,12 +62,7 @@ final class FinalValuesTest {
                 .writes(CUSTOMERS))
         .handler(Handler.of(WITHDRAW, 1, FinalValuesTest::withdraw).writes(CASH))
         .handler(Handler.of(SET_PHONE, 1, FinalValuesTest::setPhone).writes(CUSTOMERS))
-        .handler(
-            Handler.of(
-                    QUOTE,
-                    1,
-                    (it, _) -> customer(it).set(PHONE, it.lookUp(TERMS, "usual").get(DAYS)))
-                .writes(PHONE))
+        .handler(Handler.of(QUOTE, 1, FinalValuesTest::quote).writes(PHONE))
         .build();
   }
 
@@ -95,6 +90,12 @@ final class FinalValuesTest {
       customer(context).insert().set(CREDIT, context.lookUp(TERMS, "usual").get(DAYS));
     }
     customer(context).set(PHONE, in.number);
+  }
+
+  private static void quote(Context context, In in) {
+    if (in.number == 0 || customer(context).get(CREDIT) < in.number) {
+      customer(context).set(PHONE, context.lookUp(TERMS, "usual").get(DAYS));
+    }
   }
 
   private static void sell(Context context, In in) {
@@ -250,6 +251,20 @@ final class FinalValuesTest {
 
     long balance = unpick.get(CASH, "c");
     KnownBug.stillBreaks(() -> assertThat(balance).isIn(0L, 20L));
+  }
+
+  @Test
+  void aReplayThatWaitsInAnOutageHoldsNothingThatItOnlyReads() {
+    TestCluster quiet = withoutCalls();
+    quiet.as("ann").insert(CUSTOMERS, "c", Map.of("credit", 30));
+    quiet.as("bot").set(CREDIT, "c", 999L);
+    quiet.as("ann").call(QUOTE, new In("c", 100));
+    quiet.cluster().group(SALES).stop(0);
+
+    quiet.startRevoking("bot");
+    quiet.cluster().timeline().runFor(Duration.ofSeconds(4));
+
+    assertThat(quiet.get(CREDIT, "c")).isEqualTo(30);
   }
 
   /** The key's first switch corrects what a write found that lies within its second draft. */

@@ -290,8 +290,10 @@ final class Simulation {
   /** Throws a {@link Violation}, or whatever the engine throws. */
   Coverage run() {
     long stormMicros = dice.oneOf(200_000, 400_000, 800_000);
+    // No call waits for its code for weeks.
     boolean deploysInOutage =
-        features.containsAll(EnumSet.of(Feature.LONG_OUTAGES, Feature.DEPLOYMENTS))
+        !features.contains(Feature.RETENTION)
+            && features.containsAll(EnumSet.of(Feature.LONG_OUTAGES, Feature.DEPLOYMENTS))
             && dice.percent(50);
     if (features.contains(Feature.DEPLOYMENTS) && !deploysInOutage) {
       rollout.start(stormMicros);
