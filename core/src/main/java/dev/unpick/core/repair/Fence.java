@@ -119,7 +119,7 @@ final class Fence {
         taint.meetsSwitch()
             || (taint.isWrong() && seal.holds())
             || narrow
-            || (wide && !(request && run.isDone() && fenceAdmission.pass(now)));
+            || (wide && !(request && run.isDone() && fenceAdmission.pass(action, now)));
     if (stops && fenced.add(action.key())) {
       count.setLazily(count.get() + 1);
       if (fenced.size() > MAX_FENCED_KEYS) {
