@@ -679,3 +679,4 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2120: A group waited for a dead node that no resume could name](N2120-resume-cannot-name-a-bystander.md)
 - [N2121: A cluster file that was copied during the upgrade undid a deployment](N2121-copied-file-at-the-upgrade.md)
 - [N2122: `resume --start-empty` could found a group twice](N2122-empty-start-founds-two-groups.md)
+- [K157: A refill installed a file that was damaged after its check](K157-staged-file-rots.md)

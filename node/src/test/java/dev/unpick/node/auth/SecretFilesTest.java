@@ -1,6 +1,7 @@
 package dev.unpick.node.auth;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -42,5 +43,13 @@ class SecretFilesTest {
     credentials.reload();
 
     assertThat(credentials.trouble().orElseThrow()).contains("cannot read keys.json");
+  }
+
+  @Test
+  void malformedKeysStopAStart() throws IOException {
+    KeyRing.createIfMissing(secrets);
+    Files.writeString(secrets.resolve("keys.json"), "{");
+
+    assertThatThrownBy(() -> new Credentials("shop", secrets)).hasMessageContaining("keys.json");
   }
 }

@@ -6,11 +6,14 @@ import dev.unpick.core.Machine;
 import dev.unpick.core.Output;
 import dev.unpick.core.Ready;
 import dev.unpick.model.api.Attempt;
+import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.store.Batch;
 import dev.unpick.node.transport.ReplySink;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -20,6 +23,28 @@ import org.junit.jupiter.api.Test;
 final class MachineDriverTest {
   private final Inbox inbox = new Inbox(Inbox.Rooms.ofHeap(512 << 20), () -> {});
   private final Recorder machine = new Recorder();
+  private String shortage;
+
+  @Test
+  void aFullDiskRefusesWritesUntilThereIsRoom_andServesReads() {
+    inbox.open();
+    long now = System.nanoTime();
+    MachineDriver driver = driver(new BatchTimer(now, new NodeLoad(1, 0, now)));
+    var write = new Command.Invoke(Caller.of("ann"), "", "sell", "{}", List.of());
+    var taken = new ArrayList<Integer>();
+
+    for (String refusal : Arrays.asList("The disk is full", null)) {
+      shortage = refusal;
+      var _ =
+          inbox.submit(List.of(write, write, new Command.Get("t", "k", List.of())), ReplySink.NONE);
+      while (!inbox.isEmpty()) {
+        driver.step();
+      }
+      taken.add(machine.inputs.length());
+    }
+
+    assertThat(taken).containsExactly(1, 4);
+  }
 
   @Test
   void largeRequestsDoNotStarveMessages() {
@@ -127,7 +152,7 @@ final class MachineDriverTest {
     public void committed(long batch) {}
   }
 
-  private static final class IdleHost implements MachineDriver.Host {
+  private final class IdleHost implements MachineDriver.Host {
     @Override
     public int propose(Batch batch, Runnable applied) {
       return 0;
@@ -144,7 +169,7 @@ final class MachineDriverTest {
 
     @Override
     public @Nullable String writeRefusal() {
-      return null;
+      return shortage;
     }
   }
 }

@@ -77,6 +77,19 @@ class ChangeFeedTest {
   }
 
   @Test
+  void aPlanIsNotInTheFeed() {
+    Teashop.spoil(test, 2);
+    var follower = new Follower("shop");
+    follower.catchUpAndAgree();
+
+    RepairView plan = test.plan("pricer");
+    assertThat(follower.step().changes()).isEmpty();
+
+    test.apply(plan);
+    assertThat(follower.step().changes()).isNotEmpty();
+  }
+
+  @Test
   void aChangeNamesTheRepairThatMadeIt_alsoIfALiveWriteFollowsInItsPage() {
     Teashop.spoil(test, 2);
     var follower = new Follower("shop");
