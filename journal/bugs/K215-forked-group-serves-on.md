@@ -1,6 +1,6 @@
 # K215: A forked group acknowledges writes that the choice destroys
 
 - **Found by.** A model's reading of the journal and the manual.
-- **State.** Open, and not tried.
-- **Cause.** The side that was resumed last goes on serving. Stopping it would let any node that returns with one unacknowledged entry halt a resumed group.
+- **State.** Open. No fix avoids the loss: by the time that the sides meet, each has acknowledged writes that the other lacks ([K102](K101-rollbacks-that-nobody-sees.md)), and one history has to go.
+- **Considered.** Stopping the serving side would spare only the writes between the meeting and the choice, and only if the operator then chooses against it. Every node that a resume has left out comes back with entries of its own, so each would halt a group that is sound. That was not built.
 - **Test.** `UnseenRollbacksTest.aForkedGroupAcknowledgesNothingThatTheChoiceCouldDestroy`, expected to fail.

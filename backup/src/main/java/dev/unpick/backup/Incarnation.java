@@ -6,6 +6,7 @@ import dev.unpick.backup.objects.BackupException;
 import dev.unpick.backup.objects.ObjectStore;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.codec.BatchCodec;
+import dev.unpick.model.store.CommitTime;
 import dev.unpick.storage.Checkpoint;
 import dev.unpick.storage.file.Folders;
 import java.io.OutputStream;
@@ -117,6 +118,12 @@ public final class Incarnation {
         .min(Comparator.comparingLong(Progress::through))
         .filter(slowest -> slowest.through() > 0 && groups.containsKey(Catalog.COORDINATOR))
         .map(slowest -> new Latest(slowest.through(), slowest.group()));
+  }
+
+  /** By group. */
+  public Map<Integer, CommitTime> lastCommits() {
+    return merge(heads()).values().stream()
+        .collect(Collectors.toMap(Progress::group, it -> it.last().time()));
   }
 
   /** By group, the last progress of those whose backup ends before a time. */

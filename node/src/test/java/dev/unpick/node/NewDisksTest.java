@@ -159,7 +159,7 @@ class NewDisksTest {
   }
 
   /** Returns how many have been sold. */
-  private static int sell(ShopCluster shop) {
+  static int sell(ShopCluster shop) {
     try (UnpickClient client = shop.client()) {
       String clerk = shop.token("clerk", Role.STAFF);
       await(client.write(clerk, Request.invoke(Shop.SELL, new Shop.Sell("tea", 1, null))));

@@ -15,6 +15,7 @@ import dev.unpick.model.Catalog;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.api.RestoreCommand;
+import dev.unpick.model.store.CommitTime;
 import dev.unpick.model.view.RestoreStatus;
 import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.NodeSpec;
@@ -29,6 +30,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -53,6 +55,7 @@ public final class BackupAgent implements AutoCloseable {
   private static final Duration PRUNE_LOOK = Duration.ofMinutes(10);
   private static final Duration PRUNE_EVERY = Duration.ofHours(6);
   private static final Duration PATIENCE = Duration.ofSeconds(2);
+  private static final Duration START_PATIENCE = Duration.ofSeconds(10);
   private static final long TROUBLING_LAG_SECONDS = 60;
 
   /** Many groups have small stores, whose uploads mostly wait. */
@@ -102,6 +105,23 @@ public final class BackupAgent implements AutoCloseable {
     this.backup = backup;
     int uploads = Math.clamp(groups.localStatus().size() / REPLICAS_PER_UPLOAD, 2, 16);
     bases = Executors.newFixedThreadPool(uploads, threads("backup-base"));
+  }
+
+  /** By group. No write waits for the backup, so there are none if it does not answer soon. */
+  public static CompletableFuture<Map<Integer, CommitTime>> lastCommits(
+      @Nullable Backup backup, String incarnation) {
+    if (backup == null) {
+      return CompletableFuture.completedFuture(Map.of());
+    }
+    return CompletableFuture.supplyAsync(
+            () -> backup.incarnation(incarnation).lastCommits(), Thread::startVirtualThread)
+        .orTimeout(START_PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
+        .exceptionally(
+            error -> {
+              LOG.warn(
+                  "This node's data could not be compared with the backup: {}", error.toString());
+              return Map.of();
+            });
   }
 
   private static ThreadFactory threads(String name) {

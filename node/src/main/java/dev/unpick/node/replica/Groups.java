@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,8 +32,8 @@ public interface Groups extends AutoCloseable {
    *
    * @throws IOException if the port or the data folder is taken
    */
-  static Groups open(GroupsConfig config) throws IOException {
-    return new HostedGroups(config, Machines::open, InstantSource.system());
+  static Groups open(GroupsConfig config, Witnesses witnesses) throws IOException {
+    return new HostedGroups(witnesses, config, Machines::open, InstantSource.system());
   }
 
   /**
@@ -134,9 +133,6 @@ public interface Groups extends AutoCloseable {
 
   /** Starts a cluster that has no permit and, on an operator's word, has never run. */
   CompletableFuture<?> found();
-
-  /** While this holds, the node's replicas vote but do not lead. It must not block. */
-  void standBackWhile(BooleanSupplier lacksDeployment);
 
   /** Whether this node may have missed a deployment, so that its services are not the cluster's. */
   boolean isBehind();

@@ -43,7 +43,8 @@ record Services(
     NodeMemory memory,
     NodeLoad load,
     IntFunction<CompletableFuture<Survey>> survey,
-    IntPredicate mayLead) {
+    IntPredicate mayLead,
+    Witnesses witnesses) {
 
   /** {@link Machines#open}, or a test's stand-in. */
   interface Machines {

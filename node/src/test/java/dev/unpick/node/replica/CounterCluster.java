@@ -104,6 +104,7 @@ final class CounterCluster implements AutoCloseable {
     running.put(
         name,
         new HostedGroups(
+            Witnesses.NONE,
             config,
             (_, _, _, store, term, _, _) ->
                 new CounterMachine(store, term, () -> onHold.run(), lineage -> resumedAt = lineage),

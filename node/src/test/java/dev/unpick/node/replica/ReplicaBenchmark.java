@@ -86,6 +86,7 @@ public final class ReplicaBenchmark {
             Settings.defaults("bench"),
             Map.of());
     return new HostedGroups(
+        Witnesses.NONE,
         config,
         (_, _, _, store, term, _, _) -> new CounterMachine(store, term, () -> {}, _ -> {}),
         InstantSource.system());
