@@ -56,7 +56,7 @@ class DiskSnapshotTest {
 
       assertThat(NewDisksTest.sell(shop)).isEqualTo(rolledBack ? 2 : 3);
       String questions =
-          shop.awaitAnswer(0, "/v1/questions", rolledBack ? "history-lost" : "questions");
+          shop.awaitAnswer(0, "/v1/questions", rolledBack ? "history-lost" : "\\[");
       assertThat(questions.contains("history-lost")).isEqualTo(rolledBack);
     }
   }

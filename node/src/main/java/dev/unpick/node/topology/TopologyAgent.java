@@ -23,6 +23,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -51,11 +52,6 @@ public final class TopologyAgent implements AutoCloseable {
   private volatile @Nullable Told told;
   private int turn;
 
-  /** The coordinator's nodes that have shown their topology since this one started. */
-  private final Set<String> compared = ConcurrentHashMap.newKeySet();
-
-  private int comparingRounds;
-
   public TopologyAgent(LocalTopology local, LocalRollout rollout, Groups groups) {
     this.rollout = rollout;
     this.local = local;
@@ -65,7 +61,8 @@ public final class TopologyAgent implements AutoCloseable {
   public void start() {
     groups.serve(
         Lane.TOPOLOGY, (_, request, respond) -> WORKERS.execute(() -> handle(request, respond)));
-    PeriodicTasks.repeat(timer, Duration.ZERO, TopologyController.BUSY_ROUND, this::compare);
+    // The timer's thread can be waiting for a leader that waits for this.
+    WORKERS.execute(this::compare);
     PeriodicTasks.repeat(timer, Duration.ZERO, Duration.ofSeconds(1), this::askNextPeer);
     PeriodicTasks.repeat(timer, Duration.ZERO, Duration.ofSeconds(1), this::announce);
     PeriodicTasks.repeat(
@@ -117,17 +114,20 @@ public final class TopologyAgent implements AutoCloseable {
 
   /** Writes need no coordinator, so a node whose coordinator stays silent goes on without. */
   private void compare() {
-    if (local.isUncompared()) {
+    Set<String> compared = ConcurrentHashMap.newKeySet();
+    for (int round = 0;
+        round < MAX_COMPARING_ROUNDS && local.isUncompared() && !timer.isShutdown();
+        round++) {
       List<String> nodes = local.layout().groups().getFirst().nodeNames();
-      if (nodes.stream().filter(compared::contains).count() > nodes.size() / 2
-          || ++comparingRounds > MAX_COMPARING_ROUNDS) {
-        local.compared();
-        return;
+      if (nodes.stream().filter(compared::contains).count() > nodes.size() / 2) {
+        break;
       }
       for (String node : nodes) {
         var _ = askForLater(node).thenRun(() -> compared.add(node));
       }
+      LockSupport.parkNanos(TopologyController.BUSY_ROUND.toNanos());
     }
+    local.compared();
   }
 
   private void announce() {

@@ -32,6 +32,7 @@ final class CounterCluster implements AutoCloseable {
   static final List<String> NODES = List.of("a", "b", "c", "d", "e", "f", "out");
 
   final Map<String, Address> addresses = new HashMap<>();
+  volatile String behind = "";
   volatile Runnable onHold = () -> {};
 
   /** What the latest leader's machine was told. */
@@ -104,7 +105,7 @@ final class CounterCluster implements AutoCloseable {
     running.put(
         name,
         new HostedGroups(
-            Witnesses.NONE,
+            new Witnesses(() -> name.equals(behind), Witnesses.NONE.backedUp()),
             config,
             (_, _, _, store, term, _, _) ->
                 new CounterMachine(store, term, () -> onHold.run(), lineage -> resumedAt = lineage),

@@ -188,7 +188,7 @@ class GroupsTest {
     try (var cluster = new CounterCluster(root, List.of(THREE)).startAll()) {
       await("a leads", () -> cluster.leader(0).equals("a"));
 
-      cluster.node("a").standBackWhile(() -> true);
+      cluster.behind = "a";
 
       await("another leads", () -> !cluster.leader(0).equals("a"));
       cluster.kill(cluster.leader(0));
