@@ -55,8 +55,7 @@ class DiskSnapshotTest {
       shop.start("n1");
 
       assertThat(NewDisksTest.sell(shop)).isEqualTo(rolledBack ? 2 : 3);
-      String questions =
-          shop.awaitAnswer(0, "/v1/questions", rolledBack ? "history-lost" : "\\[");
+      String questions = shop.awaitAnswer(0, "/v1/questions", rolledBack ? "history-lost" : "\\[");
       assertThat(questions.contains("history-lost")).isEqualTo(rolledBack);
     }
   }
