@@ -3,6 +3,7 @@ package dev.unpick.core.coordinator;
 import dev.unpick.model.Position;
 import dev.unpick.model.history.Ruling;
 import java.util.Collections;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -23,6 +24,30 @@ record OrderConflicts(Verdicts verdicts) {
 
   static boolean onlyAnswers(Repair repair) {
     return repair.rulings.stream().allMatch(Ruling.Decide.class::isInstance);
+  }
+
+  /** That includes reviewing its principals' answers. */
+  static boolean onlyRevokes(Repair repair) {
+    return !goesAlone(repair)
+        && !repair.rulingsOf(Ruling.Revoke.class).isEmpty()
+        && repair.rulings.stream()
+            .allMatch(
+                it ->
+                    it instanceof Ruling.Revoke
+                        || (it instanceof Ruling.Recall recall
+                            && recall.choice() == Ruling.Choice.REVIEW));
+  }
+
+  boolean shareAnAction(List<Repair> some, List<Repair> others) {
+    if (some.isEmpty()) {
+      return false;
+    }
+    if (Stream.concat(some.stream(), others.stream()).mapToLong(Repair::verdicts).sum()
+        > MAX_VERDICTS) {
+      return true;
+    }
+    Set<Position> named = some.stream().flatMap(this::actionsOf).collect(Collectors.toSet());
+    return others.stream().flatMap(this::actionsOf).anyMatch(named::contains);
   }
 
   boolean mustFollow(Repair later, Repair earlier) {
