@@ -698,3 +698,6 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2121: A cluster file that was copied during the upgrade undid a deployment](N2121-copied-file-at-the-upgrade.md)
 - [N2122: `resume --start-empty` could found a group twice](N2122-empty-start-founds-two-groups.md)
 - [K157: A refill installed a file that was damaged after its check](K157-staged-file-rots.md)
+- [N2123: Nodes with new disks never learnt of a joined node that had the data](N2123-new-disks-miss-a-joined-node.md)
+- [N2124: A refused deployment let a halted one go on](N2124-refused-proposal-restarts-a-rollout.md)
+- [N2125: An edit to one key of a connector or a jar took back a deployed change to another](N2125-edit-takes-back-another-key.md)

@@ -50,6 +50,23 @@ class NewDisksTest {
   }
 
   @Test
+  void aJoinedNodeTellsNewDisksOfItself_thoughThereIsNoCoordinator() throws Exception {
+    try (var shop = new ShopCluster(folder, 1, "").start()) {
+      Cluster joiner = shop.joiner();
+      try (var _ = Node.start(joiner, "j", Shop.SERVICES, () -> {})) {
+        Path data = joiner.nodeOrThrow("j").data();
+        StoredCluster.await("its copy", () -> TopologyCache.read(data).node("j").isPresent());
+        wipe(shop, "n1");
+
+        shop.start("n1");
+
+        Path empty = shop.cluster.nodeOrThrow("n1").data();
+        StoredCluster.await("n1 to know j", () -> TopologyCache.read(empty).node("j").isPresent());
+      }
+    }
+  }
+
+  @Test
   void aGroupThatHasLostItsDiskDoesNotStartEmpty_thoughItStartsFirst() throws Exception {
     String layout =
         """

@@ -313,6 +313,40 @@ class RolloutTest {
     }
   }
 
+  @Test
+  void anEditOfOneSettingTakesBackNoOtherThatWasDeployed() throws Exception {
+    try (var shop = new ShopCluster(folder, 1, "jars: [{path: classes, settings: {fee: '0'}}]")) {
+      NodeSpec node = shop.cluster.nodeOrThrow("n1");
+      new LocalRollout(shop.cluster, node)
+          .keepUp(ClusterTopology.NONE.withRollout(rolloutOfAFee(shop.cluster, node)), () -> {});
+      Path file = shop.cluster.file();
+      String edited = Files.readString(file).replace("fee: '0'", "fee: '0', other: x");
+
+      assertThatThrownBy(
+              () -> new LocalRollout(ClusterFile.parse(file, edited.getBytes(UTF_8)), node))
+          .hasMessageContaining("setting fee");
+    }
+  }
+
+  @Test
+  void aNodeThatCannotRunWhatItHasMissedLeadsOnlyTheCoordinator() throws Exception {
+    try (var shop = new ShopCluster(folder, 1, "jars: [{path: classes, settings: {fee: '0'}}]")) {
+      NodeSpec node = shop.cluster.nodeOrThrow("n1");
+      LayoutRecord.save(shop.cluster, node);
+      Rollout sound = rolloutOfAFee(shop.cluster, node);
+      var unfit =
+          new Rollout(1, sound.release(), sound.file().replace("partitions: 2", "partitions: 3"));
+      var topology = ClusterTopology.NONE.withRollout(unfit);
+      var local = new LocalRollout(shop.cluster, node);
+      assertThat(local.bars(0, topology)).isTrue();
+
+      local.keepUp(topology, () -> {});
+
+      assertThat(local.bars(0, topology)).isFalse();
+      assertThat(local.bars(1, topology)).isTrue();
+    }
+  }
+
   private static Cluster withFee(Cluster own, int fee) {
     return ClusterFile.parse(
         own.file(), own.source().replace("\"0\"", "\"" + fee + "\"").getBytes(UTF_8));

@@ -26,9 +26,14 @@ public record Outlook(
    *
    * @param waiting the nodes that do not run it yet
    * @param now the node that is to restart
+   * @param interrupted while a proposal is checked, the progress of the rollout before it
    */
-  public record Restarts(long serial, Map<String, NodeReport.Code> waiting, @Nullable String now) {
-    static final Restarts NONE = new Restarts(0, Map.of(), null);
+  public record Restarts(
+      long serial,
+      Map<String, NodeReport.Code> waiting,
+      @Nullable String now,
+      @Nullable Restarts interrupted) {
+    static final Restarts NONE = new Restarts(0, Map.of(), null, null);
   }
 
   /** What keeps a replica on a dead or draining node. */

@@ -1,5 +1,7 @@
 package dev.unpick.core.topology;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.unpick.model.topology.Assignment;
 import dev.unpick.model.topology.ClusterTopology;
 import dev.unpick.model.topology.Member;
@@ -25,11 +27,13 @@ final class RestartPlanner {
     this.failures = failures;
   }
 
-  Outlook.Restarts plan(Outlook.Restarts last) {
+  Outlook.Restarts plan(Outlook.Restarts latest) {
     Rollout rollout = topology.latestRollout();
     if (rollout == null) {
       return Outlook.Restarts.NONE;
     }
+    Outlook.Restarts earlier = requireNonNullElse(latest.interrupted(), latest);
+    Outlook.Restarts last = earlier.serial() == rollout.serial() ? earlier : latest;
     var fetching = new NodeReport.Code(rollout.serial(), NodeReport.Stage.FETCHING, null);
     for (Member node : topology.nodes()) {
       NodeReport report = round.of(node.name());
@@ -55,7 +59,8 @@ final class RestartPlanner {
                     && waiting.containsKey(last.now())
                 ? last.now()
                 : waiting.keySet().stream().filter(this::canSpare).findFirst().orElse(null);
-    return new Outlook.Restarts(rollout.serial(), waiting, now);
+    return new Outlook.Restarts(
+        rollout.serial(), waiting, now, topology.awaitsChecks() ? earlier : null);
   }
 
   /** A proposal ends with the first refusal, or becomes the rollout once all have checked it. */

@@ -73,6 +73,16 @@ class RestartPlannerTest {
     five.run(5 * ModelCluster.GRACE);
 
     assertThat(five.outlook.restarts().now()).isEqualTo("n0");
+
+    var unfit = new ClusterTopology.Proposal(new Rollout(SERIAL + 1, 1, ""), Map.of());
+    five.topology = five.topology.withProposal(unfit);
+    var ready =
+        five.code.put("n1", new NodeReport.Code(SERIAL + 1, NodeReport.Stage.REFUSED, "No"));
+    five.run(1);
+    five.code.put("n1", ready);
+    five.run(3);
+
+    assertThat(five.outlook.restarts().now()).as("after a refused proposal").isEqualTo("n0");
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.unpick.node.deploy;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Hashes;
 import dev.unpick.model.Json;
@@ -75,10 +76,18 @@ public record AcceptedRollout(
       long code = Fingerprint.of(List.of(new Cluster.Jar(jar.path(), Map.of())));
       pieces.put("jar with the checksum " + Long.toHexString(code), code);
       pieces.put("settings of " + name, Hashes.of(0, Json.write(new TreeMap<>(jar.settings()))));
+      jar.settings()
+          .forEach(
+              (key, value) -> pieces.put("setting " + key + " of " + name, Hashes.of(0, value)));
     }
     pieces.put("declarations", Hashes.of(0, Json.write(Declarations.ofRelease(jars))));
-    connectors.forEach(
-        (name, connector) -> pieces.put("connector " + name, Hashes.of(0, Json.write(connector))));
+    for (Map.Entry<String, ?> connector : connectors.entrySet()) {
+      String name = "connector " + connector.getKey();
+      JsonNode members = Json.MAPPER.valueToTree(connector.getValue());
+      pieces.put(name, Hashes.of(0, Json.write(connector.getValue())));
+      members.forEachEntry(
+          (key, value) -> pieces.put(key + " of the " + name, Hashes.of(0, value.toString())));
+    }
     pieces.replaceAll((name, contents) -> Hashes.of(contents, name));
     return pieces;
   }

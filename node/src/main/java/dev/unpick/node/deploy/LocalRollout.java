@@ -62,6 +62,9 @@ public final class LocalRollout {
   /** The serial of one that it took up late. */
   private volatile long missed;
 
+  /** The serial of one that the cluster has, and that it cannot run. */
+  private volatile long refused;
+
   private long saved;
   private @Nullable Rollout examined;
   private volatile NodeReport.Code code = NodeReport.Code.NONE;
@@ -135,6 +138,14 @@ public final class LocalRollout {
         && !checkedInTime.contains(deployed.serial());
   }
 
+  /** A node that cannot run what it has missed leads the coordinator, which can deploy anew. */
+  public boolean bars(int group, ClusterTopology topology) {
+    Rollout deployed = topology.rollout();
+    return deployed != null
+        && hasMissed(topology)
+        && (group != Catalog.COORDINATOR || refused != deployed.serial());
+  }
+
   /** Whether the machine's own files are known to be later, by this node or by another. */
   private boolean overrides(Rollout rollout) {
     return isSame(rollout, outdated)
@@ -202,6 +213,9 @@ public final class LocalRollout {
       }
       examine(wanted, fetchCode);
       examined = wanted;
+      if (code.stage() == NodeReport.Stage.REFUSED && !topology.awaitsChecks()) {
+        refused = wanted.serial();
+      }
       accepted = 0;
     }
     if (topology.awaitsChecks() || wanted.serial() != code.serial()) {

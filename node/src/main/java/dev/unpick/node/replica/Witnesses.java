@@ -3,21 +3,21 @@ package dev.unpick.node.replica;
 import dev.unpick.model.store.CommitTime;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 
 /**
  * What a node must learn from outside its disk before it leads.
  *
- * @param lacksDeployment whether the cluster may have deployed something that it does not run
+ * @param lacksDeployment by group, whether it may need a deployment that the node does not run
  * @param backedUp by group, the last commit that the backup had when the node started
  */
 public record Witnesses(
-    BooleanSupplier lacksDeployment, CompletableFuture<Map<Integer, CommitTime>> backedUp) {
+    IntPredicate lacksDeployment, CompletableFuture<Map<Integer, CommitTime>> backedUp) {
   static final Witnesses NONE =
-      new Witnesses(() -> false, CompletableFuture.completedFuture(Map.of()));
+      new Witnesses(_ -> false, CompletableFuture.completedFuture(Map.of()));
 
-  boolean areAwaited() {
-    return !backedUp.isDone() || lacksDeployment.getAsBoolean();
+  boolean areAwaitedBy(int group) {
+    return !backedUp.isDone() || lacksDeployment.test(group);
   }
 
   /** The time of the last commit that the store's group is known to have made. */

@@ -146,7 +146,16 @@ public final class TopologyAgent implements AutoCloseable {
   }
 
   private CompletableFuture<Poll.Answer> askForLater(String node) {
-    return send(node, new Poll(local.current().stamp(), null, null, List.of()));
+    ClusterTopology own = local.current();
+    return send(node, new Poll(own.stamp(), null, null, List.of()))
+        .thenApply(
+            answer -> {
+              if (own.stamp().isAfter(answer.stamp())) {
+                // With a new disk, it may not know this node, and so would never ask.
+                var _ = send(node, new Poll(own.stamp(), own, null, List.of()));
+              }
+              return answer;
+            });
   }
 
   private void handle(byte[] request, Consumer<byte[]> respond) {
