@@ -444,6 +444,13 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2033: A repair that has read many cells bars overtaking](N2033-many-reads-bar-overtaking.md)
 - [N2034: An upsert of no field publishes a false decision in an outage](N2034-empty-upsert.md)
 - [N2035: An order about a drafted call is dropped while the call moves](N2035-order-misses-a-moving-call.md)
+- [N2201: In an outage, a replay that waits holds the cells that it has only read](N2201-waiting-replay-holds-its-reads.md)
+- [K121: A deployment in an outage changes what was published](K121-deployment-in-an-outage.md)
+- [K117: The order of new calls depends on the sequence of orders](K117-order-of-new-calls.md)
+- [K144: A lost epoch stays open in a partition](K144-stray-epoch.md)
+- [K222: `repair stop` first publishes the rest of the mistake](K222-stop-publishes-the-rest.md)
+- [K153: In an outage, an insert waits for one under another key](K153-insert-under-another-key.md)
+- [N2200: The simulator judged a repair before the one that overtook it](N2200-repairs-judged-out-of-order.md)
 - [N1001: Drained nodes with new disks founded a second cluster](N1001-drained-nodes-found-a-cluster.md)
 - [N1002: A group that had lost its disks started empty, and reported no loss](N1002-lost-disks-start-empty.md)
 - [N1003: Removing nodes took away every copy of a service](N1003-remove-loses-a-service.md)
@@ -697,3 +704,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2120: A group waited for a dead node that no resume could name](N2120-resume-cannot-name-a-bystander.md)
 - [N2121: A cluster file that was copied during the upgrade undid a deployment](N2121-copied-file-at-the-upgrade.md)
 - [N2122: `resume --start-empty` could found a group twice](N2122-empty-start-founds-two-groups.md)
+- [K157: A refill installed a file that was damaged after its check](K157-staged-file-rots.md)
+- [N2123: Nodes with new disks never learnt of a joined node that had the data](N2123-new-disks-miss-a-joined-node.md)
+- [N2124: A refused deployment let a halted one go on](N2124-refused-proposal-restarts-a-rollout.md)
+- [N2125: An edit to one key of a connector or a jar took back a deployed change to another](N2125-edit-takes-back-another-key.md)
