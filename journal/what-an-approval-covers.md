@@ -10,11 +10,9 @@ A plan also grows with live traffic, which an approval must allow. And another r
 | Refuse once any repair has published since | Two unrelated plans could not be applied one after the other. A stream of small repairs would keep a plan from ever being approved. |
 | A limit on actions, with room as for effects | 1 to 10 is inside any room that live traffic needs. |
 | A hash of the draft | Live traffic changes it, and a plan that only shrank would be refused. |
-| Compare counts, but only if another repair has published since | Chosen. |
+| Compare counts, but only if another repair has published since | Chosen at first. |
 
-The approval carries the four counts that were shown, and what had been published then. If more has been published by its turn, it is drafted to the end before it may start. If any count is then higher,
-it is a plan again. That costs such a repair its chance to publish while it drafts. Under heavy traffic an unrelated repair can cause a needless second reading.
-A colleague's repair that swaps actions and raises no count is not noticed.
+Counts missed a swap, and took traffic for growth. Drafts are now [compared by hashes](bugs/K119-approval-covers-another-payee.md) that end before the traffic. A repair that others have passed is drafted to the end before it may start, which costs it its chance to publish while it drafts.
 
 ## Statuses after a stop
 

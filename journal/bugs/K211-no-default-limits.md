@@ -8,4 +8,7 @@
 
 **Test.** `PermitsTest.anApprovalThatNamesNoLimitHasOneInProportionToItsPlan_whichAnotherRenews`.
 
-**What remains.** An approval that comes before any draft has no default, and `ordersSeen` and `draftSeen` are still optional. To demand them would break every program that approves at once.
+**Approvals before the draft.** `revoke --apply`, a reinstatement, a decision and a reopening get the same defaults when their repair ends (`UnreadChangesTest`). So a result that pays EUR 9,000 after a plan of EUR 1 waits.
+Two other rules were argued. Allowing such an order only twenty effects would stop nearly every one. Setting the limits when the frontier passes the approval would leave out the backlog of live work, and so ask by chance.
+
+An approval that names no draft now counts for the draft that there is when it arrives. It is not refused: like `--apply`, it says that its author takes the plan unread.

@@ -6,4 +6,4 @@
 - **Fix.** It keeps them. A node that refuses a patch, a release or a decision about actions tells the coordinator first.
 - **Test.** `RepeatedOrdersTest.aLateCopyOfARefusedOrderIsRefusedToo`.
 - **Cost.** A program that repeats a refused order must use a new key.
-- **Open.** Answers about outside effects go to the partitions, which keep no refusals: `RepeatedOrdersTest.andThatOfAnAnswerAboutOutsideEffects`.
+- **Outside effects.** Their answers go to the partitions. A node that refuses one first has every outbox that a copy could reach keep the refusal, and then the coordinator, where a copy would count as the first of two words. If an outbox has carried it out, the answer says so instead: `RepeatedOrdersTest.andThatOfAnAnswerAboutOutsideEffects`.

@@ -8,4 +8,4 @@
 
 **Tests.** `WhatApproversSawTest`: `approvalsCountThatComeBeforeARepairIsSized`, the start of `whatTwoHaveAppliedTakesTwoToStop`, `liveTrafficAndAnUnrelatedRepairVoidNoApproval` and `aPlanThatWasAppliedInAnOutageSaysAfterwardsThatOneIsEnough`.
 
-**What remains.** Traffic that comes while the plan has no draft cannot be told from the other repair's doing by counts, so it still voids the approval. The reason no longer blames that repair.
+Traffic that came while the plan had no draft still voided the approval, until drafts were [compared by what they change](K119-approval-covers-another-payee.md) (`UnreadChangesTest.trafficWhileAPlanHasNoDraftVoidsNoApproval`).

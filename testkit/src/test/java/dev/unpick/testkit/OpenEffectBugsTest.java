@@ -1,14 +1,9 @@
 package dev.unpick.testkit;
 
-import static dev.unpick.model.api.RepairView.State.DONE;
-import static dev.unpick.model.api.RepairView.State.PLANNED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.core.inspect.Viewer;
-import dev.unpick.model.api.ApprovalPolicy;
-import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Outcome;
-import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.DecisionOrder;
@@ -32,47 +27,6 @@ final class OpenEffectBugsTest {
   private final Endpoint<Pay> pay = new Endpoint<>("bank", "pay", Pay.class, "customer");
   private final EffectKind<Pay> payment =
       EffectKind.through("provider", "payment", Pay.class).deduplicatedFor(Duration.ofDays(1));
-
-  @Test
-  void anApprovalThatComesBeforeTheDraftHasADefaultLimit() {
-    RepairView repair = new Purchases().unpick.revoke("bot");
-
-    KnownBug.stillBreaks(() -> assertThat(repair.outsideLimit()).isNotNull());
-  }
-
-  @Test
-  void trafficWhileAPlanHasNoDraftVoidsNoApproval() {
-    var shop = new Purchases(new ApprovalPolicy(null, 0L, null));
-    TestCluster unpick = shop.unpick;
-    shop.item("tea", "EUR", 100);
-    unpick.as("bot").set(shop.price, "tea", 200L);
-    shop.buy("ann", "tea", "charge");
-    RepairView plan = shop.apply("ann", unpick.plan("bot"), null, null);
-    unpick.settleAfterEachWrite(false);
-    RepairView other = unpick.plan("idle");
-    unpick.order(new Control.Apply(unpick.author(), other.id(), null));
-    shop.buy("bob", "tea", "charge");
-    unpick.await(other, DONE);
-
-    RepairView seconded = shop.apply("bob", unpick.await(plan, PLANNED), null, null);
-
-    KnownBug.stillBreaks(() -> assertThat(seconded.state()).isEqualTo(DONE));
-  }
-
-  @Test
-  void anApprovalCoversNoOtherValuesThanItsPlanShowed() {
-    var shop = new Purchases();
-    TestCluster unpick = shop.unpick;
-    shop.item("tea", "EUR", 100);
-    unpick.as("clerk").set(shop.price, "tea", 150L);
-    unpick.as("bot").set(shop.price, "tea", 200L);
-    RepairView read = unpick.plan("bot");
-    unpick.revoke("clerk");
-
-    RepairView.Draft now = unpick.await(read, PLANNED).draft();
-
-    KnownBug.stillBreaks(() -> assertThat(now.hasOutgrown(read.draft())).isTrue());
-  }
 
   @Test
   void decisionsThatFlipAGuardTogetherLeadToOneCorrection() {

@@ -48,9 +48,7 @@ public final class RevokeCommand extends ConnectedCommand {
       description = "Only its requests for keys that start so. It can be repeated.")
   private List<String> prefixes = new ArrayList<>();
 
-  @Option(
-      names = "--apply",
-      description = "Repair without stopping at a plan, and with no limit on outside effects.")
+  @Option(names = "--apply", description = "Approve the plan unread, with the default limits.")
   private boolean apply;
 
   @Override

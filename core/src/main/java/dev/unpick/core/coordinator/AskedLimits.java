@@ -19,6 +19,29 @@ record AskedLimits(Control.Apply command, RepairView view, Repair limited) {
     return hasMissedAnApproval() ? asked.lowerOf(ApprovalLimits.of(limited)) : asked;
   }
 
+  /** A repair that publishes as it is drafted has its first whole draft when it ends. */
+  static void setAwaitedDefaults(Repair repair, RepairView.Total drafted) {
+    if (!repair.awaitsDefaults) {
+      return;
+    }
+    repair.awaitsDefaults = false;
+    if (repair.outsideLimit == null) {
+      repair.outsideLimit = drafted.outsideWithRoom();
+    }
+    if (repair.moneyLimit == null) {
+      repair.moneyLimit = defaultMoney(drafted, repair.outsideLimit);
+      repair.moneyIsDefault = true;
+    }
+  }
+
+  private static Map<String, BigDecimal> defaultMoney(RepairView.Total basis, long outsideLimit) {
+    return basis.scaledTo(Math.max(basis.outsideWithRoom(), outsideLimit));
+  }
+
+  boolean wantsDefaults() {
+    return command.withDefaults() && !isUnlimited();
+  }
+
   boolean isMoneyDefault() {
     return command.moneyLimit() == null && (limited.moneyLimit == null || limited.moneyIsDefault);
   }
@@ -46,7 +69,7 @@ record AskedLimits(Control.Apply command, RepairView view, Repair limited) {
     if (basis == null || (standing != null && basis.past(standing).isEmpty())) {
       return standing;
     }
-    return basis.scaledTo(Math.max(basis.outsideWithRoom(), Objects.requireNonNull(outside())));
+    return defaultMoney(basis, Objects.requireNonNull(outside()));
   }
 
   /** Null if there are to be none, or nothing has been drafted that its author could have read. */

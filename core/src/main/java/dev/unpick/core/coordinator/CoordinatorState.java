@@ -59,6 +59,13 @@ final class CoordinatorState {
   /** By partition, see {@link Directive#nettingLostThrough}. */
   TreeMap<Integer, Long> nettingLostThrough = new TreeMap<>();
 
+  /** The sum of the digests of all published repairs. Earlier releases stored none. */
+  @Nullable Long publishedHash;
+
+  long publishedHash() {
+    return Objects.requireNonNullElse(publishedHash, 0L);
+  }
+
   long lastOddEpoch() {
     return Objects.requireNonNullElse(lastOddEpoch, lastEpoch);
   }

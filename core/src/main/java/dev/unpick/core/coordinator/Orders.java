@@ -143,7 +143,11 @@ final class Orders {
         "This idempotency key was used for a different command");
     if (asks) {
       // Its node now refuses it.
-      conflicts.put(key, "This order was refused");
+      if (conflicts.get(key) == null) {
+        conflicts.put(
+            key,
+            "This order was refused" + (command instanceof Control.Refuse c ? ": " + c.why() : ""));
+      }
       return effect.get();
     }
     requireUnrefused(author);

@@ -12,11 +12,16 @@ import org.jspecify.annotations.Nullable;
 record OutdatedPlans(RepairStore repairStore) {
   /** Call it for each open repair in each step. */
   void review(Repair repair, @Nullable RepairProgress course, long now) {
-    RepairView.Draft approved = repair.approvedDraft;
-    if (approved == null
-        || course == null
+    if (course == null
         || !course.hasCaughtUp()
         || repair.epoch() < repairStore.coordinatorState().lastDone) {
+      return;
+    }
+    if (!repair.phase().isApplying()) {
+      noteDraft(repair, course.lastDraft());
+    }
+    RepairView.Draft approved = repair.approvedDraft;
+    if (approved == null) {
       return;
     }
     boolean awaitsAnother = repair.phase() == Phase.PLAN && !repair.approvers.isEmpty();
@@ -27,6 +32,15 @@ record OutdatedPlans(RepairStore repairStore) {
       }
     } else if (awaitsAnother || repairStore.mayHaveOutgrown(repair)) {
       compare(repair, course.draft(), now);
+    }
+  }
+
+  /** What live traffic adds to a draft is stored when that is dropped. */
+  private void noteDraft(Repair plan, LastDraft draft) {
+    boolean isNew = plan.lastDraft == null || plan.lastDraft.epoch() != draft.epoch();
+    plan.lastDraft = draft;
+    if (isNew) {
+      repairStore.save(plan);
     }
   }
 
@@ -94,9 +108,7 @@ record OutdatedPlans(RepairStore repairStore) {
 
   private void compare(Repair repair, RepairView.Draft draft, long now) {
     if (draft.hasOutgrown(Objects.requireNonNull(repair.approvedDraft))) {
-      String why =
-          "It has grown or changed while another repair was published. Read it, and apply it"
-              + " again.";
+      String why = "Another repair has changed it. Read it, and apply it again.";
       repair.record("lapse", because(why), now);
       repair.approvers.clear();
       repair.outsideLimit = null;

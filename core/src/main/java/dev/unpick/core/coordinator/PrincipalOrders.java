@@ -148,7 +148,10 @@ final class PrincipalOrders {
     RepairOrders.requireNoneAdded(
         repair,
         repair.orders.stream().filter(order -> !order.principal().equals(author.principal())));
-    return courses.approve(repair, null, null, author, now);
+    courses.approve(repair, repair.outsideLimit, repair.moneyLimit, author, now);
+    repair.awaitsDefaults = true;
+    repairStore.save(repair);
+    return repair;
   }
 
   /** It leaves out the names that are not revoked, if any is. */

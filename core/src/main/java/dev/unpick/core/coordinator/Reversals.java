@@ -142,6 +142,7 @@ final class Reversals {
     reverse.latestClock = repair.latestClock;
     repairStore.deciders().add(reverse);
     repair.reopenedBy = reverse.id;
+    reverse.awaitsDefaults = true;
     repairStore.approve(reverse);
     repairStore.save(repair);
     repairStore.save(reverse);

@@ -80,21 +80,32 @@ final class Deciding {
       gathering.requireAll();
     }
     List<String> ids = order.ids();
-    var resolving = new Resolving(partitions, inbox, order, author);
-    if (outside && ids != null && order.seen() == null) {
+    if (outside) {
+      var resolving = new Resolving(partitions, inbox, order, author);
+      return resolving.orRefuseForGood(
+          ids == null
+              ? inbox.holders(order.group(), order.seen())
+              : List.copyOf(byPartition(ids).keySet()),
+          () -> resolve(selection, gathering, resolving),
+          () -> resolvedEarlier(selection, resolving));
+    }
+    List<Query.Open> chosen = ids == null ? ofGroup(selection) : named(selection, ids);
+    return isBlindKeep(chosen) ? submit(List.of(), 0, this::needsSeen) : rule(selection, chosen);
+  }
+
+  private Decided resolve(Query.Selection selection, Gathering gathering, Resolving resolving) {
+    List<String> ids = order.ids();
+    if (ids != null && order.seen() == null) {
       // The outbox checks these itself, and also takes word about effects that are not parked.
       return resolving.resolve(byPartition(ids), marksOf(selection, ids, gathering));
     }
     List<Query.Open> chosen = ids == null ? ofGroup(selection) : named(selection, ids);
-    if (outside && chosen.isEmpty()) {
-      return resolvedEarlier(selection, resolving);
+    if (chosen.isEmpty()) {
+      throw notOpen();
     }
-    if (outside) {
-      return resolving.resolve(
-          byPartition(chosen.stream().map(Query.Open::id).toList()),
-          chosen.stream().collect(Collectors.toMap(Query.Open::id, Query.Open::seen)));
-    }
-    return isBlindKeep(chosen) ? submit(List.of(), 0, this::needsSeen) : rule(selection, chosen);
+    return resolving.resolve(
+        byPartition(chosen.stream().map(Query.Open::id).toList()),
+        chosen.stream().collect(Collectors.toMap(Query.Open::id, Query.Open::seen)));
   }
 
   /**
@@ -374,14 +385,10 @@ final class Deciding {
     };
   }
 
-  /** For an order whose effects are not open as it describes them, perhaps through its own work. */
+  /** For an order of which another try has been carried out. */
   private Decided resolvedEarlier(Query.Selection selection, Resolving resolving) {
     List<String> ids = order.ids();
-    List<Integer> holders =
-        ids == null ? inbox.holders(order.group()) : List.copyOf(byPartition(ids).keySet());
-    if (resolving.whereSaved(holders).isEmpty()) {
-      throw notOpen();
-    }
+
     resolving.putOnRecord("");
     long open =
         ids == null

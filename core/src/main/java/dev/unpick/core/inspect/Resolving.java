@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,40 @@ import org.jspecify.annotations.Nullable;
 record Resolving(
     Partitions partitions, DecisionInbox inbox, DecisionOrder order, Control.Author author) {
   private static final int MOST_IDS_ON_RECORD = 100;
+
+  /**
+   * Clients take a refusal as the last word on all their attempts, so the outboxes that any could
+   * reach keep it first.
+   */
+  Decided orRefuseForGood(
+      List<Integer> holders, Supplier<Decided> attempt, Supplier<Decided> ifTaken) {
+    if (author.idempotencyKey().isEmpty()) {
+      return attempt.get();
+    }
+    try {
+      return attempt.get();
+    } catch (Refusal e) {
+      if (e.problem() != Problem.CONFLICT && e.problem() != Problem.NOT_FOUND) {
+        throw e;
+      }
+      var refusal = new OutboxCommand.RefuseForGood(author, e.refusal().detail());
+      if (saved(holders, partitions.tryAll(Partitions.asks(holders, _ -> refusal))).isEmpty()) {
+        throw refusedByTheCoordinator(e);
+      }
+      return ifTaken.get();
+    }
+  }
+
+  /** There a late copy would count as the first of two operators' words. */
+  private Refusal refusedByTheCoordinator(Refusal refusal) {
+    var ask =
+        new Leaders.Ask(
+            Catalog.COORDINATOR, new Control.Refuse(author, refusal.refusal().detail()));
+    return partitions.tryAll(List.of(ask)).getFirst() instanceof Reply.Refused refused
+            && refused.problem().retryable()
+        ? partitions.refusal(ask, refused)
+        : refusal;
+  }
 
   /** A question can change after it was read here, so its outbox is told which one was seen. */
   Decided resolve(Map<Integer, List<String>> byPartition, Map<String, Long> asked) {
@@ -136,12 +171,16 @@ record Resolving(
 
   /** Those of some partitions that an earlier try of this order has reached. */
   Set<Integer> whereSaved(List<Integer> holders) {
-    var replies = checkNothing(holders).iterator();
+    return saved(holders, checkNothing(holders));
+  }
+
+  private static Set<Integer> saved(List<Integer> holders, List<Reply> fates) {
+    var replies = fates.iterator();
     var saved = new HashSet<Integer>();
     for (int holder : holders) {
       if (!(replies.next() instanceof Reply.Refused refused)) {
         saved.add(holder);
-      } else if (refused.problem() != Problem.NOT_FOUND) {
+      } else if (refused.problem() != Problem.NOT_FOUND && refused.problem() != Problem.CONFLICT) {
         throw new Refusal(refused.problem(), refused.detail());
       }
     }

@@ -1,9 +1,11 @@
 package dev.unpick.core.repair;
 
 import dev.unpick.core.control.ControlCodec;
+import dev.unpick.core.control.Digests;
 import dev.unpick.core.replay.Visits;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
+import dev.unpick.model.Position;
 import dev.unpick.model.api.Sum;
 import dev.unpick.model.api.Tally;
 import dev.unpick.model.store.Tables;
@@ -27,7 +29,8 @@ final class Tallies {
   private long published;
   private long wouldSucceed;
   private long relapses;
-  private int addressees;
+  private final Register<Digests> storedDigests;
+  private Digests digests;
 
   Tallies(Staging staging, int space) {
     stored = staging.register(space, Tables.Epoch.TALLIES, ControlCodec.TALLY, Tally.EMPTY);
@@ -41,7 +44,8 @@ final class Tallies {
     published = tally.published();
     wouldSucceed = tally.wouldSucceed();
     relapses = tally.relapses();
-    addressees = tally.addressees();
+    storedDigests = staging.register(space, Tables.Epoch.DIGESTS, Digests.CODEC, Digests.NONE);
+    digests = storedDigests.get();
   }
 
   void count(String handler, Visits.Counts more) {
@@ -59,7 +63,7 @@ final class Tallies {
   void count(Forecasts.Forecast forecast, int sign) {
     Tally.Outside sum = outside.getOrDefault(forecast.kind(), NO_EFFECTS);
     Tally.Outside fate = forecast.fate();
-    addressees += sign * forecast.addressees();
+
     outside.put(
         forecast.kind(),
         new Tally.Outside(
@@ -85,6 +89,22 @@ final class Tallies {
     executions += count;
   }
 
+  /** Call it before anything is drafted. */
+  void compareThrough(long clock) {
+    digests = Digests.comparedThrough(clock);
+  }
+
+  void countChange(Position action, long hash) {
+    digests = digests.plus(action.clock(), hash);
+  }
+
+  /** Returns whether that is news. */
+  boolean draftedBefore(Position position) {
+    Digests before = digests;
+    digests = digests.draftedBefore(position.clock());
+    return !digests.equals(before);
+  }
+
   void countPublished() {
     published++;
   }
@@ -94,7 +114,14 @@ final class Tallies {
     return stored.get();
   }
 
+  Digests digests() {
+    return storedDigests.get();
+  }
+
   void flush() {
+    if (!digests.equals(storedDigests.get())) {
+      storedDigests.set(digests);
+    }
     actions.values().removeIf(count -> count.total() == 0);
     var tally =
         new Tally(
@@ -106,8 +133,7 @@ final class Tallies {
             wouldSucceed,
             relapses,
             Sum.byName(Stream.of(money)),
-            Sum.byName(Stream.of(counters)),
-            addressees);
+            Sum.byName(Stream.of(counters)));
     if (!tally.equals(stored.get())) {
       stored.set(tally);
     }

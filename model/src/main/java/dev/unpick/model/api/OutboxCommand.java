@@ -46,6 +46,12 @@ public sealed interface OutboxCommand extends Command {
   record Check(Resolve order) implements OutboxCommand {}
 
   /**
+   * A node is about to refuse an order, so no copy of it may be carried out later. It is accepted
+   * only if one has been here.
+   */
+  record RefuseForGood(Control.Author author, String why) implements OutboxCommand {}
+
+  /**
    * Lets a repair's effects leave, though an open decision could change them again.
    *
    * @param effects none for all. Those that are named wait for no other effect either

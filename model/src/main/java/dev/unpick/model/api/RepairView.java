@@ -226,7 +226,7 @@ public record RepairView(
    *
    * @param after stands for the repairs that were published before it was drafted
    * @param money by currency. It is null if an earlier release showed the plan
-   * @param addressees stands for those whom its outside effects concern. It is null likewise
+   * @param drift stands for all that other repairs have changed in the plan. It is null likewise
    */
   public record Draft(
       long after,
@@ -235,23 +235,24 @@ public record RepairView(
       long awaitingDecision,
       long outside,
       @Nullable Map<String, Sum> money,
-      @Nullable Integer addressees) {
+      @Nullable Integer drift) {
     /**
-     * Whether it would change more or reach others, and live traffic is not all that can have
-     * caused that.
+     * Whether another repair has changed it. Of an earlier release's draft, only counts are known.
      */
     public boolean hasOutgrown(Draft seen) {
-      return after != seen.after
-          && (undone > seen.undone
-              || reExecuted > seen.reExecuted
-              || awaitingDecision > seen.awaitingDecision
-              || outside > seen.outside
-              || movesMoreThan(seen.money)
-              || (outside == seen.outside && concernsOthersThan(seen.addressees)));
+      if (drift != null && seen.drift != null) {
+        return !drift.equals(seen.drift);
+      }
+      return after != seen.after && exceeds(seen);
     }
 
-    private boolean concernsOthersThan(@Nullable Integer seen) {
-      return addressees != null && seen != null && !addressees.equals(seen);
+    /** In any count or sum. */
+    public boolean exceeds(Draft other) {
+      return undone > other.undone
+          || reExecuted > other.reExecuted
+          || awaitingDecision > other.awaitingDecision
+          || outside > other.outside
+          || movesMoreThan(other.money);
     }
 
     private boolean movesMoreThan(@Nullable Map<String, Sum> seen) {

@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
  * @param relapses actions in doubt that go back to a value which had been put right
  * @param money by currency, the changes to what outside effects are worth
  * @param counters by field, the changes to what actions add
- * @param addressees a sum of hashes of the kinds and references of the changed outside effects
  */
 public record Tally(
     Map<String, Actions> actions,
@@ -26,16 +25,14 @@ public record Tally(
     long wouldSucceed,
     @Nullable Long relapses,
     @Nullable Map<String, Sum> money,
-    @Nullable Map<String, Sum> counters,
-    @Nullable Integer addressees) {
+    @Nullable Map<String, Sum> counters) {
   public static final Tally EMPTY =
-      new Tally(Map.of(), Map.of(), Map.of(), 0, 0, 0, 0L, null, null, 0);
+      new Tally(Map.of(), Map.of(), Map.of(), 0, 0, 0, 0L, null, null);
 
   public Tally {
     relapses = Objects.requireNonNullElse(relapses, 0L); // Earlier releases stored none.
     money = Objects.requireNonNullElse(money, Map.of());
     counters = Objects.requireNonNullElse(counters, Map.of());
-    addressees = Objects.requireNonNullElse(addressees, 0);
   }
 
   @Override
@@ -51,11 +48,6 @@ public record Tally(
   @Override
   public Map<String, Sum> counters() {
     return Objects.requireNonNull(counters);
-  }
-
-  @Override
-  public Integer addressees() {
-    return Objects.requireNonNull(addressees);
   }
 
   public record Actions(long undone, long reExecuted, long awaitingDecision) {

@@ -7,7 +7,6 @@ import dev.unpick.model.ActionId;
 import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Outcome;
-import dev.unpick.model.api.Refusal;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.view.Amendment;
 import dev.unpick.model.view.AmendmentOrder;
@@ -17,8 +16,8 @@ import dev.unpick.model.view.DecisionGroup;
 import dev.unpick.model.view.DecisionOrder;
 import dev.unpick.model.view.ReleaseOrder;
 import dev.unpick.testkit.Actor;
+import dev.unpick.testkit.Group;
 import dev.unpick.testkit.TestCluster;
-import dev.unpick.testsupport.KnownBug;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -230,6 +229,10 @@ final class RepeatedOrdersTest {
     assertThatThrownBy(copy).hasMessageContaining("decided nothing");
     depot.charge("till", 6);
 
-    KnownBug.stillBreaks(() -> assertThatThrownBy(copy).isInstanceOf(Refusal.class));
+    unpick.cluster().groups().forEach(Group::restart);
+    unpick.settle();
+
+    assertThatThrownBy(copy).hasMessageContaining("use another");
+    assertThat(depot.operator.decide(leave.withKey("twice")).count()).isOne();
   }
 }

@@ -1,0 +1,57 @@
+package dev.unpick.core.coordinator;
+
+import dev.unpick.core.control.Digests;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * What a plan's next draft is compared with.
+ *
+ * @param published {@link CoordinatorState#publishedHash} then
+ * @param through the clock value up to which it was whole
+ * @param lagging the partitions whose sums end earlier, and where
+ * @param drift the sum of all that other repairs have changed in the plan
+ */
+record LastDraft(
+    long epoch,
+    RepairView.Draft counts,
+    long published,
+    long through,
+    Map<Integer, Long> lagging,
+    long hash,
+    int drift) {
+  /** A plan is whole up to a clock value, with these sums by partition. */
+  static LastDraft of(
+      Repair plan,
+      RepairView.Draft counts,
+      long published,
+      long through,
+      Map<Integer, Digests> digests) {
+    var lagging = new TreeMap<Integer, Long>();
+    long hash = 0;
+    long compared = 0;
+    for (var own : digests.entrySet()) {
+      Digests.Sum sum = own.getValue().upTo(through);
+      if (sum.through() < through) {
+        lagging.put(own.getKey(), sum.through());
+      }
+      hash += sum.hash();
+      compared += own.getValue().compared().hash();
+    }
+    LastDraft last = plan.lastDraft;
+    int drift = last == null ? 0 : last.driftOf(plan.epoch(), counts, published, compared);
+    return new LastDraft(plan.epoch(), counts, published, through, lagging, hash, drift);
+  }
+
+  private int driftOf(long nextEpoch, RepairView.Draft next, long publishedNow, long nextHash) {
+    boolean othersOnlyDidPartOfIt =
+        nextHash + publishedNow == hash + published && !next.exceeds(counts);
+    return nextEpoch == epoch || next.after() == counts.after() || othersOnlyDidPartOfIt
+        ? drift
+        : drift + (int) (nextHash - hash);
+  }
+
+  long throughIn(int partition) {
+    return lagging.getOrDefault(partition, through);
+  }
+}
