@@ -1,5 +1,6 @@
 package dev.unpick.core.coordinator;
 
+import dev.unpick.model.api.RepairView;
 import dev.unpick.core.control.Digests;
 import java.util.Map;
 import java.util.TreeMap;
