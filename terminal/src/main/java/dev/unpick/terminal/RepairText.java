@@ -317,6 +317,14 @@ public final class RepairText {
     if (repair.partitions().stream().anyMatch(share -> share.uncounted() != null)) {
       lines.add("Its listings may have more than it counts, from before a resume.");
     }
+    if (repair.secondApproval() != null && !repair.hasLapsed()) {
+      lines.add(repair.secondApproval() + ", so two operators must apply it.");
+    }
+    if (summary.kept() > 0) {
+      lines.add(
+          "Of those that count as re-executed, %s did not run again: a person has kept the results."
+              .formatted(Words.count(summary.kept(), "action")));
+    }
     if (summary.relapses() > 0) {
       lines.add(
           ("It returns %s in doubt to values that had been put right, so its outside effects need"

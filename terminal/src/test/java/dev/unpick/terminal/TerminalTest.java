@@ -68,7 +68,8 @@ class TerminalTest {
             List.of("billing/0"), true, List.of("shop.orders.total", "post.parcels")),
         null,
         null,
-        List.of());
+        List.of(),
+        null);
   }
 
   @Test
@@ -82,7 +83,8 @@ class TerminalTest {
     var actions = new Tally.Actions(7, 3, 0);
     var shop = new RepairSummary.Impact("shop", actions, 8, Map.of(), Map.of(), List.of());
     var summary =
-        new RepairSummary(heldUp(), 0, actions, 8, 0, 0, 0, List.of(shop), List.of(), List.of());
+        new RepairSummary(
+            heldUp(), 0, actions, 8, 0, 0, 0, List.of(shop), List.of(), List.of(), 0L);
 
     assertThat(RepairText.summary(summary))
         .contains("No word from billing/0")

@@ -2,6 +2,7 @@ package dev.unpick.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.unpick.model.api.Question;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Status;
 import dev.unpick.model.view.EffectFilter;
@@ -246,5 +247,50 @@ final class CorrectOnceTest {
     shop.answer(choice);
 
     assertThat(shop.corrections("ann")).containsExactly(correction);
+  }
+
+  @Test
+  void aLateCopyOfAReleaseFreesNoLaterChange() {
+    unpick.as("temp").call(shop.credit, new Refunds.Amount("ann", 7));
+    shop.overpay("ann");
+    unpick.revoke("bot");
+    RepairView later = unpick.plan("temp");
+    var order = new ReleaseOrder("urgent", null, null);
+    var author = unpick.author();
+    shop.operator.release(1, order, author);
+    unpick.apply(later);
+
+    shop.operator.release(1, order, author);
+    unpick.settle();
+
+    assertThat(shop.payments("ann")).containsExactly(20_007L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"keep, 1", "rerun, 0", "undo, 0"})
+  void whatIsKeptIsCountedApart(String choice, long kept) {
+    shop.overpay("ann");
+    unpick.revoke("bot");
+
+    shop.answer(choice);
+
+    assertThat(shop.operator.summary(1).kept()).isEqualTo(kept);
+  }
+
+  @Test
+  void nothingWaitsForADecisionThatAResumeBringsBackAfterItsHistoryHasExpired() {
+    shop.overpay("ann");
+    unpick.revoke("bot");
+    List<Group> partitions = unpick.cluster().partitions();
+    var points = partitions.stream().map(Group::point).toList().iterator();
+    shop.answer("keep");
+    runDays(39);
+
+    partitions.forEach(partition -> partition.resumeFrom(points.next()));
+    partitions.forEach(Group::start);
+    unpick.cluster().timeline().runFor(Duration.ofSeconds(60));
+
+    assertThat(unpick.questions()).anyMatch(it -> it.kind() == Question.Kind.LAPSED);
+    assertThat(shop.operator.backlogs().partitions()).allMatch(it -> it.heldEffects() == 0);
   }
 }

@@ -235,4 +235,32 @@ final class PayeesTest {
             "EUR",
             sum -> assertThat(sum.gross().movePointRight(2).longValue()).isEqualTo(1000 + cents));
   }
+
+  @Test
+  void aChargeInTheWrongCurrencyIsReversedInFull() {
+    shop.item("sake", "EUR", 500);
+    unpick.as("typo").set(shop.currency, "sake", "JPY");
+    unpick.as("typo").set(shop.price, "sake", 700L);
+    shop.buy("ann", "sake", "charge");
+
+    unpick.revoke("typo");
+
+    assertThat(shop.cents(shop.charge)).endsWith(700L, -700L, 500L);
+  }
+
+  @Test
+  void aRefusedPaymentThatGoesAndComesBackIsAskedAboutAgain() {
+    shop.item("sake", "EUR", 0);
+    unpick.as("typo").set(shop.price, "sake", 700L);
+    unpick.receivers().behave(shop.charge, _ -> Outcome.refused("No"));
+    shop.buy("ann", "sake", "charge");
+    unpick.receivers().behave(shop.charge, _ -> Outcome.done(""));
+
+    unpick.revoke("typo");
+    unpick.reinstate("typo");
+
+    assertThat(shop.cents(shop.charge)).isEmpty();
+    shop.answer("send");
+    assertThat(shop.cents(shop.charge)).containsExactly(700L);
+  }
 }

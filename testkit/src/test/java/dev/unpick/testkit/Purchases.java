@@ -52,7 +52,7 @@ final class Purchases {
   private final Table items = Table.of("shop", "item");
   final Field<Long> price = items.integer("price");
   final Field<String> payee = items.text("payee");
-  private final Field<String> currency = items.text("currency");
+  final Field<String> currency = items.text("currency");
   private final Endpoint<Buy> buy = new Endpoint<>("shop", "buy", Buy.class, "customer");
   private final Endpoint<Pay> pay = new Endpoint<>("bank", "pay", Pay.class, "customer");
   private final Endpoint<Booked> booked =

@@ -9,7 +9,11 @@ import dev.unpick.model.view.DecisionOrder;
 import dev.unpick.model.view.DecisionRecord;
 import dev.unpick.model.view.Paging;
 import dev.unpick.sdk.Handler;
+import java.time.Duration;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Running an action again on the right values, with its own input. */
 final class RerunTest {
@@ -52,12 +56,18 @@ final class RerunTest {
     assertThat(shop.onlyGroup().cause()).isEqualTo("cited-read-changed");
   }
 
-  @Test
-  void aFactIsRerunOnWhatItsDeciderSaw() {
+  static IntStream pauses() {
+    return IntStream.range(0, 40).map(step -> 7 * step);
+  }
+
+  @ParameterizedTest
+  @MethodSource("pauses")
+  void aFactIsRerunOnWhatItsDeciderSaw(int pauseMillis) {
     var shop = new Refunds(approval -> approval.fact().ignoringReceipts());
     shop.overpay("ann");
     shop.unpick.revoke("bot");
     assertThat(shop.onlyGroup().cause()).isEqualTo("fact-changed");
+    shop.unpick.cluster().timeline().runFor(Duration.ofMillis(pauseMillis));
 
     shop.answer("rerun");
 

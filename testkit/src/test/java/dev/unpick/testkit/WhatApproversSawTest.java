@@ -326,4 +326,33 @@ final class WhatApproversSawTest {
     assertThatThrownBy(() -> shop.answer(operator, shop.onlyGroup(), choice))
         .hasMessageContaining("until another");
   }
+
+  @Test
+  void aPlanSaysThatItTakesTwo() {
+    assertThat(unpick.plan("bot").secondApproval()).contains("EUR 99");
+    assertThat(unpick.plan("idle").secondApproval()).isNull();
+  }
+
+  @Test
+  void aRevokedOperatorsWordStaysVoidWhenItIsUnblocked() {
+    sendWithNoMark();
+    unpick.revoke("ann");
+    unpick.unblock("ann");
+
+    assertThatAwaitsAnother("bob", "send");
+  }
+
+  @Test
+  void aLateCopyOfAFirstWordIsNoWordAboutTheNextQuestion() {
+    unpick.receivers().behave(shop.transfer, _ -> Outcome.refused("No"));
+    shop.buy("bob", "tea", "transfer");
+    var word = DecisionOrder.ofGroup("leave", "Checked", shop.onlyGroup().id()).withKey("once");
+    assertThatThrownBy(() -> shop.operator("ann").decide(word))
+        .hasMessageContaining("until another");
+    shop.answer("bob", shop.onlyGroup(), "leave");
+    shop.buy("cy", "tea", "transfer");
+
+    assertThatThrownBy(() -> shop.operator("ann").decide(word)).hasMessageContaining("use another");
+    assertThatAwaitsAnother("bob", "leave");
+  }
 }

@@ -191,7 +191,7 @@ public final class RepairCommand {
       var following = new Following(terminal, connection, id);
       var shown = ShownPlans.of(connection.token());
       RepairView plan = connection.repair(id);
-      if (!unlimited && limit == null) {
+      if (!unlimited && limit == null && plan.state() != RepairView.State.NEEDS_APPROVAL) {
         limit = Following.limitFor(following.awaitDraft());
         warnIfDraftIsPartial(terminal, connection.missing());
       }

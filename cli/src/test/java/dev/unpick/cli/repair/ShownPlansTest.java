@@ -37,7 +37,8 @@ class ShownPlansTest {
         null,
         null,
         null,
-        List.of());
+        List.of(),
+        null);
   }
 
   @Test

@@ -78,13 +78,18 @@ record AskedLimits(Control.Apply command, RepairView view, Repair limited) {
       return null;
     }
     boolean isPlan = limited.phase() == Phase.PLAN;
-    if (waits() || (isPlan && (view.draft() != null || view.lacksOnlyTheAbsent()))) {
+    RepairView.Draft seen = command.draftSeen();
+    RepairView.Total read =
+        seen == null || seen.money() == null
+            ? null
+            : new RepairView.Total(seen.outside(), seen.money());
+    if (waits()) {
+      return read == null ? view.total() : read;
+    }
+    if (isPlan && (view.draft() != null || view.lacksOnlyTheAbsent())) {
       return view.total();
     }
-    RepairView.Draft seen = command.draftSeen();
-    return isPlan && seen != null && seen.money() != null
-        ? new RepairView.Total(seen.outside(), seen.money())
-        : null;
+    return isPlan ? read : null;
   }
 
   private boolean isUnlimited() {
@@ -100,9 +105,6 @@ record AskedLimits(Control.Apply command, RepairView view, Repair limited) {
     return seen != null
         && view.orders().stream()
             .skip(Math.max(seen, 0))
-            .anyMatch(
-                it ->
-                    it.command().equals("apply")
-                        && !it.principal().equals(command.author().principal()));
+            .anyMatch(it -> it.command().equals("apply"));
   }
 }

@@ -63,7 +63,7 @@ final class Endorsements {
     Endorsement known =
         recent.get().newestFirst.stream()
             .filter(each -> each.subject == order.subject() && now - each.atMicros < LIFE_MICROS)
-            .filter(each -> !repairStore.stateOf(each.first).isBlocked())
+            .filter(this::stands)
             .findFirst()
             .orElse(null);
     if (known != null
@@ -81,6 +81,19 @@ final class Endorsements {
         Problem.CONFLICT,
         "That is more than one operator may settle. Nothing is decided until another gives the"
             + " same order about the same effects, within an hour");
+  }
+
+  /** Their words stay void when they are let in again. */
+  void dropRevoked() {
+    List<Endorsement> kept = recent.get().newestFirst.stream().filter(this::stands).toList();
+    if (kept.size() < recent.get().newestFirst.size()) {
+      recent.set(new Recent(kept));
+    }
+  }
+
+  private boolean stands(Endorsement word) {
+    return Authority.withDelegators(word.first).stream()
+        .noneMatch(name -> repairStore.stateOf(name).isBlocked());
   }
 
   private void put(Endorsement latest) {

@@ -1,7 +1,7 @@
 package dev.unpick.core.coordinator;
 
-import dev.unpick.model.api.RepairView;
 import dev.unpick.core.control.Digests;
+import dev.unpick.model.api.RepairView;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -45,8 +45,9 @@ record LastDraft(
   }
 
   private int driftOf(long nextEpoch, RepairView.Draft next, long publishedNow, long nextHash) {
+    // The lower halves stand for the runs alone, which then end up the same.
     boolean othersOnlyDidPartOfIt =
-        nextHash + publishedNow == hash + published && !next.exceeds(counts);
+        (int) (nextHash + publishedNow) == (int) (hash + published) && !next.exceeds(counts);
     return nextEpoch == epoch || next.after() == counts.after() || othersOnlyDidPartOfIt
         ? drift
         : drift + (int) (nextHash - hash);

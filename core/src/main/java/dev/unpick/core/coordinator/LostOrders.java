@@ -126,6 +126,7 @@ final class LostOrders {
       repairStore.discard(repair);
     } else {
       repair.attempt = null;
+      repair.outsideLimit = 0L;
       repair.doneMicros = now;
       repairStore.move(repair, Phase.DONE);
     }
@@ -208,6 +209,7 @@ final class LostOrders {
       repair.createdMicros = now;
       repair.record("lost", AUTHOR, now);
       repair.kind = Repair.Kind.LOST;
+      repair.outsideLimit = 0L; // Whatever it has yet to send needs a new approval.
       boolean withheld = report.withheld().contains(repair.id);
       boolean ended =
           withheld

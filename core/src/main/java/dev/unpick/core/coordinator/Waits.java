@@ -49,7 +49,8 @@ record Waits(
       waits.add(new OfRepair(repair.id, Wait.PROGRESS, age(repair, now), holders));
     }
     for (Repair repair :
-        repairStore.active(each -> each.isWithheld() && !each.phase().isStopped())) {
+        repairStore.active(
+            each -> each.needed != null || (each.isWithheld() && !each.phase().isStopped()))) {
       waits.add(
           new OfRepair(
               repair.id,

@@ -1,5 +1,6 @@
 package dev.unpick.core.dependents;
 
+import dev.unpick.core.history.CounterMarks;
 import dev.unpick.core.history.ReadAges;
 import dev.unpick.core.history.Terms;
 import dev.unpick.core.history.WideActions;
@@ -68,6 +69,16 @@ public final class DependentSearch {
 
   private record CellsOfRow(RowRef row, long cells) {}
 
+  /** A counter, up to where it is next set. */
+  private record Counter(RowRef row, int cell, Position until) {}
+
+  /** How far all the writes that have been found could move one, and where the first is. */
+  private record Swing(Position from, long size) {
+    Swing plus(Swing other) {
+      return new Swing(Position.min(from, other.from), CounterMarks.widen(size, other.size));
+    }
+  }
+
   /** Ranges of positions, joined where they touch. */
   private static final class Stretches {
     private final TreeMap<Position, Position> ends = new TreeMap<>();
@@ -100,6 +111,7 @@ public final class DependentSearch {
   /** Where the index has only sets that no longer stand. Each earlier write would pass them all. */
   private final Map<CellsOfRow, Stretches> unset = new HashMap<>();
 
+  private final Map<Counter, Swing> swings = new HashMap<>();
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
   private final List<Lead> outgoing = new ArrayList<>();
   private boolean hasAllSources;
@@ -194,7 +206,7 @@ public final class DependentSearch {
 
   private SearchStep.State state() {
     long room = Math.max(LEAST_MARKS, parts.workers().memory() / BYTES_PER_MARK);
-    if (visited.size() + searched.size() + tasks.size() > room) {
+    if (visited.size() + searched.size() + swings.size() + tasks.size() > room) {
       return SearchStep.State.FULL;
     }
     return isBusy() ? SearchStep.State.BUSY : SearchStep.State.IDLE;
@@ -386,10 +398,12 @@ public final class DependentSearch {
       int cell = Cells.first(rest);
       long swing =
           write.sets(cell) ? Long.MAX_VALUE : Terms.gap(write.values().get(cell).count(), 0);
+      Swing all = swings.merge(new Counter(row, cell, until), new Swing(from, swing), Swing::plus);
+      long repaired = parts.history().counterMark(row).swingFrom(all.from);
+      long margins = Terms.marginsUpTo(CounterMarks.widen(all.size, repaired));
       search(
-          new Span(
-              Terms.guards(row, cell), Terms.marginsUpTo(swing), Cells.bit(cell), until, false),
-          from,
+          new Span(Terms.guards(row, cell), margins, Cells.bit(cell), until, false),
+          all.from,
           0,
           source,
           seen ->

@@ -1,6 +1,7 @@
 package dev.unpick.core.history;
 
 import dev.unpick.core.state.CommittedTimelines;
+import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.Timelines;
 import dev.unpick.model.Hashes;
@@ -43,7 +44,10 @@ public final class Listings {
   /** Those that an epoch has settled, each with that epoch, until it is done. */
   private final Timelines<Boolean, Long> answered;
 
+  private final Register<Long> askedLive;
+
   public Listings(Staging staging, RevisionStore revisions) {
+    askedLive = staging.register(Spaces.POSTINGS, Tables.Postings.LIVE_DECISIONS, Codec.NUMBER, 0L);
     store = staging.store();
     this.revisions = revisions;
     earlier =
@@ -84,6 +88,17 @@ public final class Listings {
         | bit(action.handler())
         | (outside ? OUTSIDE : 0)
         | (revision.wouldSucceed() ? WOULD_SUCCEED : 0);
+  }
+
+  /** An action awaits a decision that no repair has raised. */
+  public void askLive(Position position) {
+    askedLive.set(askedLive.get() + 1);
+    setUndecided(position, true);
+  }
+
+  /** How often that has happened. */
+  public long askedLive() {
+    return askedLive.get();
   }
 
   public void setUndecided(Position position, boolean awaitsDecision) {

@@ -84,6 +84,7 @@ public final class EventFinder {
   }
 
   private long lookAtRepairs() {
+    watchThoseThatWaitAgain();
     for (long id : List.copyOf(watched.keySet())) {
       repairs(id + 1, 1).forEach(this::lookAt);
     }
@@ -94,6 +95,17 @@ public final class EventFinder {
       repairs(last + count + 1, count).reversed().forEach(this::lookAt);
     }
     return last + count;
+  }
+
+  /** What a repair causes after its end can take it past its limit. */
+  private void watchThoseThatWaitAgain() {
+    partitions
+        .ask(Catalog.COORDINATOR, new Query.ShowRepairWaits(List.of()), Query.RepairWaits.class)
+        .waits()
+        .stream()
+        .filter(
+            it -> it.waitsFor() == Backlogs.Wait.LIMIT && it.id() <= webhook.cursor().lastRepair())
+        .forEach(it -> watched.putIfAbsent(it.id(), List.of("raised")));
   }
 
   private List<RepairView> repairs(long before, int limit) {

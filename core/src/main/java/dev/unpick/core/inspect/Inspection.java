@@ -78,7 +78,8 @@ public final class Inspection implements Inspector {
    * A summary as published, without examples. It asks only the coordinator, so it is cheap to poll.
    */
   public RepairSummary counts(long repair) {
-    return Summaries.of(partitions, partitions.repair(repair), List.of(), List.of(), Map.of());
+    return Summaries.of(
+        partitions, partitions.repair(repair), List.of(), List.of(), Summaries.Answered.NONE);
   }
 
   @Override

@@ -60,7 +60,7 @@ final class Releasing {
         List.copyOf(shares.keySet()),
         partition ->
             new OutboxCommand.Release(
-                repair, shares.getOrDefault(partition, List.of()), evenMessages),
+                author, repair, shares.getOrDefault(partition, List.of()), evenMessages),
         Reply.Accepted.class);
     return view;
   }

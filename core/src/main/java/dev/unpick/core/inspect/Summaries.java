@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Adds up the partitions' tallies by service. */
 final class Summaries {
@@ -24,6 +25,15 @@ final class Summaries {
 
   private static final Tally.Actions NOW_UNDONE = new Tally.Actions(1, 0, -1);
   private static final Tally.Actions NOW_RE_EXECUTED = new Tally.Actions(0, 1, -1);
+
+  /**
+   * What answers have changed since a repair was published.
+   *
+   * @param counts by service and handler
+   */
+  record Answered(Map<String, Map<String, Tally.Actions>> counts, long kept) {
+    static final Answered NONE = new Answered(Map.of(), 0);
+  }
 
   private Summaries() {}
 
@@ -46,9 +56,7 @@ final class Summaries {
     return of(partitions, repair, examples, silent, settled(partitions, repair, silent));
   }
 
-  /** By service and handler, what answers have changed in the counts since they were published. */
-  private static Map<String, Map<String, Tally.Actions>> settled(
-      Partitions partitions, RepairView repair, List<String> silent) {
+  private static Answered settled(Partitions partitions, RepairView repair, List<String> silent) {
     var changes = new TreeMap<String, Map<String, Tally.Actions>>();
     List<Integer> askers =
         repair.partitions().stream()
@@ -60,20 +68,21 @@ final class Summaries {
             .map(RepairView.Share::partition)
             .filter(it -> !silent.contains(partitions.catalog.groupName(it)))
             .toList();
+    var kept = new AtomicLong();
     new Gathering(partitions)
         .readAll(
             askers,
             Integer.MAX_VALUE,
             cursor -> new Query.CountSettled(repair.id(), cursor),
             Query.Settlements.class,
-            (partition, it) ->
-                changes
-                    .computeIfAbsent(partitions.service(partition), _ -> new TreeMap<>())
-                    .merge(
-                        it.handler(),
-                        it.isUndone() ? NOW_UNDONE : NOW_RE_EXECUTED,
-                        Summaries::plus));
-    return changes;
+            (partition, it) -> {
+              kept.addAndGet(it.isKept() ? 1 : 0);
+              changes
+                  .computeIfAbsent(partitions.service(partition), _ -> new TreeMap<>())
+                  .merge(
+                      it.handler(), it.isUndone() ? NOW_UNDONE : NOW_RE_EXECUTED, Summaries::plus);
+            });
+    return new Answered(changes, kept.get());
   }
 
   static RepairSummary of(
@@ -81,7 +90,7 @@ final class Summaries {
       RepairView repair,
       List<AffectedAction> examples,
       List<String> silent,
-      Map<String, Map<String, Tally.Actions>> settled) {
+      Answered settled) {
     var services = new ArrayList<RepairSummary.Impact>();
     var flows = new ArrayList<RepairSummary.Flow>();
     for (Deployment deployment : partitions.catalog.services()) {
@@ -92,7 +101,7 @@ final class Summaries {
               .map(RepairView.Share::tally)
               .toList();
       RepairSummary.Impact impact =
-          impact(service, tallies, examples, settled.getOrDefault(service, Map.of()));
+          impact(service, tallies, examples, settled.counts.getOrDefault(service, Map.of()));
       if (impact.actions().total() > 0) {
         services.add(impact);
       }
@@ -115,7 +124,8 @@ final class Summaries {
         repair.partitions().stream().mapToLong(share -> share.tally().relapses()).sum(),
         services,
         flows,
-        silent);
+        silent,
+        settled.kept);
   }
 
   private static RepairSummary.Impact impact(

@@ -108,7 +108,11 @@ record Changes(
       return new Tally.Outside(1, 0, 0, 0);
     }
     if (action.position().clock() <= doubtedThrough
-        || (entry != null && (entry.isLeftAlone() || entry.isUnsure() || asksAnew(entry)))) {
+        || (entry != null
+            && (entry.isLeftAlone()
+                || entry.isUnsure()
+                || entry.question == Cause.ASKED_BEFORE
+                || asksAnew(entry)))) {
       return new Tally.Outside(0, 0, 0, 1);
     }
     if (held == null) {

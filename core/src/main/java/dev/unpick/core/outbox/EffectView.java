@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param cause set while it waits for a person
  * @param resolutions what a person may now say about it
  * @param linkedTo the effect that had held what this one takes back, if that is another
+ * @param maybeTold what the recipient believes if a correction that is in doubt has arrived
  */
 public record EffectView(
     EffectId id,
@@ -32,7 +33,8 @@ public record EffectView(
     @Nullable Cause cause,
     List<Resolution> resolutions,
     List<Decision> decisions,
-    @Nullable EffectId linkedTo) {
+    @Nullable EffectId linkedTo,
+    @Nullable String maybeTold) {
   /** A hash of what a person is asked. It differs for each new question about the same effect. */
   public long seen() {
     return Hashes.of(decisions.size(), cause + " " + sent + " " + right + " " + steps);

@@ -386,6 +386,13 @@ final class Entry {
     heldOperation = number;
     answer = receiversAnswer;
     newAsOfMicros = 0;
+    dropPassingQuestion();
+  }
+
+  /**
+   * What a person has left, or may have settled by hand, outlasts repairs that need nothing sent.
+   */
+  void dropPassingQuestion() {
     question = question == Cause.LEFT_BEFORE || question == Cause.ASKED_BEFORE ? question : null;
   }
 

@@ -28,6 +28,8 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +41,8 @@ import org.jspecify.annotations.Nullable;
  * stays with its receiver: only releases that name that receiver say how it is taken back.
  */
 final class Kinds {
+  private static final Pattern DECIMAL = Pattern.compile("-?\\d+(\\.\\d+)?");
+
   /** A kind as one release declares it. */
   record Declared(Catalog release, EffectKind<?> kind) {
     boolean isInside() {
@@ -191,9 +195,18 @@ final class Kinds {
         : Amount.change(before, after);
   }
 
+  /** A change to anything but a number counts as two, since it is more than the amount's. */
   private static long differences(JsonNode one, JsonNode other) {
+    if (one.isArray() && other.isArray()) {
+      return IntStream.range(0, Math.max(one.size(), other.size()))
+          .mapToLong(index -> differences(one.path(index), other.path(index)))
+          .sum();
+    }
     if (!one.isObject() || !other.isObject()) {
-      return one.equals(other) ? 0 : 1;
+      boolean areNumbers =
+          Stream.of(one, other)
+              .allMatch(it -> it.isNumber() || DECIMAL.matcher(it.asText()).matches());
+      return one.equals(other) ? 0 : areNumbers ? 1 : 2;
     }
     return Stream.concat(one.properties().stream(), other.properties().stream())
         .map(Map.Entry::getKey)

@@ -9,6 +9,7 @@ import dev.unpick.model.Catalog;
 import dev.unpick.model.Hashes;
 import dev.unpick.model.Json;
 import dev.unpick.model.Limits;
+import dev.unpick.model.api.Amount;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.history.Run;
 import dev.unpick.sdk.Compensation;
@@ -19,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Opens the operation that brings a receiver one step closer to what is right. */
 final class Operations {
@@ -94,13 +96,22 @@ final class Operations {
     return operation;
   }
 
-  /** Whether an entry's next step is an adjustment. That is only between runs of one action. */
+  /**
+   * Whether an entry's next step is an adjustment. That is only between runs of one action, in one
+   * currency.
+   */
   boolean adjusts(Entry entry) {
     Kinds.Declared declared = entry.corrected() == null || entry.isRight() ? null : kinds.of(entry);
     return declared != null
         && !entry.holdsAnothers()
         && declared.compensation() instanceof Compensation.Reversal
-        && declared.kind().difference().isPresent();
+        && declared.kind().difference().isPresent()
+        && Objects.equals(currencyOf(entry, entry.held), currencyOf(entry, entry.wanted));
+  }
+
+  private @Nullable String currencyOf(Entry entry, Run.@Nullable Effect effect) {
+    Amount amount = kinds.amountOf(entry.position(), Objects.requireNonNull(effect));
+    return amount == null ? null : amount.currency();
   }
 
   private <P extends Record> Operation adjust(

@@ -67,14 +67,17 @@ final class Questions {
         subject.kind(),
         subject.reference(),
         listing == null ? Status.AWAITING_DECISION : listing.status(),
-        sent == null ? null : sent.payload(),
-        right == null ? null : right.payload(),
+        payloadOf(sent),
+        payloadOf(right),
         open ? note(entry, carrier, cause) : closingNote(entry, listing),
         cause == null ? "" : steps(entry),
         cause,
         open || entry.listings.getLast().equals(listing) ? resolutions(entry) : List.of(),
         entry.decisions,
-        entry.linkedTo == null ? null : new EffectId(entry.id.action(), entry.linkedTo));
+        entry.linkedTo == null ? null : new EffectId(entry.id.action(), entry.linkedTo),
+        cause != null && doubtsCorrection(entry)
+            ? payloadOf(Objects.requireNonNull(entry.operation).target)
+            : null);
   }
 
   /**
@@ -125,7 +128,21 @@ final class Questions {
     boolean isLast = Objects.equals(right, open == null ? after : open.target);
     return "This is about "
         + step.formatted(name(entry.subject()))
+        + (open != null && !isLast && doubtsCorrection(entry)
+            ? ". That correction says: "
+                + (open.target == null ? "withdrawn" : open.target.payload())
+            : "")
         + (right == null || isLast ? "" : ". The right one follows: " + name(right));
+  }
+
+  private boolean doubtsCorrection(Entry entry) {
+    return entry.operation != null
+        && entry.operation.step == Operation.Step.CORRECT
+        && reconciler.carrierOf(entry).isUnderWay();
+  }
+
+  private static @Nullable String payloadOf(Run.@Nullable Effect effect) {
+    return effect == null ? null : effect.payload();
   }
 
   private static String name(Run.Effect effect) {

@@ -85,7 +85,7 @@ public final class EarlierFailures {
     if (!(action.origin() instanceof Origin.Request) && !action.run().isDone()) {
       Revised stored = Objects.requireNonNull(parts.history().get(action.position()));
       if (stored.standing().awaitsDecision()) {
-        parts.listings().setUndecided(action.position(), true);
+        parts.listings().askLive(action.position());
       }
     }
   }

@@ -10,6 +10,7 @@ import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.Query;
 import dev.unpick.model.api.Tally;
 import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Status;
 import dev.unpick.model.view.AffectedAction;
@@ -93,9 +94,11 @@ final class Affected {
               if (touch != null
                   && touch.revision().awaitsDecision()
                   && !touch.resolution().awaitsDecision()) {
+                Revision answered = touch.resolution();
+                boolean isUndone = answered.status() == Status.UNDONE;
                 items.add(
                     new Query.Settled(
-                        touch.action().handler(), touch.resolution().status() == Status.UNDONE));
+                        touch.action().handler(), isUndone, !isUndone && !answered.isExecuted()));
               }
             });
     return new Query.Settlements(items, next);

@@ -34,7 +34,7 @@ final class Queues {
         decisions.result(),
         evidence.outbox.holds().count(Backlogs.MOST_COUNTED),
         Lag.seconds(evidence.parts.staging().store(), evidence.now),
-        evidence.outbox.everParked());
+        evidence.outbox.everParked() + evidence.parts.listings().askedLive());
   }
 
   private static Query.Waiting inbox(WaitingCalls calls, long now) {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Stands for what a plan shows of an action. It is a difference of sums, so it does not depend on
- * what the two runs share.
+ * what the two runs share. The older values that show again count only in its upper half.
  */
 final class RunHash {
   private RunHash() {}
@@ -31,7 +31,8 @@ final class RunHash {
       Write now = draft.run().write(old.row());
       long uncovered = old.setMask() & ~(now == null ? 0 : now.setMask());
       if (uncovered != 0) {
-        change += take(seed, part.row(old.row()).cells(old.before().only(uncovered)));
+        change +=
+            take(seed, part.row(old.row()).cells(old.before().only(uncovered))) << Integer.SIZE;
       }
     }
     return change;

@@ -390,4 +390,15 @@ class BouncedCorrectionsTest {
       rig.restart();
     }
   }
+
+  @Test
+  void aQuestionShowsWhatACorrectionInDoubtSays_ifThatIsNoLongerRight() {
+    repairTo("20");
+    rig.answer(rig.next(), NO_ANSWER);
+    repairTo("10");
+    rig.soon();
+
+    assertThat(rig.view(id).steps())
+        .contains("That correction says: " + effect(MAIL, "ann", "20").payload());
+  }
 }

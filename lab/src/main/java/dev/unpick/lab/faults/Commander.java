@@ -120,7 +120,10 @@ final class Commander {
     var recorded = new HashMap<String, Set<Long>>();
     for (RepairView repair : repairs) {
       for (var order : repair.orders()) {
-        recorded.computeIfAbsent(order.reason(), _ -> new TreeSet<>()).add(repair.id());
+        // The approval of a follow-up raises its payer's limit, and is on both records.
+        if (!repair.followUps().contains(acknowledged.getOrDefault(order.reason(), 0L))) {
+          recorded.computeIfAbsent(order.reason(), _ -> new TreeSet<>()).add(repair.id());
+        }
         auditReplacement(repair, order.reason());
       }
     }

@@ -78,6 +78,7 @@ record AdoptedOrders(MemoryCluster cluster, Replicas replicas, Repairs repairs) 
         null,
         null,
         null,
-        List.of());
+        List.of(),
+        null);
   }
 }

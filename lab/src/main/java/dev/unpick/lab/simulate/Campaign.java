@@ -21,6 +21,7 @@ final class Campaign {
   private static final int PERCENT_WITH_OUTAGES = 25;
   private static final int PERCENT_WITH_LABELS = 20;
   private static final int PERCENT_WITH_OVERTAKING = 15;
+  private static final int PERCENT_WITH_PAYMENTS = 20;
 
   /**
    * A seed that failed.
@@ -51,6 +52,7 @@ final class Campaign {
   private boolean onlyOutages;
   private boolean onlyOvertaking;
   private boolean onlyLosses;
+  private boolean onlyPayments;
   private long finished;
   private long failures;
 
@@ -96,7 +98,16 @@ final class Campaign {
     return this;
   }
 
+  /** Gives every seed its run about money, and no other. */
+  Campaign onlyPayments() {
+    onlyPayments = true;
+    return this;
+  }
+
   List<Set<Feature>> runsOf(long seed) {
+    if (onlyPayments) {
+      return List.of(Set.of(Feature.PAYMENTS));
+    }
     var runs = new ArrayList<>(Simulation.runsOf(seed));
     var outages = new Dice(seed, "long outages");
     Set<Feature> withOutages = Feature.withLongOutages(runs.getFirst(), outages);
@@ -130,14 +141,23 @@ final class Campaign {
     if (overtaking.percent(PERCENT_WITH_OVERTAKING)) {
       runs.add(withOvertaking);
     }
+    if (new Dice(seed, "with payments").percent(PERCENT_WITH_PAYMENTS)) {
+      runs.add(Set.of(Feature.PAYMENTS));
+    }
     return runs;
+  }
+
+  static Coverage playRun(long seed, Set<Feature> features) {
+    return features.contains(Feature.PAYMENTS)
+        ? new PaymentStory(seed).run()
+        : new Simulation(seed, features).run();
   }
 
   private void play(long seed) {
     Coverage coverage = Coverage.NONE;
     for (Set<Feature> features : runsOf(seed)) {
       try {
-        coverage = coverage.plus(new Simulation(seed, features).run());
+        coverage = coverage.plus(playRun(seed, features));
         if (Simulation.runsOf(seed).contains(features)) {
           WorkIsLinear.checkSome(seed, features);
         }
@@ -173,7 +193,8 @@ final class Campaign {
           "./unpick lab simulate --seeds 1 --seed "
               + seed
               + (onlyOutages ? " --outages" : onlyOvertaking ? " --overtaking" : "")
-              + (onlyLosses ? " --losses" : "");
+              + (onlyLosses ? " --losses" : "")
+              + (onlyPayments ? " --payments" : "");
       failed.put(seed, new Failure(seed, checker, detail + "\n  features: " + features, repeat));
     }
   }

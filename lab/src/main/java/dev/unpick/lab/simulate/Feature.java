@@ -86,7 +86,9 @@ enum Feature {
   /** Agents change between labels, which are revoked too. One order lets several names back in. */
   LABELS(0),
   /** Repairs are slow for a few seconds, and further orders keep coming, so that some overtake. */
-  OVERTAKING(0);
+  OVERTAKING(0),
+  /** The run is a {@link PaymentStory}, which draws its own faults. */
+  PAYMENTS(0);
 
   private final int percent;
 

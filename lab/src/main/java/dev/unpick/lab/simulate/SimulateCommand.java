@@ -38,6 +38,9 @@ public final class SimulateCommand extends TerminalCommand {
   @Option(names = "--losses", description = "Play only runs with a resume or a restore.")
   private boolean losses;
 
+  @Option(names = "--payments", description = "Play only runs about money and its approvals.")
+  private boolean payments;
+
   @Override
   protected Object run(Terminal terminal) {
     if (seeds < 1 || threads < 1 || maxFailures < 1) {
@@ -49,7 +52,9 @@ public final class SimulateCommand extends TerminalCommand {
                 ? campaign.onlyOutages()
                 : overtaking
                     ? campaign.onlyOvertaking()
-                    : losses ? campaign.onlyLosses() : campaign)
+                    : losses
+                        ? campaign.onlyLosses()
+                        : payments ? campaign.onlyPayments() : campaign)
             .run(threads, terminal::progress);
     int shown = 0;
     for (Campaign.Failure failure : result.failed()) {

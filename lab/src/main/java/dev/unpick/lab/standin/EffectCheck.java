@@ -68,9 +68,6 @@ public final class EffectCheck {
   private final Set<String> keys = new HashSet<>();
   private final Map<String, String> lastCorrections = new HashMap<>();
 
-  /** By effect, what its message said before its last correction. */
-  private final Map<String, String> corrected = new HashMap<>();
-
   private final Findings findings = new Findings();
   private final Accounts accounts;
   private final ProviderCheck provider;
@@ -140,7 +137,7 @@ public final class EffectCheck {
     } else if (standing == null && request.amends().isEmpty()) {
       var sent = new Held(request.key(), kind, request.reference(), request.payload());
       held.put(token, sent);
-      corrected.remove(token);
+
       advance(token, state -> matches(sent, state), "Sent, and was not right", request);
     } else if (standing != null && !request.amends().isEmpty()) {
       findings.wrong("A compensation does not match what was sent", request);
@@ -210,7 +207,7 @@ public final class EffectCheck {
         boolean isOvertaken = false;
         for (String token : tokens) {
           String right = rightFor(request, token, stage);
-          corrected.put(token, Objects.requireNonNull(held.get(token)).payload());
+
           held.computeIfPresent(
               token,
               (_, old) -> right == null ? null : new Held(old.key(), kind, old.reference(), right));
@@ -279,8 +276,8 @@ public final class EffectCheck {
                   .noneMatch(
                       it ->
                           OpenQuestions.warnsOf(it, standing.kind, standing.payload)
-                              || OpenQuestions.doubtsCorrectionOf(
-                                  it, standing.kind, corrected.get(token)))) {
+                              || OpenQuestions.doubtsCorrectionTo(
+                                  it, standing.kind, standing.payload))) {
             findings.wrong("An effect stands that should be " + right.effect(), standing);
           }
         });

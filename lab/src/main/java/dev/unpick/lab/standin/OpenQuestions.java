@@ -78,15 +78,9 @@ final class OpenQuestions {
     return question.cause() == Cause.MAYBE_SENT || shows(question, kind, payload);
   }
 
-  /**
-   * Whether a question is about the one correction that a message has had since it said this. That
-   * may have said something else than what is right by now.
-   */
-  static boolean doubtsCorrectionOf(
-      EffectView question, EffectKind<?> kind, @Nullable String corrected) {
-    return corrected != null
-        && question.cause() == Cause.OUTCOME_UNKNOWN
-        && shows(question, kind, corrected);
+  /** Whether a question is about a correction, and shows this as what that says. */
+  static boolean doubtsCorrectionTo(EffectView question, EffectKind<?> kind, String payload) {
+    return is(kind, question.maybeTold(), payload);
   }
 
   static boolean shows(EffectView question, EffectKind<?> kind, String payload) {

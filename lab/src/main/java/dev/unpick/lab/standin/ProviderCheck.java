@@ -43,9 +43,6 @@ final class ProviderCheck {
    */
   private record Early(Account account, Received request, long tooMany, long displaced) {}
 
-  /** By what a message's last correction says and its key, what it said before. */
-  private final Map<Item, Map<String, Item>> corrected = new HashMap<>();
-
   ProviderCheck(Accounts accounts, OpenQuestions questions, boolean endsOnly, Findings findings) {
     this.endsOnly = endsOnly;
     this.accounts = accounts;
@@ -149,13 +146,13 @@ final class ProviderCheck {
     for (int index = 0; index < told.size(); index++) {
       String key = request.amends().get(index);
       standing.remove(key);
-      correctedTo(told.get(index)).remove(key);
+
       takeBack(account, told.get(index), request);
       String payload = right.get(index);
       if (payload != null) {
         Item item = account.item(payload);
         standing.put(key, item);
-        correctedTo(item).put(key, told.get(index));
+
         send(account, item, request);
         isOvertaken |= item.wanted == 0;
       }
@@ -258,9 +255,7 @@ final class ProviderCheck {
   private boolean mayHide(EffectView question, Account account, Item item) {
     return OpenQuestions.warnsOf(question, account.kind, item.payload)
         || leadsTo(question, account, item)
-        || correctedTo(item).values().stream()
-            .anyMatch(
-                before -> OpenQuestions.doubtsCorrectionOf(question, account.kind, before.payload));
+        || OpenQuestions.doubtsCorrectionTo(question, account.kind, item.payload);
   }
 
   /** The steps that a lost history may have taken are asked about one at a time. */
@@ -271,10 +266,6 @@ final class ProviderCheck {
         && course.from(0).stream()
             .map(State::effect)
             .anyMatch(it -> it != null && Payloads.same(account.kind, it.payload(), item.payload));
-  }
-
-  private Map<String, Item> correctedTo(Item item) {
-    return corrected.computeIfAbsent(item, _ -> new HashMap<>());
   }
 
   private static boolean use(List<EffectView> unused, Predicate<EffectView> explains) {

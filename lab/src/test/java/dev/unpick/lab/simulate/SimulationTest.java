@@ -83,7 +83,7 @@ final class SimulationTest {
     var campaign = new Campaign(seed, 1, 1);
     Coverage ofAllRuns = Coverage.NONE;
     for (Set<Feature> features : campaign.runsOf(seed)) {
-      ofAllRuns = ofAllRuns.plus(new Simulation(seed, features).run());
+      ofAllRuns = ofAllRuns.plus(Campaign.playRun(seed, features));
     }
 
     assertThat(campaign.runsOf(seed)).contains(fresh, old);

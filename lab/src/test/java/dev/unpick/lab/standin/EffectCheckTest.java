@@ -256,6 +256,11 @@ class EffectCheckTest {
 
   private static OpenQuestions asking(
       EffectId id, Cause cause, @Nullable String sent, String right) {
+    return asking(id, cause, sent, right, null);
+  }
+
+  private static OpenQuestions asking(
+      EffectId id, Cause cause, @Nullable String sent, String right, @Nullable String told) {
     var view =
         new EffectView(
             id,
@@ -270,7 +275,8 @@ class EffectCheckTest {
             cause,
             List.of(),
             List.of(),
-            null);
+            null,
+            told == null ? null : Json.write(mail(told)));
     return new OpenQuestions(List.of(view), Set.of());
   }
 
@@ -297,10 +303,17 @@ class EffectCheckTest {
     assertThat(
             errors(
                 history,
-                asking(ID, Cause.OUTCOME_UNKNOWN, "12", "10"),
+                asking(ID, Cause.OUTCOME_UNKNOWN, "12", "10", "11"),
                 first,
                 corrected(1, "12", "11")))
         .containsExactly(0L, 0L, 0L);
+    assertThat(
+            errors(
+                history,
+                asking(ID, Cause.OUTCOME_UNKNOWN, "12", "10"),
+                first,
+                corrected(1, "12", "11")))
+        .containsExactly(0L, 0L, 1L);
     assertThat(errors(history, asking(ID, Cause.OUTCOME_UNKNOWN, "11", "10"), first))
         .containsExactly(0L, 0L, 1L);
     assertThat(errors(moved("mail", "10"), asking(TWIN, Cause.OUTCOME_UNKNOWN, "11", "10"), first))

@@ -57,7 +57,7 @@ public sealed interface OutboxCommand extends Command {
    * @param effects none for all. Those that are named wait for no other effect either
    * @param evenMessages whether that holds for all its messages
    */
-  record Release(long repair, List<EffectId> effects, boolean evenMessages)
+  record Release(Control.Author author, long repair, List<EffectId> effects, boolean evenMessages)
       implements OutboxCommand {}
 
   /** What a person can say about a send, void or correction that Unpick could not finish. */

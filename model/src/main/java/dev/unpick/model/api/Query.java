@@ -284,7 +284,7 @@ public sealed interface Query extends Command {
       implements Answer {}
 
   /** What has become of an action that a repair had left for a person. */
-  record Settled(String handler, boolean isUndone) {}
+  record Settled(String handler, boolean isUndone, boolean isKept) {}
 
   record Settlements(List<Settled> items, @Nullable String next)
       implements Answer, Listing<Settled> {}

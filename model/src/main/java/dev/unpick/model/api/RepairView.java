@@ -24,13 +24,14 @@ import org.jspecify.annotations.Nullable;
  * @param fences how often a key was fenced, and a live action had to wait for it
  * @param settled done, with every compensation answered and every follow-up done
  * @param questions all that it has asked, open or closed
- * @param draft how much it would change, while it is planned
+ * @param draft how much it would change while it is planned, or what waits for approval
  * @param reversals the later repairs that have ended or restored some of its rulings, oldest first
  * @param outage null unless silent partitions hold it up
  * @param turn null unless another repair is publishing while it is open, or it has overtaken one
  * @param needed null unless it has ended, and what it has caused since is past its approval. It
  *     then has all of that, with what has left
  * @param followUps the automatic repairs that have applied the results of its outside effects
+ * @param secondApproval why it takes two operators, while it is a plan that lacks them
  */
 public record RepairView(
     long id,
@@ -56,7 +57,8 @@ public record RepairView(
     @Nullable Outage outage,
     @Nullable Turn turn,
     @Nullable Total needed,
-    List<Long> followUps) {
+    List<Long> followUps,
+    @Nullable String secondApproval) {
 
   public RepairView {
     followUps = Objects.requireNonNullElse(followUps, List.of()); // Earlier exports lack it.
@@ -150,7 +152,8 @@ public record RepairView(
         outage,
         turn,
         needed,
-        followUps);
+        followUps,
+        secondApproval);
   }
 
   /** A repair's stage. */
@@ -236,6 +239,11 @@ public record RepairView(
       long outside,
       @Nullable Map<String, Sum> money,
       @Nullable Integer drift) {
+    /** Of a repair whose outside effects are all that is left to approve. */
+    public static Draft of(Total waiting) {
+      return new Draft(0, 0, 0, 0, waiting.outside, waiting.money, null);
+    }
+
     /**
      * Whether another repair has changed it. Of an earlier release's draft, only counts are known.
      */

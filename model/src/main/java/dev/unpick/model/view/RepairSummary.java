@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param outsideCount how many outside effects it sends or compensates: what an approval limits
  * @param relapses how many actions in doubt go back to a value that had been put right
  * @param withoutExamples the partitions that did not answer when asked for examples
+ * @param kept how many of the re-executed actions a person has only kept
  */
 public record RepairSummary(
     RepairView repair,
@@ -28,8 +29,15 @@ public record RepairSummary(
     long relapses,
     List<Impact> services,
     List<Flow> flows,
-    List<String> withoutExamples)
+    List<String> withoutExamples,
+    @Nullable Long kept)
     implements AuditLine {
+
+  @Override
+  public Long kept() {
+    return kept == null ? 0 : kept; // Earlier exports lack it.
+  }
+
   /**
    * One service's part.
    *

@@ -17,7 +17,7 @@ public record EventCursor(long lastRepair, Map<Long, List<String>> watched, Deci
    * @param open by partition
    * @param questions the size of each open question, by its id
    * @param owed whether something has opened since the last event
-   * @param everParked by partition, how often an effect has been put to a person
+   * @param everParked by partition, how often an effect or a live action has been put to a person
    */
   public record Decisions(
       Map<Integer, Long> open,
