@@ -18,7 +18,7 @@ The coordinator passes leads between partitions (`core.dependents`). It searches
 - A payment and its mail are often two calls of one request, so a step's search first climbs to the callers. It stops at one that calls the same handler for several keys, or a nightly run would join all its customers.
 - At first a correction waited only for its own parts. When both of a customer's approvals were in doubt, the payout's mail had not changed yet, and got a second correction. Any message to the recipient now counts.
 - A step that was left freed its customer's other corrections, so `send` to the question that followed mailed a second one. They now wait for that answer. Asking about them all (argued) would have put a question to each of that customer's corrections for thirty days.
-- A guard counts only if the action's own add could flip it, by its recorded margin. Several decisions together, or an earlier repair, can flip others. That costs a second correction, never a wrong value.
+- A guard counts if all the adds in doubt, with what repairs have changed, could flip it by its recorded margin.
 - Voiding at once and holding only the rebooking would undo the booking's result in between, and put the parcel's scans in doubt. So both wait.
 
 A void that took over ten minutes used to lead to two corrections. Its own customer's mail now waits for as long as it takes.

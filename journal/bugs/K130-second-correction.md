@@ -1,7 +1,11 @@
-# Several decisions together lead to a second correction
+# Several decisions together led to a second correction
 
-**Found** by a reading of the journal, by a model. It is still open, and no fix was tried.
+**Found** by a reading of the journal, by a model.
 
-**Cause.** `DependentSearch` follows a guard only if one add could flip it. Adding up the adds in doubt would mend this case, but on a busy stock counter it may hold most of a repair's corrections. That needs measuring first.
+**Cause.** `DependentSearch` followed a guard only if one add could flip it, by the margin of its first run.
 
-**Test.** `OpenEffectBugsTest.decisionsThatFlipAGuardTogetherLeadToOneCorrection`, expected to fail.
+**Fix.** It adds up all the adds that it has found, and how far repairs have moved the counter.
+
+**Test.** `FlippingGuardsTest`.
+
+**Cost.** On a busy counter with guards, more corrections wait for decisions.

@@ -6,4 +6,4 @@
 
 **Test.** `FieldReportsTest` has the first text.
 
-**What remains.** A plan says that it needs two approvers only once one has applied it. A question about a correction in doubt may omit the version that its recipient has.
+A plan says that it takes two approvers (`WhatApproversSawTest.aPlanSaysThatItTakesTwo`), and a question [shows its correction](K316-correction-in-doubt-not-shown.md).

@@ -4,6 +4,6 @@
 
 **Cause.** The statuses have no word for it.
 
-**Fix.** `outside/counts` has `leftWrong`, and `repair show` prints it. It counts what is left from this release on. Kept actions, the console and the signed report are as before.
+**Fix.** `outside/counts` has `leftWrong`, and `repair show` prints it. It counts what is left from this release on. A summary, in the signed report too, has `kept`, and the console shows both.
 
-**Test.** `PayeesTest.aWrongPayeeThatIsLeftIsTwoDebts`.
+**Test.** `PayeesTest.aWrongPayeeThatIsLeftIsTwoDebts`, `CorrectOnceTest.whatIsKeptIsCountedApart`.

@@ -4,8 +4,6 @@
 
 **Cause.** Only the number that is open was compared.
 
-**Fix.** Each outbox also counts how often it has put an effect to a person.
+**Fix.** Each partition also counts how often it has put an effect or a live action to a person.
 
-**Test.** `EventFinderTest.anEffectsDecisionIsTold_alsoIfAnotherClosesMeanwhile`.
-
-**Not done.** A live call that fails is still noticed only by the number that is open.
+**Test.** `EventFinderTest.anEffectsDecisionIsTold_alsoIfAnotherClosesMeanwhile`, `soIsAFailedCalls`.

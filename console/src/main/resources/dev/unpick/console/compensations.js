@@ -28,7 +28,7 @@ function waiting(id, counts) {
 }
 
 export function compensations(id, counts) {
-  const row = ({ service, kind, statuses }) =>
+  const row = ({ service, kind, statuses, leftWrong }) =>
     h(
       "tr",
       {},
@@ -42,6 +42,7 @@ export function compensations(id, counts) {
           Object.entries(statuses).map(([status, number]) =>
             badge(status, `${count(number)} ${words(status)}`),
           ),
+          leftWrong > 0 && badge("warn", `${count(leftWrong)} of these left wrong`),
         ),
       ),
     );

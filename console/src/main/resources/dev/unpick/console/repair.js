@@ -82,7 +82,7 @@ function story({ repair, actions, outsideCount }) {
   }
 }
 
-function warnings({ repair, relapses, services }) {
+function warnings({ repair, relapses, kept, services }) {
   const banner = (text) => h("p.banner.warn", {}, text);
   const reopened = reopening(repair);
   const last = repair.orders.at(-1);
@@ -100,6 +100,9 @@ function warnings({ repair, relapses, services }) {
       ),
     repair.outage && banner(outageNote(repair)),
     repair.turn?.reason === "overtakes" && h("p.banner", {}, repair.turn.text),
+    repair.secondApproval &&
+      h("p.banner.warn", {}, `${repair.secondApproval}, so two operators must apply it.`),
+    kept > 0 && h("p.banner", {}, `Kept as recorded, and not run again: ${plural(kept, "action")}.`),
     relapses > 0 &&
       !["discarded", "stopping", "stopped"].includes(repair.state) &&
       banner(

@@ -68,4 +68,19 @@ final class OpenEffectBugsTest {
     assertThat(unpick.receivers().sent(payment)).hasSize(1);
     return unpick;
   }
+
+  @Test
+  void whatWaitsForARaisedLimitIsListed() {
+    var shop = new Purchases();
+    shop.item("tea", "EUR", 100);
+    shop.unpick.as("bot").set(shop.price, "tea", 200L);
+    shop.buy("ann", "tea", "posting");
+    RepairView repair = shop.unpick.startRevoking("bot");
+    shop.runFor(10);
+    assertThat(shop.unpick.show(repair).needed().money()).containsKey("EUR");
+
+    var kinds = shop.operator("ann").outsideCounts(repair.id());
+
+    KnownBug.stillBreaks(() -> assertThat(kinds).anyMatch(it -> it.kind().equals("transfer")));
+  }
 }

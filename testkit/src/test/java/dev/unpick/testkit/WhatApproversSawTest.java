@@ -355,4 +355,28 @@ final class WhatApproversSawTest {
     assertThatThrownBy(() -> shop.operator("ann").decide(word)).hasMessageContaining("use another");
     assertThatAwaitsAnother("bob", "leave");
   }
+
+  @Test
+  void aRevokedOperatorsStopStaysVoidWhenItIsUnblocked() {
+    RepairView plan = shop.apply("ann", unpick.plan("bot"), 1L, null);
+    shop.buy("cy", "tea", "charge");
+    shop.apply("bob", unpick.show(plan), null, null);
+    stop("dee", plan);
+    unpick.revoke("dee");
+    unpick.unblock("dee");
+
+    stop("cy", plan);
+
+    assertThat(unpick.show(plan).state()).isEqualTo(NEEDS_APPROVAL);
+  }
+
+  @Test
+  void aLimitOutlastsItsApprovalsLapse() {
+    RepairView plan = shop.apply("ann", unpick.plan("bot"), 6L, null);
+
+    unpick.revoke("clerk");
+
+    assertThat(unpick.await(plan, PLANNED).orders().getLast().reason()).contains("has changed it");
+    assertThat(unpick.show(plan).outsideLimit()).isEqualTo(6);
+  }
 }

@@ -11,7 +11,7 @@ import java.util.TreeMap;
  * @param published {@link CoordinatorState#publishedHash} then
  * @param through the clock value up to which it was whole
  * @param lagging the partitions whose sums end earlier, and where
- * @param drift the sum of all that other repairs have changed in the plan
+ * @param drift stands for all that other repairs have changed in the plan
  */
 record LastDraft(
     long epoch,
@@ -50,7 +50,7 @@ record LastDraft(
         (int) (nextHash + publishedNow) == (int) (hash + published) && !next.exceeds(counts);
     return nextEpoch == epoch || next.after() == counts.after() || othersOnlyDidPartOfIt
         ? drift
-        : drift + (int) (nextHash - hash);
+        : drift ^ Long.hashCode(nextHash ^ hash);
   }
 
   long throughIn(int partition) {

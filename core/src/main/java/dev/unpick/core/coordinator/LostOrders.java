@@ -69,9 +69,13 @@ final class LostOrders {
         repair.mayHaveRunBefore = true;
         repairStore.save(repair);
       }
-      if (repair.id <= Math.min(common.lastRepair(), footing.obeyed().mark())
-          && !theirs.openRepairs().contains(repair.id)) {
+      if (repair.id > footing.obeyed().mark() || theirs.openRepairs().contains(repair.id)) {
+        continue;
+      }
+      if (repair.id <= common.lastRepair()) {
         noteEnd(repair, common);
+      } else if (repair.phase() == Phase.PLAN) {
+        noted.add(repair.id); // It has ended there, or another with its number has.
       }
     }
     for (Repair repair : repairStore.open()) {

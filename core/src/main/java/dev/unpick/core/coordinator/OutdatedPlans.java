@@ -111,7 +111,7 @@ record OutdatedPlans(RepairStore repairStore) {
       String why = "Another repair has changed it. Read it, and apply it again.";
       repair.record("lapse", because(why), now);
       repair.approvers.clear();
-      repair.outsideLimit = null;
+
       if (repair.phase() == Phase.QUEUED) {
         repairStore.move(repair, Phase.PLAN);
       }

@@ -17,14 +17,21 @@ import dev.unpick.model.history.Ruling;
 import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.DecisionOrder;
 import dev.unpick.model.webhook.DeliveryQueue;
+import dev.unpick.model.webhook.EventCursor;
 import dev.unpick.model.webhook.EventType;
 import dev.unpick.model.webhook.Subscription;
 import dev.unpick.model.webhook.WebhookEndpoint;
+import dev.unpick.sdk.EffectKind;
+import dev.unpick.sdk.Endpoint;
+import dev.unpick.sdk.Handler;
+import dev.unpick.sdk.Money;
+import dev.unpick.sdk.Service;
 import dev.unpick.testkit.Group;
 import dev.unpick.testkit.MemoryCluster;
 import dev.unpick.testkit.TestCluster;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -32,8 +39,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class EventFinderTest {
-  private final TestCluster test = Teashop.open();
-  private final MemoryCluster cluster = test.cluster();
+  private TestCluster test = Teashop.open();
+  private MemoryCluster cluster = test.cluster();
   private final Leaders leaders =
       asks ->
           asks.stream().map(it -> cluster.call(cluster.group(it.group()), it.command())).toList();
@@ -176,6 +183,61 @@ class EventFinderTest {
     test.advance(Duration.ofMinutes(1));
 
     assertThat(types()).containsExactly("decision.opened");
+  }
+
+  record Job(String key) {}
+
+  private final Endpoint<Job> start = new Endpoint<>("front", "start", Job.class, "key");
+  private final Endpoint<Job> work = new Endpoint<>("front", "work", Job.class, "key");
+
+  private void open(Service.Builder service) {
+    test = TestCluster.of(service.build());
+    cluster = test.cluster();
+    addAWebhook();
+  }
+
+  @Test
+  void soIsAFailedCalls() {
+    open(
+        Service.named("front")
+            .handler(Handler.of(start, 1, (on, in) -> on.call("it", work, in)))
+            .handler(
+                Handler.of(
+                    work,
+                    1,
+                    (_, _) -> {
+                      throw new IllegalStateException("Broken");
+                    })));
+    test.as("ann").call(start, new Job("a"));
+    test.advance(Duration.ofMinutes(1));
+    assertThat(types()).containsExactly("decision.opened");
+
+    test.decide(test.decisions().getFirst().undo());
+    test.as("ann").call(start, new Job("a"));
+    test.advance(Duration.ofMinutes(1));
+
+    assertThat(types()).containsExactly("decision.opened");
+  }
+
+  @Test
+  void aRepairThatWaitsAfterItsEndIsToldOf() {
+    EffectKind<Job> fee =
+        EffectKind.through("bank", "fee", Job.class).worth(_ -> new Money("EUR", 900));
+    EffectKind<Job> posting = EffectKind.into(work, "posting").reversedBy(it -> it);
+    open(
+        Service.named("front")
+            .effect(fee)
+            .effect(posting)
+            .handler(Handler.of(start, 1, (on, in) -> on.effect("it", posting, in.key, in)))
+            .handler(Handler.of(work, 1, (on, in) -> on.effect("it", fee, in.key, in))));
+    test.as("ann").call(start, new Job("a"));
+    RepairView repair = test.await(test.startRevoking("ann"), RepairView.State.NEEDS_APPROVAL);
+    Subscription old = ask(new WebhookCommand.ListWebhooks());
+    var afterItsEnd = new EventCursor(repair.id(), Map.of(), old.cursor().decisions());
+    ask(new WebhookCommand.SaveWebhook(old.next(afterItsEnd, old.queue())));
+
+    assertThat(types()).containsExactly("repair.needs-approval");
+    assertThat(types()).isEmpty();
   }
 
   private List<ActionId> raiseDecisions(int count) {

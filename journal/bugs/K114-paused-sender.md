@@ -1,0 +1,7 @@
+# K114: A paused node finishes a mail after `leave`
+
+- **Found by.** A reading of the journal, by a model.
+- **How it showed.** See [N131](N131-mail-after-leave.md), which also shows that no sender can prevent it.
+- **Cause.** A pause can fall after any check.
+- **Fix.** The question now says that a paused node may yet send it, and to stop any silent one first. Refusing the answer until that node is back would never end for a dead one. A declaration that it is stopped would be the same word of the same person, and neither covers a dot that TCP delivers late.
+- **Test.** `SmtpConnectorTest.aMailIsNotFinishedIfItsSenderLosesTheLeadJustAfterItsLastCheck`, expected to fail.

@@ -1,0 +1,7 @@
+# K315: A check excused any effect that had lapsed
+
+- **Found by.** A reading of the journal, by a model.
+- **How it showed.** Its receiver could hold anything.
+- **Cause.** The engine forgot such effects.
+- **Fix.** Nothing [lapses](N91-decisions-expire.md) while it waits, and the excuse is deleted.
+- **Test.** `EffectsHappenOnce`, `LapsedStepsTest`.
