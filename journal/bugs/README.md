@@ -679,3 +679,21 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2120: A group waited for a dead node that no resume could name](N2120-resume-cannot-name-a-bystander.md)
 - [N2121: A cluster file that was copied during the upgrade undid a deployment](N2121-copied-file-at-the-upgrade.md)
 - [N2122: `resume --start-empty` could found a group twice](N2122-empty-start-founds-two-groups.md)
+- [K114: A paused node finishes a mail after `leave`](K114-paused-sender.md)
+- [K174: An acknowledged approval was on no record](K174-approval-off-the-record.md)
+- [K315: A check excused any effect that had lapsed](K315-lapsed-effects-were-excused.md)
+- [K316: A question did not show what its correction in doubt says](K316-correction-in-doubt-not-shown.md)
+- [N2220: A result kept the answer to a voided booking](N2220-result-keeps-voided-booking.md)
+- [N2221: An operator's own older approval lifted a limit](N2221-own-old-approval-lifts-limit.md)
+- [N2222: A plain approval covered a total that was never shown](N2222-approval-covers-unseen-total.md)
+- [N2223: A new payee inside a list counted as one cent](N2223-payee-in-a-list.md)
+- [N2224: A late copy of a release freed a later repair's charge](N2224-late-release.md)
+- [N2225: Payments that waited after `done` alerted nobody](N2225-late-wait-alerts-nobody.md)
+- [N2226: A limit that was given after `done` was ignored](N2226-limit-after-done.md)
+- [N2227: A lost repair had no limit, and needed no second approver](N2227-lost-approval-has-no-limit.md)
+- [N2228: A revoked operator's `send` or `stop` counted again after `unblock`](N2228-revoked-word-counts-again.md)
+- [N2229: An adjustment netted two currencies](N2229-adjustment-across-currencies.md)
+- [N2230: A stop sent a payment that was with a person](N2230-stop-sends-refused-payment.md)
+- [N2231: A recipient could get two corrections](N2231-second-correction-after-grant.md)
+- [N2232: After a resume, an applied plan looked unapplied](N2232-applied-plan-looks-unapplied.md)
+- [N2233: A refused reversal holds other customers' corrections](N2233-one-counter-holds-all-corrections.md)

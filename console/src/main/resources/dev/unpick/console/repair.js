@@ -101,7 +101,8 @@ function warnings({ repair, relapses, kept, services }) {
     repair.outage && banner(outageNote(repair)),
     repair.turn?.reason === "overtakes" && h("p.banner", {}, repair.turn.text),
     repair.secondApproval &&
-      h("p.banner.warn", {}, `${repair.secondApproval}, so two operators must apply it.`),
+      last.command !== "lapse" &&
+      banner(`${repair.secondApproval}, so two operators must apply it.`),
     kept > 0 && h("p.banner", {}, `Kept as recorded, and not run again: ${plural(kept, "action")}.`),
     relapses > 0 &&
       !["discarded", "stopping", "stopped"].includes(repair.state) &&

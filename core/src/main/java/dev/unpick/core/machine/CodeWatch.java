@@ -75,7 +75,10 @@ final class CodeWatch {
     if (program instanceof Program.Missing) {
       retried.remove(position);
     } else if (!Long.valueOf(asked.repair()).equals(retried.put(position, asked.repair()))) {
-      followUps.accept(Ruling.Verdict.retry(new ActionId(parts.id(), position)));
+      // The repair that asked pays for it. See Outbox.Host.requestVerdict.
+      followUps.accept(
+          new Ruling.Verdict(
+              new ActionId(parts.id(), position), Ruling.Choice.RETRY, "", asked.repair()));
     }
   }
 }

@@ -249,6 +249,9 @@ final class PaymentStory {
       stop(plan, bot);
     }
     until("No limit is passed", () -> !raiseLimits());
+    if (!readings.isEmpty() && dice.percent(50)) {
+      approve(turns.getLast(), first, plan.id());
+    }
     bounceSome(plan);
     var _ = questions();
   }
