@@ -236,7 +236,7 @@ class EventFinderTest {
     var afterItsEnd = new EventCursor(repair.id(), Map.of(), old.cursor().decisions());
     ask(new WebhookCommand.SaveWebhook(old.next(afterItsEnd, old.queue())));
 
-    assertThat(types()).containsExactly("repair.needs-approval");
+    assertThat(types()).containsExactly("repair.needs_approval");
     assertThat(types()).isEmpty();
   }
 
