@@ -165,7 +165,7 @@ public final class ExportCommand {
 
     private static ObjectNode row(AuditLine line) {
       return switch (line) {
-        case RepairSummary(RepairView repair, _, _, _, _, _, _, _, _, _) ->
+        case RepairSummary(RepairView repair, _, _, _, _, _, _, _, _, _, _) ->
             Json.MAPPER
                 .createObjectNode()
                 .put("id", repair.id())
