@@ -715,3 +715,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2231: A recipient could get two corrections](N2231-second-correction-after-grant.md)
 - [N2232: After a resume, an applied plan looked unapplied](N2232-applied-plan-looks-unapplied.md)
 - [N2233: A refused reversal holds other customers' corrections](N2233-one-counter-holds-all-corrections.md)
+- [K157: A refill installed a file that was damaged after its check](K157-staged-file-rots.md)
+- [N2123: Nodes with new disks never learnt of a joined node that had the data](N2123-new-disks-miss-a-joined-node.md)
+- [N2124: A refused deployment let a halted one go on](N2124-refused-proposal-restarts-a-rollout.md)
+- [N2125: An edit to one key of a connector or a jar took back a deployed change to another](N2125-edit-takes-back-another-key.md)
