@@ -8,7 +8,6 @@ import dev.unpick.node.Node;
 import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.ClusterFile;
 import dev.unpick.node.services.Fuel;
-import dev.unpick.testsupport.KnownBug;
 import dev.unpick.testsupport.Ports;
 import dev.unpick.verify.SigningKey;
 import java.io.IOException;
@@ -117,7 +116,7 @@ class VerifyCommandTest {
   void theClustersCodeDoesNotRunBesideTheSigningKey() {
     verify(0, "apart.json", "1");
 
-    KnownBug.stillBreaks(() -> assertThat(System.getProperty(Cafe.REPLAYED_HERE)).isNull());
+    assertThat(System.getProperty(Cafe.REPLAYED_HERE)).isNull();
   }
 
   @Test
@@ -155,7 +154,8 @@ class VerifyCommandTest {
     return exits(
         code,
         Stream.concat(
-                Stream.of("verify", "--out=" + folder.resolve(out), "--folder=" + folder),
+                Stream.of(
+                    "verify", "--unconfined", "--out=" + folder.resolve(out), "--folder=" + folder),
                 Stream.of(arguments))
             .toArray(String[]::new));
   }

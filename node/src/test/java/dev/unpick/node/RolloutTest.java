@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.unpick.backup.Backup;
 import dev.unpick.client.Operator;
 import dev.unpick.client.UnpickClient;
 import dev.unpick.client.wire.ClusterStatus;
@@ -19,15 +20,18 @@ import dev.unpick.model.Json;
 import dev.unpick.model.topology.ClusterTopology;
 import dev.unpick.model.topology.Rollout;
 import dev.unpick.node.auth.Role;
+import dev.unpick.node.backup.ClusterRestore;
 import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.ClusterFile;
 import dev.unpick.node.config.Fingerprint;
 import dev.unpick.node.config.LayoutRecord;
 import dev.unpick.node.config.NodeSpec;
+import dev.unpick.node.config.TopologyCache;
 import dev.unpick.node.deploy.LocalRollout;
 import dev.unpick.node.deploy.Uploader;
 import dev.unpick.node.services.KeptCode;
 import dev.unpick.storage.file.Folders;
+import dev.unpick.testsupport.Ports;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -137,6 +141,42 @@ class RolloutTest {
       assertThat(amount(shop, "new")).isEqualTo(400);
     } finally {
       nodes.parallelStream().forEach(RestartingNode::close);
+    }
+  }
+
+  @Test
+  void aRestoreRefusesTheConnectorThatADeploymentHadReplaced() throws Exception {
+    Files.createDirectory(folder.resolve("backup"));
+    String settings =
+        """
+        jars: [{path: classes, settings: {fee: '0'}}]
+        backup: {url: backup}
+        connectors: {bank: {type: http, url: 'http://127.0.0.1:%d/old'}}
+        """
+            .formatted(Ports.reserve());
+    try (var shop = new ShopCluster(folder, 1, settings, "services: [{name: shop}]")) {
+      Path file = shop.cluster.file();
+      Cluster next =
+          ClusterFile.parse(file, Files.readString(file).replace("/old", "/new").getBytes(UTF_8));
+      try (var _ = run(file, "n1");
+          UnpickClient client = shop.client()) {
+        post(shop, "ann", "insert", TEA);
+        deploy(shop, next);
+        Path data = next.nodes().getFirst().data();
+        StoredCluster.await("the rollout", () -> TopologyCache.read(data).rollout() != null);
+        RestoreTest.backedUp(client.operator(shop.token("olga", Role.OPERATOR)));
+      }
+      Folders.delete(next.nodes().getFirst().data());
+
+      assertThatThrownBy(() -> restore(shop.cluster)).hasMessageContaining("other connectors");
+      restore(next);
+    }
+  }
+
+  private static void restore(Cluster file) throws IOException {
+    try (Backup backup = Backup.open(file.backup().url())) {
+      new ClusterRestore(file, file.nodes(), backup, backup.latestCut(), System.currentTimeMillis())
+          .run(false, _ -> {});
     }
   }
 

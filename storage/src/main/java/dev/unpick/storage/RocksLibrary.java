@@ -82,7 +82,8 @@ public final class RocksLibrary {
     return folder;
   }
 
-  private static Path cache() {
+  /** Where they are looked for first. */
+  public static Path cache() {
     String configured = System.getenv("XDG_CACHE_HOME");
     return (configured == null || configured.isEmpty()
             ? Path.of(System.getProperty("user.home"), ".cache")

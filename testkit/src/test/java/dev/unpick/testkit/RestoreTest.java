@@ -21,6 +21,7 @@ import dev.unpick.model.api.DatedKeys;
 import dev.unpick.model.api.Outcome;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Question;
+import dev.unpick.model.api.Receipt;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.api.RestoreCommand;
 import dev.unpick.model.history.Ruling;
@@ -497,6 +498,48 @@ final class RestoreTest {
   }
 
   @Test
+  void anIdThatIsIssuedAgainHasAnotherKey() {
+    Group bank = unpick.cluster().partitionOf("bank", "ann");
+    bank.skew(Duration.ofMinutes(9));
+    unpick.as("clerk").call(RAISE, new Sum("ann", 1));
+    bank.skew(Duration.ZERO);
+    var timeline = unpick.cluster().timeline();
+    long cut = bank.commitTime();
+
+    for (int restore = 0; restore < 2; restore++) {
+      timeline.runFor(Duration.of(10_000_000 - timeline.now() % 10_000_000, ChronoUnit.MICROS));
+      restoreTo(cut);
+      request("pay", "");
+      release();
+    }
+
+    assertThat(unpick.receivers().standing(WIRE)).hasSize(2);
+    closeTheLoss();
+    unpick.cluster().groups().forEach(Group::restart);
+    unpick.revoke("clerk");
+    assertThat(unpick.receivers().standing(WIRE)).hasSize(1);
+  }
+
+  @Test
+  void aReceiptForALostWriteIsStale_thoughItsClockWasAhead() {
+    unpick.as("clerk").call(RAISE, new Sum("ann", 1));
+    backUp();
+    Group bank = unpick.cluster().partitionOf("bank", "ann");
+    bank.skew(Duration.ofSeconds(40));
+    unpick.as("clerk").call(RAISE, new Sum("ann", 2));
+    Receipt lost = receipt();
+    bank.skew(Duration.ZERO);
+    unpick.cluster().network().dropAll();
+    restore();
+    assertThat(cite(receipt())).isInstanceOf(Reply.Done.class);
+    unpick.advance(Duration.ofSeconds(40));
+
+    assertThat(cite(lost))
+        .isInstanceOfSatisfying(
+            Reply.Refused.class, it -> assertThat(it.problem()).isEqualTo(Problem.STALE_RECEIPT));
+  }
+
+  @Test
   void aVoidThatOnlyALostRepairHadSentIsAskedAbout() {
     request("pay", "day-1");
     backUp();
@@ -529,6 +572,18 @@ final class RestoreTest {
       group.markRestored(cut, lost);
     }
     return lost;
+  }
+
+  private Receipt receipt() {
+    var get = new Command.Get("accounts", "ann", List.of());
+    return unpick.send("bank", "ann", get, Reply.Read.class).receipt();
+  }
+
+  private Reply cite(Receipt read) {
+    var write =
+        new Command.Invoke(
+            Caller.of("clerk"), "", "raise", Json.write(new Sum("bob", 3)), List.of(read));
+    return unpick.cluster().call(unpick.cluster().partitionOf("bank", "bob"), write);
   }
 
   private void release() {

@@ -14,7 +14,7 @@ record Caveats(
       List.of(
           "The stores hold the requests and the orders as they were given",
           "An action whose input and reads are unchanged had the results that it recorded",
-          "The cluster's jars, which ran in this checker's process, left it alone",
+          "The cluster's jars, which ran in the replay's process, left the replay alone",
           "Receivers did what they confirmed, and only once",
           "Unpick's own code decodes the stores, the orders and the effects' statuses");
 

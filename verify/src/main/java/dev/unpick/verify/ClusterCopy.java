@@ -15,6 +15,7 @@ import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.history.Releases;
 import dev.unpick.model.history.Ruling;
+import dev.unpick.model.store.Archive;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
 import dev.unpick.model.store.Tables;
@@ -23,6 +24,7 @@ import dev.unpick.sdk.Service;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -59,7 +61,7 @@ public final class ClusterCopy {
 
   /** A machine whose batches are never applied changes nothing. It needs no code. */
   static List<RepairView> repairsIn(Store coordinator, int partitions, Instant time) {
-    Catalog catalog = new Catalog().add(Service.named("any").build(), partitions);
+    Catalog catalog = codeless(partitions);
     long last = new CoordinatorArchive(coordinator).lastRepair();
     long now = ChronoUnit.MICROS.between(Instant.EPOCH, time);
     Machine reader =
@@ -74,6 +76,10 @@ public final class ClusterCopy {
       }
     }
     return List.copyOf(all);
+  }
+
+  static Catalog codeless(int partitions) {
+    return new Catalog().add(Service.named("any").build(), partitions);
   }
 
   public Instant time() {
@@ -175,8 +181,18 @@ public final class ClusterCopy {
   }
 
   /** Whether the coordinator may have lost orders that have changed what is retained. */
-  public boolean mayHaveLostOrders() {
+  boolean mayHaveLostOrders() {
     return archive.wentBackMicros() > firstClock();
+  }
+
+  /** Whether any retained action was revised under such an order. */
+  public boolean restsOnLostOrders() {
+    var revisers = new HashSet<Long>();
+    for (Store store : mayHaveLostOrders() ? partitions : List.<Store>of()) {
+      new Archive(store)
+          .forEachRevised(entry -> entry.revisions().forEach(it -> revisers.add(it.repair())));
+    }
+    return !revisers.stream().allMatch(archive::hasOrdersOf);
   }
 
   /** By partition. One that is not there has lost nothing, unless the coordinator has too. */

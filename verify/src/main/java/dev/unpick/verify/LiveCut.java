@@ -33,8 +33,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashSet;
@@ -75,7 +73,7 @@ final class LiveCut {
     this.folder = folder;
   }
 
-  LocalCut take() throws IOException {
+  CutFiles take() throws IOException {
     for (int attempt = 1; ; attempt++) {
       Folders.delete(folder);
       var downloads = new ArrayList<Download>();
@@ -119,7 +117,7 @@ final class LiveCut {
         .toList();
   }
 
-  private LocalCut complete(List<Download> downloads, Executor threads) throws IOException {
+  private CutFiles complete(List<Download> downloads, Executor threads) throws IOException {
     var snapshots = new TreeMap<Integer, Place>();
     long release = 0;
     for (Download download : downloads) {
@@ -146,7 +144,7 @@ final class LiveCut {
       throw unavailable("a group has changed its leader");
     }
     List<Path> stores = List.copyOf(snapshots.keySet()).parallelStream().map(this::build).toList();
-    return new LocalCut(Instant.EPOCH.plus(time, ChronoUnit.MICROS), stores, folder, release);
+    return new CutFiles(time, stores, folder, release);
   }
 
   private Path build(int group) {

@@ -1,43 +1,30 @@
 package dev.unpick.verify;
 
-import dev.unpick.backup.Cut;
-import dev.unpick.core.upgrade.Upgrade;
 import dev.unpick.model.Catalog;
 import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.LayoutRecord;
 import dev.unpick.node.services.KeptCode;
 import dev.unpick.storage.DiskStore;
 import dev.unpick.storage.StoreOptions;
-import dev.unpick.storage.file.Folders;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 
-/** A cut on the local disk, with its stores open and its code loaded. */
+/** A cut on the local disk, with its stores open. */
 final class LocalCut implements AutoCloseable {
   private static final int HEAP_PER_STORE_BYTE = 16;
   private static final long LEAST_STORE_BYTES = 1 << 20;
   private static final long MOST_STORE_BYTES = 96 << 20;
 
-  private final String cluster;
   private final List<DiskStore> stores = new ArrayList<>();
   private final ClusterCopy copy;
 
-  /**
-   * @param folders the stores', by group
-   * @param files like a node's data folder, with the layout and the kept releases
-   */
-  LocalCut(Instant time, Collection<Path> folders, Path files, long release) throws IOException {
-    LayoutRecord layout = LayoutRecord.readFrom(files);
-    cluster = layout.cluster();
-    var kept = new KeptCode(files);
-    Catalog catalog =
-        Cluster.catalog(LayoutRecord.fileIn(files), layout.services(), kept.loadOrThrow(release))
-            .withFingerprint(release)
-            .withKeptCode(kept::load);
+  private LocalCut(CutFiles cut, Catalog catalog) {
+    List<Path> folders = cut.stores();
+    Instant time = Instant.EPOCH.plus(cut.micros(), ChronoUnit.MICROS);
     try {
       folders.forEach(
           folder -> stores.add(DiskStore.openReadOnly(folder, storeOptions(folders.size()))));
@@ -48,10 +35,21 @@ final class LocalCut implements AutoCloseable {
     }
   }
 
-  static LocalCut restore(Cut cut, Path folder) throws IOException {
-    Cut.Restored restored = cut.restoreInto(Folders.create(folder), Upgrade::convertCopy);
+  /** It runs the cluster's jars. */
+  static LocalCut withCode(CutFiles cut) throws IOException {
+    var kept = new KeptCode(cut.files());
     return new LocalCut(
-        restored.time(), restored.stores().values(), restored.files(), cut.deployed().release());
+        cut,
+        Cluster.catalog(
+                LayoutRecord.fileIn(cut.files()),
+                LayoutRecord.readFrom(cut.files()).services(),
+                kept.loadOrThrow(cut.release()))
+            .withFingerprint(cut.release())
+            .withKeptCode(kept::load));
+  }
+
+  static LocalCut withoutCode(CutFiles cut) {
+    return new LocalCut(cut, ClusterCopy.codeless(cut.stores().size() - 1));
   }
 
   /** For each of some stores that are open together. */
@@ -61,10 +59,6 @@ final class LocalCut implements AutoCloseable {
             Runtime.getRuntime().maxMemory() / HEAP_PER_STORE_BYTE / count,
             LEAST_STORE_BYTES,
             MOST_STORE_BYTES));
-  }
-
-  String cluster() {
-    return cluster;
   }
 
   ClusterCopy copy() {

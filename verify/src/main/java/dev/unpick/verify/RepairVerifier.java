@@ -94,7 +94,7 @@ public final class RepairVerifier {
       throw new VerifyException(
           "The replay differs, but it lacks the code of the releases " + copy.missingReleases());
     }
-    if (!isClean && copy.mayHaveLostOrders()) {
+    if (!isClean && copy.restsOnLostOrders()) {
       throw new VerifyException(
           "The replay differs, but a resume of the coordinator may have lost orders that it needs");
     }

@@ -456,9 +456,17 @@ final class RepairVerifierTest {
     repair();
     loseOrders(() -> unpick.revoke("idle"));
 
+    assertThat(failed(verify(shop.copyWith(shop.price, "salt", 6), null))).contains("state");
+  }
+
+  @Test
+  void alsoIfALostOrderHasChangedActions() {
+    repair();
+    loseOrders(() -> unpick.reinstate("bot"));
+
     KnownBug.stillBreaks(
         () ->
-            assertThatCode(() -> failed(verify(shop.copyWith(shop.price, "salt", 6), null)))
+            assertThatCode(() -> verify(shop.copyWith(shop.price, "salt", 6), null))
                 .doesNotThrowAnyException());
   }
 

@@ -54,7 +54,7 @@ public final class RestoreCommand extends TerminalCommand {
 
   @Option(
       names = "--other-release",
-      description = "Run the cluster file's jars, although others ran at that time.")
+      description = "Run the cluster file's jars and connectors, although others ran at that time.")
   private boolean otherRelease;
 
   record Restored(

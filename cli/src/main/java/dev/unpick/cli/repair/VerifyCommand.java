@@ -88,6 +88,13 @@ public final class VerifyCommand extends ConnectedCommand {
   @Option(names = "--reason", paramLabel = "TEXT", description = "For the audit trail.")
   private String reason = "To verify a repair";
 
+  @Option(
+      names = "--unconfined",
+      description =
+          "With --from, go on if this system cannot keep the cluster's jars from your files and"
+              + " your key.")
+  private boolean unconfined;
+
   record Result(String file, SignedReport report) implements TerminalCommand.Judged {
     @Override
     public int exitCode() {
@@ -101,6 +108,10 @@ public final class VerifyCommand extends ConnectedCommand {
       throw usage("Missing required parameter: 'REPAIR'");
     } else if (from == null && (at != null || incarnation != null)) {
       throw usage("--at and --incarnation go with --from");
+    } else if (from != null && !unconfined && !VerifyRun.canConfine()) {
+      throw new CommandFailure(
+          "The replay runs the cluster's jars, and only Linux with Landlock can keep them from your"
+              + " signing key. If you trust them, add --unconfined");
     }
     return from == null ? super.run(terminal) : verify(terminal, null);
   }

@@ -79,6 +79,16 @@ public final class CoordinatorArchive {
         || repair.createdMicros <= repairs.coordinatorState().wentBackMicros;
   }
 
+  /** Whether what was published under a repair's number follows from the orders on record. */
+  public boolean hasOrdersOf(long id) {
+    Repair repair = repairs.find(id);
+    return repair != null
+        && repair.phase() != Phase.DISCARDED
+        && repair.redo == null
+        && !repair.mayHaveRunBefore
+        && repair.orders.stream().noneMatch(it -> it.command().equals("lost"));
+  }
+
   /** When the coordinator was last found to have lost some of its history, or 0. */
   public long wentBackMicros() {
     // Release 0.4.0 left only a redo that is for no partition's loss, or for unrecorded work.

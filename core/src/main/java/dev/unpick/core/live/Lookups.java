@@ -311,7 +311,11 @@ public final class Lookups {
             && parts
                 .coverage()
                 .isNoticedAfter(receipt.partition(), receipt.row(), receipt.repaired());
-    return !receipt.suspect() && !overtaken && since != null && receipt.clock() > since;
+    return !receipt.suspect()
+        && !overtaken
+        && since != null
+        && receipt.clock() > since
+        && receipt.leader() == parts.coverage().leaderOf(receipt.partition());
   }
 
   /** Sends what is new, and again what is overdue. Call it before hints or a batch are taken. */

@@ -74,7 +74,14 @@ public final class Reading {
     boolean suspect = isSuspect(row, mask, Position.after(clock));
     var receipt =
         new Receipt(
-            parts.id(), row, clock, mask, cells.only(mask), repairs.standing().lastDone(), suspect);
+            parts.id(),
+            row,
+            clock,
+            mask,
+            cells.only(mask),
+            repairs.standing().lastDone(),
+            suspect,
+            parts.coverage().leaderOf(parts.id()));
     gets.add(receipt.values().chars());
     return new Reply.Read(cells.exists() ? JsonValues.fields(table, cells, mask) : null, receipt);
   }

@@ -210,7 +210,8 @@ public final class Requests {
                 Cells.bit(1),
                 run.answerCells(),
                 repairs.standing().lastDone(),
-                repeated);
+                repeated,
+                parts.coverage().leaderOf(parts.id()));
     if (!run.isDone()) {
       return new Reply.Refused(
               run.status() == Run.Status.REJECTED ? Problem.REJECTED : Problem.HANDLER_FAILED,

@@ -104,6 +104,7 @@ final class Partition implements Machine, Outbox.Host, Repairs.Host {
     lostCalls = new CallRecovery(parts, () -> repairs.standing().horizon(), this::requestVerdict);
     recovery = new Recovery(parts, lostCalls, outbox.links(), repairs, this::doubtUnfinished, now);
     parts.clock().skipLost(now);
+    outbox.leadAs(recovery.tenure());
     reported =
         Attached.is(parts.service().service())
             ? new Reported(parts, repairs, lookups, runner, outbox, this::requestVerdict)

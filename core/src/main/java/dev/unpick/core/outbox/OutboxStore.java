@@ -14,6 +14,7 @@ import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Tables;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -162,8 +163,10 @@ final class OutboxStore {
   private @Nullable Entry load(EffectId id) {
     Entry entry = entries.get(id);
     if (entry != null && entry.resumes < resumes.get().size()) {
-      if (entry.stage != Stage.SETTLED && !entry.isUnsure()) {
-        entry.unsureSinceMicros = resumes.get().get(entry.resumes);
+      if (entry.stage != Stage.SETTLED) {
+        long since = Collections.min(resumes.get().subList(entry.resumes, resumes.get().size()));
+        entry.unsureSinceMicros =
+            entry.isUnsure() ? Math.min(entry.unsureSinceMicros, since) : since;
       }
       entry.askIfMoving();
       entry.resumes = resumes.get().size();
@@ -176,11 +179,16 @@ final class OutboxStore {
     resumes.set(Entry.plus(resumes.get(), lostSinceMicros));
   }
 
+  boolean hasLostHistory() {
+    return !resumes.get().isEmpty();
+  }
+
   /** Most effects go out at the first try. Such an entry says nothing that history does not. */
   void save(Entry entry) {
     entry.resumes = resumes.get().size();
     boolean needless =
         entry.implied && entry.operations == 1 && entry.result == null && entry.release == null;
+
     entries.put(entry.id, needless ? null : entry);
     if (entry.stage == Stage.SETTLED && entry.isLeftAlone()) {
       left.add(true, entry.id);

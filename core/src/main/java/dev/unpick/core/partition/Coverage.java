@@ -42,6 +42,9 @@ public final class Coverage {
   /** Not stored: a new leader's actions check their receipts again. */
   private final Map<RemoteRow, Integer> checks = new HashMap<>();
 
+  /** By source, the tenure of its leader. */
+  private final Map<Integer, Long> leaders = new HashMap<>();
+
   private final ArrayDeque<Ended> ended = new ArrayDeque<>();
 
   /**
@@ -86,6 +89,17 @@ public final class Coverage {
   public void registered(int source, RowRef row, long sourceClock) {
     since.computeIfAbsent(
         table(source, row), table -> Math.max(sourceClock, floors.getOrDefault(table, 0L)));
+  }
+
+  public void heard(int source, long tenure) {
+    if (leaderOf(source) != tenure && leaders.put(source, tenure) != null) {
+      forget(source);
+    }
+  }
+
+  /** Zero if it has not been heard. */
+  public long leaderOf(int source) {
+    return leaders.getOrDefault(source, 0L);
   }
 
   /** A source has a new leader. */

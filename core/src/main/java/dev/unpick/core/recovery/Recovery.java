@@ -66,6 +66,7 @@ public final class Recovery implements HistoryCheck.Listener {
     Outputs post = parts.post();
     var issued = new LeaderTerms.Issued(0, 0, parts.clock().beforeLease());
     tenures = new LeaderTerms(staging, Spaces.PACKETS, parts.term(), issued, now);
+    parts.coverage().heard(parts.id(), tenures.own());
     check = new HistoryCheck(staging, post, tenures, parts.clock()::read, this);
     idleLinkProbe =
         new IdleLinkProbe(post, check, parts.id(), parts.catalog().partitionCount(), now);
@@ -173,7 +174,11 @@ public final class Recovery implements HistoryCheck.Listener {
 
   /** See {@link HistoryCheck#admit}. */
   public boolean admit(Envelope envelope, long now) {
-    return check.admit(envelope, now);
+    boolean admitted = check.admit(envelope, now);
+    if (admitted && envelope.stamps() != null) {
+      parts.coverage().heard(envelope.from(), envelope.stamps().own().tenure());
+    }
+    return admitted;
   }
 
   public void receive(int from, Frame.Align frame, long now) {

@@ -5,6 +5,7 @@ import dev.unpick.core.state.Staging;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Store;
 import dev.unpick.model.store.Tables;
 import dev.unpick.model.topology.ClusterTopology;
 import dev.unpick.model.topology.Safeguards;
@@ -17,6 +18,10 @@ public final class TopologyStore {
   public TopologyStore(Staging staging, Safeguards own) {
     this.own = own;
     stored = register(staging);
+  }
+
+  public static ClusterTopology in(Store coordinator) {
+    return register(new Staging(coordinator, 0, 1)).get();
   }
 
   private static Register<ClusterTopology> register(Staging staging) {

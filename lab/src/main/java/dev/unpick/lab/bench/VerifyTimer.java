@@ -22,7 +22,11 @@ final class VerifyTimer {
       throws IOException, InterruptedException {
     Path folder = bed.folder();
     Stream<String> common =
-        Stream.of("verify", "--folder=" + folder, "--out=" + folder.resolve(name + ".json"));
+        Stream.of(
+            "verify",
+            "--unconfined",
+            "--folder=" + folder,
+            "--out=" + folder.resolve(name + ".json"));
     long start = Span.nowMicros();
     int exit =
         CommandProcess.start(

@@ -76,7 +76,7 @@ final class RightRepairsVerify implements Checker {
     try {
       found = verifier.verify(verifier.oracle().within(scratch));
     } catch (VerifyException e) {
-      require(copy.mayHaveLostOrders(), e::toString);
+      require(copy.restsOnLostOrders(), e::toString);
       return;
     }
     require(

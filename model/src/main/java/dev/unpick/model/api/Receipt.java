@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param clock the read point is just after this clock value
  * @param repaired the last epoch of repair that the partition knew to be done
  * @param suspect whether a repair had already found these cells to be wrong
+ * @param leader tells its maker from every other leader, also of a lost history. Zero if unknown
  */
 public record Receipt(
     int partition,
@@ -25,7 +26,8 @@ public record Receipt(
     long mask,
     Cells values,
     long repaired,
-    boolean suspect) {
+    boolean suspect,
+    long leader) {
   private static final int FORMAT = 1;
 
   /**
@@ -45,6 +47,17 @@ public record Receipt(
         : null;
   }
 
+  public Receipt(
+      int partition,
+      RowRef row,
+      long clock,
+      long mask,
+      Cells values,
+      long repaired,
+      boolean suspect) {
+    this(partition, row, clock, mask, values, repaired, suspect, 0);
+  }
+
   public Reads.Remote citation() {
     return new Reads.Remote(partition, row, Position.after(clock), mask, values, true);
   }
@@ -60,6 +73,7 @@ public record Receipt(
         .cells(values)
         .number(repaired)
         .flag(suspect)
+        .fixed(leader)
         .toBytes();
   }
 
@@ -67,6 +81,13 @@ public record Receipt(
   public static Receipt fromBytes(byte[] bytes) {
     var in = new Decoder(bytes).expectFormat("receipt", FORMAT);
     return new Receipt(
-        in.count(), in.row(), in.number(), in.mask(), in.cells(), in.number(), in.flag());
+        in.count(),
+        in.row(),
+        in.number(),
+        in.mask(),
+        in.cells(),
+        in.number(),
+        in.flag(),
+        in.hasMore() ? in.fixed() : 0);
   }
 }

@@ -17,6 +17,7 @@ import dev.unpick.node.services.KeptCode;
 import dev.unpick.node.services.ServiceJar;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.HashSet;
 import java.util.List;
@@ -143,7 +144,17 @@ public final class LocalRollout {
   }
 
   private long ownFiles() {
-    return Hashes.of(0, ownContents.toString());
+    return hashOf(ownContents);
+  }
+
+  /** Whether a file has other connectors than were deployed, and is not known to be later. */
+  public static boolean takesConnectorsBack(Cluster own, Rollout rollout, Path data) {
+    return !rollout.isReplacedBy(hashOf(AcceptedRollout.contentsOf(own)))
+        && !AcceptedRollout.over(own, rollout, data).connectors().equals(own.connectors());
+  }
+
+  private static long hashOf(List<Long> contents) {
+    return Hashes.of(0, contents.toString());
   }
 
   private static boolean isSame(Rollout one, @Nullable Rollout other) {

@@ -1,0 +1,46 @@
+package dev.unpick.verify;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What the cluster's jars can reach while they are replayed. */
+@Timeout(120)
+final class ConfinedJvmTest {
+  @Test
+  void itHasItsFolder_andNeitherTheKeyNorTheEnvironment(@TempDir Path home) throws Exception {
+    assumeTrue(Confinement.isAvailable(), "This system has no Landlock");
+    Path folder = Files.createDirectory(home.resolve("work"));
+    Files.writeString(folder.resolve("cut"), "rows");
+    Files.writeString(home.resolve("key"), "secret");
+
+    Process child = ConfinedJvm.start(folder, Reader.class, folder.toString());
+
+    assertThat(child.inputReader(UTF_8).lines()).containsExactly("rows", "denied", "null");
+    assertThat(child.waitFor()).isZero();
+  }
+
+  /** Prints what it finds. */
+  static final class Reader {
+    private Reader() {}
+
+    public static void main(String[] arguments) {
+      for (String name : List.of("cut", "../key")) {
+        try {
+          IO.println(Files.readString(Path.of(arguments[0], name)));
+        } catch (IOException _) {
+          IO.println("denied");
+        }
+      }
+      IO.println(System.getenv("PATH"));
+    }
+  }
+}
