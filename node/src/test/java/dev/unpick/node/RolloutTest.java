@@ -154,7 +154,7 @@ class RolloutTest {
         connectors: {bank: {type: http, url: 'http://127.0.0.1:%d/old'}}
         """
             .formatted(Ports.reserve());
-    try (var shop = new ShopCluster(folder, 1, settings, "services: [{name: shop}]")) {
+    try (var shop = new ShopCluster(folder, 1, settings, "replicas: 1\nservices: [{name: shop}]")) {
       Path file = shop.cluster.file();
       Cluster next =
           ClusterFile.parse(file, Files.readString(file).replace("/old", "/new").getBytes(UTF_8));
