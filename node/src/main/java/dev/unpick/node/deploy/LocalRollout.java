@@ -63,6 +63,9 @@ public final class LocalRollout {
   /** The serial of one that it took up late. */
   private volatile long missed;
 
+  /** The serial of one that the cluster has, and that it cannot run. */
+  private volatile long refused;
+
   private long saved;
   private @Nullable Rollout examined;
   private volatile NodeReport.Code code = NodeReport.Code.NONE;
@@ -134,6 +137,14 @@ public final class LocalRollout {
         && !isSame(deployed, running)
         && !overrides(deployed)
         && !checkedInTime.contains(deployed.serial());
+  }
+
+  /** A node that cannot run what it has missed leads the coordinator, which can deploy anew. */
+  public boolean bars(int group, ClusterTopology topology) {
+    Rollout deployed = topology.rollout();
+    return deployed != null
+        && hasMissed(topology)
+        && (group != Catalog.COORDINATOR || refused != deployed.serial());
   }
 
   /** Whether the machine's own files are known to be later, by this node or by another. */
@@ -213,6 +224,9 @@ public final class LocalRollout {
       }
       examine(wanted, fetchCode);
       examined = wanted;
+      if (code.stage() == NodeReport.Stage.REFUSED && !topology.awaitsChecks()) {
+        refused = wanted.serial();
+      }
       accepted = 0;
     }
     if (topology.awaitsChecks() || wanted.serial() != code.serial()) {
