@@ -304,6 +304,9 @@ public final class Lookups {
 
   /** Whether every change to a receipt's cells is certain to reach this partition as a notice. */
   boolean isCovered(Receipt receipt) {
+    if (receipt.leader() != parts.coverage().leaderOf(receipt.partition())) {
+      return false; // A lost leader's clock may have been ahead of this one's.
+    }
     Long since = parts.coverage().since(receipt.partition(), receipt.row());
     // A repair's notices go when it is done.
     boolean overtaken =
@@ -311,11 +314,7 @@ public final class Lookups {
             && parts
                 .coverage()
                 .isNoticedAfter(receipt.partition(), receipt.row(), receipt.repaired());
-    return !receipt.suspect()
-        && !overtaken
-        && since != null
-        && receipt.clock() > since
-        && receipt.leader() == parts.coverage().leaderOf(receipt.partition());
+    return !receipt.suspect() && !overtaken && since != null && receipt.clock() > since;
   }
 
   /** Sends what is new, and again what is overdue. Call it before hints or a batch are taken. */
