@@ -304,6 +304,9 @@ public final class Lookups {
 
   /** Whether every change to a receipt's cells is certain to reach this partition as a notice. */
   boolean isCovered(Receipt receipt) {
+    if (receipt.leader() != parts.coverage().leaderOf(receipt.partition())) {
+      return false; // A lost leader's clock may have been ahead of this one's.
+    }
     Long since = parts.coverage().since(receipt.partition(), receipt.row());
     // A repair's notices go when it is done.
     boolean overtaken =
