@@ -444,6 +444,13 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2033: A repair that has read many cells bars overtaking](N2033-many-reads-bar-overtaking.md)
 - [N2034: An upsert of no field publishes a false decision in an outage](N2034-empty-upsert.md)
 - [N2035: An order about a drafted call is dropped while the call moves](N2035-order-misses-a-moving-call.md)
+- [N2201: In an outage, a replay that waits holds the cells that it has only read](N2201-waiting-replay-holds-its-reads.md)
+- [K121: A deployment in an outage changes what was published](K121-deployment-in-an-outage.md)
+- [K117: The order of new calls depends on the sequence of orders](K117-order-of-new-calls.md)
+- [K144: A lost epoch stays open in a partition](K144-stray-epoch.md)
+- [K222: `repair stop` first publishes the rest of the mistake](K222-stop-publishes-the-rest.md)
+- [K153: In an outage, an insert waits for one under another key](K153-insert-under-another-key.md)
+- [N2200: The simulator judged a repair before the one that overtook it](N2200-repairs-judged-out-of-order.md)
 - [N1001: Drained nodes with new disks founded a second cluster](N1001-drained-nodes-found-a-cluster.md)
 - [N1002: A group that had lost its disks started empty, and reported no loss](N1002-lost-disks-start-empty.md)
 - [N1003: Removing nodes took away every copy of a service](N1003-remove-loses-a-service.md)
@@ -699,3 +706,25 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2120: A group waited for a dead node that no resume could name](N2120-resume-cannot-name-a-bystander.md)
 - [N2121: A cluster file that was copied during the upgrade undid a deployment](N2121-copied-file-at-the-upgrade.md)
 - [N2122: `resume --start-empty` could found a group twice](N2122-empty-start-founds-two-groups.md)
+- [K114: A paused node finishes a mail after `leave`](K114-paused-sender.md)
+- [K174: An acknowledged approval was on no record](K174-approval-off-the-record.md)
+- [K315: A check excused any effect that had lapsed](K315-lapsed-effects-were-excused.md)
+- [K316: A question did not show what its correction in doubt says](K316-correction-in-doubt-not-shown.md)
+- [N2220: A result kept the answer to a voided booking](N2220-result-keeps-voided-booking.md)
+- [N2221: An operator's own older approval lifted a limit](N2221-own-old-approval-lifts-limit.md)
+- [N2222: A plain approval covered a total that was never shown](N2222-approval-covers-unseen-total.md)
+- [N2223: A new payee inside a list counted as one cent](N2223-payee-in-a-list.md)
+- [N2224: A late copy of a release freed a later repair's charge](N2224-late-release.md)
+- [N2225: Payments that waited after `done` alerted nobody](N2225-late-wait-alerts-nobody.md)
+- [N2226: A limit that was given after `done` was ignored](N2226-limit-after-done.md)
+- [N2227: A lost repair had no limit, and needed no second approver](N2227-lost-approval-has-no-limit.md)
+- [N2228: A revoked operator's `send` or `stop` counted again after `unblock`](N2228-revoked-word-counts-again.md)
+- [N2229: An adjustment netted two currencies](N2229-adjustment-across-currencies.md)
+- [N2230: A stop sent a payment that was with a person](N2230-stop-sends-refused-payment.md)
+- [N2231: A recipient could get two corrections](N2231-second-correction-after-grant.md)
+- [N2232: After a resume, an applied plan looked unapplied](N2232-applied-plan-looks-unapplied.md)
+- [N2233: A refused reversal holds other customers' corrections](N2233-one-counter-holds-all-corrections.md)
+- [K157: A refill installed a file that was damaged after its check](K157-staged-file-rots.md)
+- [N2123: Nodes with new disks never learnt of a joined node that had the data](N2123-new-disks-miss-a-joined-node.md)
+- [N2124: A refused deployment let a halted one go on](N2124-refused-proposal-restarts-a-rollout.md)
+- [N2125: An edit to one key of a connector or a jar took back a deployed change to another](N2125-edit-takes-back-another-key.md)

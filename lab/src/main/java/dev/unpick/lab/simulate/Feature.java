@@ -86,7 +86,9 @@ enum Feature {
   /** Agents change between labels, which are revoked too. One order lets several names back in. */
   LABELS(0),
   /** Repairs are slow for a few seconds, and further orders keep coming, so that some overtake. */
-  OVERTAKING(0);
+  OVERTAKING(0),
+  /** The run is a {@link PaymentStory}, which draws its own faults. */
+  PAYMENTS(0);
 
   private final int percent;
 
@@ -143,7 +145,7 @@ enum Feature {
     if (dice.percent(50)) {
       more.removeAll(EnumSet.of(TIME_RANGES, SELECTORS));
     }
-    more.removeAll(EnumSet.of(HOT_ROWS, RETENTION, EXPIRY_AMID_ORDERS));
+
     if (dice.percent(40)) {
       // Clients cite at random, which soon ties every field to every other.
       more.remove(RECEIPTS);
@@ -166,7 +168,7 @@ enum Feature {
         more.remove(feature);
       }
     }
-    more.remove(HOT_ROWS);
+
     return switch (dice.below(5)) {
       case 0 -> withLongOutages(more, dice);
       case 1 -> withLosses(more, dice);

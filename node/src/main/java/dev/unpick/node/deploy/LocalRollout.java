@@ -17,6 +17,7 @@ import dev.unpick.node.services.KeptCode;
 import dev.unpick.node.services.ServiceJar;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.HashSet;
 import java.util.List;
@@ -61,6 +62,9 @@ public final class LocalRollout {
 
   /** The serial of one that it took up late. */
   private volatile long missed;
+
+  /** The serial of one that the cluster has, and that it cannot run. */
+  private volatile long refused;
 
   private long saved;
   private @Nullable Rollout examined;
@@ -135,6 +139,14 @@ public final class LocalRollout {
         && !checkedInTime.contains(deployed.serial());
   }
 
+  /** A node that cannot run what it has missed leads the coordinator, which can deploy anew. */
+  public boolean bars(int group, ClusterTopology topology) {
+    Rollout deployed = topology.rollout();
+    return deployed != null
+        && hasMissed(topology)
+        && (group != Catalog.COORDINATOR || refused != deployed.serial());
+  }
+
   /** Whether the machine's own files are known to be later, by this node or by another. */
   private boolean overrides(Rollout rollout) {
     return isSame(rollout, outdated)
@@ -143,7 +155,17 @@ public final class LocalRollout {
   }
 
   private long ownFiles() {
-    return Hashes.of(0, ownContents.toString());
+    return hashOf(ownContents);
+  }
+
+  /** Whether a file has other connectors than were deployed, and is not known to be later. */
+  public static boolean takesConnectorsBack(Cluster own, Rollout rollout, Path data) {
+    return !rollout.isReplacedBy(hashOf(AcceptedRollout.contentsOf(own)))
+        && !AcceptedRollout.over(own, rollout, data).connectors().equals(own.connectors());
+  }
+
+  private static long hashOf(List<Long> contents) {
+    return Hashes.of(0, contents.toString());
   }
 
   private static boolean isSame(Rollout one, @Nullable Rollout other) {
@@ -202,6 +224,9 @@ public final class LocalRollout {
       }
       examine(wanted, fetchCode);
       examined = wanted;
+      if (code.stage() == NodeReport.Stage.REFUSED && !topology.awaitsChecks()) {
+        refused = wanted.serial();
+      }
       accepted = 0;
     }
     if (topology.awaitsChecks() || wanted.serial() != code.serial()) {
