@@ -2,5 +2,5 @@
 
 - **Found by.** An outside check of the tools for nodes, by a model, from reading.
 - **Cause.** The guard of N1007 compared each connector and each jar's settings only as a whole.
-- **Fix.** It also compares each key. A key that only the deployment has is still dropped by such an edit.
+- **Fix.** It also compares each key.
 - **Test.** `RolloutTest.anEditOfOneSettingTakesBackNoOtherThatWasDeployed`.

@@ -708,3 +708,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2123: Nodes with new disks never learnt of a joined node that had the data](N2123-new-disks-miss-a-joined-node.md)
 - [N2124: A refused deployment let a halted one go on](N2124-refused-proposal-restarts-a-rollout.md)
 - [N2125: An edit to one key of a connector or a jar took back a deployed change to another](N2125-edit-takes-back-another-key.md)
+- [N2126: A rolled-back service could misroute writes, stop nodes, or run unlisted](N2126-rolled-back-services.md)
+- [N2127: A stale file could bring back an earlier deployment, or drop an added setting](N2127-stale-files-again.md)
+- [N2128: A deployment that a node had missed replaces later files](N2128-missed-deployment-beats-later-files.md)
+- [N2129: A backup joined two histories of a group that was put back from copies](N2129-backup-joins-two-histories.md)

@@ -1,5 +1,7 @@
 package dev.unpick.backup;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import dev.unpick.model.store.CommitTime;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -22,6 +24,9 @@ final class GroupShipment {
 
   /** How far the log is uploaded. Null after a break, until a snapshot begins a new chain. */
   private @Nullable Progress shipped;
+
+  /** Whether the backup's last batch is known to be of this leader's history. */
+  private boolean isCompared;
 
   private @Nullable BaseUpload upload;
   private @Nullable String problem;
@@ -65,12 +70,25 @@ final class GroupShipment {
     if (from.last().time().micros() > end.last().time().micros()) {
       return Optional.empty();
     }
-    Optional<Progress> next = file.add(group, from, end);
+    isCompared = isCompared || from.last().time().equals(end.last().time()) || logHas(from.last());
+    Optional<Progress> next = isCompared ? file.add(group, from, end) : Optional.empty();
     if (next.isEmpty()) {
       abandon();
       shipped = null;
     }
     return next;
+  }
+
+  /** A group that has gone back in its own lineage gives other batches the same numbers. */
+  private boolean logHas(LedGroup.Point point) {
+    var found = new AtomicBoolean(point.batch() == 0);
+    group.readAfter(
+        point.index() - 1,
+        (_, batch) -> {
+          found.compareAndSet(false, CommitTime.of(batch).equals(point.time()));
+          return false;
+        });
+    return found.get();
   }
 
   private void followUpload() {
@@ -81,6 +99,7 @@ final class GroupShipment {
     Future.State state = running.done.state();
     if (shipped == null && running.taken.isDone()) {
       shipped = Progress.newChain(group, running.taken.join());
+      isCompared = true;
     }
     if (state == Future.State.SUCCESS) {
       shipped = requireNonNull(shipped).withBase(running.done.join(), running.before.through());

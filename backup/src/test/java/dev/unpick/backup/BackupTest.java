@@ -42,6 +42,21 @@ class BackupTest {
     cluster.close();
   }
 
+  @Test
+  void aGroupThatWentBackToCopiesBeginsANewChain() throws IOException {
+    FakeCluster.Group group = cluster.groups.getLast();
+    int copied = group.log.size();
+    writeAndShip(cluster);
+
+    group.goBackTo(copied);
+    for (int batches = 0; batches < 10; batches++) {
+      group.write(100);
+    }
+    cluster.shipAll();
+
+    cluster.assertRestores(cluster.backup.latestCut());
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void whateverItListsRestoresExactly_throughElectionsOutagesAndPruning(int seed)

@@ -218,6 +218,16 @@ final class FakeCluster implements AutoCloseable {
                       log.size() + 1, Long.MAX_VALUE, List.of(), List.of(wipe), List.of(), 0)));
     }
 
+    /** As from copies of its folders. */
+    void goBackTo(int batches) {
+      log.subList(batches, log.size()).clear();
+      stores.forEach(DiskStore::close);
+      stores.replaceAll(_ -> DiskStore.open(newFolder(), StoreOptions.ofMemory(8 << 20)));
+      stores.forEach(store -> log.forEach(store::apply));
+      last = new LedGroup.Point(batches, log.getLast().id(), CommitTime.of(log.getLast()));
+      elect(leader.node);
+    }
+
     void dropLog() {
       dropped = log.size();
     }

@@ -1,5 +1,6 @@
 package dev.unpick.node;
 
+import java.nio.file.StandardCopyOption;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.backup.Backup;
@@ -52,7 +53,10 @@ class DiskSnapshotTest {
         }
       }
 
+      // Its share is mounted a moment late.
+      Path unmounted = Files.move(place, folder.resolve("unmounted"));
       shop.start("n1");
+      Files.move(unmounted, place, StandardCopyOption.REPLACE_EXISTING);
 
       assertThat(NewDisksTest.sell(shop)).isEqualTo(rolledBack ? 2 : 3);
       String questions = shop.awaitAnswer(0, "/v1/questions", rolledBack ? "history-lost" : "\\[");

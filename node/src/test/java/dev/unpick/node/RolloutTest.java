@@ -21,6 +21,7 @@ import dev.unpick.model.topology.Rollout;
 import dev.unpick.node.auth.Role;
 import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.ClusterFile;
+import dev.unpick.node.config.DerivedFiles;
 import dev.unpick.node.config.Fingerprint;
 import dev.unpick.node.config.LayoutRecord;
 import dev.unpick.node.config.NodeSpec;
@@ -28,6 +29,7 @@ import dev.unpick.node.deploy.LocalRollout;
 import dev.unpick.node.deploy.Uploader;
 import dev.unpick.node.services.KeptCode;
 import dev.unpick.storage.file.Folders;
+import dev.unpick.testsupport.KnownBug;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -38,6 +40,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -328,6 +331,65 @@ class RolloutTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"fee: '50'", "fee: '70'"})
+  void norDoesAFileFromBeforeTheLastDeployment(String settings) throws Exception {
+    try (var shop = new ShopCluster(folder, 1, "jars: [{path: classes, settings: {fee: '0'}}]")) {
+      NodeSpec node = shop.cluster.nodeOrThrow("n1");
+      String first = Files.readString(shop.cluster.file());
+      Function<String, Cluster> with =
+          it ->
+              ClusterFile.parse(shop.cluster.file(), first.replace("fee: '0'", it).getBytes(UTF_8));
+      var local = new LocalRollout(shop.cluster, node);
+      local.keepUp(ClusterTopology.NONE.withRollout(rolloutOfAFee(shop.cluster, node)), () -> {});
+      Cluster last = with.apply(settings.contains("50") ? "fee: '60'" : "fee: '60', added: x");
+      local.keepUp(ClusterTopology.NONE.withRollout(rolloutOf(2, last, node)), () -> {});
+
+      assertThatThrownBy(() -> new LocalRollout(with.apply(settings), node))
+          .hasMessageContaining("from before the last deployment");
+    }
+  }
+
+  @Test
+  void aRolledBackServiceIsEmpty_namesNoNode_andIsNotSlippedInBeforeAnother() throws Exception {
+    String sales = "{name: sales, placement: [[n1]]}";
+    try (var shop =
+        new ShopCluster(folder, 1, "", "replicas: 1\nservices: [{name: shop}, " + sales + "]")) {
+      Path file = shop.cluster.file();
+      String first = Files.readString(file);
+      Function<String, Cluster> deployedWith =
+          other -> {
+            String given =
+                ClusterFile.parse(file, first.replace(sales, other).getBytes(UTF_8)).source();
+            return ClusterFile.parse(
+                file, DerivedFiles.withRolledBack(given, shop.cluster, _ -> false).getBytes(UTF_8));
+          };
+
+      Cluster back = deployedWith.apply("");
+
+      assertThat(back.catalog(Shop.SERVICES).serviceOrThrow("sales").service().tables()).isEmpty();
+      assertThat(back.groups().getLast().automatic()).isTrue();
+      assertThat(deployedWith.apply("{name: returns}").services())
+          .extracting(Cluster.ServiceSpec::name)
+          .containsExactly("shop", "returns");
+    }
+  }
+
+  @Test
+  void filesThatReplacedOthersAfterADeploymentWin_thoughTheNodeHadNotHeardOfIt() throws Exception {
+    try (var shop = new ShopCluster(folder, 1, "jars: [{path: classes, settings: {fee: '0'}}]")) {
+      NodeSpec node = shop.cluster.nodeOrThrow("n1");
+      new LocalRollout(shop.cluster, node).keepUp(ClusterTopology.NONE, () -> {});
+      var elsewhere = ClusterTopology.NONE.withRollout(rolloutOfAFee(shop.cluster, node));
+      Cluster edited = withFee(shop.cluster, 70);
+
+      new LocalRollout(edited, node).keepUp(elsewhere, () -> {});
+
+      Cluster started = new LocalRollout(edited, node).started();
+      KnownBug.stillBreaks(() -> assertThat(started).isEqualTo(edited));
+    }
+  }
+
   @Test
   void aNodeThatCannotRunWhatItHasMissedLeadsOnlyTheCoordinator() throws Exception {
     try (var shop = new ShopCluster(folder, 1, "jars: [{path: classes, settings: {fee: '0'}}]")) {
@@ -353,9 +415,12 @@ class RolloutTest {
   }
 
   private static Rollout rolloutOfAFee(Cluster own, NodeSpec node) throws IOException {
-    Cluster deployed = withFee(own, 50);
+    return rolloutOf(1, withFee(own, 50), node);
+  }
+
+  private static Rollout rolloutOf(long serial, Cluster deployed, NodeSpec node) throws IOException {
     long release = Fingerprint.of(deployed.jars());
     new KeptCode(node.data()).store(release, KeptCode.pack(release, deployed.jars()));
-    return new Rollout(1, release, deployed.source());
+    return new Rollout(serial, release, deployed.source());
   }
 }

@@ -1,5 +1,7 @@
 package dev.unpick.node.backup;
 
+import java.nio.file.Files;
+import java.util.concurrent.locks.LockSupport;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -108,13 +110,13 @@ public final class BackupAgent implements AutoCloseable {
   }
 
   /** By group. No write waits for the backup, so there are none if it does not answer soon. */
-  public static CompletableFuture<Map<Integer, CommitTime>> lastCommits(
-      @Nullable Backup backup, String incarnation) {
+  public static CompletableFuture<Map<Integer, CommitTime>> lastCommits(@Nullable Backup backup, String incarnation, NodeSpec self) {
     if (backup == null) {
       return CompletableFuture.completedFuture(Map.of());
     }
+    boolean hasUploaded = Files.exists(scratchOf(self));
     return CompletableFuture.supplyAsync(
-            () -> backup.incarnation(incarnation).lastCommits(), Thread::startVirtualThread)
+            () -> awaitCommits(backup.incarnation(incarnation), hasUploaded), Thread::startVirtualThread)
         .orTimeout(START_PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
         .exceptionally(
             error -> {
@@ -122,6 +124,27 @@ public final class BackupAgent implements AutoCloseable {
                   "This node's data could not be compared with the backup: {}", error.toString());
               return Map.of();
             });
+  }
+
+  /** A share that is yet to be mounted looks missing or empty. */
+  private static Map<Integer, CommitTime> awaitCommits(Incarnation own, boolean hasUploaded) {
+    for (long tries = hasUploaded ? START_PATIENCE.toSeconds() : 0; tries > 0; tries--) {
+      try {
+        Map<Integer, CommitTime> commits = own.lastCommits();
+        if (!commits.isEmpty()) {
+          return commits;
+        }
+      } catch (BackupException e) {
+        LOG.debug("The backup does not answer yet", e);
+      }
+      LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));
+    }
+    return own.lastCommits();
+  }
+
+  /** It exists once the node has run with a backup. */
+  private static Path scratchOf(NodeSpec node) {
+    return node.data().resolve("uploading");
   }
 
   private static ThreadFactory threads(String name) {
@@ -139,7 +162,7 @@ public final class BackupAgent implements AutoCloseable {
       return;
     }
     Incarnation own = backup.incarnation(incarnation);
-    Path scratch = self.data().resolve("uploading");
+    Path scratch = scratchOf(self);
     Folders.delete(scratch);
     var shipper =
         new Shipper(backup, incarnation, self.name(), Folders.createPrivate(scratch), bases);

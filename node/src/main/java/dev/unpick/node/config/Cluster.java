@@ -152,6 +152,11 @@ public record Cluster(
     return TlsFiles.of(secrets, node.name());
   }
 
+  boolean isRolledBack(GroupSpec group) {
+    return services.stream()
+        .anyMatch(it -> it.rolledBack() != null && group.name().startsWith(it.name() + "/"));
+  }
+
   /** Numbers the partitions of the listed services, given all that the jars provide. */
   public Catalog catalog(List<Service> provided) {
     return catalog(file, services, provided).withFingerprint(Fingerprint.of(jars));
@@ -165,7 +170,7 @@ public record Cluster(
           spec.attached() != null
               ? List.of(Attached.service(spec.name()))
               : provided.stream().filter(service -> service.name().equals(spec.name())).toList();
-      if (matches.isEmpty() && spec.rolledBack() != null) {
+      if (spec.rolledBack() != null) {
         matches = List.of(Service.named(spec.name()).build());
       }
       if (matches.size() != 1) {

@@ -84,9 +84,11 @@ public final class DerivedFiles {
   }
 
   /**
-   * A file to deploy, with the services of the last one that it leaves out and that never ran. Some
-   * node may have started with such a service, and a node that is down may yet found it. So it
-   * keeps its partitions' numbers, and needs no code.
+   * A file to deploy, with the services of the last one that it leaves out at the end and that
+   * never ran. Some node may have started with such a service, and a node that is down may yet
+   * found it. So it keeps its partitions' numbers, and needs no code.
+   *
+   * <p>None is put before another, or a node with the file as given would number them otherwise.
    *
    * @param hasRun by a group's number
    */
@@ -99,12 +101,10 @@ public final class DerivedFiles {
       Cluster.ServiceSpec spec = last.services().get(index);
       IntStream groups = IntStream.range(firstGroup, firstGroup + spec.partitions());
       firstGroup += spec.partitions();
-      if (services.valueStream().noneMatch(it -> it.path("name").asText().equals(spec.name()))
-          && (spec.rolledBack() != null || groups.noneMatch(hasRun))) {
-        services.insert(
-            index,
+      if (index == services.size() && (spec.rolledBack() != null || groups.noneMatch(hasRun))) {
+        services.add(
             ((ObjectNode) earlier.get(index))
-                .retain("name", "attached", "nodes", "placement")
+                .retain("name", "attached")
                 .put("partitions", spec.partitions())
                 .put("rolledBack", true));
       }

@@ -252,7 +252,9 @@ public record LayoutRecord(
         cluster);
     checkServices(next);
     Map<Integer, Assignment> managed = managedGroups(next, self);
-    for (GroupSpec group : next.groups().subList(0, replicas.size())) {
+    List<GroupSpec> inUse =
+        next.groups().stream().limit(replicas.size()).filter(it -> !next.isRolledBack(it)).toList();
+    for (GroupSpec group : inUse) {
       Assignment known = managed.get(group.number());
       if (known == null) {
         checkMove(next, group, replicas.get(group.number()));
@@ -261,8 +263,7 @@ public record LayoutRecord(
       }
     }
     String moved =
-        next.groups().stream()
-            .limit(replicas.size())
+        inUse.stream()
             .filter(
                 group ->
                     group.automatic()

@@ -41,6 +41,7 @@ public record AcceptedRollout(
     List<Long> replaced,
     @Nullable Set<Long> pastPieces,
     @Nullable Boolean missed) {
+  private static final String JAR = "jar with the checksum ";
   private static final String FILE = "deployed.json";
   private static final List<String> PARTS = List.of("jars", "services", "connectors");
 
@@ -74,7 +75,7 @@ public record AcceptedRollout(
       String name = "jar " + (index + 1);
       // By its contents, since its place in the list can change.
       long code = Fingerprint.of(List.of(new Cluster.Jar(jar.path(), Map.of())));
-      pieces.put("jar with the checksum " + Long.toHexString(code), code);
+      pieces.put(JAR + Long.toHexString(code), code);
       pieces.put("settings of " + name, Hashes.of(0, Json.write(new TreeMap<>(jar.settings()))));
       jar.settings()
           .forEach(
@@ -111,13 +112,24 @@ public record AcceptedRollout(
     if (!now.equals(deployed)) {
       Collection<Long> past = pastPieces != null ? pastPieces : piecesOfReplacedRelease(data);
       Map<String, Long> deployedPieces = piecesOf(unpack(own, rollout, data));
-      for (Map.Entry<String, Long> piece : piecesOf(own).entrySet()) {
+      for (Map.Entry<String, Long> piece : withGaps(piecesOf(own), deployedPieces).entrySet()) {
         if (past.contains(piece.getValue()) && !deployedPieces.containsValue(piece.getValue())) {
           throw takenBack(own, piece.getKey());
         }
       }
     }
     return false;
+  }
+
+  /** To lack a deployed setting is a piece too. Any new jar lacks the deployed one. */
+  static Map<String, Long> withGaps(Map<String, Long> own, Map<String, Long> deployed) {
+    var pieces = new TreeMap<>(own);
+    for (String name : deployed.keySet()) {
+      if (!own.containsKey(name) && !name.startsWith(JAR)) {
+        pieces.put("lack of the " + name, Hashes.of(1, name));
+      }
+    }
+    return pieces;
   }
 
   private Collection<Long> piecesOfReplacedRelease(Path data) throws IOException {

@@ -1,5 +1,6 @@
 package dev.unpick.node.deploy;
 
+import java.util.Map;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.unpick.connectors.Connectors;
@@ -281,7 +282,9 @@ public final class LocalRollout {
   /** Only once, since an edit of the machine's files that comes afterwards is the later change. */
   private void save(Rollout wanted) throws IOException {
     if (saved != wanted.serial()) {
-      pastPieces.addAll(AcceptedRollout.piecesOf(own).values());
+      Map<String, Long> deployed = AcceptedRollout.piecesOf(unpack(wanted));
+      pastPieces.addAll(AcceptedRollout.withGaps(AcceptedRollout.piecesOf(own), deployed).values());
+      pastPieces.addAll(deployed.values());
       new AcceptedRollout(
               wanted, AcceptedRollout.contentsOf(own), pastPieces, missed == wanted.serial())
           .save(self.data());
