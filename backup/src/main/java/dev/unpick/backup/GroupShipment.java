@@ -1,12 +1,12 @@
 package dev.unpick.backup;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import dev.unpick.model.store.CommitTime;
 import static java.util.Objects.requireNonNull;
 
+import dev.unpick.model.store.CommitTime;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** One leader's part in backing its group up. Only the {@link Shipper}'s thread uses it. */

@@ -1,6 +1,5 @@
 package dev.unpick.node;
 
-import java.nio.file.StandardCopyOption;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.backup.Backup;
@@ -9,6 +8,7 @@ import dev.unpick.node.config.LayoutRecord;
 import dev.unpick.replication.disk.Mark;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;

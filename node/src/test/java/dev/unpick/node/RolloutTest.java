@@ -418,7 +418,8 @@ class RolloutTest {
     return rolloutOf(1, withFee(own, 50), node);
   }
 
-  private static Rollout rolloutOf(long serial, Cluster deployed, NodeSpec node) throws IOException {
+  private static Rollout rolloutOf(long serial, Cluster deployed, NodeSpec node)
+      throws IOException {
     long release = Fingerprint.of(deployed.jars());
     new KeptCode(node.data()).store(release, KeptCode.pack(release, deployed.jars()));
     return new Rollout(serial, release, deployed.source());

@@ -1,7 +1,5 @@
 package dev.unpick.node.backup;
 
-import java.nio.file.Files;
-import java.util.concurrent.locks.LockSupport;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -28,6 +26,7 @@ import dev.unpick.storage.error.StoreException;
 import dev.unpick.storage.file.Folders;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -41,6 +40,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -110,13 +110,15 @@ public final class BackupAgent implements AutoCloseable {
   }
 
   /** By group. No write waits for the backup, so there are none if it does not answer soon. */
-  public static CompletableFuture<Map<Integer, CommitTime>> lastCommits(@Nullable Backup backup, String incarnation, NodeSpec self) {
+  public static CompletableFuture<Map<Integer, CommitTime>> lastCommits(
+      @Nullable Backup backup, String incarnation, NodeSpec self) {
     if (backup == null) {
       return CompletableFuture.completedFuture(Map.of());
     }
     boolean hasUploaded = Files.exists(scratchOf(self));
     return CompletableFuture.supplyAsync(
-            () -> awaitCommits(backup.incarnation(incarnation), hasUploaded), Thread::startVirtualThread)
+            () -> awaitCommits(backup.incarnation(incarnation), hasUploaded),
+            Thread::startVirtualThread)
         .orTimeout(START_PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
         .exceptionally(
             error -> {

@@ -1,6 +1,5 @@
 package dev.unpick.node.deploy;
 
-import java.util.Map;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.unpick.connectors.Connectors;
@@ -21,6 +20,7 @@ import java.nio.file.Files;
 import java.time.InstantSource;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
