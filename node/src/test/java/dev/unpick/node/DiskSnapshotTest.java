@@ -8,6 +8,7 @@ import dev.unpick.node.config.LayoutRecord;
 import dev.unpick.replication.disk.Mark;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -52,7 +53,10 @@ class DiskSnapshotTest {
         }
       }
 
+      // Its share is mounted a moment late.
+      Path unmounted = Files.move(place, folder.resolve("unmounted"));
       shop.start("n1");
+      Files.move(unmounted, place, StandardCopyOption.REPLACE_EXISTING);
 
       assertThat(NewDisksTest.sell(shop)).isEqualTo(rolledBack ? 2 : 3);
       String questions = shop.awaitAnswer(0, "/v1/questions", rolledBack ? "history-lost" : "\\[");
