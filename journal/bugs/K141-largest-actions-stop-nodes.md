@@ -4,6 +4,6 @@
 
 **Cause.** Not traced. First attempts and followers' appends are bounded only for each partition. See [bounds in bytes](../byte-bounds.md).
 
-**Fix.** None.
+**Fix.** None was tried since those in that entry.
 
 **Test.** That command. Whether a node stops depends on the machine, so by default it sends one such action.

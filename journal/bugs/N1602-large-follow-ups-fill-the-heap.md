@@ -10,4 +10,4 @@
 
 **Cost.** One follow-up repair for each MiB of answers, each of which has open plans drafted again.
 
-At first each page waited for an open plan's turn, of 2 s, and the 1,200 labels took about 270 s. Now nine pages share one wait. The test allows 8 simulated seconds, where it had allowed 30.
+At first each page waited for an open plan's turn, of 2 s, and the 1,200 labels took about 270 s. Now nine pages share one such wait. The test holds that too, in simulated time.

@@ -11,3 +11,5 @@ A stale bundle had the same fault, since its sound reads went with it. The refus
 **Tests.** `NoReadIsLostTest` has one set of cases for Java, Python, MCP and the command line. For bundles, `CitationsTest`, `ClientTest.aSessionCitesEachOfManyValuesThatItHasReadOfOneRow` and `McpCitingTest.aReadBehindHundredsOfOthersIsStillCited`.
 
 **Cost.** A refusal waits up to 2 s for a source that is down. If the repair is taken back, a write that cited the renewed bundle is asked about needlessly. `ClientTest` had expected no question there.
+
+A second check found that any read still dropped a session's earlier answer to a query. That now takes the same query. An earlier answer to a write goes at the first read after that write has been refused. A session whose latest answer to a write is stale must begin anew, as in 0.5.0.

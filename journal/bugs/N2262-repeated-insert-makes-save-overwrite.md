@@ -9,3 +9,5 @@
 **Test.** `ClientTest.aRepeatedInsertChangesNoLaterSave`, and `test_a_repeated_insert_changes_no_later_save`.
 
 **Dropped.** Remembering the session's own keys missed an insert that another session had made first.
+
+A second check found that an insert from after the read was taken in again at each repeat. It now counts once: `ClientTest.norDoesOneThatTheSessionHasTakenInBefore`.

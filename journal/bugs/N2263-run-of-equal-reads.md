@@ -9,3 +9,5 @@
 **Test.** `NoReadIsLostTest.aWrongReadStaysCitedThoughItsValueComesAgain`, and `McpCitingTest.pollingALargeRowLosesNoRead`.
 
 **Cost.** Polling leads to bundles, and counts towards a session's 32 MiB.
+
+A second check found that, in an outage, every later read of such a task waited for its bundle. A failed try is now followed by 20 s of rest. A bundle is made in the service that was read, so a write may need that service.

@@ -7,3 +7,5 @@
 **Fix.** It is also asked for a missing `email_verified`.
 
 **Test.** `WhoIsWhoTest.userInfoMaySayThatAnEmailIsUnverified`.
+
+A second check found that a provider which denies UserInfo to this client then let nobody sign on. Such a denial is now passed over.

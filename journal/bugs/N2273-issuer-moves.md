@@ -7,3 +7,5 @@
 **Fix.** The same subject with the same name is the same account.
 
 **Test.** `WhoIsWhoTest.anAccountKeepsItsNameWhenItsProviderMoves`.
+
+**Limit.** With another issuer and another name too, it is a new account: two providers may use one subject for different people.

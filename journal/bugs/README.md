@@ -602,6 +602,8 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2046: `decisions_list` drops a stale answer or bundle](N2046-listing-drops-stale-read.md)
 - [N2047: Polling a row made an MCP task stale](N2047-mcp-polling-is-stale.md)
 - [N2048: After a rejected query, writes needed its service](N2048-rejected-query-needs-its-source.md)
+- [K140: Writes went unserved when a zone was lost](K140-lost-zone.md)
+- [K150: Stalls that were each seen in a run or two](K150-stalls-on-saturated-machines.md)
 - [K141: Many of the largest actions at once stop default nodes](K141-largest-actions-stop-nodes.md)
 - [K142: A repair's heap is not wholly bounded](K142-repairs-heap-is-unbounded.md)
 - [K136: A closed account keeps its session for up to eight hours](K136-closed-account-keeps-session.md)

@@ -18,13 +18,13 @@ _LIFETIME = 23 * 3600
 class _Read(NamedTuple):
     receipt: str
     at: float
-    # The rows to read again before it may go, if it is stale.
-    rows: frozenset[Hashable]
+    # What to read again before it may go, if it is stale.
+    sources: frozenset[Hashable]
     is_bundle: bool = False
 
 
 class _Stale(NamedTuple):
-    """It goes, or is renewed, at the first read after which no row is left to read again."""
+    """It goes, or is renewed, at the first read after which nothing is left to read again."""
 
     unread: set[Hashable]
     renewed: str | None
@@ -43,10 +43,9 @@ class Citations:
         self._refused: dict[str, _Stale] = {}
         self._has_overflowed = False
 
-    def add(self, source: Hashable, receipt: str, *, is_row: bool = False) -> None:
-        """An answer may be a write's, which cannot be repeated while an earlier answer to it is refused."""
+    def add(self, source: Hashable, receipt: str) -> None:
         last = self._latest.pop(source, None)
-        self._latest[source] = _Read(receipt, time.time(), frozenset([source] if is_row else []))
+        self._latest[source] = _Read(receipt, time.time(), frozenset([source]))
         if last and last.receipt != receipt:
             self._earlier.append(last)
             self._earlier_chars += len(last.receipt)
@@ -76,13 +75,18 @@ class Citations:
             if read.receipt in stale:
                 self._mark(read, stale[read.receipt])
 
+    def cannot_repeat(self, source: Hashable) -> None:
+        """It was refused as stale, so it is a write, whose answer cannot be had again."""
+        for stale in self._refused.values():
+            stale.unread.discard(source)
+
     def accepted(self) -> None:
         """A write has been saved with all the reads."""
         self._refused.clear()
 
     def _mark(self, read: _Read, renewed: str | None) -> None:
         known = self._refused.get(read.receipt)
-        self._refused[read.receipt] = _Stale(known.unread if known else set(read.rows), renewed)
+        self._refused[read.receipt] = _Stale(known.unread if known else set(read.sources), renewed)
 
     def _all(self) -> list[_Read]:
         return self._earlier + list(self._latest.values())
@@ -106,9 +110,9 @@ class Citations:
         try:
             for members in self._bundles():
                 sent = [read.receipt for read in members]
-                rows = frozenset(row for read in members for row in read.rows)
+                sources = frozenset(each for read in members for each in read.sources)
                 try:
-                    made = [_Read(bundle(sent), time.time(), rows, True)]
+                    made = [_Read(bundle(sent), time.time(), sources, True)]
                 except Refused as refused:
                     if refused.problem != "stale-receipt":
                         raise

@@ -147,7 +147,7 @@ class Session:
         request = {"service": service, "table": table, "key": key, "select": select}
         found = self._client._read("/v1/get", request)
         fields: dict[str, Any] | None = found["fields"]
-        self._citations.add((service, table, key, select), found["receipt"], is_row=True)
+        self._citations.add((service, table, key, select), found["receipt"])
         if fields is not None:
             copies = self._copies.setdefault((service, table, key), {})
             copies.pop(select, None)
@@ -254,10 +254,11 @@ class Session:
             saved = self._client._write(f"/v1/{op}", {**request, "receipts": cited}, idempotency_key)
         except Refused as refused:
             if refused.problem == "stale-receipt":
+                self._citations.refused(cited, refused)
+                self._citations.cannot_repeat(_json.dumps(request))
                 if obstacle:
                     obstacle.idempotency_key = refused.idempotency_key
                     raise obstacle from None
-                self._citations.refused(cited, refused)
             elif refused.receipt:
                 self._citations.add(_json.dumps(request), refused.receipt)
             raise

@@ -46,6 +46,10 @@ class RowCopy:
         """
         if int(action.split("-")[1]) <= _clock_of(self._receipt) if action else not self.deleted:
             return
+        if action in self._applied:
+            return  # It was repeated under its key.
+        if action:
+            self._applied.add(action)
         new = {name: value for name, value in _snapshot(fields).items() if not self.select or name in self.select}
         self._possible = list({_json.dumps(row): row for row in (*self._possible, new)}.values())
         self._edited |= len(self._possible) > 1

@@ -88,6 +88,7 @@ class NoReadIsLostTest {
               Handler.of(Worker.endpoint("reject"), 1, (context, of) -> reject(context, of, 0))
                   .readOnly())
           .handler(Handler.of(Worker.endpoint("buy"), 1, (context, of) -> reject(context, of, 0)))
+          .handler(Handler.answering(Worker.endpoint("sell"), 1, NoReadIsLostTest::price))
           .build();
 
   private static Cluster cluster;
@@ -194,16 +195,17 @@ class NoReadIsLostTest {
     assertThat(asked()).containsExactly(misled);
   }
 
-  @Test
-  void readingAgainCountsOnlyAfterTheRefusal() throws Exception {
-    worker.read(tea);
+  @ParameterizedTest
+  @ValueSource(strings = {"row", "answer"})
+  void readingAgainCountsOnlyAfterTheRefusal(String kind) throws Exception {
+    look(kind, tea);
     revoke("spoiler-of-" + tea);
-    worker.read(tea);
+    look(kind, tea);
 
     assertRefused();
     worker.read(jam);
     assertRefused();
-    worker.read(tea);
+    look(kind, tea);
     credit();
   }
 
@@ -261,6 +263,16 @@ class NoReadIsLostTest {
 
     List<String> asked = asked();
     KnownBug.stillBreaks(() -> assertThat(asked).contains(misled));
+  }
+
+  @Test
+  void theAnswerToAWriteIsARead() throws Exception {
+    look("sell", tea);
+    String misled = credit();
+    revoke("spoiler-of-" + tea);
+
+    assertThat(asked()).containsExactly(misled);
+    assertRefused();
   }
 
   private void look(String kind, String item) throws Exception {

@@ -102,7 +102,7 @@ interface Worker extends AutoCloseable {
       JsonNode result =
           tool(
               "shop-call-" + handler,
-              handler.matches("credit|buy")
+              handler.matches("credit|buy|sell")
                   ? Map.of("input", input, "idempotencyKey", UUID.randomUUID())
                   : Map.of("input", input));
       return result.has("type")

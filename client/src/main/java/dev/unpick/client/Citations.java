@@ -42,23 +42,15 @@ final class Citations {
   private long earlierChars;
   private boolean hasOverflowed;
 
-  /** It goes, or is renewed, at the first read after which no row is left to read again. */
+  /** It goes, or is renewed, at the first read after which nothing is left to read again. */
   private record Stale(Set<Object> unread, @Nullable String renewed) {}
 
   Citations(InstantSource clock) {
     this.clock = clock;
   }
 
-  void addRow(Object source, String receipt) {
-    add(source, new Cited(receipt, Set.of(source), clock.instant(), false));
-  }
-
-  /** It may be a write's, which cannot be repeated while an earlier answer to it is refused. */
-  void addAnswer(Object source, String receipt) {
-    add(source, new Cited(receipt, Set.of(), clock.instant(), false));
-  }
-
-  private void add(Object source, Cited read) {
+  void add(Object source, String receipt) {
+    var read = new Cited(receipt, Set.of(source), clock.instant(), false);
     Cited last = latest.remove(source);
     latest.put(source, read);
     if (last != null) {
@@ -76,7 +68,7 @@ final class Citations {
   private boolean release(Cited read, Stale stale) {
     boolean goes = stale.unread.isEmpty() && drop(read);
     if (goes && stale.renewed != null) {
-      keep(new Cited(stale.renewed, read.rows, read.at, true));
+      keep(new Cited(stale.renewed, read.sources, read.at, true));
     }
     return goes;
   }
@@ -96,6 +88,11 @@ final class Citations {
         .forEach(read -> mark(read, stale.get(read.text())));
   }
 
+  /** It was refused as stale, so it is a write, whose answer cannot be had again. */
+  void cannotRepeat(Object source) {
+    refused.values().forEach(stale -> stale.unread.remove(source));
+  }
+
   /** A write has been saved with all the reads. */
   void accepted() {
     refused.clear();
@@ -103,7 +100,8 @@ final class Citations {
 
   private void mark(Cited read, @Nullable String renewed) {
     Stale known = refused.get(read);
-    refused.put(read, new Stale(known == null ? new HashSet<>(read.rows) : known.unread, renewed));
+    refused.put(
+        read, new Stale(known == null ? new HashSet<>(read.sources) : known.unread, renewed));
   }
 
   /** Takes apart the bundles that will get no receipt, because of such a member. */

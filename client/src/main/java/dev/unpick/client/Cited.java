@@ -16,8 +16,8 @@ final class Cited {
 
   final Instant at;
 
-  /** The rows to read again before it may go, if it is stale. */
-  final Set<Object> rows;
+  /** What to read again before it may go, if it is stale. */
+  final Set<Object> sources;
 
   final int chars;
   final boolean isBundle;
@@ -27,9 +27,9 @@ final class Cited {
 
   private @Nullable CompletableFuture<String> receipt;
 
-  Cited(String receipt, Set<Object> rows, Instant at, boolean isBundle) {
+  Cited(String receipt, Set<Object> sources, Instant at, boolean isBundle) {
     this.receipt = CompletableFuture.completedFuture(receipt);
-    this.rows = rows;
+    this.sources = sources;
     this.at = at;
     chars = receipt.length();
     this.isBundle = isBundle;
@@ -39,7 +39,7 @@ final class Cited {
   Cited(List<Cited> members, Instant at) {
     this.members = members;
     this.at = at;
-    rows = members.stream().flatMap(it -> it.rows.stream()).collect(Collectors.toSet());
+    sources = members.stream().flatMap(it -> it.sources.stream()).collect(Collectors.toSet());
     chars = BUNDLES_CHARS;
     isBundle = true;
   }

@@ -95,8 +95,9 @@ final class RowCopy {
   void inserted(Request.Edit insert, @Nullable ActionId action) {
     if (action == null
         ? !deleted
-        : action.position().clock()
-            <= Receipt.fromBytes(Base64.getUrlDecoder().decode(receipt)).clock()) {
+        : !applied.add(action)
+            || action.position().clock()
+                <= Receipt.fromBytes(Base64.getUrlDecoder().decode(receipt)).clock()) {
       return;
     }
     ObjectNode row = fieldsOf(insert);

@@ -75,6 +75,8 @@ public final class Session {
                 if (saved.receipt() == null) {
                   accepted(); // It was no query, so its reads were checked.
                 }
+              } else if (is(failure, Problem.STALE_RECEIPT)) {
+                cannotRepeat(request);
               } else if (cause(failure) instanceof RefusedException it) {
                 remember(request, it.refusal().receipt());
               }
@@ -151,6 +153,10 @@ public final class Session {
     citations.refused(write.receipts(), stale.refusal().stale());
   }
 
+  private synchronized void cannotRepeat(Request.Write request) {
+    citations.cannotRepeat(List.of(request.service(), request.change()));
+  }
+
   private synchronized void accepted() {
     citations.accepted();
   }
@@ -163,7 +169,7 @@ public final class Session {
   }
 
   private synchronized void remember(Request.Get request, Found found) {
-    citations.addRow(request, found.receipt());
+    citations.add(request, found.receipt());
     if (found.fields() != null) {
       var copy = new RowCopy(request, found.fields(), found.receipt());
       underway.stream().filter(it -> copy.isOf(it.service(), it.edit())).forEach(copy::overlap);
@@ -174,7 +180,7 @@ public final class Session {
 
   private synchronized void remember(Request.Write request, @Nullable String receipt) {
     if (receipt != null) {
-      citations.addAnswer(List.of(request.service(), request.change()), receipt);
+      citations.add(List.of(request.service(), request.change()), receipt);
     }
   }
 

@@ -49,7 +49,7 @@ class CitationsTest {
   void everyReadIsCitedWithinTheLimit(int rows, int reads, int readsForEachWrite) {
     List<String> cited = List.of();
     for (int read = 1; read <= reads; read++) {
-      citations.addRow(read % rows, "read " + read);
+      citations.add(read % rows, "read " + read);
       if (read % readsForEachWrite == 0 || read == reads) {
         cited = write();
         assertThat(cited.size()).isLessThanOrEqualTo(Limits.RECEIPTS);
@@ -62,7 +62,7 @@ class CitationsTest {
   @Test
   void aBundleThatFailedIsAskedForAgain() {
     for (int read = 0; read < 300; read++) {
-      citations.addRow("row", "read " + read);
+      citations.add("row", "read " + read);
     }
     assertThat(
             Cited.receipts(citations.forWrite(0), _ -> failedFuture(new IllegalStateException())))
@@ -74,24 +74,24 @@ class CitationsTest {
   @Test
   void largeReadsAreBundled_andTooManyForMemoryStopTheNextWrite() {
     String large = "r".repeat(3 << 20);
-    citations.addRow("row", large + 1);
-    citations.addRow("row", large + 2);
+    citations.add("row", large + 1);
+    citations.add("row", large + 2);
     assertThat(write()).startsWith("bundle 0").hasSize(2);
 
     for (int read = 3; read < 15; read++) {
-      citations.addRow("row", large);
+      citations.add("row", large);
     }
     assertThatThrownBy(this::write).hasMessageContaining("Begin a new one");
   }
 
   @Test
   void aRefusalForOneReadDropsNoSoundValueOfAnother() {
-    citations.addRow("tea", "stale tea");
-    citations.addRow("jam", "sound jam");
+    citations.add("tea", "stale tea");
+    citations.add("jam", "sound jam");
     citations.refused(write(), List.of(new Reply.Stale(0, null)));
 
-    citations.addRow("tea", "new tea");
-    citations.addRow("jam", "new jam");
+    citations.add("tea", "new tea");
+    citations.add("jam", "new jam");
 
     assertThat(write()).containsExactlyInAnyOrder("sound jam", "new tea", "new jam");
   }
@@ -99,7 +99,7 @@ class CitationsTest {
   @Test
   void aBundleThatIsRefusedLosesOnlyItsStaleRead_andOneThatGoesStaleIsRenewed() {
     for (int read = 0; read < 300; read++) {
-      citations.addRow("row", "read " + read);
+      citations.add("row", "read " + read);
     }
     var _ =
         Cited.receipts(
@@ -108,13 +108,25 @@ class CitationsTest {
               citations.refused(sent, List.of(new Reply.Stale(sent.indexOf("read 7"), null)));
               return failedFuture(new IllegalStateException());
             });
-    citations.addRow("row", "new read");
+    citations.add("row", "new read");
     List<String> cited = write();
     assertThat(reads(cited)).hasSize(300).doesNotContain("read 7");
 
     citations.refused(cited, List.of(new Reply.Stale(cited.indexOf("bundle 0"), "renewed")));
-    citations.addRow("row", "newer read");
+    citations.add("row", "newer read");
     assertThat(write()).contains("renewed").doesNotContain("bundle 0");
+  }
+
+  @Test
+  void anEarlierAnswerToAWriteGoesOnceThatWriteHasBeenRefused() {
+    citations.add("tick", "stale");
+    citations.add("tick", "sound");
+    citations.refused(write(), List.of(new Reply.Stale(0, null)));
+    citations.cannotRepeat("tick");
+    assertThat(write()).contains("stale");
+
+    citations.add("row", "read");
+    assertThat(write()).containsExactly("sound", "read");
   }
 
   @Test
@@ -122,7 +134,7 @@ class CitationsTest {
     List<String> cited = List.of();
     for (int hour = 0; hour < 7 * 24; hour++) {
       now = now.plus(Duration.ofHours(1));
-      citations.addRow("row", "read " + hour);
+      citations.add("row", "read " + hour);
       cited = write();
       assertThat(cited).doesNotContain("read " + (hour - 23));
     }
@@ -131,12 +143,12 @@ class CitationsTest {
 
   @Test
   void anEarlierReadThatHasExpiredStopsWritesUntilItsRowIsReadAgain() {
-    citations.addRow("row", "yesterday");
+    citations.add("row", "yesterday");
     now = now.plus(Duration.ofDays(1));
-    citations.addRow("row", "today");
+    citations.add("row", "today");
     assertThatThrownBy(this::write).hasMessageContaining("too old to cite");
 
-    citations.addRow("row", "again");
+    citations.add("row", "again");
     assertThat(write()).containsExactly("today", "again");
   }
 }

@@ -313,6 +313,23 @@ class ClientTest {
     assertThat(priceAfterRepeating(client.session(staff), session, "anothers")).isEqualTo(30);
   }
 
+  @Test
+  void norDoesOneThatTheSessionHasTakenInBefore() {
+    Session session = client.session(staff);
+    await(client.write(staff, Request.insert("shop", "items", "anew2", json("{'price':10}"))));
+    await(session.get(Request.get("shop", "items", "anew2")));
+    await(session.write(Request.delete("shop", "items", "anew2")));
+    Request.Write insert =
+        Request.insert("shop", "items", "anew2", json("{'price':20}")).keyed("anew2");
+    await(session.write(insert));
+    await(session.write(Request.save("shop", "items", "anew2", json("{'price':25}"))));
+    await(session.write(insert));
+    await(client.write(staff, Request.set("shop", "items", "anew2", json("{'price':30}"))));
+    await(session.write(Request.save("shop", "items", "anew2", json("{'price':25,'note':'x'}"))));
+
+    assertThat(read("shop", "items", "anew2").path("price").asInt()).isEqualTo(30);
+  }
+
   private static int priceAfterRepeating(Session first, Session session, String key) {
     Request.Write insert = Request.insert("shop", "items", key, json("{'price':10}")).keyed(key);
     await(first.write(insert));

@@ -111,9 +111,16 @@ class BoundedMessagesTest {
     test.plan("idle");
 
     test.revoke("bot");
-    for (int second = 0; second < 8; second++) {
+    for (int second = 0; second < 30; second++) {
       test.advance(Duration.ofSeconds(1));
     }
+
+    LongSummaryStatistics ends =
+        test.repairs().stream()
+            .filter(it -> it.id() > 2)
+            .mapToLong(it -> it.doneMicros())
+            .summaryStatistics();
+    assertThat(ends.getMax() - ends.getMin()).isLessThan(5_000_000);
 
     assertThat(test.repairs())
         .map(repair -> repair.rulings().stream().mapToLong(Ruling::verdicts).sum())

@@ -68,7 +68,8 @@ final class Scheduler {
   private boolean isPlansTurn() {
     Repair next = repairStore.applying();
     CoordinatorState state = repairStore.coordinatorState();
-    boolean isNextPage = isFollowUp(next) && isFollowUp(repairStore.find(state.lastDone));
+    boolean isNextPage =
+        next != null && isFollowUp(next) && isFollowUp(repairStore.find(next.id - 1));
     return (next == null || next.phase() == Phase.QUEUED)
         && plansTurn.get().precedes(state.lastOrder + 1 - (isNextPage ? PAGES_PER_TURN : 0));
   }

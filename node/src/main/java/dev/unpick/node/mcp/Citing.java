@@ -36,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -57,6 +58,7 @@ final class Citing {
       TimeUnit.MICROSECONDS.convert(Limits.RECEIPT_LIFETIME.minusHours(1));
 
   private static final int MOST_NAMED = 20;
+  private static final int REST_SECONDS = 20;
 
   private final Catalog catalog;
   private final Groups groups;
@@ -133,8 +135,9 @@ final class Citing {
     if (!crowded.add(task)) {
       return;
     }
+    boolean hasRoom = false;
     try {
-      var _ =
+      hasRoom =
           memory.using(
               identity.principal(),
               () -> readSets.list(task),
@@ -142,7 +145,12 @@ final class Citing {
     } catch (RefusedException _) {
       // Its read is noted all the same.
     } finally {
-      crowded.remove(task);
+      if (hasRoom) {
+        crowded.remove(task);
+      } else { // In an outage, each try would keep a read waiting.
+        CompletableFuture.delayedExecutor(REST_SECONDS, TimeUnit.SECONDS)
+            .execute(() -> crowded.remove(task));
+      }
     }
   }
 

@@ -46,10 +46,15 @@ final class ClaimMapping {
                     Stream.ofNullable(group.principalClaim()),
                     requireNonNullElse(group.labelClaims(), List.<String>of()).stream()))
         .orElseGet(() -> Stream.of(groupsClaim))
-        .anyMatch(
-            name ->
-                claim(claims, name).isMissingNode()
-                    || (name.matches("/?email") && !claims.has("email_verified")));
+        .anyMatch(name -> claim(claims, name).isMissingNode());
+  }
+
+  boolean lacksVerification(JsonNode claims) {
+    return !claims.has("email_verified")
+        && groupOf(claims)
+            .map(OidcConfig.Group::principalClaim)
+            .filter(name -> name.matches("/?email"))
+            .isPresent();
   }
 
   private Optional<OidcConfig.Group> groupOf(JsonNode claims) {

@@ -120,11 +120,19 @@ final class OidcTokens implements ExternalTokens {
           Problem.UNAUTHENTICATED, "The provider's ID token has expired, or has no sub");
     }
     ObjectNode claims = opened.json();
-    if (mapping.needsMoreThan(claims)) {
-      userInfo
-          .get()
-          .filter(more -> subject.equals(more.path("sub").asText()))
-          .ifPresent(more -> more.forEachEntry(claims::putIfAbsent));
+    boolean needsMore = mapping.needsMoreThan(claims);
+    try {
+      if (needsMore || mapping.lacksVerification(claims)) {
+        userInfo
+            .get()
+            .filter(more -> subject.equals(more.path("sub").asText()))
+            .ifPresent(more -> more.forEachEntry(claims::putIfAbsent));
+      }
+    } catch (RefusedException e) {
+      // A provider that gives this client no UserInfo has not marked the email as unverified.
+      if (needsMore || e.problem().retryable()) {
+        throw e;
+      }
     }
     return new OidcClient.SignedOn(
         mapping.identify(claims, opened.expires()), Identity.nameFor(subject));
