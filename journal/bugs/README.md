@@ -726,3 +726,6 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2123: Nodes with new disks never learnt of a joined node that had the data](N2123-new-disks-miss-a-joined-node.md)
 - [N2124: A refused deployment let a halted one go on](N2124-refused-proposal-restarts-a-rollout.md)
 - [N2125: An edit to one key of a connector or a jar took back a deployed change to another](N2125-edit-takes-back-another-key.md)
+- [K314, K186: No check asked whether a relapse is one](K314-relapses-were-not-checked.md)
+- [K181: Two record checks were never judged to their end](K181-take-back-waited.md)
+- [N2234: The follow-up for code that had come back had no limit](N2234-retry-has-no-limit.md)

@@ -3,6 +3,8 @@ package dev.unpick.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.unpick.model.Catalog;
+import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Doubt;
 import dev.unpick.sdk.Context;
 import dev.unpick.sdk.EffectKind;
@@ -12,6 +14,7 @@ import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Mail;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -103,6 +106,22 @@ final class TestClusterTest {
     assertThat(unpick.decisions())
         .extracting(decision -> decision.doubt().cause())
         .containsExactly(Doubt.Cause.HANDLER_MISSING);
+  }
+
+  @Test
+  void itsRepairPaysForTheFollowUpOnceThatCodeIsBack() {
+    TestCluster unpick = afterABadPrice();
+    Catalog first = unpick.cluster().catalog();
+    unpick.cluster().loseCode(first);
+    unpick.deploy(shop(Handler.of(place, 2, this::place)));
+    RepairView repair = unpick.revoke("pricer");
+
+    unpick.cluster().deploy(first);
+    unpick.cluster().groups().forEach(Group::restart);
+    unpick.cluster().timeline().runFor(Duration.ofSeconds(20));
+
+    assertThat(unpick.decisions()).isEmpty();
+    assertThat(unpick.show(repair).followUps()).hasSize(1);
   }
 
   @Test

@@ -78,12 +78,9 @@ final class Board {
   }
 
   private static boolean waitsAgain(RepairView earlier, RepairView later) {
-    RepairView.Total needed = later.needed();
-    return needed != null
+    return later.needed() != null
         && later.state() == RepairView.State.NEEDS_APPROVAL
-        && (earlier.needed() != null
-            || !needed.past(later.moneyLimit()).isEmpty()
-            || (later.outsideLimit() != null && needed.outside() > later.outsideLimit()));
+        && (earlier.needed() != null || later.hasCausedTooMuch());
   }
 
   /** The longest that any repair was seen to take, until its last compensation was answered. */

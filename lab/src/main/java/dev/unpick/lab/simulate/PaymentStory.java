@@ -287,9 +287,12 @@ final class PaymentStory {
 
   private boolean publishes(String operator, Reading reading, String bot) {
     RepairView plan = reading.repair();
-    sales
-        .changesIfTurned(bot)
-        .forEach((sale, to) -> moves.expect(sale, new Move(to, plan.id(), true)));
+    Map<Integer, Optional<Payment>> changes = sales.changesIfTurned(bot);
+    changes.forEach((sale, to) -> moves.expect(sale, new Move(to, plan.id(), true)));
+    // What it no longer changes leaves as it ends.
+    holds.unsent.computeIfPresent(
+        plan.id(),
+        (_, held) -> held.stream().filter(it -> changes.containsKey(it.sale())).toList());
     compensations.clear();
     approve(operator, reading, plan.id());
     until(

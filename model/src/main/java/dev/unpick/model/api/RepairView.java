@@ -78,6 +78,13 @@ public record RepairView(
     return Sum.byName(shares.stream().map(share -> share.tally().money()));
   }
 
+  /** Whether it has ended, and has since caused more than its limits allow. */
+  public boolean hasCausedTooMuch() {
+    return needed != null
+        && ((outsideLimit != null && needed.outside > outsideLimit)
+            || !needed.past(moneyLimit).isEmpty());
+  }
+
   /** What an approval has to allow. */
   public Total total() {
     return needed == null ? Total.of(partitions) : needed;
