@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -292,7 +293,9 @@ public final class LocalRollout {
   /** Only once, since an edit of the machine's files that comes afterwards is the later change. */
   private void save(Rollout wanted) throws IOException {
     if (saved != wanted.serial()) {
-      pastPieces.addAll(AcceptedRollout.piecesOf(own).values());
+      Map<String, Long> deployed = AcceptedRollout.piecesOf(unpack(wanted));
+      pastPieces.addAll(AcceptedRollout.withGaps(AcceptedRollout.piecesOf(own), deployed).values());
+      pastPieces.addAll(deployed.values());
       new AcceptedRollout(
               wanted, AcceptedRollout.contentsOf(own), pastPieces, missed == wanted.serial())
           .save(self.data());
