@@ -174,6 +174,6 @@ Of 2,000 seeds from 79704965270, these failed.
 
 | Seed | Check | It says |
 |---|---|---|
-| 79704965719, 79704966268 | `EffectsOutliveDeployments` | A result stands for what was voided |
+| 79704965719, 79704966268 | `EffectsOutliveDeployments` | A result stands for what was voided. [Mended](bugs/N2220-result-keeps-voided-booking.md) |
 | 79704966629 | `CellsSwitchWhole` | [The simulator judged two repairs in the wrong order](bugs/N2200-repairs-judged-out-of-order.md) |
 | 79704966319 | `OutagesHoldUpLittle` | [A waiting replay held what it had only read](bugs/N2201-waiting-replay-holds-its-reads.md) |
