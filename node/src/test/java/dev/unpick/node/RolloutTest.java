@@ -416,6 +416,21 @@ class RolloutTest {
   }
 
   @Test
+  void norDoesItRunFromTheNodesCopyOfTheJars() throws Exception {
+    String jars = "jars: [{path: classes, settings: {fee: '0'}}]";
+    String layout = "replicas: 1\nservices: [{name: shop}, {name: sales, rolledBack: true}]";
+    try (var shop = new ShopCluster(folder, 1, jars, layout).startFromJars()) {
+      String row = "{'service':'sales','table':'quotes','key':'k','fields':{}}".replace('\'', '"');
+
+      var answer =
+          shop.send(
+              shop.token("ann", Role.STAFF), "POST", "/v1/insert", row, "Idempotency-Key", "k");
+
+      assertThat(answer.statusCode()).as(answer.body()).isEqualTo(404);
+    }
+  }
+
+  @Test
   void filesThatReplacedOthersAfterADeploymentWin_thoughTheNodeHadNotHeardOfIt() throws Exception {
     try (var shop = new ShopCluster(folder, 1, "jars: [{path: classes, settings: {fee: '0'}}]")) {
       NodeSpec node = shop.cluster.nodeOrThrow("n1");
