@@ -730,3 +730,5 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2127: A stale file could bring back an earlier deployment, or drop an added setting](N2127-stale-files-again.md)
 - [N2128: A deployment that a node had missed replaces later files](N2128-missed-deployment-beats-later-files.md)
 - [N2129: A backup joined two histories of a group that was put back from copies](N2129-backup-joins-two-histories.md)
+- [K176: A node once hung at its first start](K176-node-hung-at-its-first-start.md)
+- [K188: `PlantedFaultTest` takes ports that it has not reserved](K188-test-takes-an-unreserved-port.md)
