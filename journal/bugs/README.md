@@ -737,3 +737,4 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2129: A backup joined two histories of a group that was put back from copies](N2129-backup-joins-two-histories.md)
 - [K176: A node once hung at its first start](K176-node-hung-at-its-first-start.md)
 - [K188: `PlantedFaultTest` takes ports that it has not reserved](K188-test-takes-an-unreserved-port.md)
+- [N2235: Six more ways past what an operator had seen](N2235-approvals-at-their-edges.md)

@@ -293,4 +293,17 @@ final class CorrectOnceTest {
     assertThat(unpick.questions()).anyMatch(it -> it.kind() == Question.Kind.LAPSED);
     assertThat(shop.operator.backlogs().partitions()).allMatch(it -> it.heldEffects() == 0);
   }
+
+  @Test
+  void theReleaseOfAnEarlierRepairFreesNoOtherSum() {
+    unpick.as("temp").call(shop.credit, new Refunds.Amount("ann", 7));
+    shop.overpay("ann");
+    unpick.revoke("bot");
+    unpick.apply(unpick.plan("temp"));
+
+    shop.operator.release(1, new ReleaseOrder("urgent", null, null));
+    unpick.settle();
+
+    assertThat(shop.payments("ann")).containsExactly(20_007L);
+  }
 }

@@ -379,4 +379,38 @@ final class WhatApproversSawTest {
     assertThat(unpick.await(plan, PLANNED).orders().getLast().reason()).contains("has changed it");
     assertThat(unpick.show(plan).outsideLimit()).isEqualTo(6);
   }
+
+  @Test
+  void theDefaultsOfAnEarlyApprovalAreTheLowerLimits() {
+    RepairView plan = unpick.await(unpick.startRevoking("bot"), PLANNED);
+
+    assertThat(shop.apply("bob", plan, 1000L, euros(50_000)).outsideLimit()).isEqualTo(21);
+  }
+
+  @Test
+  void aStopTakesItsAuthorsApprovalBack_andIsNotLiftedUnseen() {
+    RepairView plan = shop.apply("ann", unpick.plan("bot"), 1L, null);
+    shop.buy("cy", "tea", "charge");
+    RepairView read = shop.apply("ann", shop.apply("bob", unpick.show(plan), null, null), 9L, null);
+    stop("ann", plan);
+
+    assertThatThrownBy(() -> shop.apply("bob", read, 9L, null)).hasMessageContaining("has stopped");
+    assertThat(shop.apply("bob", unpick.show(plan), 9L, null).state()).isEqualTo(NEEDS_APPROVAL);
+  }
+
+  @Test
+  void aPlanThatWasReadInAnOutageMayNotGrowUnseen() {
+    Group away = unpick.cluster().partitionOf("customs", "any");
+    away.stop(0);
+    var all = List.of(new Ruling.Revoke("bot", 0, Long.MAX_VALUE));
+    RepairView plan = unpick.order(new Control.Revoke(unpick.author(), all, false));
+    shop.runFor(10);
+    RepairView read = unpick.show(plan);
+    away.start();
+    unpick.revoke("clerk");
+    unpick.await(plan, PLANNED);
+
+    assertThatThrownBy(() -> shop.apply("ann", read, null, null))
+        .hasMessageContaining("Read it again");
+  }
 }

@@ -25,10 +25,13 @@ record ShownPlans(Path folder, Tokens.Claimant reader) {
 
   void remember(RepairView repair) throws IOException {
     switch (repair.state()) {
-      case DONE, DISCARDED, STOPPING, STOPPED -> Files.deleteIfExists(folder.resolve(name(repair)));
-      case WAITING, DRAFTING, PLANNED, APPLYING, NEEDS_APPROVAL -> {
+      case DISCARDED, STOPPING, STOPPED -> Files.deleteIfExists(folder.resolve(name(repair)));
+      case WAITING, DRAFTING, PLANNED, APPLYING, NEEDS_APPROVAL, DONE -> {
         // While it is drafted anew, the last whole draft is still what its reader knows.
         RepairView.Draft draft = repair.draft() != null ? repair.draft() : draftSeen(repair);
+        if (repair.state() == RepairView.State.DONE) {
+          draft = RepairView.Draft.of(repair.total()); // It may yet need approval for more.
+        }
         var shown = new Shown(repair.orders().size(), repair.amendedActions(), draft);
         StateFolder.write(folder, name(repair), Json.write(shown));
       }

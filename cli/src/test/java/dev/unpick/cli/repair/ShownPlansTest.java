@@ -13,9 +13,13 @@ import org.junit.jupiter.api.io.TempDir;
 
 class ShownPlansTest {
   private static RepairView annsPlan(int amendments) {
+    return annsRepair(RepairView.State.DRAFTING, amendments);
+  }
+
+  private static RepairView annsRepair(RepairView.State state, int amendments) {
     return new RepairView(
         1,
-        RepairView.State.DRAFTING,
+        state,
         List.of(new Ruling.Amend(amendments)),
         List.of(new RepairView.Order("amend", "ann", "a file", 1)),
         0,
@@ -52,5 +56,15 @@ class ShownPlansTest {
     assertThat(bob.ordersSeen(annsPlan(1))).isEqualTo(1);
     assertThat(bob.ordersSeen(annsPlan(20))).isZero();
     assertThat(ann.ordersSeen(annsPlan(20))).isEqualTo(1);
+  }
+
+  @Test
+  void theTotalOfARepairThatWasShownAsDoneIsRemembered(@TempDir Path folder) throws IOException {
+    var ann = new ShownPlans(folder, new Tokens.Claimant(List.of("test"), "ann"));
+    RepairView done = annsRepair(RepairView.State.DONE, 1);
+    ann.remember(done);
+
+    assertThat(ann.draftSeen(annsRepair(RepairView.State.NEEDS_APPROVAL, 1)))
+        .isEqualTo(RepairView.Draft.of(done.total()));
   }
 }

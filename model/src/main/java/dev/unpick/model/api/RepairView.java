@@ -261,6 +261,11 @@ public record RepairView(
       return after != seen.after && exceeds(seen);
     }
 
+    /** For one that an outage keeps from being whole. */
+    public Draft onlyCounts() {
+      return new Draft(after, undone, reExecuted, awaitingDecision, outside, money, null);
+    }
+
     /** In any count or sum. */
     public boolean exceeds(Draft other) {
       return undone > other.undone
