@@ -69,9 +69,13 @@ final class LostOrders {
         repair.mayHaveRunBefore = true;
         repairStore.save(repair);
       }
-      if (repair.id <= Math.min(common.lastRepair(), footing.obeyed().mark())
-          && !theirs.openRepairs().contains(repair.id)) {
+      if (repair.id > footing.obeyed().mark() || theirs.openRepairs().contains(repair.id)) {
+        continue;
+      }
+      if (repair.id <= common.lastRepair()) {
         noteEnd(repair, common);
+      } else if (repair.phase() == Phase.PLAN) {
+        noted.add(repair.id); // It has ended there, or another with its number has.
       }
     }
     for (Repair repair : repairStore.open()) {
@@ -126,6 +130,7 @@ final class LostOrders {
       repairStore.discard(repair);
     } else {
       repair.attempt = null;
+      repair.outsideLimit = 0L;
       repair.doneMicros = now;
       repairStore.move(repair, Phase.DONE);
     }
@@ -208,6 +213,7 @@ final class LostOrders {
       repair.createdMicros = now;
       repair.record("lost", AUTHOR, now);
       repair.kind = Repair.Kind.LOST;
+      repair.outsideLimit = 0L; // Whatever it has yet to send needs a new approval.
       boolean withheld = report.withheld().contains(repair.id);
       boolean ended =
           withheld
