@@ -5,6 +5,7 @@ import dev.unpick.core.recovery.LaterOrders;
 import dev.unpick.core.revocation.PrincipalState;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.history.Ruling;
+import dev.unpick.model.view.RestoreStatus;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -22,6 +23,27 @@ final class RestoredOrders {
           "");
 
   private RestoredOrders() {}
+
+  /**
+   * Plans that only partitions had, since the coordinator's backup ended sooner. Their ranges are
+   * lost.
+   */
+  static List<RestoreStatus.LaterRevocation> unrecorded(RepairStore repairStore) {
+    var found = new ArrayList<RestoreStatus.LaterRevocation>();
+    for (String name : repairStore.revocations().blocked()) {
+      PrincipalState state = repairStore.stateOf(name);
+      Repair plan = repairStore.find(state.blockedBy());
+      if (plan != null
+          && plan.kind == Repair.Kind.LOST
+          && plan.phase() == Phase.DISCARDED
+          && state.blockedMicros() < plan.createdMicros
+          && !plan.blockedSince.containsKey(name)) {
+        found.add(
+            new RestoreStatus.LaterRevocation(name, false, state.blockedMicros(), null, null, 0));
+      }
+    }
+    return found;
+  }
 
   static void takeOver(LastRestore restore, RepairStore repairStore, long now) {
     LaterOrders lost = restore.takeLaterOrders();

@@ -21,11 +21,13 @@ import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.NodeSpec;
 import dev.unpick.node.replica.Groups;
 import dev.unpick.node.replica.PeriodicTasks;
+import dev.unpick.replication.disk.Durable;
 import dev.unpick.replication.link.Lane;
 import dev.unpick.storage.error.StoreException;
 import dev.unpick.storage.file.Folders;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -39,6 +41,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -57,6 +60,9 @@ public final class BackupAgent implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofSeconds(2);
   private static final Duration START_PATIENCE = Duration.ofSeconds(10);
   private static final long TROUBLING_LAG_SECONDS = 60;
+
+  /** The coordinator may have been started empty while this node was down, so it is asked first. */
+  private static final int ROUNDS_OF_PATIENCE = 4;
 
   /** Many groups have small stores, whose uploads mostly wait. */
   private static final int REPLICAS_PER_UPLOAD = 32;
@@ -87,6 +93,8 @@ public final class BackupAgent implements AutoCloseable {
   private volatile @Nullable LagMeter meter;
   private volatile @Nullable RestoreStatus restore;
   private volatile Shipper.Brief brief = Shipper.Brief.NONE;
+  private long savedOrigin;
+  private int roundsUntold;
   private long pruneAtNanos = System.nanoTime();
 
   /** It closes the backup, which is null if the cluster file has none. */
@@ -109,12 +117,14 @@ public final class BackupAgent implements AutoCloseable {
 
   /** By group. No write waits for the backup, so there are none if it does not answer soon. */
   public static CompletableFuture<Map<Integer, CommitTime>> lastCommits(
-      @Nullable Backup backup, String incarnation) {
+      @Nullable Backup backup, String incarnation, NodeSpec self) {
     if (backup == null) {
       return CompletableFuture.completedFuture(Map.of());
     }
+    boolean hasUploaded = Files.exists(scratchOf(self));
     return CompletableFuture.supplyAsync(
-            () -> backup.incarnation(incarnation).lastCommits(), Thread::startVirtualThread)
+            () -> awaitCommits(backup.incarnation(incarnation), hasUploaded),
+            Thread::startVirtualThread)
         .orTimeout(START_PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
         .exceptionally(
             error -> {
@@ -122,6 +132,27 @@ public final class BackupAgent implements AutoCloseable {
                   "This node's data could not be compared with the backup: {}", error.toString());
               return Map.of();
             });
+  }
+
+  /** A share that is yet to be mounted looks missing or empty. */
+  private static Map<Integer, CommitTime> awaitCommits(Incarnation own, boolean hasUploaded) {
+    for (long tries = hasUploaded ? START_PATIENCE.toSeconds() : 0; tries > 0; tries--) {
+      try {
+        Map<Integer, CommitTime> commits = own.lastCommits();
+        if (!commits.isEmpty()) {
+          return commits;
+        }
+      } catch (BackupException e) {
+        LOG.debug("The backup does not answer yet", e);
+      }
+      LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));
+    }
+    return own.lastCommits();
+  }
+
+  /** It exists once the node has run with a backup. */
+  private static Path scratchOf(NodeSpec node) {
+    return node.data().resolve("uploading");
   }
 
   private static ThreadFactory threads(String name) {
@@ -139,7 +170,7 @@ public final class BackupAgent implements AutoCloseable {
       return;
     }
     Incarnation own = backup.incarnation(incarnation);
-    Path scratch = self.data().resolve("uploading");
+    Path scratch = scratchOf(self);
     Folders.delete(scratch);
     var shipper =
         new Shipper(backup, incarnation, self.name(), Folders.createPrivate(scratch), bases);
@@ -173,8 +204,8 @@ public final class BackupAgent implements AutoCloseable {
     failure = problem;
   }
 
-  /** The last one holds while the coordinator is away. */
-  private Shipper.Brief askForBrief() {
+  /** The last one holds while the coordinator is away, also after a restart. */
+  private Shipper.Brief askForBrief() throws IOException {
     Optional<LedGroup> own = coordinator();
     String leader = groups.leader(Catalog.COORDINATOR);
     if (own.isPresent()) {
@@ -185,6 +216,15 @@ public final class BackupAgent implements AutoCloseable {
               running == null ? 0 : running.audit.basesNeededFrom());
     } else if (leader != null && groups.hearsLeader(Catalog.COORDINATOR)) {
       brief = requireNonNullElse(ask(leader).join().brief(), brief);
+    }
+    Path file = self.data().resolve("backup-origin");
+    if (brief.origin() != savedOrigin) {
+      savedOrigin = brief.origin(); // A full disk fails only one round.
+      Durable.replace(file, Long.toString(savedOrigin).getBytes(UTF_8));
+    } else if (brief.origin() == 0 && ++roundsUntold > ROUNDS_OF_PATIENCE && Files.exists(file)) {
+      String saved = new String(Files.readAllBytes(file), UTF_8);
+      savedOrigin = saved.matches("\\d{1,18}") ? Long.parseLong(saved) : 0;
+      brief = new Shipper.Brief(savedOrigin, 0);
     }
     return brief;
   }
