@@ -96,11 +96,26 @@ public final class Backup implements AutoCloseable {
     Window last = Collections.max(all.values(), Comparator.comparingLong(Window::latestMicros));
     long since = Math.max(last.earliestMicros(), last.latestMicros() - TimeUnit.DAYS.toMicros(1));
     Incarnation newest = incarnation(all.lastKey());
+    if (incarnation == null) {
+      requireNoneAfter(newest);
+    }
     all.headMap(newest.name())
         .values()
         .removeIf(it -> it.latestMicros() < Math.min(since, newest.restoredMicros()));
     Incarnation source = sole(all);
     return plan(source, source.span().orElseThrow().latestMicros());
+  }
+
+  private void requireNoneAfter(Incarnation whole) {
+    for (Incarnation later : incarnations().toList()) {
+      if (later.restoredMicros() > whole.restoredMicros()
+          && later.latest().isEmpty()
+          && !later.heads().isEmpty()) {
+        throw new BackupException(
+            "%s ran later, but some of its groups were never backed up. To go back to before it, add --incarnation %s"
+                .formatted(later.name(), whole.name()));
+      }
+    }
   }
 
   /** The same for a time that the nodes' clocks showed. */

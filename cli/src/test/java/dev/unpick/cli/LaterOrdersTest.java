@@ -121,6 +121,23 @@ class LaterOrdersTest {
   }
 
   @Test
+  void aNodeThatRestartsWhileTheCoordinatorIsDownGoesOnUploading() throws Exception {
+    try (var _ = start("n1");
+        var _ = start("n2")) {
+      backedUp();
+    }
+    Instant stopped = Instant.now().plusSeconds(1);
+
+    try (var _ = start("n2");
+        Backup backup = Backup.open(folder.toString())) {
+      while (backup.latestCut().time().isBefore(stopped)) {
+        Thread.sleep(200);
+      }
+      assertThat(backup.latestCut().stragglers()).containsOnlyKeys(0, 1);
+    }
+  }
+
+  @Test
   void statusNamesAnOpenPlanHoweverManyRepairsFollowIt() throws IOException {
     String token =
         new Tokens(cluster.name(), KeyRing.open(cluster.secrets()))

@@ -21,6 +21,7 @@ import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.NodeSpec;
 import dev.unpick.node.replica.Groups;
 import dev.unpick.node.replica.PeriodicTasks;
+import dev.unpick.replication.disk.Durable;
 import dev.unpick.replication.link.Lane;
 import dev.unpick.storage.error.StoreException;
 import dev.unpick.storage.file.Folders;
@@ -60,6 +61,9 @@ public final class BackupAgent implements AutoCloseable {
   private static final Duration START_PATIENCE = Duration.ofSeconds(10);
   private static final long TROUBLING_LAG_SECONDS = 60;
 
+  /** The coordinator may have been started empty while this node was down, so it is asked first. */
+  private static final int ROUNDS_OF_PATIENCE = 4;
+
   /** Many groups have small stores, whose uploads mostly wait. */
   private static final int REPLICAS_PER_UPLOAD = 32;
 
@@ -89,6 +93,8 @@ public final class BackupAgent implements AutoCloseable {
   private volatile @Nullable LagMeter meter;
   private volatile @Nullable RestoreStatus restore;
   private volatile Shipper.Brief brief = Shipper.Brief.NONE;
+  private long savedOrigin;
+  private int roundsUntold;
   private long pruneAtNanos = System.nanoTime();
 
   /** It closes the backup, which is null if the cluster file has none. */
@@ -198,8 +204,8 @@ public final class BackupAgent implements AutoCloseable {
     failure = problem;
   }
 
-  /** The last one holds while the coordinator is away. */
-  private Shipper.Brief askForBrief() {
+  /** The last one holds while the coordinator is away, also after a restart. */
+  private Shipper.Brief askForBrief() throws IOException {
     Optional<LedGroup> own = coordinator();
     String leader = groups.leader(Catalog.COORDINATOR);
     if (own.isPresent()) {
@@ -210,6 +216,15 @@ public final class BackupAgent implements AutoCloseable {
               running == null ? 0 : running.audit.basesNeededFrom());
     } else if (leader != null && groups.hearsLeader(Catalog.COORDINATOR)) {
       brief = requireNonNullElse(ask(leader).join().brief(), brief);
+    }
+    Path file = self.data().resolve("backup-origin");
+    if (brief.origin() != savedOrigin) {
+      savedOrigin = brief.origin(); // A full disk fails only one round.
+      Durable.replace(file, Long.toString(savedOrigin).getBytes(UTF_8));
+    } else if (brief.origin() == 0 && ++roundsUntold > ROUNDS_OF_PATIENCE && Files.exists(file)) {
+      String saved = new String(Files.readAllBytes(file), UTF_8);
+      savedOrigin = saved.matches("\\d{1,18}") ? Long.parseLong(saved) : 0;
+      brief = new Shipper.Brief(savedOrigin, 0);
     }
     return brief;
   }
