@@ -10,7 +10,6 @@ import dev.unpick.attach.journal.Layout;
 import dev.unpick.attach.journal.Packer;
 import dev.unpick.attach.setup.Sessions;
 import dev.unpick.attach.undo.Parents;
-import dev.unpick.model.api.Outcome;
 import dev.unpick.model.attach.CellChange;
 import dev.unpick.model.attach.Shape;
 import dev.unpick.model.attach.Sync;
@@ -71,26 +70,12 @@ public final class Feeder {
     state = partition.apply(Sync.asking(id));
     if (journal.hasLost(new Sync.Mark(state.number(), state.micros()))
         || journal.hasLost(state.reached())) {
-      reportLostUndos();
+      LostSteps.report(sql, id, partition);
       throw new CommandFailure(
           "The database has lost transactions that Unpick has recorded, as after a restore or a"
               + " failover to a standby that lagged. Each undo that it has lost awaits a decision."
               + " Run `unpick attach remove`, and install again");
     }
-  }
-
-  private void reportLostUndos() throws SQLException {
-    var outcomes = new ArrayList<Sync.Ended>();
-    do {
-      List<Synced.Step> steps =
-          partition.apply(Sync.losing(id, journal.last(), List.copyOf(outcomes))).steps();
-      Set<String> done = journal.done(steps);
-      outcomes.clear();
-      for (Synced.Step step : steps) {
-        Outcome outcome = done.contains(step.key()) ? Outcome.done("") : Outcome.notFound();
-        outcomes.add(Sync.Ended.of(step, outcome));
-      }
-    } while (!outcomes.isEmpty());
   }
 
   /** Does what there is to do. Returns whether there is more at once. */

@@ -34,6 +34,10 @@ public record Journal(Sql sql, Layouts layouts) {
   }
 
   public long last() throws SQLException {
+    return last(sql);
+  }
+
+  public static long last(Sql sql) throws SQLException {
     return sql.number("select coalesce(max(last), 0) from unpick.journal");
   }
 
@@ -54,7 +58,7 @@ public record Journal(Sql sql, Layouts layouts) {
   }
 
   /** The keys of those steps that have been carried out. */
-  public Set<String> done(List<Synced.Step> steps) throws SQLException {
+  public static Set<String> done(Sql sql, List<Synced.Step> steps) throws SQLException {
     return Set.copyOf(
         sql.texts(
             "select key from unpick.steps where key = any (?::text[])",

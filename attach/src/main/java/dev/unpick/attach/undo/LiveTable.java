@@ -94,13 +94,16 @@ final class LiveTable {
     return found;
   }
 
-  /** The rows that have the values of some images, as the columns' types compare them. */
-  List<RowName> find(List<Layout.Column> columns, Collection<Image> rows) throws SQLException {
-    List<Layout.Column> key = layout.keyColumns();
+  /**
+   * The keys, or else those columns, of the rows that have the values of some images, as the
+   * columns' types compare them.
+   */
+  List<Image> find(List<Layout.Column> columns, Collection<Image> rows) throws SQLException {
+    List<Layout.Column> key = layout.hasKey() ? layout.keyColumns() : columns;
     String text = Inbox.legible(sql).formatted("unpick.image(t.%s)");
     String keys =
         key.stream().map(it -> text.formatted(Sql.quote(it.name()))).collect(joining(", "));
-    var found = new ArrayList<RowName>();
+    var found = new ArrayList<Image>();
     forEach(
         "select %s from only %s t where exists (select from %s where %s)"
             .formatted(keys, name, values(columns), same(columns)),
@@ -109,7 +112,7 @@ final class LiveTable {
           for (int at = 0; at < key.size(); at++) {
             image.set(key.get(at).slot(), row.getString(at + 1));
           }
-          found.add(layout.nameOf(image));
+          found.add(image);
         },
         arrays(columns, rows));
     return found;

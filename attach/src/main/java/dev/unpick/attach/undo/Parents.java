@@ -49,11 +49,8 @@ public record Parents(Sql sql, Layouts layouts) {
           wanted.set(sought.get(at), trims ? value.replaceFirst(" +\\z", "") : value);
         }
         parents.add(reference.table().aliasOf(wanted, sought));
-        if (!reference.table().hasKey()) {
-          continue;
-        }
         // The row may have gone by now, and it is usually spelled alike.
-        if (sought.containsAll(reference.table().body().key())) {
+        if (reference.table().hasKey() && sought.containsAll(reference.table().body().key())) {
           parents.add(reference.table().nameOf(wanted));
         }
         searches
@@ -76,11 +73,11 @@ public record Parents(Sql sql, Layouts layouts) {
     Layout table = requireNonNull(layouts.current(search.rel));
     List<Layout.Column> columns =
         table.columns().stream().filter(column -> search.slots.contains(column.slot())).toList();
-    if (!table.hasKey() || columns.size() < search.slots.size()) {
+    if (columns.size() < search.slots.size()) {
       return List.of();
     }
     sql.connection().setAutoCommit(false);
-    List<RowName> found = List.of();
+    List<Image> found = List.of();
     try {
       found = new LiveTable(sql, table).find(columns, wanted);
     } catch (Conflict | SQLException e) {
@@ -92,6 +89,8 @@ public record Parents(Sql sql, Layouts layouts) {
     }
     sql.connection().rollback();
     sql.connection().setAutoCommit(true);
-    return found;
+    return found.stream()
+        .map(row -> table.hasKey() ? table.nameOf(row) : table.aliasOf(row, search.slots))
+        .toList();
   }
 }

@@ -210,7 +210,7 @@ public final class Undoer {
       newsNanos = any ? System.nanoTime() : newsNanos;
       return any;
     }
-    Set<String> done = new Journal(sql, packer.layouts()).done(steps);
+    Set<String> done = Journal.done(sql, steps);
     for (Synced.Step step : steps) {
       if (step.what().journal() != journal) {
         end(step, Outcome.refused("It is from a journal that has been removed"));

@@ -1,5 +1,6 @@
 package dev.unpick.cli.attach;
 
+import dev.unpick.attach.feed.LostSteps;
 import dev.unpick.attach.journal.Journal;
 import dev.unpick.attach.setup.Installation;
 import dev.unpick.attach.setup.Survey;
@@ -165,6 +166,11 @@ public final class AttachCommand {
                 Installation installed = Installation.require(sql, service);
                 installed.requireOwner(
                     sql, Supervisor.sync(connection, service, Sync.asking(Sync.NO_JOURNAL)));
+                if (LostSteps.report(
+                    sql, installed.journal(), sync -> Supervisor.sync(connection, service, sync))) {
+                  terminal.warn(
+                      "The database has lost work of repairs. See `unpick decision list`");
+                }
                 Installation.remove(sql);
               }
               return true;

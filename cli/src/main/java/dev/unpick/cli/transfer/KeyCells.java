@@ -9,7 +9,8 @@ import java.util.stream.Stream;
  */
 final class KeyCells {
   /** A spreadsheet rounds only numbers of twelve digits or more. */
-  private static final Pattern ROUNDED = Pattern.compile("\\d([.,]\\d+)?[Ee]\\+[1-9]\\d+");
+  private static final Pattern ROUNDED =
+      Pattern.compile("\\d([.,]\\d+)?[Ee]\\+[1-9]\\d+|\\d[.,]\\d+[Ee][1-9]\\d+");
 
   private static final Pattern TOTAL = Pattern.compile("(?i)((grand|sub) ?)?totals?:?");
   private static final Pattern EDGE_SPACE = Pattern.compile("(?s)[\\h\\v].*|.*[\\h\\v]");

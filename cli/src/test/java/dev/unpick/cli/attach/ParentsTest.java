@@ -168,4 +168,29 @@ class ParentsTest extends OnPostgres {
     shop.settle();
     assertThat(shop.asked("wrong-row")).hasSize(1);
   }
+
+  @ParameterizedTest
+  @CsvSource({"citext, citext, TEA", "char(8), varchar, tea"})
+  void norItsSpelling(String parent, String child, String code) throws Exception {
+    attach(
+        "create extension citext; create table items (code %s unique, price int); insert into items values ('tea', 1); create table lines (code %s references items (code))"
+            .formatted(parent, child));
+    shop.as("bot", "update items set price = 250");
+    shop.as("clerk", "insert into lines values ('" + code + "')");
+    shop.revoke("bot");
+    assertThat(shop.asked("wrong-row")).hasSize(1);
+  }
+
+  @Test
+  void aUniqueValueThatANewRowTakesDoesNotLeadToItsFormerRow() throws Exception {
+    attach(
+        ITEMS
+            + "alter table items add unique (note); create table lines (note text references items"
+            + " (note))");
+    shop.as("clerk", "update items set stock = 1", "update items set note = 'old' where id = 1");
+    shop.as("bot", BAD_PRICE);
+    shop.as("clerk", "insert into items values (3, 1, 1, 'tea'); insert into lines values ('tea')");
+    shop.revoke("bot");
+    assertThat(shop.asked("wrong-row")).isEmpty();
+  }
 }

@@ -72,6 +72,9 @@ final class Shop implements AutoCloseable {
   /** Turns each of Unpick's answers into what the adapter hears. */
   UnaryOperator<Synced> network = state -> state;
 
+  /** The same for its requests. */
+  UnaryOperator<Sync> requests = sync -> sync;
+
   Shop(String url, String schema) throws Exception {
     this.url = url;
     admin = connect("test");
@@ -108,7 +111,7 @@ final class Shop implements AutoCloseable {
   }
 
   Synced sync(Sync sync) {
-    return network.apply(answer(sync));
+    return network.apply(answer(requests.apply(sync)));
   }
 
   private Synced answer(Sync sync) {

@@ -95,4 +95,16 @@ class StaleSavesTest extends OnPostgres {
         .map(entry -> (char) entry.key()[0])
         .toList();
   }
+
+  @Test
+  void aNumberThatWasRecastAsAnAddWasWrongToo() throws Exception {
+    attach(ITEMS);
+    shop.as("bot", stock("250"));
+    shop.as("clerk", stock("249"), stock("248"), stock("247"));
+    shop.revoke("bot");
+    for (int sale = 0; sale < 3; sale++) {
+      shop.decide("replace", shop.asked("wrong-row").getFirst(), "{\"as\": \"adds\"}");
+    }
+    assertThat(askedAfter(stock("249"))).isOne();
+  }
 }

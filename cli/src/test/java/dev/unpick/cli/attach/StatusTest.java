@@ -3,14 +3,20 @@ package dev.unpick.cli.attach;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.unpick.model.api.Control;
+import dev.unpick.model.api.Question;
 import dev.unpick.model.api.RepairView;
+import dev.unpick.model.attach.Sync;
 import dev.unpick.model.history.Status;
 import dev.unpick.model.view.CellName;
 import dev.unpick.model.view.Paging;
 import dev.unpick.model.view.Version;
 import dev.unpick.terminal.ChangeText;
 import dev.unpick.terminal.RepairText;
+import dev.unpick.testsupport.KnownBug;
+import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -73,5 +79,32 @@ class StatusTest extends OnPostgres {
     return shop.inspect()
         .history(new CellName("shop", "items", key, column), new Paging(null, 10))
         .items();
+  }
+
+  @Test
+  void aLostReinstatementIsAskedAbout() throws Exception {
+    attach(ITEMS);
+    shop.as("bot", BAD_PRICE);
+    shop.revoke("bot");
+    shop.order(new Control.Reinstate(shop.unpick.author(), "bot", true));
+    shop.admin.script("delete from unpick.journal where last > 2; delete from unpick.steps");
+    assertThatThrownBy(shop::restartAdapter).hasMessageContaining("has lost transactions");
+    shop.unpick.cluster().timeline().runFor(Duration.ofSeconds(5));
+    assertThat(shop.unpick.questions()).map(Question::id).contains("2:steps-lost:shop");
+  }
+
+  @Test
+  void soIsALostUndoThatRelease050Made() throws Exception {
+    attach(ITEMS);
+    shop.as("bot", BAD_PRICE);
+    shop.requests =
+        sync ->
+            sync.reached() == null
+                ? sync
+                : Sync.undoing(sync.journal(), List.of(), sync.outcomes(), sync.room(), false);
+    shop.revoke("bot");
+    shop.admin.script("delete from unpick.journal where last > 1; delete from unpick.steps");
+    assertThatThrownBy(shop::restartAdapter).hasMessageContaining("has lost transactions");
+    KnownBug.stillBreaks(() -> assertThat(shop.asked("failed-later")).hasSize(1));
   }
 }

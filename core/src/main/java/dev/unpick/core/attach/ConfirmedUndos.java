@@ -1,12 +1,14 @@
 package dev.unpick.core.attach;
 
 import dev.unpick.core.outbox.Outbox;
+import dev.unpick.core.partition.Parts;
 import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.StateTable;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.OutboxCommand;
+import dev.unpick.model.api.Question;
 import dev.unpick.model.attach.Attached;
 import dev.unpick.model.attach.Sync;
 import dev.unpick.model.attach.Synced;
@@ -16,7 +18,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** The undos that the database has confirmed, and could lose in a failover or a restore. */
+/**
+ * The undos and other steps that the database has confirmed, and could lose in a failover or a
+ * restore.
+ */
 public final class ConfirmedUndos {
   private static final char TAG = Tables.Attached.CONFIRMED_UNDOS;
   private static final int PAGE = 256;
@@ -24,10 +29,12 @@ public final class ConfirmedUndos {
 
   private record Confirmed(String place, long micros, Synced.Step step) {}
 
+  private final Parts parts;
   private final Outbox outbox;
   private final StateTable<String, Confirmed> byPlace;
 
-  public ConfirmedUndos(Outbox outbox, ExpiringTables expiring) {
+  public ConfirmedUndos(Parts parts, Outbox outbox, ExpiringTables expiring) {
+    this.parts = parts;
     this.outbox = outbox;
     byPlace = expiring.table(TAG, String.class, Confirmed.class, Confirmed::micros);
   }
@@ -48,7 +55,18 @@ public final class ConfirmedUndos {
         break;
       }
       var effect = EffectId.parse(undo.step.effect());
-      if (!kept && outbox.views().wasLastChangedBy(effect, undo.step.repair())) {
+      if (!kept && !undo.step.ends()) {
+        var question =
+            new Question.Key(undo.step.repair(), Question.Kind.STEPS_LOST, parts.service().name());
+        parts
+            .questions()
+            .add(
+                question,
+                effect.action(),
+                undo.step.what().as() == null
+                    ? "Its reinstatement is lost"
+                    : "Its replacement is lost");
+      } else if (!kept && outbox.views().wasLastChangedBy(effect, undo.step.repair())) {
         var author = new Control.Author(Attached.PRINCIPAL, LOST, "");
         String repair = Json.write(Map.of("repair", undo.step.repair()));
         outbox.submit(

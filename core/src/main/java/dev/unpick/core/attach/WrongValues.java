@@ -26,8 +26,8 @@ public final class WrongValues {
     }
   }
 
-  /** A value that only came with an undone insert may be the right one too. */
-  private record Undone(long micros, boolean inserted) {}
+  /** A value that only came with an undone insert, or was recast, may be the right one too. */
+  private record Undone(long micros, boolean mayBeRight) {}
 
   /** The entry whose add last led to a value, and the one that had last set its cell. */
   private record Added(long micros, long number, long setBy) {}
@@ -103,8 +103,10 @@ public final class WrongValues {
         } else if (inserts
             ? old == null || !Objects.equals(old.before(), change.after())
             : row.op() == RowChange.Op.UPDATE && changes(change)) {
-          undone.put(new Held(row.row(), change.slot(), change.after()), new Undone(now, inserts));
-          if (change.scale() != null) {
+          undone.put(
+              new Held(row.row(), change.slot(), change.after()),
+              new Undone(now, inserts || transaction.as() != null));
+          if (change.scale() != null && transaction.as() == null) {
             merge(
                 cell,
                 new Span(now, transaction.number(), transaction.number(), lastEntry),
@@ -176,7 +178,7 @@ public final class WrongValues {
     for (CellChange cell : right.cells()) {
       var value = new Held(right.row(), cell.slot(), cell.before());
       Undone noted = undone.get(value);
-      if (noted != null && noted.inserted) {
+      if (noted != null && noted.mayBeRight) {
         undone.put(value, null);
       }
     }

@@ -78,15 +78,12 @@ public record Sync(
   /**
    * What became of a {@link Synced.Step}.
    *
-   * @param undo the step, if it has ended something
+   * @param undo the step, if it was carried out
    */
   public record Ended(String effect, int attempt, Outcome outcome, Synced.@Nullable Step undo) {
     public static Ended of(Synced.Step step, Outcome outcome) {
       return new Ended(
-          step.effect(),
-          step.attempt(),
-          outcome,
-          step.ends() && outcome.isCarriedOut() ? step : null);
+          step.effect(), step.attempt(), outcome, outcome.isCarriedOut() ? step : null);
     }
   }
 

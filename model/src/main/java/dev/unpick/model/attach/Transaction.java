@@ -2,6 +2,7 @@ package dev.unpick.model.attach;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.model.Json;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -35,5 +36,21 @@ public record Transaction(
               + " \"adds\"} or {\"as\": \"rows\"}");
     }
     return Json.write(given.deepCopy().put("vouched", Objection.mark(answer)));
+  }
+
+  /** With only the cells whose values {@link Recast#ADDS} can change. */
+  public Transaction numbersSet() {
+    var updates = new ArrayList<RowChange>();
+    for (RowChange row : rows) {
+      if (row.op() == RowChange.Op.UPDATE) {
+        List<CellChange> cells =
+            row.cells().stream()
+                .filter(it -> it.scale() != null && it.how() == CellChange.How.SET)
+                .toList();
+        updates.add(new RowChange(row.table(), row.id(), row.key(), row.op(), cells));
+      }
+    }
+    return new Transaction(
+        db, journal, number, xid, part, last, updates, suspect, Recast.ADDS, vouched);
   }
 }

@@ -1,0 +1,7 @@
+# N2285: A database's restore lost a repair's work unasked
+
+- **Found by** an outside check of the fixes to attached databases, by a model.
+- **Cause.** Only undos were looked for, and only by an adapter.
+- **Fix.** A lost reinstatement or replacement raises `steps-lost`, and `attach remove` looks too.
+- **Test.** `StatusTest.aLostReinstatementIsAskedAbout`.
+- **Cost and limits.** **Still open:** steps that 0.5.0 confirmed, since it did not note where in the journal they were. No fix was tried.
