@@ -602,6 +602,8 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2046: `decisions_list` drops a stale answer or bundle](N2046-listing-drops-stale-read.md)
 - [N2047: Polling a row made an MCP task stale](N2047-mcp-polling-is-stale.md)
 - [N2048: After a rejected query, writes needed its service](N2048-rejected-query-needs-its-source.md)
+- [K141: Many of the largest actions at once stop default nodes](K141-largest-actions-stop-nodes.md)
+- [K142: A repair's heap is not wholly bounded](K142-repairs-heap-is-unbounded.md)
 - [K136: A closed account keeps its session for up to eight hours](K136-closed-account-keeps-session.md)
 - [K137: A node with a wrong clock judged tokens by it](K137-wrong-clock-judges-tokens.md)
 - [K147: A wide fence could refuse one writer for a whole repair](K147-wide-fence-starves-writers.md)
@@ -726,7 +728,12 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2123: Nodes with new disks never learnt of a joined node that had the data](N2123-new-disks-miss-a-joined-node.md)
 - [N2124: A refused deployment let a halted one go on](N2124-refused-proposal-restarts-a-rollout.md)
 - [N2125: An edit to one key of a connector or a jar took back a deployed change to another](N2125-edit-takes-back-another-key.md)
+- [K314, K186: No check asked whether a relapse is one](K314-relapses-were-not-checked.md)
+- [K181: Two record checks were never judged to their end](K181-take-back-waited.md)
+- [N2234: The follow-up for code that had come back had no limit](N2234-retry-has-no-limit.md)
 - [N2126: A rolled-back service could misroute writes, stop nodes, or run unlisted](N2126-rolled-back-services.md)
 - [N2127: A stale file could bring back an earlier deployment, or drop an added setting](N2127-stale-files-again.md)
 - [N2128: A deployment that a node had missed replaces later files](N2128-missed-deployment-beats-later-files.md)
 - [N2129: A backup joined two histories of a group that was put back from copies](N2129-backup-joins-two-histories.md)
+- [K176: A node once hung at its first start](K176-node-hung-at-its-first-start.md)
+- [K188: `PlantedFaultTest` takes ports that it has not reserved](K188-test-takes-an-unreserved-port.md)
