@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -187,11 +188,17 @@ final class FinalValuesTest {
     RepairView plan = unpick.plan("bot");
     unpick.settleAfterEachWrite(false);
     cluster.partitions().forEach(each -> each.holdRepair(true));
-    unpick.as("ann").set(DAYS, "odd", 2L);
     unpick.order(new Control.Apply(unpick.author(), plan.id(), null));
+    while (unpick.show(plan).frontierMicros() == 0) {
+      run(1);
+    }
+    Network.Hold seal =
+        cluster.network().hold((from, to) -> from == Catalog.COORDINATOR && to == SALES);
+    run(50);
     run(50);
     unpick.as("ann").call(COLLECT, new In("c", 80));
     run(lateMillis);
+    seal.drop();
 
     var seen = new TreeSet<Long>();
     for (Group partition : cluster.partitions()) {
@@ -495,5 +502,34 @@ final class FinalValuesTest {
     unpick.await(plan, RepairView.State.STOPPED);
 
     KnownBug.stillBreaks(() -> assertThat(unpick.revised()).doesNotContainKey(card));
+  }
+
+  @Test
+  void aHandlerWithHiddenStateReplaysAsItRan() {
+    var fee = new AtomicLong(1);
+    var hidden =
+        TestCluster.of(
+            Service.named("crm")
+                .tables(CUSTOMERS)
+                .handler(
+                    Handler.of(
+                        QUOTE,
+                        1,
+                        (it, _) ->
+                            customer(it)
+                                .set(
+                                    PHONE,
+                                    customer(it).get(CREDIT)
+                                        + (customer(it).get(CREDIT) < 99 ? fee.get() : 0))))
+                .build());
+    hidden.as("ann").insert(CUSTOMERS, "c", Map.of("credit", 30));
+    hidden.as("bot").set(CREDIT, "c", 999L);
+    hidden.as("ann").call(QUOTE, new In("c", 0));
+    fee.set(2);
+
+    hidden.revoke("bot");
+
+    long quoted = hidden.get(PHONE, "c");
+    KnownBug.stillBreaks(() -> assertThat(quoted).isEqualTo(31));
   }
 }

@@ -45,24 +45,30 @@ final class OrdersAreAsGiven implements Checker {
 
   private final Map<Long, List<GivenOrder>> byRepair = new HashMap<>();
 
-  OrdersAreAsGiven(Inspector inspector, Repairs repairs) {
+  private final ShownFacts shown;
+
+  OrdersAreAsGiven(Inspector inspector, Replicas replicas, Repairs repairs) {
+    shown = new ShownFacts(replicas, repairs);
     this.inspector = inspector;
     this.repairs = repairs;
   }
 
   void note(Caller author, DecisionOrder order) {
     sent.put(order.reason(), new Sent(author, order, Map.of()));
+    shown.ordered(order.reason(), order.plan());
   }
 
   void note(Caller author, AmendmentOrder order) {
     var amendments =
         order.amendments().stream().collect(Collectors.toMap(Amendment::action, each -> each));
     sent.put(order.reason(), new Sent(author, null, amendments));
+    shown.ordered(order.reason(), order.plan());
   }
 
   @Override
   public void wentBack(int group, long lastClock) {
     byRepair.clear();
+    shown.wentBack();
   }
 
   /** Those of a repair that is done. */
@@ -81,6 +87,9 @@ final class OrdersAreAsGiven implements Checker {
         require(
             order.principal().equals(words.author.principal()),
             () -> order + " has another author");
+        require(
+            shown.allow(order.reason(), repair.id(), verdict),
+            () -> "Nobody was shown the values of " + verdict + repairs);
         reached.computeIfAbsent(order.reason(), _ -> new HashSet<>()).add(verdict.action());
         orders.add(
             new GivenOrder(

@@ -116,7 +116,7 @@ final class Simulation {
     outages = new Outages(new Dice(seed, "outages"), cluster);
     promptness = new OutagesHoldUpLittle(application, features, replicas, repairs);
     var inspector = cluster.inspector(Viewer.operator(Desk.OPERATOR));
-    orders = new OrdersAreAsGiven(inspector, repairs);
+    orders = new OrdersAreAsGiven(inspector, replicas, repairs);
     waits = new CompensationsWait(cluster, inspector, replicas, repairs);
     replay =
         new StateEqualsSerialReplay(
