@@ -361,6 +361,21 @@ class OvertakingTest extends SlowRepair {
   }
 
   @Test
+  void theRepairAheadLeavesTheNewWorkOfAnAgentThatWasReinstatedMeanwhile() {
+    unpick.as("small").set(COUNT, "jam", 5L);
+    unpick.revoke("small");
+    unpick.as("large").set(PRICE, "tea", 100L);
+    frontierStopsHere();
+    RepairView large = startLarge();
+    assertOvertakes(unpick.order(new Control.Reinstate(unpick.author(), "small", true)), large);
+
+    unpick.as("small").call(BUY, new In("tea", 0));
+    finishAll();
+
+    assertThat(unpick.get(OWED, "tea")).isEqualTo(6);
+  }
+
+  @Test
   void itCanBeStoppedMeanwhile() {
     unpick.as("small").set(COUNT, "tea", 5L);
     unpick.as("ann").call(BUY, new In("tea", 0));

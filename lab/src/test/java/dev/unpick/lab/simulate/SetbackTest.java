@@ -134,7 +134,9 @@ final class SetbackTest {
       var weather = new Weather(new Dice(seed, "weather"), features, cluster);
       cluster.setConditions(weather);
       var clients = new Clients(new Dice(seed, "clients"), features, application, cluster, _ -> {});
-      var orders = new OrdersAreAsGiven(cluster.inspector(Viewer.operator(Desk.OPERATOR)), repairs);
+      var orders =
+          new OrdersAreAsGiven(
+              cluster.inspector(Viewer.operator(Desk.OPERATOR)), replicas, repairs);
       operator =
           new Operator(
               new Dice(seed, "operator"),
