@@ -444,6 +444,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2033: A repair that has read many cells bars overtaking](N2033-many-reads-bar-overtaking.md)
 - [N2034: An upsert of no field publishes a false decision in an outage](N2034-empty-upsert.md)
 - [N2035: An order about a drafted call is dropped while the call moves](N2035-order-misses-a-moving-call.md)
+- [N2202: A hot row's readers are refused if its damage is fresh](N2202-fresh-damage-fences-readers.md)
 - [K309: Checks of the simulator that were weaker than their promises](K309-weak-simulator-checks.md)
 - [K126: Hidden state can pass the checks, and replay to other values](K126-hidden-state-passes.md)
 - [N2201: In an outage, a replay that waits holds the cells that it has only read](N2201-waiting-replay-holds-its-reads.md)

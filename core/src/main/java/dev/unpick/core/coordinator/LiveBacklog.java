@@ -4,7 +4,7 @@ import dev.unpick.model.Position;
 
 /**
  * Waits until a frontier has reached the present. Live work may keep it behind for ever, so it
- * waits only a few times.
+ * gives up after a few waits that gained little.
  */
 final class LiveBacklog {
   private static final int MOST_WAITS = 4;
@@ -12,6 +12,7 @@ final class LiveBacklog {
 
   private int waitsLeft = MOST_WAITS;
   private long awaitedClock;
+  private long lastLag;
 
   /** The clock is the furthest of all partitions. */
   void observe(Position frontier, long clock) {
@@ -19,7 +20,10 @@ final class LiveBacklog {
       awaitedClock = clock;
     }
     if (waitsLeft > 0 && frontier.clock() > awaitedClock) {
-      waitsLeft = clock - frontier.clock() > NEAR_MICROS ? waitsLeft - 1 : 0;
+      long lag = clock - frontier.clock();
+      boolean gains = lag < lastLag * 3 / 4;
+      waitsLeft = lag <= NEAR_MICROS ? 0 : gains ? waitsLeft : waitsLeft - 1;
+      lastLag = lag;
       awaitedClock = clock;
     }
   }

@@ -178,7 +178,7 @@ final class Fence {
 
   /** Dense damage is slow to repair too, but if nobody writes its cells now, it does not grow. */
   private boolean isStillWritten(RowRef row, long cell) {
-    Position since = Position.before(widenedAt.get() - LATELY_MICROS);
+    Position since = Position.max(seal.order(), Position.before(widenedAt.get() - LATELY_MICROS));
     return history.next(Terms.row(row), Terms.writes(cell), since) != null;
   }
 }

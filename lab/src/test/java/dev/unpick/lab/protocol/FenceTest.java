@@ -15,6 +15,8 @@ import dev.unpick.testkit.Network;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Live traffic on damaged rows. */
 final class FenceTest extends ThreeDepots {
@@ -55,15 +57,17 @@ final class FenceTest extends ThreeDepots {
     assertThat(bystandersRefusals).isEmpty();
   }
 
-  @Test
-  void slowOldHistoryFencesNoReaderOfACellThatNobodyWrites() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 6000})
+  void slowOldHistoryFencesNoReaderOfACellThatNobodyWrites(int millisOld) {
     bot.set(east.value, "a", 9L);
     ann.call(south.fetch, via(east));
     bot.set(north.value, "a", 9L);
     for (int ball = 0; ball < 150; ball++) {
       ann.call(north.leapfrog, ball % 2 == 0 ? B : A);
     }
-    pass(6000);
+    bot.set(east.value, "a", 8L);
+    pass(millisOld);
     cluster.setConditions(
         new Conditions() {
           @Override

@@ -136,7 +136,9 @@ final class SetbackTest {
       var clients = new Clients(new Dice(seed, "clients"), features, application, cluster, _ -> {});
       var orders =
           new OrdersAreAsGiven(
-              cluster.inspector(Viewer.operator(Desk.OPERATOR)), replicas, repairs);
+              cluster.inspector(Viewer.operator(Desk.OPERATOR)),
+              new Replicas(application.catalog()),
+              repairs);
       operator =
           new Operator(
               new Dice(seed, "operator"),
