@@ -11,3 +11,5 @@ Found in a reading of the manual and the journal, by a model.
 | K319 | Hot rows and expiry are drawn with long outages, and hot rows with overtaking | A resume takes 4 s |
 
 The new pairs failed two of 200 seeds, through the simulator's own plot: a call waited weeks for a deployment that was kept for the outage. A run with expiry now deploys at its start.
+
+With their fixes taken out, 100 seeds found N1102 (`switch-writes-its-copy-back`) and K203 (`citer-keeps-all-wrong-values`). They missed N1105, which now has a test, N1114, and `cell-final-before-order`.

@@ -9,7 +9,7 @@ A key that an action waits for goes first, which replaced `AwaitedKeys`.
 
 **A wrong guess.** We had thought that this would refuse writes until the last key had switched.
 
-**Cost.** A repair takes two more round trips. Writes that read wrong values wait for those, and for as long as the coordinator is down if it fails just then.
+**Cost.** A repair takes two more round trips, so `ScenarioWorkTest` allows more rounds in `exchange` and `tpcc`. Writes that read wrong values wait for those, and for as long as the coordinator is down if it fails just then.
 
 **Open, in an outage.** Fields switch there with no seal. One that was lifted after the switch would prove nothing, since the held cells stay wrong and their next reader may write a switched field. One that stayed would refuse those cells for the whole outage, and still miss those that only the absent service knows to be wrong.
 So it needs either no publishing in an outage, or declared reads. Neither was built.

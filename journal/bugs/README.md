@@ -444,6 +444,8 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2033: A repair that has read many cells bars overtaking](N2033-many-reads-bar-overtaking.md)
 - [N2034: An upsert of no field publishes a false decision in an outage](N2034-empty-upsert.md)
 - [N2035: An order about a drafted call is dropped while the call moves](N2035-order-misses-a-moving-call.md)
+- [N2204: Three short outages seal a long repair to its end](N2204-short-outages-seal-a-repair.md)
+- [N2203: A partition with no repair work refuses readers for the whole repair](N2203-idle-partition-refuses.md)
 - [N2202: A hot row's readers are refused if its damage is fresh](N2202-fresh-damage-fences-readers.md)
 - [K309: Checks of the simulator that were weaker than their promises](K309-weak-simulator-checks.md)
 - [K126: Hidden state can pass the checks, and replay to other values](K126-hidden-state-passes.md)

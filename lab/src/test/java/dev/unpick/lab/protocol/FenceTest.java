@@ -87,6 +87,57 @@ final class FenceTest extends ThreeDepots {
     unpick.finish(repair);
   }
 
+  private RepairView startASlowRepair() {
+    bot.set(north.value, "a", 9L);
+    for (int ball = 0; ball < 1500; ball++) {
+      ann.call(north.leapfrog, ball % 2 == 0 ? B : A);
+    }
+    cluster.setConditions(
+        new Conditions() {
+          @Override
+          public long jobDelay(int group) {
+            return 100_000;
+          }
+        });
+    RepairView repair = unpick.startRevoking("bot");
+    pass(3000);
+    return repair;
+  }
+
+  private void assertThatEastCanBeRead(RepairView repair) {
+    flow(south.fetch, via(east), refusals);
+    pass(400);
+    refusals.clear();
+    pass(100);
+    flowing = false;
+
+    assertThat(unpick.show(repair).frontierMicros()).isLessThan(repair.createdMicros());
+    assertThat(refusals).isEmpty();
+  }
+
+  @Test
+  void aPartitionWithNoWorkJoinsASlowRepairWhenItReadsAWrongCell() {
+    bot.set(east.value, "a", 9L);
+
+    assertThatEastCanBeRead(startASlowRepair());
+  }
+
+  @Test
+  void threeShortOutagesDoNotSealIt() {
+    bot.set(east.value, "a", 9L);
+    ann.call(south.fetch, via(east));
+    RepairView repair = startASlowRepair();
+
+    for (int outage = 0; outage < 4; outage++) {
+      Network.Hold reports = cut(group(north), cluster.coordinator());
+      pass(1500);
+      reports.release();
+      pass(300);
+    }
+
+    assertThatEastCanBeRead(repair);
+  }
+
   @Test
   void thereIsNoFenceWhileASilentPartitionHoldsTheFrontier() {
     bot.set(north.value, "a", 9L);
