@@ -4,4 +4,4 @@
 - **How it showed:** `restore release` was refused after the surviving plan had been applied.
 - **Cause:** Only a repair after the last one at the cut counted, and that was this very plan.
 - **Fix:** Any revocation in force that covers the lost one counts, if it has not been ended.
-- **Test:** `RestoreTest.aPlanThatSurvivedCountsOnceItIsAppliedAgain`, in the test kit.
+- **Test:** `RestoredOrdersTest.aPlanThatSurvivedCountsOnceItIsAppliedAgain`, in the test kit.

@@ -4,4 +4,4 @@
 - **How it showed:** After the first of two printed commands, `restore release` passed.
 - **Cause:** For a revocation that was not applied, any later order counted.
 - **Fix:** Only one that covers its range and filter does.
-- **Test:** `RestoreTest.oneOrderDoesNotPassForAnotherThatWasLost`, in the test kit.
+- **Test:** `RestoredOrdersTest.oneOrderDoesNotPassForAnotherThatWasLost`, in the test kit.

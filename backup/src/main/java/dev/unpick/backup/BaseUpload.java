@@ -83,7 +83,9 @@ final class BaseUpload implements Runnable {
     }
     throwIfCancelled();
     if (beginsChain) {
-      target.addGap(before.through() > 0 ? before.through() : storedThrough(), time);
+      // Even if no time is lost, a window ends with its chain, since only one is audited.
+      long end = before.through() > 0 ? before.through() : storedThrough();
+      target.addGap(end, Math.max(time, end + 1));
     }
     if (earlier == null && !bases.isEmpty()) {
       damagedSince(bases.getLast()).ifPresent(since -> target.addGap(since - 1, time));

@@ -6,8 +6,8 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Looks in the store for all that the latest time needs, and each earlier hour in turn, since heads
- * only say what was once put there. One thread runs it, and any may ask.
+ * Looks in the store for all that the latest time needs, and each hour in turn, since heads only
+ * say what was once put there. One thread runs it, and any may ask.
  */
 public final class ChainAudit {
   /** The times after one may not be restorable, and another was seen not to be. */
@@ -64,13 +64,15 @@ public final class ChainAudit {
     long to = Math.min(next.map(Window::latestMicros).orElse(0L), following - 1);
     boolean isPast = next.isPresent() && to < windows.getLast().latestMicros();
     Optional<Flaw> found =
-        isPast ? flawIn(from, to).flatMap(_ -> flawIn(from, to)) : Optional.empty();
+        next.isPresent()
+            ? flawIn(from, to).flatMap(_ -> flawIn(from, to)).or(() -> confirmedFlawAt(from))
+            : Optional.empty();
     if (found.isPresent()
         // It may have been pruned meanwhile.
         && source.windows().stream().anyMatch(it -> it.contains(from))) {
       long sound = found.get().afterMicros;
       boolean beginsSound = from <= sound && sound < to && flawIn(from, sound).isEmpty();
-      source.addGap(beginsSound ? sound : from - 1, to + 1);
+      source.addGap(beginsSound ? sound : from - 1, isPast ? to + 1 : to);
     }
     sweptThrough = isPast ? to : 0;
   }

@@ -24,6 +24,9 @@ final class WatchedStore implements ObjectStore {
   /** Whether to say of the next object that there is none. */
   volatile BooleanSupplier denies = () -> false;
 
+  /** An object that is never denied, and whose requests do not count. */
+  volatile String spared = "";
+
   boolean hasConditionalPut = true;
 
   private final ObjectStore folder;
@@ -37,6 +40,10 @@ final class WatchedStore implements ObjectStore {
     try (Stream<Path> all = Files.walk(root)) {
       return all.filter(Files::isRegularFile).sorted().toList();
     }
+  }
+
+  private boolean isDenied(String key) {
+    return !key.equals(spared) && denies.getAsBoolean();
   }
 
   private void change(String key, long bytes, Runnable change) {
@@ -70,12 +77,12 @@ final class WatchedStore implements ObjectStore {
 
   @Override
   public boolean exists(String key) {
-    return !denies.getAsBoolean() && folder.exists(key);
+    return !isDenied(key) && folder.exists(key);
   }
 
   @Override
   public void copyTo(String key, OutputStream target) {
-    if (denies.getAsBoolean()) {
+    if (isDenied(key)) {
       throw BackupException.missing(key);
     }
     folder.copyTo(key, target);

@@ -15,6 +15,8 @@ import dev.unpick.testkit.Network;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Live traffic on damaged rows. */
 final class FenceTest extends ThreeDepots {
@@ -55,15 +57,17 @@ final class FenceTest extends ThreeDepots {
     assertThat(bystandersRefusals).isEmpty();
   }
 
-  @Test
-  void slowOldHistoryFencesNoReaderOfACellThatNobodyWrites() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 6000})
+  void slowOldHistoryFencesNoReaderOfACellThatNobodyWrites(int millisOld) {
     bot.set(east.value, "a", 9L);
     ann.call(south.fetch, via(east));
     bot.set(north.value, "a", 9L);
     for (int ball = 0; ball < 150; ball++) {
       ann.call(north.leapfrog, ball % 2 == 0 ? B : A);
     }
-    pass(6000);
+    bot.set(east.value, "a", 8L);
+    pass(millisOld);
     cluster.setConditions(
         new Conditions() {
           @Override
@@ -81,6 +85,57 @@ final class FenceTest extends ThreeDepots {
     assertThat(stateOf(repair)).isEqualTo(RepairView.State.APPLYING);
     assertThat(refusals).isEmpty();
     unpick.finish(repair);
+  }
+
+  private RepairView startASlowRepair() {
+    bot.set(north.value, "a", 9L);
+    for (int ball = 0; ball < 1500; ball++) {
+      ann.call(north.leapfrog, ball % 2 == 0 ? B : A);
+    }
+    cluster.setConditions(
+        new Conditions() {
+          @Override
+          public long jobDelay(int group) {
+            return 100_000;
+          }
+        });
+    RepairView repair = unpick.startRevoking("bot");
+    pass(3000);
+    return repair;
+  }
+
+  private void assertThatEastCanBeRead(RepairView repair) {
+    flow(south.fetch, via(east), refusals);
+    pass(400);
+    refusals.clear();
+    pass(100);
+    flowing = false;
+
+    assertThat(unpick.show(repair).frontierMicros()).isLessThan(repair.createdMicros());
+    assertThat(refusals).isEmpty();
+  }
+
+  @Test
+  void aPartitionWithNoWorkJoinsASlowRepairWhenItReadsAWrongCell() {
+    bot.set(east.value, "a", 9L);
+
+    assertThatEastCanBeRead(startASlowRepair());
+  }
+
+  @Test
+  void threeShortOutagesDoNotSealIt() {
+    bot.set(east.value, "a", 9L);
+    ann.call(south.fetch, via(east));
+    RepairView repair = startASlowRepair();
+
+    for (int outage = 0; outage < 4; outage++) {
+      Network.Hold reports = cut(group(north), cluster.coordinator());
+      pass(1500);
+      reports.release();
+      pass(300);
+    }
+
+    assertThatEastCanBeRead(repair);
   }
 
   @Test
