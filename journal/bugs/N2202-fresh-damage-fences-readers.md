@@ -8,4 +8,4 @@ Found on real nodes, when N2031's script was run again. Orders waited 16 s.
 
 **Fix.** Only writes since the approval count.
 
-**Test.** `FenceTest.slowOldHistoryFencesNoReaderOfACellThatNobodyWrites`.
+**Test.** `FenceTest.freshDamageDoesNotCountAsStillBeingWritten`.

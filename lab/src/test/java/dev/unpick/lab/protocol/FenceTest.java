@@ -15,8 +15,6 @@ import dev.unpick.testkit.Network;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Live traffic on damaged rows. */
 final class FenceTest extends ThreeDepots {
@@ -57,17 +55,15 @@ final class FenceTest extends ThreeDepots {
     assertThat(bystandersRefusals).isEmpty();
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {0, 6000})
-  void slowOldHistoryFencesNoReaderOfACellThatNobodyWrites(int millisOld) {
+  @Test
+  void slowOldHistoryFencesNoReaderOfACellThatNobodyWrites() {
     bot.set(east.value, "a", 9L);
     ann.call(south.fetch, via(east));
     bot.set(north.value, "a", 9L);
     for (int ball = 0; ball < 150; ball++) {
       ann.call(north.leapfrog, ball % 2 == 0 ? B : A);
     }
-    bot.set(east.value, "a", 8L);
-    pass(millisOld);
+    pass(6000);
     cluster.setConditions(
         new Conditions() {
           @Override
@@ -118,6 +114,15 @@ final class FenceTest extends ThreeDepots {
   @Test
   void aPartitionWithNoWorkJoinsASlowRepairWhenItReadsAWrongCell() {
     bot.set(east.value, "a", 9L);
+
+    assertThatEastCanBeRead(startASlowRepair());
+  }
+
+  @Test
+  void freshDamageDoesNotCountAsStillBeingWritten() {
+    unpick.settleAfterEachWrite(false);
+    bot.set(east.value, "a", 9L);
+    ann.call(south.fetch, via(east));
 
     assertThatEastCanBeRead(startASlowRepair());
   }
