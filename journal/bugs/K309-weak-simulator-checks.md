@@ -13,3 +13,4 @@ Found in a reading of the manual and the journal, by a model.
 The new pairs failed two of 200 seeds, through the simulator's own plot: a call waited weeks for a deployment that was kept for the outage. A run with expiry now deploys at its start.
 
 With their fixes taken out, 100 seeds found N1102 (`switch-writes-its-copy-back`) and K203 (`citer-keeps-all-wrong-values`). They missed N1105, which now has a test, N1114, and `cell-final-before-order`.
+They also missed a fault that skipped K153's search of a key's rows. That patch and N1114's were not kept, so no planted fault covers those two guards.
