@@ -444,6 +444,11 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2033: A repair that has read many cells bars overtaking](N2033-many-reads-bar-overtaking.md)
 - [N2034: An upsert of no field publishes a false decision in an outage](N2034-empty-upsert.md)
 - [N2035: An order about a drafted call is dropped while the call moves](N2035-order-misses-a-moving-call.md)
+- [N2204: Three short outages seal a long repair to its end](N2204-short-outages-seal-a-repair.md)
+- [N2203: A partition with no repair work refuses readers for the whole repair](N2203-idle-partition-refuses.md)
+- [N2202: A hot row's readers are refused if its damage is fresh](N2202-fresh-damage-fences-readers.md)
+- [K309: Checks of the simulator that were weaker than their promises](K309-weak-simulator-checks.md)
+- [K126: Hidden state can pass the checks, and replay to other values](K126-hidden-state-passes.md)
 - [N2201: In an outage, a replay that waits holds the cells that it has only read](N2201-waiting-replay-holds-its-reads.md)
 - [K121: A deployment in an outage changes what was published](K121-deployment-in-an-outage.md)
 - [K117: The order of new calls depends on the sequence of orders](K117-order-of-new-calls.md)
@@ -730,7 +735,13 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2123: Nodes with new disks never learnt of a joined node that had the data](N2123-new-disks-miss-a-joined-node.md)
 - [N2124: A refused deployment let a halted one go on](N2124-refused-proposal-restarts-a-rollout.md)
 - [N2125: An edit to one key of a connector or a jar took back a deployed change to another](N2125-edit-takes-back-another-key.md)
+- [K314, K186: No check asked whether a relapse is one](K314-relapses-were-not-checked.md)
+- [K181: Two record checks were never judged to their end](K181-take-back-waited.md)
+- [N2234: The follow-up for code that had come back had no limit](N2234-retry-has-no-limit.md)
 - [N2126: A rolled-back service could misroute writes, stop nodes, or run unlisted](N2126-rolled-back-services.md)
 - [N2127: A stale file could bring back an earlier deployment, or drop an added setting](N2127-stale-files-again.md)
 - [N2128: A deployment that a node had missed replaces later files](N2128-missed-deployment-beats-later-files.md)
 - [N2129: A backup joined two histories of a group that was put back from copies](N2129-backup-joins-two-histories.md)
+- [K176: A node once hung at its first start](K176-node-hung-at-its-first-start.md)
+- [K188: `PlantedFaultTest` takes ports that it has not reserved](K188-test-takes-an-unreserved-port.md)
+- [N2235: Six more ways past what an operator had seen](N2235-approvals-at-their-edges.md)

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
@@ -23,6 +24,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** The store and the clocks misbehave at random. Each time that is then listed restores exactly. */
 class RandomPlaceFaultsTest {
   private static final int FAULTS = 12;
+  private static final String RANDOM_NAME = "\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}";
 
   @TempDir Path folder;
   private final TreeSet<Long> times = new TreeSet<>();
@@ -60,6 +62,7 @@ class RandomPlaceFaultsTest {
 
       assertThat(cluster.audit.problem()).isEmpty();
       assertThat(cluster.backup.latestCut().micros()).isGreaterThanOrEqualTo(times.last());
+
       for (Window window : cluster.incarnation.windows()) {
         times.addAll(List.of(window.earliestMicros(), window.latestMicros()));
         times.stream()
@@ -81,7 +84,12 @@ class RandomPlaceFaultsTest {
   }
 
   private void strike() throws IOException {
-    List<Path> files = store.files();
+    List<Path> files =
+        store.files().stream()
+            .sorted(
+                Comparator.comparing((Path it) -> it.toString().replaceAll(RANDOM_NAME, ""))
+                    .thenComparingLong(Folders::size))
+            .toList();
     Path any = files.get(random.nextInt(files.size()));
     switch (random.nextInt(8)) {
       case 0 -> Files.delete(any);
@@ -92,6 +100,8 @@ class RandomPlaceFaultsTest {
         workAndGoBackTo(share);
       }
       case 3 -> {
+        // Heads are read side by side, and a seed must repeat.
+        store.spared = "first/heads/" + FakeCluster.NODES.get(times.size() % 2);
         store.denies = once();
         mayFail(this::work);
         store.denies = () -> false;

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -161,6 +162,43 @@ class UntrustedPlaceTest {
       Files.write(hole.getKey(), hole.getValue());
     }
     assertRestores(lost);
+  }
+
+  @Test
+  void aChainThatAnotherOverlapsIsAuditedToo() throws IOException {
+    cluster.runForHours(1);
+    work(cluster);
+    long spoiled = work(cluster);
+    List<Path> oldBase =
+        store.files().stream()
+            .filter(it -> it.toString().matches(".*/stores/1/.*CURRENT"))
+            .toList();
+    cluster.lineage = 1;
+    cluster.groups.getLast().elect(1);
+    cluster.shipAll();
+    work(cluster);
+    oldBase.forEach(Folders::delete);
+    cluster.runForHours(1);
+    work(cluster);
+
+    IntStream.range(0, 10).forEach(_ -> cluster.audit.run());
+
+    assertThat(oldBase).isNotEmpty();
+    assertThat(cluster.incarnation.windows()).noneMatch(it -> it.contains(spoiled));
+  }
+
+  @Test
+  void aLaterIncarnationThatLacksAGroupIsNotPassedOverInSilence() throws IOException {
+    try (var later =
+        new FakeCluster(
+            folder.resolve("later"), store, Incarnation.restoredAt(cluster.now / 1000 + 1000))) {
+      later.pass(Duration.ofSeconds(2));
+      later.groups.forEach(group -> group.write(10));
+      later.ship(0);
+    }
+
+    assertThatThrownBy(cluster.backup::latestCut).hasMessageContaining("--incarnation");
+    cluster.assertRestores(cluster.backup.cut(Incarnation.FIRST, null));
   }
 
   @Test

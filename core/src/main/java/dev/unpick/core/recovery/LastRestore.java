@@ -97,7 +97,7 @@ public final class LastRestore {
                     List.of(),
                     lost.blocked(),
                     group == Catalog.COORDINATOR ? lost.others() : List.of(),
-                    lost.answersEffects())));
+                    lost.answersEffects() || (!isEven && group != Catalog.COORDINATOR))));
     if (group == Catalog.COORDINATOR) {
       TopologyStore.forget(staging);
     } else if (store.lastBatch() == 0) {
@@ -153,12 +153,20 @@ public final class LastRestore {
             : new Page<>(List.of(), null));
   }
 
-  /** For the coordinator, which also gives the revocations of its open repairs. */
-  public Reply submit(RestoreCommand command, Revocations current, List<Ruling.Revoke> planned) {
+  /**
+   * For the coordinator, which also gives the revocations of its open repairs, and those of which
+   * it has only the blocks.
+   */
+  public Reply submit(
+      RestoreCommand command,
+      Revocations current,
+      List<Ruling.Revoke> planned,
+      List<RestoreStatus.LaterRevocation> unrecorded) {
     take(command);
     RestoreStatus last = status.get();
     List<RestoreStatus.LaterRevocation> open =
-        last.revocations().stream()
+        LaterOrders.union(last.revocations(), last.held() && wasUneven() ? unrecorded : List.of())
+            .stream()
             .filter(it -> !isOrderedAgain(it, current.of(it.principal()), planned))
             .toList();
     return new Reply.Restored(

@@ -78,6 +78,13 @@ public record RepairView(
     return Sum.byName(shares.stream().map(share -> share.tally().money()));
   }
 
+  /** Whether it has ended, and has since caused more than its limits allow. */
+  public boolean hasCausedTooMuch() {
+    return needed != null
+        && ((outsideLimit != null && needed.outside > outsideLimit)
+            || !needed.past(moneyLimit).isEmpty());
+  }
+
   /** What an approval has to allow. */
   public Total total() {
     return needed == null ? Total.of(partitions) : needed;
@@ -252,6 +259,11 @@ public record RepairView(
         return !drift.equals(seen.drift);
       }
       return after != seen.after && exceeds(seen);
+    }
+
+    /** For one that an outage keeps from being whole. */
+    public Draft onlyCounts() {
+      return new Draft(after, undone, reExecuted, awaitingDecision, outside, money, null);
     }
 
     /** In any count or sum. */

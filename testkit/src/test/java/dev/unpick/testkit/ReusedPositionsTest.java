@@ -1,0 +1,77 @@
+package dev.unpick.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.unpick.model.ActionId;
+import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.Receipt;
+import dev.unpick.model.api.Reply;
+import dev.unpick.model.api.Sum;
+import dev.unpick.testsupport.KnownBug;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import org.junit.jupiter.api.Test;
+
+/** A lost history had positions that the clocks have yet to reach. */
+final class ReusedPositionsTest extends RestoredBank {
+  @Test
+  void noIdIsIssuedAgain_thoughPositionsAreFarAheadOfTheClocks() {
+    Group bank = unpick.cluster().partitionOf("bank", "ann");
+    bank.skew(Duration.ofMinutes(9));
+    unpick.as("clerk").call(RAISE, new Sum("ann", 1));
+    bank.skew(Duration.ZERO);
+    var timeline = unpick.cluster().timeline();
+    long cut = bank.commitTime();
+    var ids = new ArrayList<ActionId>();
+    for (int restore = 0; restore < 2; restore++) {
+      timeline.runFor(Duration.of(10_000_000 - timeline.now() % 10_000_000, ChronoUnit.MICROS));
+      restoreTo(cut);
+      ids.add(unpick.as("clerk").call(RAISE, new Sum("ann", 2 + restore)).action());
+    }
+
+    KnownBug.stillBreaks(() -> assertThat(ids).doesNotHaveDuplicates());
+  }
+
+  @Test
+  void anIdThatIsIssuedAgainHasAnotherKey() {
+    Group bank = unpick.cluster().partitionOf("bank", "ann");
+    bank.skew(Duration.ofMinutes(9));
+    unpick.as("clerk").call(RAISE, new Sum("ann", 1));
+    bank.skew(Duration.ZERO);
+    var timeline = unpick.cluster().timeline();
+    long cut = bank.commitTime();
+
+    for (int restore = 0; restore < 2; restore++) {
+      timeline.runFor(Duration.of(10_000_000 - timeline.now() % 10_000_000, ChronoUnit.MICROS));
+      restoreTo(cut);
+      request("pay", "");
+      release();
+    }
+
+    assertThat(unpick.receivers().standing(WIRE)).hasSize(2);
+    closeTheLoss();
+    unpick.cluster().groups().forEach(Group::restart);
+    unpick.revoke("clerk");
+    assertThat(unpick.receivers().standing(WIRE)).hasSize(1);
+  }
+
+  @Test
+  void aReceiptForALostWriteIsStale_thoughItsClockWasAhead() {
+    unpick.as("clerk").call(RAISE, new Sum("ann", 1));
+    backUp();
+    Group bank = unpick.cluster().partitionOf("bank", "ann");
+    bank.skew(Duration.ofSeconds(40));
+    unpick.as("clerk").call(RAISE, new Sum("ann", 2));
+    Receipt lost = receipt();
+    bank.skew(Duration.ZERO);
+    unpick.cluster().network().dropAll();
+    restore();
+    assertThat(cite(receipt())).isInstanceOf(Reply.Done.class);
+    unpick.advance(Duration.ofSeconds(40));
+
+    assertThat(cite(lost))
+        .isInstanceOfSatisfying(
+            Reply.Refused.class, it -> assertThat(it.problem()).isEqualTo(Problem.STALE_RECEIPT));
+  }
+}
