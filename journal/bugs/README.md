@@ -737,3 +737,16 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2129: A backup joined two histories of a group that was put back from copies](N2129-backup-joins-two-histories.md)
 - [K176: A node once hung at its first start](K176-node-hung-at-its-first-start.md)
 - [K188: `PlantedFaultTest` takes ports that it has not reserved](K188-test-takes-an-unreserved-port.md)
+- [K106: one group's outage kept all later writes out of a restore](K106-one-outage-stops-the-backup.md)
+- [K112: a lost action's id, key and receipt came again](K112-ids-issued-again.md)
+- [K120: after `replica choose`, an order of the losing side stands](K120-losers-orders-stand.md)
+- [K128: a payment or void that only a lost repair had sent is named by no decision](K128-lost-repairs-payment.md)
+- [K166: after a resume of the coordinator, verify called no repair wrong](K166-verify-refuses-after-a-resume.md)
+- [K218: verify ran the audited party's code beside the signing key](K218-verify-runs-jars-beside-the-key.md)
+- [K318: the upgrade check could pass with nothing in flight](K318-upgrade-check-had-few-orders.md)
+- [N2240: two clusters could both claim a store that has no conditional put](N2240-claim-without-conditional-put.md)
+- [N2241: a restore brought back the connector that a deployment had replaced](N2241-restore-brings-back-old-connector.md)
+- [N2242: the sweep left times listed whose snapshot was missing](N2242-sweep-misses-times.md)
+- [N2243: a restore to different times forgot an answer, and hid a revocation](N2243-uneven-restore-loses-orders.md)
+- [N2244: a node that restarted while the coordinator was down uploaded nothing](N2244-no-upload-without-coordinator.md)
+- [N2245: a restore passed over the newest incarnation in silence](N2245-restore-skips-newest-incarnation.md)

@@ -12,7 +12,6 @@ import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Outcome;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
-import dev.unpick.model.api.Sum;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.Selector;
 import dev.unpick.model.view.Amendment;

@@ -6,7 +6,6 @@ import dev.unpick.model.ActionId;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Receipt;
 import dev.unpick.model.api.Reply;
-import dev.unpick.model.api.Sum;
 import dev.unpick.testsupport.KnownBug;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;

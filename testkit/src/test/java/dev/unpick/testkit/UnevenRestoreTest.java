@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Outcome;
 import dev.unpick.model.api.Reply;
-import dev.unpick.model.api.Sum;
 import dev.unpick.model.view.Decision;
 import dev.unpick.model.view.RestoreStatus;
 import java.time.Duration;
