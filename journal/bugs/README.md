@@ -755,3 +755,4 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2243: a restore to different times forgot an answer, and hid a revocation](N2243-uneven-restore-loses-orders.md)
 - [N2244: a node that restarted while the coordinator was down uploaded nothing](N2244-no-upload-without-coordinator.md)
 - [N2245: a restore passed over the newest incarnation in silence](N2245-restore-skips-newest-incarnation.md)
+- [N2246: a listed time lacks a part of a log](N2246-listed-time-lacks-a-log.md)

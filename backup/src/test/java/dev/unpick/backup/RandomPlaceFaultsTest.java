@@ -1,9 +1,11 @@
 package dev.unpick.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.unpick.backup.objects.BackupException;
 import dev.unpick.storage.file.Folders;
+import dev.unpick.testsupport.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +19,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -70,6 +73,14 @@ class RandomPlaceFaultsTest {
             .forEach(time -> cluster.assertRestores(cluster.backup.cutAt(Window.instant(time))));
       }
     }
+  }
+
+  @Test
+  void alsoThoseOfSeed6() {
+    KnownBug.stillBreaks(
+        () ->
+            assertThatCode(() -> everyTimeThatIsCalledRestorableRestores(6))
+                .doesNotThrowAnyException());
   }
 
   private void live() throws IOException {

@@ -1,9 +1,11 @@
 package dev.unpick.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.unpick.storage.file.Folders;
+import dev.unpick.testsupport.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -199,6 +201,8 @@ class UntrustedPlaceTest {
 
     assertThatThrownBy(cluster.backup::latestCut).hasMessageContaining("--incarnation");
     cluster.assertRestores(cluster.backup.cut(Incarnation.FIRST, null));
+    KnownBug.stillBreaks(
+        () -> assertThatCode(cluster.backup::latestCut).doesNotThrowAnyException());
   }
 
   @Test
