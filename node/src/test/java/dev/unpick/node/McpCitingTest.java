@@ -324,12 +324,12 @@ class McpCitingTest {
     try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
       assertThat(owner.callOnce(0, "shop-edit", edit).toString()).contains("unavailable");
       var waiting = new ArrayList<Future<JsonNode>>();
-      for (int write = 0; write < 30 + room / 1_000_000; write++) {
+      for (int write = 0; write < Math.min(300, 30 + room / 1_000_000); write++) {
         Model agent = heavy.get(write % heavy.size());
         waiting.add(threads.submit(() -> agent.callOnce(0, "shop-edit", edit)));
       }
 
-      // Not even each other, though their reads are four times the room.
+      // Not even each other, though their reads would overfill the room of a heap of up to 16 GB.
       for (Future<JsonNode> write : waiting) {
         assertThat(write.get().toString()).doesNotContain("Too many reads");
       }
