@@ -607,6 +607,8 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2046: `decisions_list` drops a stale answer or bundle](N2046-listing-drops-stale-read.md)
 - [N2047: Polling a row made an MCP task stale](N2047-mcp-polling-is-stale.md)
 - [N2048: After a rejected query, writes needed its service](N2048-rejected-query-needs-its-source.md)
+- [K140: Writes went unserved when a zone was lost](K140-lost-zone.md)
+- [K150: Stalls that were each seen in a run or two](K150-stalls-on-saturated-machines.md)
 - [K141: Many of the largest actions at once stop default nodes](K141-largest-actions-stop-nodes.md)
 - [K142: A repair's heap is not wholly bounded](K142-repairs-heap-is-unbounded.md)
 - [K136: A closed account keeps its session for up to eight hours](K136-closed-account-keeps-session.md)
@@ -742,4 +744,18 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2129: A backup joined two histories of a group that was put back from copies](N2129-backup-joins-two-histories.md)
 - [K176: A node once hung at its first start](K176-node-hung-at-its-first-start.md)
 - [K188: `PlantedFaultTest` takes ports that it has not reserved](K188-test-takes-an-unreserved-port.md)
+- [K106: one group's outage kept all later writes out of a restore](K106-one-outage-stops-the-backup.md)
+- [K112: a lost action's id, key and receipt came again](K112-ids-issued-again.md)
+- [K120: after `replica choose`, an order of the losing side stands](K120-losers-orders-stand.md)
+- [K128: a payment or void that only a lost repair had sent is named by no decision](K128-lost-repairs-payment.md)
+- [K166: after a resume of the coordinator, verify called no repair wrong](K166-verify-refuses-after-a-resume.md)
+- [K218: verify ran the audited party's code beside the signing key](K218-verify-runs-jars-beside-the-key.md)
+- [K318: the upgrade check could pass with nothing in flight](K318-upgrade-check-had-few-orders.md)
+- [N2240: two clusters could both claim a store that has no conditional put](N2240-claim-without-conditional-put.md)
+- [N2241: a restore brought back the connector that a deployment had replaced](N2241-restore-brings-back-old-connector.md)
+- [N2242: the sweep left times listed whose snapshot was missing](N2242-sweep-misses-times.md)
+- [N2243: a restore to different times forgot an answer, and hid a revocation](N2243-uneven-restore-loses-orders.md)
+- [N2244: a node that restarted while the coordinator was down uploaded nothing](N2244-no-upload-without-coordinator.md)
+- [N2245: a restore passed over the newest incarnation in silence](N2245-restore-skips-newest-incarnation.md)
+- [N2246: a listed time lacks a part of a log](N2246-listed-time-lacks-a-log.md)
 - [N2235: Six more ways past what an operator had seen](N2235-approvals-at-their-edges.md)
