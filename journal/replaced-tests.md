@@ -102,3 +102,81 @@ Of 20 objections, 14 were met. Those in bold are open, in whole or in part.
 - There too, an unchanged column of an update is repaired unless its SQL proves that it was assigned. The update awaits a decision.
 
 The wait for relapses was [undone](bugs/K203-a-revoked-value-returns.md) after this reading, and the tests that it had changed are as they were.
+
+## Later changes
+
+A second reading, by a model that wrote none of them, covered the changes from 9c8dd124 to 86dc8d2b, and three since eb8ce8d8.
+It asked the same, and ran nothing. Verdicts in bold are open.
+
+### Repair and the simulator
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `PartialRepairTest` (two end values), the oracle's `KeptRun` and `Trial` | An action whose citation changed takes the right values, except those that it cited | As exact, for a changed promise |
+| `HiddenInsertTest` | It compares with a run that had no mistake | As strict |
+| `PartialRepairTest.callsThatPiledUp…`, planted `backlog-overtakes-switch` | The repair is sealed before the outage. The fault went with its guard | **Narrower.** A repair still publishes unsealed in an outage, and the case does not cover that |
+| `FinalValuesTest`, `NeedlessWaitsTest` | Three expected failures pass. The seal is held back, so that the late write gets in | Stricter. Outages and late stops have new expected failures |
+| `ReceiptTest.aStaleReceipt…SecondTime` | Moved to `FinalValuesTest`, with an outage | As strict. It still proves the second draft |
+| `ScenarioWorkTest` | Three bounds on rounds rise by 27 to 50% | Weaker, and right: it is no fault test, and the seal's cost is recorded (N2032) |
+| `QueuedAnswersTest`, `RerunTest`, `LostWorkTest`, `BoundedMessagesTest` | More cases and assertions | Stricter |
+| `CommandsTest` | A fix that names no amount is not `likely` | Follows the changed rule. It must still be listed and undone |
+| The simulator's `Repairs`, `SetbackTest` | Repairs are judged once their end is stored, in the order applied, and anew after a loss | The old checker was wrong. No check is dropped |
+| `Feature`, `Simulation` | Outages now meet hot rows and expiry. With expiry, no deployment is aimed at the outage | Stricter: that pair was never drawn. Old seeds may play other stories |
+| `FixesByHandAreListed`, `RightRepairsVerify`, `OrdersAreAsGiven` | Fewer excuses, and a check of what a decider saw | Stricter |
+| Oracle: `Audit`, `Execution`, `ReplayRow` | The words of a query's rejection are checked | Stricter. An unchanged first reason is excused, for any release's records |
+| Planted `awaited-cells-not-final`, `awaited-key-waits` | Deleted | Right: their code is gone |
+| Planted `discarded-patch-stays`, `inserts-under-a-key-unseen`, `review-sees-lapsing-decision` | Added, and deleted again | **Open.** Their guards remain, and no test is known to need them |
+| Planted `switch-before-live-work`, `switch-before-the-order`, and eight others | Fitted to the seal, or to changed lines | The same faults by reading. **Most were not run again** |
+
+### Effects and fault runs
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `OpenEffectBugsTest`, `RepeatedOrdersTest` | Five expected failures pass, four in `UnreadChangesTest` and `FlippingGuardsTest` | Stricter |
+| The benchmarks' `Checker` | At the end of a run with several repairs, it lifts any passed limit | **Weaker.** It takes the engine's count, so a repair that overcounts and waits now passes |
+| `Commander`, `Board` | A follow-up's approval may also be on its payer's record | Weaker, and right: that approval raises the payer's limit |
+| `EffectCheck`, `ProviderCheck`, `OpenQuestions` | A question must show what a correction in doubt says | Stricter |
+| `OutageCheck` | It times the full listing, and allows two late tries | Stricter |
+
+### Nodes and backup
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `MoveSimulationTest.aLeaderWhoseDiskIsOnlySlow…` | An expected failure became a test that the disk is called slow | **Weaker.** No test goes from a slow disk to a handover |
+| `UnseenRollbacksTest`, `RollingDeployTest.aServiceThatNeverStarted…` | Two expected failures became whole stories, one in `RolloutTest` | As strict. The service is dropped by a deployment, and not by an edited file |
+| `KeptCodeTest`, the test kit's `RestoreTest` | Split | No case is lost |
+| `RestartPlannerTest`, `ReplicatedLogTest`, `GroupsTest`, `BackupTest` | More cases, another hook, and the new `claimants` | As strict or stricter |
+| The node's `RestoreTest` | The drill uses the real cluster file. The secrets have no note | Stricter |
+| `RandomPlaceFaultsTest` | It failed now and then. Files are now sorted, and one head is never denied | The same assertions, on other faults. As strict: its author reports that seed 2 fails without N2242's fix |
+| `UntrustedPlaceTest`, `ObjectStoreTest`, `RepairVerifierTest`, `VerifyCommandTest` | Expected failures pass. `verify` gets `--unconfined` | Stricter. That option only permits a system without Landlock |
+| `lab/upgrade/run` | More orders, and it fails if nothing was in flight | Stricter |
+
+### Clients and attached databases
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `ClientTest.aSessionCitesEachOfManyValues` | One question remains after a reinstatement, where none had | **Weaker.** That question is needless. It is the cost of citing a repaired bundle's sound reads |
+| The rest of `ClientTest`, `CitationsTest`, `ReadSetsTest`, `EveryAnswerIsCitedTest` | Equal reads, sound reads of a stale bundle and rejections stay cited | Stricter. The old figures lost reads |
+| `McpCitingTest` | One listing no longer drops a stale answer | Stricter. A second refusal and listing still do |
+| `McpCitingTest.largeTasksThatWait…` (new) | At most 300 writes, since its load grew with the heap | As strict up to a heap of 16 GB. Above that it may miss its bug |
+| `WhoIsWhoTest` | People sign on where they had sent the provider's token | Stricter on names, for a narrowed promise |
+| `ReadsInMemoryTest`, `ReadLogTest`, `ConsoleTruthTest` | The same bounds, and more checks | As strict |
+| `LifecycleTest.aBlockThatARestoreHasLost…` | The block lasts until its question is closed | The old one demanded K207. Both ways out are tested |
+| `ApplicationTest.aDeferrableConstraintHolds…` | The trigger's state is checked after `remove` | As strict for the promise, which is about `remove` |
+| `OpenBugsTest` | Seven expected failures pass elsewhere | Stricter |
+| `SecondDatabaseTest` | Ten seeds, five kinds of key, and a reinstatement. A table with no key has four times the rows, and drops no column | Stricter, though plain keys get two seeds for six |
+
+### Promises that these weaken
+
+- An action whose citation has changed no longer keeps all its recorded results until its decision.
+- If any people are named by another claim than `sub`, no person may send the provider's token.
+- A job's expired read does not stop its next run.
+
+### Tests that can fail by chance
+
+| Test | Why |
+|---|---|
+| `RandomPlaceFaultsTest.alsoThoseOfSeed6` | It is expected to fail, but its faults depend on the order of files and of parallel requests. Its author saw it fail 12 times of 12 |
+| `lab faults` | It draws a fresh seed. In long outages, which CI does not run, the full listing has been late on a busy machine |
+| `LimitsTest`, `DiskSnapshotTest` | Real nodes, with the largest actions (K141), or with ten seconds to find the backup |
+| `lab/upgrade/run` (not in CI) | The repair can end before the nodes are killed |
