@@ -761,3 +761,15 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2245: a restore passed over the newest incarnation in silence](N2245-restore-skips-newest-incarnation.md)
 - [N2246: a listed time lacks a part of a log](N2246-listed-time-lacks-a-log.md)
 - [N2235: Six more ways past what an operator had seen](N2235-approvals-at-their-edges.md)
+- [N2130: A call that had stuck one leader could stick the next](N2130-stuck-leader-hands-over-too-soon.md)
+- [K158: Long values could stop the adapter](K158-report-too-large.md)
+- [K159: The mirror ended if a column's type had to change under a view](K159-mirror-stops-under-a-view.md)
+- [K234: The mirror said that it was current after its rows were updated or deleted](K234-mirror-misses-changed-rows.md)
+- [N2280: Work on a row with no key stood unasked if the agent had set that row back to an earlier state](N2280-keyless-row-set-back.md)
+- [N2281: An undo broke a foreign key with a `PERIOD`, on PostgreSQL 18](N2281-temporal-foreign-key.md)
+- [N2282: The adapter ran under the database's `transaction_timeout` and `temp_file_limit`](N2282-adapters-limits.md)
+- [N2283: An add whose amount was cast to `numeric(10, 2)` was taken for a set](N2283-cast-amount.md)
+- [N2284: A kept assignment was lost if it changed nothing, and a trigger stamped a foreign key](N2284-stamped-foreign-key.md)
+- [N2285: A database's restore lost a repair's work unasked](N2285-lost-steps.md)
+- [N2286: A stale save passed unasked after `{"as": "adds"}`](N2286-stale-save-after-recast.md)
+- [N2287: A parent with no key was missed under another spelling, and a reused value led to its former row](N2287-parents-by-value.md)

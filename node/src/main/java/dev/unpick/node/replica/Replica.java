@@ -70,6 +70,7 @@ final class Replica implements LocalReplica, Whereabouts {
   private volatile boolean lost;
   private volatile boolean needsResume;
   private volatile boolean reopening;
+  private volatile boolean wasStuck;
   private String lastLogged = "";
   private volatile boolean stopping;
   private volatile boolean stopped;
@@ -207,7 +208,8 @@ final class Replica implements LocalReplica, Whereabouts {
   void handOver(String successor) {
     RunningReplica current = running;
     if (current != null) {
-      if (stall.problem() != null) {
+      // Not in the round that finds it stuck, since the others have yet to hear of the culprit.
+      if (stall.problem() != null && (wasStuck || stopping)) {
         inbox.close();
         // Its own thread cannot, and will only tidy up if it ever goes on.
         current.log().transferLeadership(successor);
@@ -382,7 +384,7 @@ final class Replica implements LocalReplica, Whereabouts {
   }
 
   private void watchForStall() {
-    boolean wasStuck = stall.problem() != null;
+    wasStuck = stall.problem() != null;
     stall.look(slot.rounds());
     if (!wasStuck && stall.problem() != null) {
       LOG.error("group-{}: {}. Restart this node", group, stall.problem());
