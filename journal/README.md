@@ -102,6 +102,8 @@ their day. The current ones are in [performance](../docs/reference/performance.m
 | [Verifying a repair](verify.md) | The oracle on a live cluster: starting rows, half-published repairs, bounded memory, and the rules that it lacked |
 | [The checks before 0.5.0](last-checks.md) | Fault runs, three upgrades and the earlier bugs' scripts, and an oracle that misread 0.3.0 |
 | [Checks without excuses](checks-without-excuses.md) | An oracle that works kept runs out, three laws, losses in the simulator, and what they found |
+| [Replaced tests](replaced-tests.md) | Each check that 0.6.0 changed, and a second reader's verdict |
+| [Restored promises](restored-promises.md) | What the manual had dropped, and the test of each |
 | [The rare seeds](rare-seeds.md) | Every failure of tens of thousands of simulator seeds, sorted by root |
 | [What only the lost history knew](second-losses.md) | Two losses in a row, a needless `read-lost`, and a forgotten node |
 | [The simulator](simulator.md) | The bugs that it found, its own bugs, and the planted faults |
