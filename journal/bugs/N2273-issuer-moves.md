@@ -8,4 +8,4 @@
 
 **Test.** `WhoIsWhoTest.anAccountKeepsItsNameWhenItsProviderMoves`.
 
-**Limit.** With another issuer and another name too, it is a new account: two providers may use one subject for different people.
+**Limit.** With another issuer and another name too, it is a new account: two providers may use one subject for different people. `WhoIsWhoTest.aRenamedAccountKeepsItsNameWhenItsProviderMoves` is expected to fail.

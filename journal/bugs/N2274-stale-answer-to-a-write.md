@@ -6,4 +6,4 @@
 
 **Fix.** None was tried. A new session or `--forget-reads` ends it.
 
-**Test.** None.
+**Test.** `NoReadIsLostTest.readingAgainEndsARefusalForThatAnswer` is expected to fail.

@@ -6,4 +6,4 @@
 
 **Fix.** None was tried. N2263 lost a read, which is worse.
 
-**Test.** None.
+**Test.** `McpCitingTest.aWriteDoesNotNeedAServiceThatItsTaskHasPolled` is expected to fail. Its first version failed with few reads too, since its task also cited a read from before the two partitions had met.

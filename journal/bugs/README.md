@@ -609,6 +609,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2048: After a rejected query, writes needed its service](N2048-rejected-query-needs-its-source.md)
 - [N2274: Reading again does not end a refusal for a write's stale answer](N2274-stale-answer-to-a-write.md)
 - [N2275: A task that has read a service often needs it for every write](N2275-bundle-in-a-dead-service.md)
+- [N2288: `keep` loses an assignment of the same value, if its query had several updates](N2288-keep-after-several-updates.md)
 - [K140: Writes went unserved when a zone was lost](K140-lost-zone.md)
 - [K150: Stalls that were each seen in a run or two](K150-stalls-on-saturated-machines.md)
 - [K141: Many of the largest actions at once stop default nodes](K141-largest-actions-stop-nodes.md)

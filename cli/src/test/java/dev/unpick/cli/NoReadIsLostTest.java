@@ -275,6 +275,21 @@ class NoReadIsLostTest {
     assertRefused();
   }
 
+  @Test
+  void readingAgainEndsARefusalForThatAnswer() throws Exception {
+    assumeTrue(!(worker instanceof Worker.OverMcp), "There, listing decisions ends it");
+    look("sell", tea);
+    revoke("spoiler-of-" + tea);
+    assertRefused();
+
+    worker.read(tea);
+    worker.call("sell", tea);
+
+    String write = worker.call("credit", "c" + ++numbers);
+    assertThat(write).matches(STALE + "|[\\d-]+");
+    KnownBug.stillBreaks(() -> assertThat(write).isNotEqualTo(STALE));
+  }
+
   private void look(String kind, String item) throws Exception {
     if (kind.equals("row")) {
       worker.read(item);

@@ -358,6 +358,35 @@ class McpCitingTest {
   }
 
   @Test
+  void aWriteDoesNotNeedAServiceThatItsTaskHasPolled() throws Exception {
+    new Model("owner")
+        .write(
+            "shop-edit",
+            "'table':'items','key':'feed','op':'insert','fields':{'note':'%s'}"
+                .formatted("x".repeat(50_000)));
+    // After this, sales takes receipts of the shop's items without asking, but not of its bundles.
+    shop.restart("n1", Shop.SERVICES);
+    var earlier = new Model("n");
+    for (String quote : List.of("n1", "n2")) {
+      earlier.readItem("feed");
+      assertThat(earlier.quote(quote)).matches("[\\d-]+");
+    }
+    var agent = new Model("o");
+    for (int read = 0; read < 60; read++) {
+      agent.readItem("feed");
+    }
+
+    shop.stop("n2");
+    try {
+      String edit = "'op':'insert','table':'quotes','key':'o1','idempotencyKey':'o1'";
+      String write = agent.callOnce(0, "sales-edit", edit).toString();
+      KnownBug.stillBreaks(() -> assertThat(write).doesNotContain("unavailable"));
+    } finally {
+      shop.start("n2");
+    }
+  }
+
+  @Test
   void aRowIsReadAgainWhole_thoughARollbackHasTakenAFieldAway() throws Exception {
     Table wider = Table.of("shop", "items");
     wider.decimal("price");

@@ -1,0 +1,6 @@
+# N2288: `keep` loses an assignment of the same value, if its query had several updates
+
+- **Found by** an outside check of attached databases, by a model. An agent set a flag, and a clerk set it again, in one query string with another update. After the revocation and `keep`, it was unset. Release 0.5.0 does that too.
+- **Cause.** Only its SQL shows that an update assigned a column which did not change, and SQL counts only if it has just one statement that can change rows.
+- **Fix.** None was tried. Sent one by one, the same updates are kept.
+- **Test.** `OpenBugsTest.aKeptAssignmentOfTheSameValueStands_alsoFromAQueryOfSeveralUpdates` is expected to fail.
