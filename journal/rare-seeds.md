@@ -177,3 +177,7 @@ Of 2,000 seeds from 79704965270, these failed.
 | 79704965719, 79704966268 | `EffectsOutliveDeployments` | A result stands for what was voided. [Mended](bugs/N2220-result-keeps-voided-booking.md) |
 | 79704966629 | `CellsSwitchWhole` | [The simulator judged two repairs in the wrong order](bugs/N2200-repairs-judged-out-of-order.md) |
 | 79704966319 | `OutagesHoldUpLittle` | [A waiting replay held what it had only read](bugs/N2201-waiting-replay-holds-its-reads.md) |
+
+## Open on 9059a1d5
+
+Of 1,500 seeds from 532105204507, 532105205715 fails `RelapsesAreCounted`: an action goes back to a revoked value uncounted. It is not traced.

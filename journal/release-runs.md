@@ -106,3 +106,14 @@ and it was 193 ms in a run that hardly waited for its host. It was not traced, a
 | fd198f5e, 2 | yes | 202906 | 8.236 | 0.136 | 30.443 | 471 | 3.6 | 17.3 | 42.5 | 711 | 4532 | 10.48 | 2106 | 111.596 | 1359.55 | 3.93 | 96862424814264 |
 | 63cfa9c3, 3 | yes | 196809 | 7.564 | 0.139 | 28.380 | 342 | 5.6 | 33.8 | 51.2 | 94 | 4549 | 11.43 | 1974 | 111.428 | 1361.46 | 14.0 | 240921066970647 |
 | fd198f5e, 3 | yes | 198420 | 7.076 | 0.123 | 25.640 | 249 | 3.5 | 12.3 | 42.0 | 322 | 4539 | 12.5 | 1940 | 106.03 | 1293.2 | 2.33 | 167106290103867 |
+
+`night` again at ae7b9a19, which seals a repair before it switches keys. Only its first run had a contended host. `refused_away_from_damage` rose from 5 or 6 to between 166 and 226.
+
+| Run | Right | Actions | repair_s | blocked_s | drained_s | extra_cpu_us | p50 before, ms | p99 before | p99 during | Longest refusal, ms | Largest node, MB | live_cores | log_bytes_per_action | Whole run, s | CPU, s | Waited for the host, s | Seed |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| 63cfa9c3, 1 | yes | 353596 | 3.621 | 0.238 | 8.369 | 111 | 4.0 | 26.4 | 87.6 | 48 | 4541 | 12.2 | 824 | 114.282 | 1212.0 | 2.9 | 124101417838257 |
+| ae7b9a19, 1 | yes | 354046 | 4.973 | 0.327 | 13.831 | 116 | 3.7 | 15.9 | 101.4 | 366 | 4552 | 11.47 | 904 | 122.558 | 1290.52 | 46.21 | 275401310320019 |
+| 63cfa9c3, 2 | yes | 354423 | 3.814 | 0.221 | 8.836 | 192 | 3.5 | 23.6 | 79.4 | 89 | 4534 | 9.48 | 825 | 91.776 | 1061.09 | 4.09 | 93808851249594 |
+| ae7b9a19, 2 | yes | 354459 | 4.676 | 0.210 | 11.299 | 110 | 3.6 | 14.2 | 75.3 | 214 | 4542 | 12.01 | 907 | 92.934 | 1090.45 | 3.89 | 220147328415302 |
+| 63cfa9c3, 3 | yes | 353899 | 3.994 | 0.212 | 8.722 | 180 | 3.0 | 10.8 | 75.3 | 40 | 4528 | 9.19 | 809 | 89.166 | 1012.73 | 1.91 | 187952390906675 |
+| ae7b9a19, 3 | yes | 354400 | 4.439 | 0.235 | 11.341 | 117 | 3.8 | 20.6 | 84.5 | 215 | 4527 | 11.68 | 904 | 92.292 | 1078.65 | 2.89 | 259585466838043 |
