@@ -2,7 +2,6 @@ package dev.unpick.node.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 import static java.util.Objects.requireNonNullElseGet;
 
 import dev.unpick.backup.Backup;
@@ -15,24 +14,20 @@ import dev.unpick.model.Catalog;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.api.RestoreCommand;
-import dev.unpick.model.store.CommitTime;
 import dev.unpick.model.view.RestoreStatus;
 import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.NodeSpec;
 import dev.unpick.node.replica.Groups;
 import dev.unpick.node.replica.PeriodicTasks;
-import dev.unpick.replication.disk.Durable;
 import dev.unpick.replication.link.Lane;
 import dev.unpick.storage.error.StoreException;
 import dev.unpick.storage.file.Folders;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -41,7 +36,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -58,11 +52,7 @@ public final class BackupAgent implements AutoCloseable {
   private static final Duration PRUNE_LOOK = Duration.ofMinutes(10);
   private static final Duration PRUNE_EVERY = Duration.ofHours(6);
   private static final Duration PATIENCE = Duration.ofSeconds(2);
-  private static final Duration START_PATIENCE = Duration.ofSeconds(10);
   private static final long TROUBLING_LAG_SECONDS = 60;
-
-  /** The coordinator may have been started empty while this node was down, so it is asked first. */
-  private static final int ROUNDS_OF_PATIENCE = 4;
 
   /** Many groups have small stores, whose uploads mostly wait. */
   private static final int REPLICAS_PER_UPLOAD = 32;
@@ -87,14 +77,12 @@ public final class BackupAgent implements AutoCloseable {
   private final ScheduledExecutorService upkeep =
       Executors.newScheduledThreadPool(3, threads("backup-upkeep"));
   private final ExecutorService bases;
+  private final KeptBrief brief;
   private Runnable lastRound = () -> {};
   private volatile @Nullable String failure;
   private volatile @Nullable String pruningFailure;
   private volatile @Nullable LagMeter meter;
   private volatile @Nullable RestoreStatus restore;
-  private volatile Shipper.Brief brief = Shipper.Brief.NONE;
-  private long savedOrigin;
-  private int roundsUntold;
   private long pruneAtNanos = System.nanoTime();
 
   /** It closes the backup, which is null if the cluster file has none. */
@@ -111,47 +99,13 @@ public final class BackupAgent implements AutoCloseable {
     this.groups = groups;
     this.incarnation = incarnation;
     this.backup = backup;
+    brief = new KeptBrief(self.data());
     int uploads = Math.clamp(groups.localStatus().size() / REPLICAS_PER_UPLOAD, 2, 16);
     bases = Executors.newFixedThreadPool(uploads, threads("backup-base"));
   }
 
-  /** By group. No write waits for the backup, so there are none if it does not answer soon. */
-  public static CompletableFuture<Map<Integer, CommitTime>> lastCommits(
-      @Nullable Backup backup, String incarnation, NodeSpec self) {
-    if (backup == null) {
-      return CompletableFuture.completedFuture(Map.of());
-    }
-    boolean hasUploaded = Files.exists(scratchOf(self));
-    return CompletableFuture.supplyAsync(
-            () -> awaitCommits(backup.incarnation(incarnation), hasUploaded),
-            Thread::startVirtualThread)
-        .orTimeout(START_PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
-        .exceptionally(
-            error -> {
-              LOG.warn(
-                  "This node's data could not be compared with the backup: {}", error.toString());
-              return Map.of();
-            });
-  }
-
-  /** A share that is yet to be mounted looks missing or empty. */
-  private static Map<Integer, CommitTime> awaitCommits(Incarnation own, boolean hasUploaded) {
-    for (long tries = hasUploaded ? START_PATIENCE.toSeconds() : 0; tries > 0; tries--) {
-      try {
-        Map<Integer, CommitTime> commits = own.lastCommits();
-        if (!commits.isEmpty()) {
-          return commits;
-        }
-      } catch (BackupException e) {
-        LOG.debug("The backup does not answer yet", e);
-      }
-      LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));
-    }
-    return own.lastCommits();
-  }
-
   /** It exists once the node has run with a backup. */
-  private static Path scratchOf(NodeSpec node) {
+  static Path scratchOf(NodeSpec node) {
     return node.data().resolve("uploading");
   }
 
@@ -192,7 +146,8 @@ public final class BackupAgent implements AutoCloseable {
     try {
       boolean isBehind;
       do {
-        isBehind = shipper.round(groups.led(), askForBrief(), files.list(), files::pathOf);
+        isBehind =
+            shipper.round(groups.led(), brief.forRound(askForBrief()), files.list(), files::pathOf);
       } while (isBehind && !rounds.isShutdown());
       problem = shipper.problem().orElse(null);
     } catch (IOException | UncheckedIOException | StoreException | BackupException e) {
@@ -204,29 +159,19 @@ public final class BackupAgent implements AutoCloseable {
     failure = problem;
   }
 
-  /** The last one holds while the coordinator is away, also after a restart. */
-  private Shipper.Brief askForBrief() throws IOException {
+  /** Null while the coordinator is away. */
+  private Shipper.@Nullable Brief askForBrief() {
     Optional<LedGroup> own = coordinator();
-    String leader = groups.leader(Catalog.COORDINATOR);
     if (own.isPresent()) {
       LagMeter running = meter;
-      brief =
-          new Shipper.Brief(
-              own.get().end().join().last().time().origin(),
-              running == null ? 0 : running.audit.basesNeededFrom());
-    } else if (leader != null && groups.hearsLeader(Catalog.COORDINATOR)) {
-      brief = requireNonNullElse(ask(leader).join().brief(), brief);
+      return new Shipper.Brief(
+          own.get().end().join().last().time().origin(),
+          running == null ? 0 : running.audit.basesNeededFrom());
     }
-    Path file = self.data().resolve("backup-origin");
-    if (brief.origin() != savedOrigin) {
-      savedOrigin = brief.origin(); // A full disk fails only one round.
-      Durable.replace(file, Long.toString(savedOrigin).getBytes(UTF_8));
-    } else if (brief.origin() == 0 && ++roundsUntold > ROUNDS_OF_PATIENCE && Files.exists(file)) {
-      String saved = new String(Files.readAllBytes(file), UTF_8);
-      savedOrigin = saved.matches("\\d{1,18}") ? Long.parseLong(saved) : 0;
-      brief = new Shipper.Brief(savedOrigin, 0);
-    }
-    return brief;
+    String leader = groups.leader(Catalog.COORDINATOR);
+    return leader != null && groups.hearsLeader(Catalog.COORDINATOR)
+        ? ask(leader).join().brief()
+        : null;
   }
 
   private Optional<LedGroup> coordinator() {
@@ -315,7 +260,7 @@ public final class BackupAgent implements AutoCloseable {
         running == null ? List.of() : running.windows(),
         running == null ? null : running.seconds(),
         troubles.isEmpty() ? null : String.join(". ", troubles),
-        !leadsCoordinator() || brief.origin() == 0 ? null : brief);
+        leadsCoordinator() ? brief.known() : null);
   }
 
   /** Asks every node. It blocks. */

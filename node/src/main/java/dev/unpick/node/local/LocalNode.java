@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.NodeSpec;
 import dev.unpick.node.replica.StopLimits;
+import dev.unpick.node.replica.Waiting;
 import dev.unpick.replication.link.Links;
 import java.io.IOException;
 import java.io.RandomAccessFile;

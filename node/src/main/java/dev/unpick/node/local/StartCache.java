@@ -1,5 +1,6 @@
 package dev.unpick.node.local;
 
+import dev.unpick.node.replica.Waiting;
 import dev.unpick.replication.disk.Durable;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;

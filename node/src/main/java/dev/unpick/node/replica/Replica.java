@@ -13,9 +13,7 @@ import dev.unpick.node.transport.ReplySink;
 import dev.unpick.replication.LogStatus;
 import dev.unpick.replication.ReplicatedLog;
 import dev.unpick.replication.Whereabouts;
-import dev.unpick.replication.disk.ReplicaDisk;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -36,25 +34,19 @@ import org.slf4j.LoggerFactory;
 final class Replica implements LocalReplica, Whereabouts {
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
 
-  private static final Duration RETRY = Duration.ofSeconds(1);
-
-  private static final long SEARCH_GAP_NANOS = Duration.ofSeconds(30).toNanos();
+  private static final Duration STUCK_PATIENCE = Duration.ofSeconds(1);
 
   private static final String LOST =
       "No node of the cluster file has its data. If the cluster is new, run `unpick replica found`."
           + " Otherwise put back the nodes that have it or, to do without it, run `unpick replica"
           + " resume --start-empty`";
 
-  private interface Move {
-    Path make() throws IOException;
-  }
-
   private final Balancer balancer = new Balancer();
   private final int group;
   private final Services services;
   private final Supplier<Locator> locator;
   private final ForkSearch forks;
-  private final ReplicaFolder folder;
+  private final ReplicaRecovery recovery;
 
   private final CountDownLatch ended = new CountDownLatch(1);
   private final ReplicaThreads.Slot slot;
@@ -62,7 +54,6 @@ final class Replica implements LocalReplica, Whereabouts {
   private final StallDetector stall;
 
   private volatile @Nullable RunningReplica running;
-  private volatile @Nullable String failure;
   private volatile @Nullable String misfit;
   private volatile boolean wasEmptyWhenChecked;
   private volatile @Nullable String fork;
@@ -71,14 +62,11 @@ final class Replica implements LocalReplica, Whereabouts {
   private volatile boolean needsResume;
   private volatile boolean reopening;
   private volatile boolean wasStuck;
-  private String lastLogged = "";
   private volatile boolean stopping;
   private volatile boolean stopped;
   private volatile boolean removed;
   private volatile boolean superseded;
   private volatile List<String> others = List.of();
-  private @Nullable Path unreadable;
-  private long searchNotBeforeNanos = System.nanoTime();
 
   Replica(
       int group,
@@ -91,8 +79,7 @@ final class Replica implements LocalReplica, Whereabouts {
     this.group = group;
     this.services = services;
     this.locator = locator;
-    folder = new ReplicaFolder(GroupsConfig.replicaFolder(services.config().data(), group));
-
+    recovery = new ReplicaRecovery(group, services, () -> stopped);
     inbox = new Inbox(services.inboxRooms(), slot::wake);
     stall = new StallDetector(slot.thread());
   }
@@ -120,6 +107,7 @@ final class Replica implements LocalReplica, Whereabouts {
   ReplicaStatus status() {
     RunningReplica current = running;
     if (stopping || current == null) {
+      String failure = recovery.failure();
       State state = stopping ? State.STOPPING : failure == null ? State.STARTING : State.FAILED;
       return ReplicaStatus.idle(group, services.self(), state, failure);
     }
@@ -255,7 +243,8 @@ final class Replica implements LocalReplica, Whereabouts {
 
   /** A thread that is stuck gets only a moment, since a restart is the cure for it. */
   boolean awaitStop(Duration limit) throws InterruptedException {
-    return ended.await((stall.problem() == null ? limit : RETRY).toNanos(), TimeUnit.NANOSECONDS);
+    return ended.await(
+        (stall.problem() == null ? limit : STUCK_PATIENCE).toNanos(), TimeUnit.NANOSECONDS);
   }
 
   /**
@@ -277,7 +266,7 @@ final class Replica implements LocalReplica, Whereabouts {
 
       ReplicaStatus own = status();
       if (own.healthy()) {
-        folder.deleteDamaged();
+        recovery.deleteDamaged();
         if (current != null && wasEmptyWhenChecked) {
           current.post(() -> checkTables(current));
         }
@@ -400,7 +389,7 @@ final class Replica implements LocalReplica, Whereabouts {
   private void open() {
     if (stopped) {
       if (removed) {
-        putAside(folder::putAsideMoved, "it has moved to other nodes, and these may be deleted");
+        recovery.afterRemoval();
       }
       ended.countDown();
       return;
@@ -415,10 +404,9 @@ final class Replica implements LocalReplica, Whereabouts {
       return;
     }
     superseded = false;
-    unreadable = null;
     reopening = false;
     running = replica;
-    failure = null;
+    recovery.opened();
     var _ =
         slot.start(() -> stopped || superseded || reopening ? ReplicaThreads.DONE : replica.turn())
             .whenComplete((_, error) -> closeSoon(replica, error));
@@ -442,10 +430,10 @@ final class Replica implements LocalReplica, Whereabouts {
       }
     } catch (Throwable e) {
       superseded = false;
-      recover(e);
+      recovery.after(e);
     }
-    if (superseded && !putAside(folder::keep, "it has gone on without this log")) {
-      pause();
+    if (superseded) {
+      recovery.afterGivingWay();
     }
     open();
   }
@@ -461,84 +449,5 @@ final class Replica implements LocalReplica, Whereabouts {
     if (misfit != null) {
       LOG.error("group-{}: this replica cannot lead: {}", group, misfit);
     }
-  }
-
-  private void recover(Throwable error) {
-    boolean damaged = StorageFault.isDamage(error);
-    String description = (damaged ? "Its files are damaged: " : "It failed: ") + error.getMessage();
-    if (!description.equals(lastLogged)) {
-      lastLogged = description;
-      LOG.error("group-{}: the replica has stopped", group, error);
-    }
-    failure = description;
-    if (damaged) {
-      while (!stopped && !rebuildIfSpare()) {
-        pause();
-      }
-    } else if (!(StorageFault.isDeviceError(error) && getsPastBadSector())) {
-      pause();
-    }
-  }
-
-  /** The error alone does not say whether a read failed, and whether it would again. */
-  private boolean getsPastBadSector() {
-    Path shared = GroupsConfig.sharedLogFolder(services.config().data());
-    if (System.nanoTime() - searchNotBeforeNanos >= 0) {
-      unreadable =
-          ReplicaFolder.findUnreadable(folder.path())
-              .or(() -> ReplicaFolder.findUnreadable(shared))
-              .orElse(null);
-      searchNotBeforeNanos = System.nanoTime() + SEARCH_GAP_NANOS;
-      if (unreadable != null) {
-        LOG.error("group-{}: {} cannot be read", group, unreadable);
-      }
-    }
-    Path file = unreadable;
-    if (file == null) {
-      return false;
-    }
-    failure = "Its disk cannot read " + file;
-    boolean mended = file.startsWith(shared) ? forgoSharedEntriesIfSpare() : rebuildIfSpare();
-    unreadable = mended ? null : file;
-    return mended;
-  }
-
-  /** Its own files are whole, and lack at most the last seconds. */
-  private boolean forgoSharedEntriesIfSpare() {
-    try {
-      if (services.survey().apply(group).join().hasLogsWithout(services.self())) {
-        ReplicaDisk.forgoSharedEntries(GroupsConfig.logFolder(services.config().data(), group));
-        return true;
-      }
-    } catch (IOException e) {
-      LOG.warn("group-{}: it cannot let go of the shared log", group, e);
-    }
-    return false;
-  }
-
-  /**
-   * Damaged files may still be the best that exist. They stay in place unless a majority has logs
-   * without them, and are deleted only if that majority is known to be sound.
-   */
-  private boolean rebuildIfSpare() {
-    Survey survey = services.survey().apply(group).join();
-    String why = "this replica is damaged, and will be rebuilt from its peers";
-    return survey.isSoundWithout(services.self())
-        ? putAside(folder::putAsideDamaged, why)
-        : survey.hasLogsWithout(services.self()) && putAside(folder::keep, why);
-  }
-
-  private boolean putAside(Move move, String why) {
-    try {
-      LOG.warn("group-{}: its files are now in {}: {}", group, move.make(), why);
-      return true;
-    } catch (IOException | RuntimeException e) {
-      failure = "Its files cannot be moved aside: " + e.getMessage();
-      return false;
-    }
-  }
-
-  private void pause() {
-    Waiting.until(() -> stopped, RETRY);
   }
 }

@@ -3,6 +3,7 @@ package dev.unpick.node.local;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.unpick.node.replica.Waiting;
 import dev.unpick.testsupport.Ports;
 import java.io.IOException;
 import java.net.InetAddress;

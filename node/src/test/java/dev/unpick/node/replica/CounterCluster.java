@@ -54,9 +54,7 @@ final class CounterCluster implements AutoCloseable {
   }
 
   static void await(String what, BooleanSupplier condition) {
-    boolean[] held = {false};
-    Waiting.until(() -> held[0] = condition.getAsBoolean(), Duration.ofSeconds(60));
-    if (!held[0]) {
+    if (!Waiting.until(condition, Duration.ofSeconds(60))) {
       throw new AssertionError("Gave up waiting until " + what);
     }
   }
