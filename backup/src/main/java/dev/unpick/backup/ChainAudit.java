@@ -4,6 +4,7 @@ import dev.unpick.backup.objects.BackupException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Gatherers;
 
 /**
  * Looks in the store for all that the latest time needs, and each hour in turn, since heads only
@@ -61,7 +62,9 @@ public final class ChainAudit {
             .mapToLong(LogFile::time)
             .findFirst()
             .orElse(Long.MAX_VALUE);
-    long to = Math.min(next.map(Window::latestMicros).orElse(0L), following - 1);
+    long to =
+        next.map(it -> Math.min(it.latestMicros(), Math.min(following, nextChainAfter(from)) - 1))
+            .orElse(0L);
     boolean isPast = next.isPresent() && to < windows.getLast().latestMicros();
     Optional<Flaw> found =
         next.isPresent()
@@ -75,6 +78,16 @@ public final class ChainAudit {
       source.addGap(beginsSound ? sound : from - 1, isPast ? to + 1 : to);
     }
     sweptThrough = isPast ? to : 0;
+  }
+
+  /** A chain proves nothing about earlier times, and the store may have lost the gap before it. */
+  private long nextChainAfter(long time) {
+    return source.lastCommits().keySet().stream()
+        .gather(Gatherers.mapConcurrent(Incarnation.REQUESTS, source::bases))
+        .flatMap(List::stream)
+        .mapToLong(Base.Id::chain)
+        .filter(chain -> chain > time)
+        .reduce(Long.MAX_VALUE, Math::min);
   }
 
   /** One answer of a store may be false. */

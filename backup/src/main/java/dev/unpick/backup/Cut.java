@@ -17,6 +17,8 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -45,7 +47,12 @@ public final class Cut {
   private static final long BYTES_PER_GROUP = 192 << 20;
 
   /** The base is null if the chunks begin with the group's first batch. */
-  record Group(int number, long through, Base.@Nullable Id base, List<LogFile.Located> chunks) {
+  record Group(
+      Incarnation source,
+      int number,
+      long through,
+      Base.@Nullable Id base,
+      List<LogFile.Located> chunks) {
     boolean leadsTo(Base.Id other) {
       return base == null
           ? other.chain() == 0
@@ -97,9 +104,15 @@ public final class Cut {
 
   /** That of the group which ends first. */
   public Instant earliestWallTime() {
-    return Window.instant(
-        new WallTimes(source)
-            .wallOf(groups.stream().mapToLong(Group::through).reduce(micros, Math::min)));
+    Group first = Collections.min(groups, Comparator.comparingLong(Group::through));
+    return Window.instant(new WallTimes(first.source).wallOf(first.through));
+  }
+
+  /** One that did not exist yet is empty. */
+  Group group(int number) {
+    return number < groups.size()
+        ? groups.get(number)
+        : new Group(source, number, micros, null, List.of());
   }
 
   public long micros() {
@@ -118,16 +131,14 @@ public final class Cut {
   /** Reads every byte that a restore would, and returns how many that is. It writes nothing. */
   public long check() {
     var bytes = new LongAdder();
-    files()
-        .forEach(
-            (name, checksum) -> source.copyFile(name, checksum, OutputStream.nullOutputStream()));
+    files().values().forEach(copy -> copy.accept(OutputStream.nullOutputStream()));
     inParallel(
         groups,
         group -> {
           forEachFile(
               group,
               (base, file) -> {
-                source.copyStoreFile(base, file, OutputStream.nullOutputStream());
+                group.source.copyStoreFile(base, file, OutputStream.nullOutputStream());
                 bytes.add(file.bytes());
               });
           chunksOf(group, chunk -> chunk.length).forEachOrdered(bytes::add);
@@ -169,10 +180,10 @@ public final class Cut {
     Path code = Folders.create(folder.resolve("code"));
     files()
         .forEach(
-            (name, checksum) ->
+            (name, copy) ->
                 download(
                     name.endsWith(".zip") ? code.resolve(name) : folder.resolve("layout.json"),
-                    out -> source.copyFile(name, checksum, out)));
+                    copy));
   }
 
   /**
@@ -188,10 +199,7 @@ public final class Cut {
         folders.entrySet(),
         each -> {
           int number = each.getKey();
-          Group group =
-              number < groups.size()
-                  ? groups.get(number)
-                  : new Group(number, micros, null, List.of());
+          Group group = group(number);
           install(group, each.getValue());
           try (DiskStore store = DiskStore.open(each.getValue(), StoreOptions.DEFAULT)) {
             chunksOf(group, Cut::decode).forEachOrdered(chunk -> replay(group, chunk, store));
@@ -202,8 +210,12 @@ public final class Cut {
     return built;
   }
 
-  private Map<String, Long> files() {
-    Map<String, Long> files = source.files();
+  /** By name, what copies each file. */
+  private Map<String, Consumer<OutputStream>> files() {
+    var files = new TreeMap<String, Consumer<OutputStream>>();
+    for (Incarnation each : groups.stream().map(Group::source).distinct().toList()) {
+      each.files().forEach((name, sum) -> files.put(name, out -> each.copyFile(name, sum, out)));
+    }
     for (String name : deployed.files()) {
       if (!files.containsKey(name)) {
         throw BackupException.missing(name);
@@ -219,7 +231,9 @@ public final class Cut {
       forEachFile(
           group,
           (base, file) ->
-              download(fetched.resolve(file.name()), out -> source.copyStoreFile(base, file, out)));
+              download(
+                  fetched.resolve(file.name()),
+                  out -> group.source.copyStoreFile(base, file, out)));
       DiskStore.install(Checkpoint.read(fetched), store);
       Folders.delete(fetched);
     }
@@ -227,7 +241,7 @@ public final class Cut {
 
   private void forEachFile(Group group, BiConsumer<Base, Checkpoint.File> action) {
     if (group.base() != null) {
-      Base base = source.base(group.base());
+      Base base = group.source.base(group.base());
       Concurrently.forEach(
           base.checkpoint().files(), FILES_AT_ONCE, file -> action.accept(base, file));
     }
@@ -237,7 +251,7 @@ public final class Cut {
     int largest = group.chunks().stream().mapToInt(it -> it.chunk().bytes()).max().orElse(1);
     int ahead = Math.clamp(READ_AHEAD_BYTES / largest, 2, Incarnation.REQUESTS);
     return group.chunks().stream()
-        .gather(Gatherers.mapConcurrent(ahead, it -> read.apply(source.batchesOf(it))));
+        .gather(Gatherers.mapConcurrent(ahead, it -> read.apply(group.source.batchesOf(it))));
   }
 
   private static List<Batch> decode(byte[] chunk) {

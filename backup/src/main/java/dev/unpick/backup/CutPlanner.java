@@ -11,8 +11,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -40,6 +42,11 @@ final class CutPlanner {
   private final Purpose purpose;
   private final Map<Integer, Search> searches = new ConcurrentHashMap<>();
   private final Map<Integer, Progress> stragglers;
+
+  /** Null unless some group has uploaded nothing since it was restored from this. */
+  private final @Nullable Cut parent;
+
+  private final Set<Integer> uploaded;
   private @Nullable Deployed deployed;
   private long oldestLog;
 
@@ -58,11 +65,33 @@ final class CutPlanner {
     this.purpose = purpose;
     oldestLog = time;
     stragglers = purpose == Purpose.CLUSTER ? source.stragglersAt(time) : Map.of();
+    parent = purpose == Purpose.CLUSTER && source.latest().isEmpty() ? planParent(source) : null;
+    uploaded =
+        parent == null
+            ? Set.of()
+            : Incarnation.merge(source.heads()).values().stream()
+                .filter(it -> it.through() > 0)
+                .map(Progress::group)
+                .collect(Collectors.toSet());
+  }
+
+  private static Cut planParent(Incarnation child) {
+    Parent parent =
+        child.parent().orElseThrow(() -> BackupException.missing(child.name() + "/parent"));
+    Cut cut = new CutPlanner(child.sibling(parent), parent.micros(), Purpose.CLUSTER).plan();
+    if (!Parent.of(cut).equals(parent)) {
+      throw new BackupException(
+          "Some groups of %s were never backed up, and %s has changed since it was restored"
+              .formatted(child.name(), parent.incarnation()));
+    }
+    return cut;
   }
 
   Cut plan() {
     Progress coordinator = stragglers.get(Catalog.COORDINATOR);
-    if (coordinator != null) {
+    if (isInherited(Catalog.COORDINATOR)) {
+      deployed = requireNonNull(parent).deployed();
+    } else if (coordinator != null) {
       deployed =
           new CutPlanner(source, coordinator.through(), Purpose.COORDINATOR).plan().deployed();
     }
@@ -76,7 +105,19 @@ final class CutPlanner {
     }
     require(Search::isWhole);
     return new Cut(
-        source, time, requireNonNull(deployed), needed().map(Search::result).toList(), oldestLog);
+        source,
+        time,
+        requireNonNull(deployed),
+        groups().mapToObj(this::result).toList(),
+        oldestLog);
+  }
+
+  private boolean isInherited(int group) {
+    return parent != null && !uploaded.contains(group);
+  }
+
+  private Cut.Group result(int group) {
+    return isInherited(group) ? requireNonNull(parent).group(group) : search(group).result();
   }
 
   /** Once something was missed: a time up to which that is not needed. */
@@ -88,10 +129,13 @@ final class CutPlanner {
   }
 
   /** The coordinator says how many groups there were. */
-  private Stream<Search> needed() {
+  private IntStream groups() {
     return IntStream.range(
-            0, deployed == null || purpose == Purpose.COORDINATOR ? 1 : deployed.groups())
-        .mapToObj(this::search);
+        0, deployed == null || purpose == Purpose.COORDINATOR ? 1 : deployed.groups());
+  }
+
+  private Stream<Search> needed() {
+    return groups().filter(it -> !isInherited(it)).mapToObj(this::search);
   }
 
   private Search search(int group) {
@@ -187,10 +231,7 @@ final class CutPlanner {
       }
       base =
           bases.reversed().stream()
-              .filter(
-                  it ->
-                      it.chain() == progress.chain()
-                          && it.time() <= Math.min(through, Math.max(since, it.chain())))
+              .filter(it -> it.chain() == progress.chain() && it.time() <= Math.min(through, since))
               .findFirst()
               .orElse(null);
       if (base != null || progress.chain() == 0) {
@@ -233,7 +274,7 @@ final class CutPlanner {
     }
 
     Cut.Group result() {
-      return new Cut.Group(group, through, base, List.copyOf(linked));
+      return new Cut.Group(source, group, through, base, List.copyOf(linked));
     }
   }
 }

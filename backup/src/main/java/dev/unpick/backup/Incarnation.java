@@ -41,6 +41,7 @@ import java.util.zip.CheckedOutputStream;
  * stores/GROUP/TIME-NAME            a file of a store, first needed by the base of that time
  * gaps/AFTER-BEFORE[-void]          empty; the times between cannot be restored
  * files/CHECKSUM-NAME               a layout or a release
+ * parent                            a {@link Parent}
  * </pre>
  *
  * <p>Names of other forms are strangers, and are neither read nor deleted.
@@ -138,7 +139,7 @@ public final class Incarnation {
    * that kept up. A gap says only that its times may be lost.
    */
   Optional<Window> span() {
-    if (latest().isEmpty()) {
+    if (latest().isEmpty() && parent().flatMap(it -> sibling(it).span()).isEmpty()) {
       return Optional.empty();
     }
     var ends = new TreeSet<>(Set.of(0L));
@@ -193,6 +194,18 @@ public final class Incarnation {
   boolean isVoid(long time) {
     return list(key("gaps")).stream()
         .anyMatch(gap -> gap.endsWith("-void") && number(gap, 0) < time && time < number(gap, 1));
+  }
+
+  void putParent(Parent parent) {
+    store.put(key("parent"), Documents.encode(parent));
+  }
+
+  Optional<Parent> parent() {
+    return Optional.of(key("parent")).filter(store::exists).map(it -> read(it, Parent.class));
+  }
+
+  Incarnation sibling(Parent parent) {
+    return new Incarnation(store, parent.incarnation());
   }
 
   /** After its first head. */
@@ -409,6 +422,7 @@ public final class Incarnation {
   /** The heads go last, so that it is found again if this is cut short. */
   void deleteAll() {
     addGap(0, Long.MAX_VALUE);
+    store.delete(key("parent"));
     Stream.of("log", "bases", "stores", "files", "clocks", "nodes", "heads", "gaps")
         .forEach(
             folder -> deleteTree(key(folder), List.of("log", "bases", "stores").contains(folder)));

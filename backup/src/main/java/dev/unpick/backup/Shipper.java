@@ -42,6 +42,7 @@ public final class Shipper {
   private final String node;
   private final Path scratch;
   private final Executor uploads;
+  private final @Nullable Parent parent;
   private final Map<LedGroup, GroupShipment> shipments = new HashMap<>();
 
   /** What this node's head says. A group stays until another node's head has overtaken it. */
@@ -72,14 +73,22 @@ public final class Shipper {
   /**
    * @param scratch an empty folder on the stores' file system
    * @param uploads runs the uploads of bases, which may take hours
+   * @param parent null unless a restore has filled this node
    */
-  public Shipper(Backup backup, String incarnation, String node, Path scratch, Executor uploads) {
+  public Shipper(
+      Backup backup,
+      String incarnation,
+      String node,
+      Path scratch,
+      Executor uploads,
+      @Nullable Parent parent) {
     this.backup = backup;
     target = backup.incarnation(incarnation);
     this.node = node;
     clocks = new ClockLog(node);
     this.scratch = scratch;
     this.uploads = uploads;
+    this.parent = parent;
   }
 
   /**
@@ -146,6 +155,9 @@ public final class Shipper {
             written.values().stream().mapToLong(Progress::through).reduce(lastTime + 1, Math::max);
         LogFile log = file.finish(lastTime, node, deployed, List.copyOf(written.values()));
         file.reused.forEach(target::addVoid);
+        if (!isEnrolled && parent != null) {
+          target.putParent(parent);
+        }
         target.putLog(log, path);
         lastLog = log;
         written.forEach(this::advance);

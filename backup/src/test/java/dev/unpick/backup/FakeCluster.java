@@ -42,12 +42,32 @@ final class FakeCluster implements AutoCloseable {
   long lineage;
   long now = Instant.parse("2027-01-01T00:00:00Z").toEpochMilli() * 1000;
   private final Path folder;
+  private final Parent parent;
   private CommitClock clock = new CommitClock();
   private final Shipper[] shippers = new Shipper[NODES.size()];
   private final Queue<Runnable> uploads = new ArrayDeque<>();
   private final Random random = new Random(1);
 
   FakeCluster(Path folder, ObjectStore store, String name) {
+    this(folder, store, name, null);
+  }
+
+  /** Goes on from all that another has done. */
+  static FakeCluster restoredFrom(FakeCluster lost, ObjectStore store) {
+    String name = Incarnation.restoredAt(lost.now / 1000 + 1000);
+    var next = new FakeCluster(lost.newFolder(), store, name, Parent.of(lost.backup.latestCut()));
+    next.now = lost.now + 2_000_000;
+    next.lineage = lost.lineage + 1;
+    for (Group group : next.groups) {
+      group.log.addAll(lost.groups.get(group.number).log);
+      group.goBackTo(group.log.size());
+      group.dropLog();
+    }
+    return next;
+  }
+
+  private FakeCluster(Path folder, ObjectStore store, String name, Parent parent) {
+    this.parent = parent;
     this.folder = Folders.create(folder);
     backup = new Backup(store);
     incarnation = backup.incarnation(name);
@@ -69,7 +89,7 @@ final class FakeCluster implements AutoCloseable {
       shippers[node].stop();
     }
     shippers[node] =
-        new Shipper(backup, incarnation.name(), NODES.get(node), newFolder(), uploads::add);
+        new Shipper(backup, incarnation.name(), NODES.get(node), newFolder(), uploads::add, parent);
   }
 
   void restartWithClock(int node, Duration error) {

@@ -1,11 +1,9 @@
 package dev.unpick.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.unpick.backup.objects.BackupException;
 import dev.unpick.storage.file.Folders;
-import dev.unpick.testsupport.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -76,11 +74,8 @@ class RandomPlaceFaultsTest {
   }
 
   @Test
-  void alsoThoseOfSeed6() {
-    KnownBug.stillBreaks(
-        () ->
-            assertThatCode(() -> everyTimeThatIsCalledRestorableRestores(6))
-                .doesNotThrowAnyException());
+  void alsoThoseOfSeed6() throws IOException {
+    everyTimeThatIsCalledRestorableRestores(6);
   }
 
   private void live() throws IOException {

@@ -1,11 +1,9 @@
 package dev.unpick.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.unpick.storage.file.Folders;
-import dev.unpick.testsupport.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -201,8 +199,31 @@ class UntrustedPlaceTest {
 
     assertThatThrownBy(cluster.backup::latestCut).hasMessageContaining("--incarnation");
     cluster.assertRestores(cluster.backup.cut(Incarnation.FIRST, null));
-    KnownBug.stillBreaks(
-        () -> assertThatCode(cluster.backup::latestCut).doesNotThrowAnyException());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aGroupThatHasNotUploadedSinceTwoRestoresKeepsNoOthersWritesOut(int silent)
+      throws IOException {
+    try (var second = FakeCluster.restoredFrom(cluster, store)) {
+      assertRestoresWithout(second, silent);
+      try (var third = FakeCluster.restoredFrom(second, store)) {
+        assertRestoresWithout(third, silent);
+      }
+    }
+  }
+
+  private static void assertRestoresWithout(FakeCluster later, int silent) throws IOException {
+    long write = later.groups.get(1 - silent).write(10);
+    later.ship(1 - silent);
+    later.uploadBases();
+    later.ship(1 - silent);
+
+    Cut cut = later.backup.latestCut();
+
+    assertThat(cut.micros()).isGreaterThanOrEqualTo(write);
+    assertThat(cut.stragglers()).containsOnlyKeys(silent);
+    later.assertRestores(cut);
   }
 
   @Test

@@ -3,82 +3,37 @@ package dev.unpick.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.unpick.cli.CafeCluster.Ran;
-import dev.unpick.model.Catalog;
-import dev.unpick.node.Node;
-import dev.unpick.node.config.Cluster;
-import dev.unpick.node.config.ClusterFile;
-import dev.unpick.node.local.LocalCluster;
-import dev.unpick.testsupport.Ports;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
 /** The commands while one of two partitions is down. */
 @Timeout(180)
-@SuppressWarnings("NullAway.Init") // JUnit sets the folder.
-class CommandsInAnOutageTest {
-  private static final String HERE = keyIn(0);
-  private static final String GONE = keyIn(1);
+class CommandsInAnOutageTest extends InProcessCafe {
 
-  @TempDir Path folder;
-  private Cluster cluster;
-  private String home;
-
-  private static String keyIn(int shard) {
-    return Stream.iterate("k", key -> key + "k")
-        .filter(key -> Catalog.shard(key, 2) == shard)
-        .findFirst()
-        .orElseThrow();
-  }
-
-  @BeforeEach
-  void writeTheClusterFile() throws IOException {
-    home = System.setProperty("user.home", folder.toString());
-    String file =
-        """
-        name: cafe
-        replicas: 1
-        services: [{name: cafe, partitions: 2, placement: [[n1], [n2]]}]
-        coordinator: {placement: [n1]}
-        nodes:
-          - {name: n1, port: %s, peerPort: %s}
-          - {name: n2, port: %s, peerPort: %s}
-        """
-            .formatted(Ports.reserve(), Ports.reserve(), Ports.reserve(), Ports.reserve());
-    cluster = ClusterFile.read(Files.writeString(folder.resolve("cluster.yaml"), file));
-    new LocalCluster(cluster).createSecrets();
-  }
-
-  @AfterEach
-  void goHome() {
-    System.setProperty("user.home", home);
+  @Override
+  String layout() {
+    return TWO_NODES;
   }
 
   @Test
   void listingsNameWhatTheyLack_andOrdersAreSaved() throws IOException {
     try (var _ = start("n1")) {
       try (var _ = start("n2")) {
-        for (String key : List.of(HERE, GONE)) {
+        for (String key : List.of(ON_N1, ON_N2)) {
           exits(0, "edit", "cafe.tab", key, "note=hello", "--insert", "--as=bot");
         }
-        exits(0, "call", "cafe.tip", "{\"jar\":\"" + GONE + "\",\"cents\":9}", "--as=tipper");
+        exits(0, "call", "cafe.tip", "{\"jar\":\"" + ON_N2 + "\",\"cents\":9}", "--as=tipper");
         exits(0, "revoke", "tipper", "--apply", "--reason=Wrong");
         assertThat(exits(3, "repair", "watch", "1", "--settled").has("missing")).isFalse();
       }
 
       assertThat(incomplete("activity", "bot", "--requests").get("items"))
           .extracting(item -> item.at("/action/key").asText())
-          .containsExactly(HERE);
+          .containsExactly(ON_N1);
       assertThat(
               incomplete("activity", "bot")
                   .at("/counts/cafe")
@@ -91,10 +46,10 @@ class CommandsInAnOutageTest {
       incomplete("repair", "watch", "1", "--settled");
       incomplete("repair", "show", "1");
       incomplete("repair", "effects", "1");
-      incomplete("history", "cafe.tab", GONE);
-      incomplete("why", "cafe.tab", GONE, "note");
-      incomplete("why", "cafe.tab", GONE, "note", "--sources");
-      exits(0, "history", "cafe.tab", HERE);
+      incomplete("history", "cafe.tab", ON_N2);
+      incomplete("why", "cafe.tab", ON_N2, "note");
+      incomplete("why", "cafe.tab", ON_N2, "note", "--sources");
+      exits(0, "history", "cafe.tab", ON_N1);
 
       assertThat(incomplete("revoke", "bot", "--reason=Wrong").at("/actions/undone").asInt())
           .isEqualTo(1);
@@ -108,14 +63,11 @@ class CommandsInAnOutageTest {
 
   @Test
   void bothDisksAreLost_andEachMachineIsRestoredInTurn() throws Exception {
-    cluster =
-        ClusterFile.read(
-            Files.writeString(
-                cluster.file(), Files.readString(cluster.file()) + "backup: {url: .}\n"));
+    addSetting(BACKUP);
     Instant cut;
     try (var _ = start("n1");
         var _ = start("n2")) {
-      exits(0, "edit", "cafe.tab", GONE, "note=hello", "--insert", "--as=bot");
+      exits(0, "edit", "cafe.tab", ON_N2, "note=hello", "--insert", "--as=bot");
       cut = Instant.now();
       exits(
           0,
@@ -138,7 +90,7 @@ class CommandsInAnOutageTest {
     exits(0, "restore", "--node=n2", "--ticket=" + first.get("ticket").asText());
     try (var _ = start("n1");
         var _ = start("n2")) {
-      assertThat(exits(0, "get", "cafe.tab", GONE).toString()).contains("hello");
+      assertThat(exits(0, "get", "cafe.tab", ON_N2).toString()).contains("hello");
       assertThat(exits(0, "restore", "status").at("/restore/revocations/0/only/service").asText())
           .isEqualTo("cafe");
       exits(1, "restore", "release", "--reason=Checked");
@@ -148,22 +100,17 @@ class CommandsInAnOutageTest {
 
   @Test
   void aDecisionThatAwaitsItsApproversNeedsAttentionToo() throws IOException {
-    String file = Files.readString(cluster.file()) + "secondApproval: {actions: 0}\n";
-    cluster = ClusterFile.read(Files.writeString(cluster.file(), file));
+    addSetting("secondApproval: {actions: 0}\n");
     try (var _ = start("n1");
         var _ = start("n2")) {
       exits(0, "edit", "cafe.menu", "tea", "price=90", "--insert", "--as=bot");
       exits(0, "get", "cafe.menu", "tea", "--as=clerk");
-      JsonNode note = exits(0, "edit", "cafe.tab", HERE, "note=dear", "--insert", "--as=clerk");
+      JsonNode note = exits(0, "edit", "cafe.tab", ON_N1, "note=dear", "--insert", "--as=clerk");
       exits(3, "revoke", "bot", "--apply", "--reason=Wrong", "--as=ann");
       exits(0, "repair", "apply", "1", "--as=bob");
 
       exits(3, "decision", "undo", note.get("action").asText(), "--reason=Wrong");
     }
-  }
-
-  private Node start(String name) throws IOException {
-    return Node.start(cluster, name, new Cafe().services(Map.of()), () -> {});
   }
 
   private JsonNode approve(int plan) {
@@ -177,17 +124,5 @@ class CommandsInAnOutageTest {
     JsonNode result = exits(3, arguments);
     assertThat(result.get("missing")).hasToString("[\"cafe/1\"]");
     return result;
-  }
-
-  private JsonNode exits(int code, String... arguments) {
-    return exits(cluster, code, arguments);
-  }
-
-  static JsonNode exits(Cluster cluster, int code, String... arguments) {
-    var all =
-        Stream.concat(Stream.of(arguments), Stream.of("--json", "--cluster=" + cluster.file()));
-    Ran ran = CafeCluster.run(cluster.file(), all.toArray(String[]::new));
-    assertThat(ran.exitCode()).as("%s: %s", List.of(arguments), ran).isEqualTo(code);
-    return ran.json();
   }
 }

@@ -4,68 +4,30 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.unpick.backup.Backup;
+import dev.unpick.backup.objects.BackupException;
 import dev.unpick.client.Operator;
 import dev.unpick.client.UnpickClient;
 import dev.unpick.client.wire.Orders;
-import dev.unpick.model.Catalog;
 import dev.unpick.node.Clients;
-import dev.unpick.node.Node;
 import dev.unpick.node.auth.Identity;
 import dev.unpick.node.auth.KeyRing;
 import dev.unpick.node.auth.Role;
 import dev.unpick.node.auth.Tokens;
-import dev.unpick.node.config.Cluster;
-import dev.unpick.node.config.ClusterFile;
-import dev.unpick.node.local.LocalCluster;
-import dev.unpick.testsupport.Ports;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Orders that come after a repair which an outage holds up, or after a restore. */
 @Timeout(180)
-@SuppressWarnings("NullAway.Init") // JUnit sets the folder.
-class LaterOrdersTest {
-  private static final String ON_N1 =
-      Stream.iterate("k", key -> key + "k")
-          .filter(key -> Catalog.shard(key, 2) == 0)
-          .findFirst()
-          .orElseThrow();
-
-  @TempDir Path folder;
-  private Cluster cluster;
-  private String home;
-
-  @BeforeEach
-  void configure() throws IOException {
-    home = System.setProperty("user.home", folder.toString());
-    String file =
-        """
-        name: cafe
-        replicas: 1
-        backup: {url: .}
-        services: [{name: cafe, partitions: 2, placement: [[n1], [n2]]}]
-        coordinator: {placement: [n1]}
-        nodes: [{name: n1, port: %s, peerPort: %s}, {name: n2, port: %s, peerPort: %s}]
-        """
-            .formatted(Stream.generate(Ports::reserve).limit(4).toArray());
-    cluster = ClusterFile.read(Files.writeString(folder.resolve("cluster.yaml"), file));
-    new LocalCluster(cluster).createSecrets();
-  }
-
-  @AfterEach
-  void goHome() {
-    System.setProperty("user.home", home);
+class LaterOrdersTest extends InProcessCafe {
+  @Override
+  String layout() {
+    return TWO_NODES + BACKUP;
   }
 
   @Test
@@ -104,7 +66,7 @@ class LaterOrdersTest {
     try (var _ = start("n1");
         var _ = start("n2")) {
       edit("cafe.menu", "price=90", "bot");
-      at = "--at=" + backedUp();
+      at = backedUp();
     }
     Files.move(folder.resolve("data"), folder.resolve("lost"));
     exits(0, "restore", at);
@@ -118,6 +80,43 @@ class LaterOrdersTest {
     JsonNode offered = exits(0, "restore", at).get("revocations");
 
     assertThat(offered.findValuesAsText("principal")).containsExactly("bot");
+  }
+
+  @Test
+  void aMachineThatNeverUploadsAfterARestoreCostsOnlyItsOwnGroups() throws Exception {
+    try (var _ = start("n1");
+        var _ = start("n2")) {
+      exits(0, "edit", "cafe.menu", ON_N2, "price=1", "--insert");
+      backedUp();
+    }
+    Files.move(folder.resolve("data"), folder.resolve("lost"));
+    exits(0, "restore");
+    try (var _ = start("n1");
+        var _ = startWithoutBackup("n2");
+        Backup backup = Backup.open(folder.toString())) {
+      edit("cafe.menu", "price=2", "clerk");
+      Instant written = Instant.now();
+      while (!reaches(backup, written)) {
+        Thread.sleep(200);
+      }
+    }
+    Files.move(folder.resolve("data"), folder.resolve("lost-again"));
+
+    exits(0, "restore");
+
+    try (var _ = start("n1");
+        var _ = start("n2")) {
+      exits(0, "edit", "cafe.menu", ON_N1, "price=3", "--as=ann");
+      exits(0, "edit", "cafe.menu", ON_N2, "price=3", "--as=ann");
+    }
+  }
+
+  private static boolean reaches(Backup backup, Instant time) {
+    try {
+      return backup.latestCut().time().isAfter(time);
+    } catch (BackupException _) {
+      return false; // Its first bases are on their way.
+    }
   }
 
   @Test
@@ -170,25 +169,5 @@ class LaterOrdersTest {
     return exits(0, "edit", table, ON_N1, field, "--insert", "--as=" + principal)
         .get("action")
         .asText();
-  }
-
-  /** Waits for the backup to reach the present, and returns its latest time. */
-  private Instant backedUp() throws InterruptedException {
-    Instant now = Instant.now();
-    try (Backup backup = Backup.open(folder.toString())) {
-      while (backup.windows().values().stream()
-          .allMatch(it -> it.getLast().latest().isBefore(now))) {
-        Thread.sleep(100);
-      }
-      return backup.latestCut().time();
-    }
-  }
-
-  private Node start(String name) throws IOException {
-    return Node.start(cluster, name, new Cafe().services(Map.of()), () -> {});
-  }
-
-  private JsonNode exits(int code, String... arguments) {
-    return CommandsInAnOutageTest.exits(cluster, code, arguments);
   }
 }

@@ -3,52 +3,20 @@ package dev.unpick.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.unpick.backup.Backup;
-import dev.unpick.node.Node;
-import dev.unpick.node.config.Cluster;
-import dev.unpick.node.config.ClusterFile;
-import dev.unpick.node.local.LocalCluster;
 import dev.unpick.storage.file.Folders;
 import dev.unpick.testsupport.Ports;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.Map;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
 /** What a restore says of the orders that came after its time, and does about them. */
 @Timeout(180)
-@SuppressWarnings("NullAway.Init") // JUnit sets the folder.
-class LostOrdersTest {
-  @TempDir Path folder;
-  private Cluster cluster;
-  private String home;
-
-  @BeforeEach
-  void configure() throws IOException {
-    home = System.setProperty("user.home", folder.toString());
-    String file =
-        """
-        name: cafe
-        replicas: 1
-        backup: {url: .}
-        services: [{name: cafe, partitions: 1}]
-        nodes: [{name: n1, port: %s, peerPort: %s}]
-        """
-            .formatted(Ports.reserve(), Ports.reserve());
-    cluster = ClusterFile.read(Files.writeString(folder.resolve("cluster.yaml"), file));
-    new LocalCluster(cluster).createSecrets();
-  }
-
-  @AfterEach
-  void goHome() {
-    System.setProperty("user.home", home);
+class LostOrdersTest extends InProcessCafe {
+  @Override
+  String layout() {
+    return BACKUP
+        + "services: [{name: cafe, partitions: 1}]\nnodes: [{name: n1, port: %s, peerPort: %s}]\n";
   }
 
   @Test
@@ -56,7 +24,7 @@ class LostOrdersTest {
     String beforeBoth;
     String between;
     String afterBoth;
-    try (var _ = start()) {
+    try (var _ = start("n1")) {
       beforeBoth = backedUp();
       exits(0, "revoke", "bot", "--apply", "--reason=Mistake");
       between = backedUp();
@@ -64,13 +32,13 @@ class LostOrdersTest {
       afterBoth = backedUp();
     }
     restore(between);
-    try (var _ = start()) {
+    try (var _ = start("n1")) {
       backedUp();
     }
 
     assertThat(restore(beforeBoth)).isEmpty();
     assertThat(restore(afterBoth)).isEmpty();
-    try (var _ = start()) {
+    try (var _ = start("n1")) {
       insert("tea");
     }
   }
@@ -78,7 +46,7 @@ class LostOrdersTest {
   @Test
   void aRevocationEndsWhereItsUnblockingWas_andARemovedWebhookIsListed() throws Exception {
     String early;
-    try (var _ = start()) {
+    try (var _ = start("n1")) {
       insert("wrong");
       exits(0, "webhook", "add", "vendor", "http://127.0.0.1:" + Ports.reserve(), "--reason=New");
       early = backedUp();
@@ -93,7 +61,7 @@ class LostOrdersTest {
 
     Instant until = Instant.EPOCH.plus(micros, ChronoUnit.MICROS);
     assertThat(until).isBefore(ended);
-    try (var _ = start()) {
+    try (var _ = start("n1")) {
       insert("sound");
       assertThat(exits(0, "decision", "show", "1:history-lost").toString())
           .contains("webhook-remove vendor", "unblock bot");
@@ -111,26 +79,5 @@ class LostOrdersTest {
 
   private void insert(String key) {
     exits(0, "edit", "cafe.menu", key, "price=90", "--insert", "--as=bot");
-  }
-
-  /** Waits for the backup to reach the present, and returns the option for that. */
-  private String backedUp() throws InterruptedException {
-    exits(0, "repair", "list");
-    Instant now = Instant.now();
-    try (Backup backup = Backup.open(folder.toString())) {
-      while (backup.windows().values().stream()
-          .allMatch(it -> it.getLast().latest().isBefore(now))) {
-        Thread.sleep(100);
-      }
-      return "--at=" + backup.latestCut().time();
-    }
-  }
-
-  private Node start() throws IOException {
-    return Node.start(cluster, "n1", new Cafe().services(Map.of()), () -> {});
-  }
-
-  private JsonNode exits(int code, String... arguments) {
-    return CommandsInAnOutageTest.exits(cluster, code, arguments);
   }
 }

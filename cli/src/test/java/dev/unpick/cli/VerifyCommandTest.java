@@ -161,6 +161,6 @@ class VerifyCommandTest {
   }
 
   private JsonNode exits(int code, String... arguments) {
-    return CommandsInAnOutageTest.exits(cluster, code, arguments);
+    return InProcessCafe.exits(cluster, code, arguments);
   }
 }

@@ -127,7 +127,13 @@ public final class BackupAgent implements AutoCloseable {
     Path scratch = scratchOf(self);
     Folders.delete(scratch);
     var shipper =
-        new Shipper(backup, incarnation, self.name(), Folders.createPrivate(scratch), bases);
+        new Shipper(
+            backup,
+            incarnation,
+            self.name(),
+            Folders.createPrivate(scratch),
+            bases,
+            IncarnationFile.parent(self));
     var files = new DeployedFiles(self.data(), catalog);
     PeriodicTasks.repeat(rounds, Duration.ZERO, ROUND, () -> ship(shipper, files));
     PeriodicTasks.repeat(upkeep, Duration.ZERO, ROUND, () -> measure(own));

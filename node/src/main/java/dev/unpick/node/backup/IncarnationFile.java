@@ -3,6 +3,8 @@ package dev.unpick.node.backup;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.unpick.backup.Incarnation;
+import dev.unpick.backup.Parent;
+import dev.unpick.model.Json;
 import dev.unpick.node.config.LayoutRecord;
 import dev.unpick.node.config.NodeSpec;
 import dev.unpick.replication.disk.Durable;
@@ -13,12 +15,17 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Says which restore a node belongs to. Only nodes of the same one can link. A node that began
  * empty takes the latest of its running peers', until it has become a part of a cluster.
  */
 public final class IncarnationFile {
+  private static final Logger LOG = LoggerFactory.getLogger(IncarnationFile.class);
+
   static final String FILE = "incarnation";
 
   /** In a data folder, while a restore is at work or after it was cut short. */
@@ -27,7 +34,25 @@ public final class IncarnationFile {
   /** In a data folder that began empty, until it has seen a cluster at work. */
   private static final String NEWCOMER = "newcomer";
 
+  /** In a data folder that a restore has filled. */
+  private static final String PARENT = "parent.json";
+
   private IncarnationFile() {}
+
+  /** What this node was restored from, if anything. */
+  static @Nullable Parent parent(NodeSpec node) {
+    Path file = node.data().resolve(PARENT);
+    try {
+      return Files.exists(file) ? Json.read(Files.readString(file), Parent.class) : null;
+    } catch (IOException | IllegalArgumentException e) {
+      LOG.warn("{} cannot be read, and the backup does without it: {}", file, e.getMessage());
+      return null;
+    }
+  }
+
+  static void writeParent(NodeSpec node, Parent parent) throws IOException {
+    Durable.replace(node.data().resolve(PARENT), Json.write(parent).getBytes(UTF_8));
+  }
 
   /**
    * Call it before the node saves its layout.
