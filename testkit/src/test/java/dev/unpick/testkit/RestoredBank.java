@@ -8,6 +8,7 @@ import dev.unpick.core.coordinator.OrdersAfterCut;
 import dev.unpick.core.inspect.Inspection;
 import dev.unpick.core.inspect.Viewer;
 import dev.unpick.core.recovery.LaterOrders;
+import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Caller;
@@ -176,11 +177,12 @@ abstract class RestoredBank {
     return Json.read(unpick.as("till").call(BILL, new Sum("ann", 0)).answer(), Sum.class).amount;
   }
 
-  void request(String handler, String key) {
+  ActionId request(String handler, String key) {
     String input = Json.write(new Sum("ann", 500));
     var command = new Command.Invoke(Caller.of("clerk"), key, handler, input, List.of());
-    unpick.send("bank", "ann", command, Reply.Done.class);
+    Reply.Done done = unpick.send("bank", "ann", command, Reply.Done.class);
     unpick.advance(Duration.ofSeconds(1));
+    return done.action();
   }
 
   String datedKey(Duration ahead) {

@@ -10,6 +10,8 @@ import dev.unpick.testsupport.KnownBug;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 /** A lost history had positions that the clocks have yet to reach. */
@@ -29,25 +31,46 @@ final class ReusedPositionsTest extends RestoredBank {
       ids.add(unpick.as("clerk").call(RAISE, new Sum("ann", 2 + restore)).action());
     }
 
+    assertThat(ids).doesNotHaveDuplicates();
+    assertThat(ids.getLast().position().clock() - ids.getFirst().position().clock())
+        .isGreaterThan(500_000);
+  }
+
+  @Test
+  void norIfTheClockWasAheadOnlyInTheLostTime() {
+    var ids = new ArrayList<ActionId>();
+
+    twiceAtOnePosition(() -> ids.add(unpick.as("clerk").call(RAISE, new Sum("ann", 2)).action()));
+
     KnownBug.stillBreaks(() -> assertThat(ids).doesNotHaveDuplicates());
+  }
+
+  /** Two restores of one backup, after each of which a fast clock shows the same time. */
+  private void twiceAtOnePosition(Runnable write) {
+    Group bank = unpick.cluster().partitionOf("bank", "ann");
+    unpick.as("clerk").call(RAISE, new Sum("ann", 1));
+    var timeline = unpick.cluster().timeline();
+    long cut = bank.commitTime();
+    long shown = timeline.now() + TimeUnit.MINUTES.toMicros(9);
+    for (int restore = 0; restore < 2; restore++) {
+      restoreTo(cut);
+      bank.skew(Duration.of(shown - timeline.now(), ChronoUnit.MICROS));
+      write.run();
+      bank.skew(Duration.ZERO);
+    }
   }
 
   @Test
   void anIdThatIsIssuedAgainHasAnotherKey() {
-    Group bank = unpick.cluster().partitionOf("bank", "ann");
-    bank.skew(Duration.ofMinutes(9));
-    unpick.as("clerk").call(RAISE, new Sum("ann", 1));
-    bank.skew(Duration.ZERO);
-    var timeline = unpick.cluster().timeline();
-    long cut = bank.commitTime();
+    var ids = new HashSet<ActionId>();
 
-    for (int restore = 0; restore < 2; restore++) {
-      timeline.runFor(Duration.of(10_000_000 - timeline.now() % 10_000_000, ChronoUnit.MICROS));
-      restoreTo(cut);
-      request("pay", "");
-      release();
-    }
+    twiceAtOnePosition(
+        () -> {
+          ids.add(request("pay", ""));
+          release();
+        });
 
+    assertThat(ids).hasSize(1);
     assertThat(unpick.receivers().standing(WIRE)).hasSize(2);
     closeTheLoss();
     unpick.cluster().groups().forEach(Group::restart);

@@ -18,6 +18,12 @@ public final class Clock {
 
   private static final long SCATTER_MICROS = 2_000_000;
 
+  /** Nodes whose clocks are further apart do not link. */
+  private static final long LONGEST_LEAD_MICROS = 600_000_000;
+
+  /** Over a long time, a partition takes at least this for an action. */
+  private static final long MICROS_PER_ACTION = 10;
+
   private final Staging staging;
   private final Register<Long> ceiling;
   private long value;
@@ -45,13 +51,26 @@ public final class Clock {
    */
   public void skipLost(long now) {
     if (value - now > AHEAD_MICROS) {
-      skipPast(now);
+      scatter(now);
     }
   }
 
-  /** Goes on from a time, or from somewhere else than a lost history if it is past that. */
+  /**
+   * After a loss: goes on from a time. If it is far past that, it skips what a lost history can
+   * have counted since its lead was the longest. So a later recovery from one store skips more.
+   */
   public void skipPast(long micros) {
-    value = value < micros ? micros : value + Math.floorMod(micros, SCATTER_MICROS) / 2;
+    if (value < micros) {
+      value = micros;
+    } else if (value - micros > AHEAD_MICROS) {
+      value += Math.floorMod(micros - value, LONGEST_LEAD_MICROS) / MICROS_PER_ACTION;
+    } else {
+      scatter(micros);
+    }
+  }
+
+  private void scatter(long now) {
+    value += Math.floorMod(now, SCATTER_MICROS) / 2;
   }
 
   public long advance(long atLeast) {
