@@ -749,7 +749,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [K188: `PlantedFaultTest` takes ports that it has not reserved](K188-test-takes-an-unreserved-port.md)
 - [K106: one group's outage kept all later writes out of a restore](K106-one-outage-stops-the-backup.md)
 - [K112: a lost action's id, key and receipt came again](K112-ids-issued-again.md)
-- [K120: after `replica choose`, an order of the losing side stands](K120-losers-orders-stand.md)
+- [K120: after `replica choose`, an order of the losing side stood](K120-losers-orders-stand.md)
 - [K128: a payment or void that only a lost repair had sent is named by no decision](K128-lost-repairs-payment.md)
 - [K166: after a resume of the coordinator, verify called no repair wrong](K166-verify-refuses-after-a-resume.md)
 - [K218: verify ran the audited party's code beside the signing key](K218-verify-runs-jars-beside-the-key.md)
@@ -760,7 +760,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2243: a restore to different times forgot an answer, and hid a revocation](N2243-uneven-restore-loses-orders.md)
 - [N2244: a node that restarted while the coordinator was down uploaded nothing](N2244-no-upload-without-coordinator.md)
 - [N2245: a restore passed over the newest incarnation in silence](N2245-restore-skips-newest-incarnation.md)
-- [N2246: a listed time lacks a part of a log](N2246-listed-time-lacks-a-log.md)
+- [N2246: a listed time lacked a part of a log](N2246-listed-time-lacks-a-log.md)
 - [N2235: Six more ways past what an operator had seen](N2235-approvals-at-their-edges.md)
 - [N2130: A call that had stuck one leader could stick the next](N2130-stuck-leader-hands-over-too-soon.md)
 - [K158: Long values could stop the adapter](K158-report-too-large.md)

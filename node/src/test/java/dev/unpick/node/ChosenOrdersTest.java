@@ -8,7 +8,6 @@ import dev.unpick.client.wire.Orders;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.node.auth.Role;
-import dev.unpick.testsupport.KnownBug;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.List;
@@ -46,8 +45,8 @@ class ChosenOrdersTest {
       awaitDone(operator, revoke(operator, "other"));
 
       var sale = Request.invoke(Shop.SELL, new Shop.Sell("tea", 1, null));
-      KnownBug.stillBreaks(
-          () -> assertThatThrownBy(() -> client.write(site.token("bot", Role.AGENT), sale).join()));
+      assertThatThrownBy(() -> client.write(site.token("bot", Role.AGENT), sale).join())
+          .hasMessageContaining("revoked");
     }
   }
 

@@ -281,6 +281,63 @@ final class CoordinatorGoesBackTest {
   }
 
   @Test
+  void butNotOneOfASideThatWasResumedAndThenGivenUp() {
+    unpick.revoke("first");
+
+    onALosingSide(
+        () -> {
+          unpick.reinstate("first");
+          shop.sell("first", "c");
+          unpick.revoke("second");
+          unpick.reinstate("second");
+        });
+
+    assertBlocked("first");
+    shop.sell("second", "d");
+    assertBothHold("a2bd");
+    unpick.reinstate("first");
+    assertBothHold("a12bcd");
+  }
+
+  @Test
+  void norDoesItsUnblocking() {
+    unpick.revoke("first");
+
+    onALosingSide(() -> unpick.unblock("first"));
+
+    assertBlocked("first");
+    unpick.unblock("first");
+    shop.sell("first", "c");
+    assertBothHold("a2bc");
+  }
+
+  @Test
+  void itDoesStandIfOnlyTheEndOfAResumedHistoryIsLost() {
+    unpick.revoke("first");
+    resumeFrom(shop.coordinator.point());
+    point = shop.coordinator.point();
+    unpick.reinstate("first");
+
+    resumeFrom(point);
+
+    shop.sell("first", "c");
+    assertBothHold("a12bc");
+  }
+
+  private void onALosingSide(Runnable orders) {
+    Group.Point fork = shop.coordinator.point();
+    resumeFrom(fork);
+    orders.run();
+    resumeFrom(fork);
+  }
+
+  private void resumeFrom(Group.Point kept) {
+    shop.coordinator.resumeFrom(kept);
+    shop.coordinator.start();
+    unpick.advance(Duration.ofSeconds(5));
+  }
+
+  @Test
   void aBlockThatOnlyOneAbsentPartitionRemembersReachesAllOnceItIsBack() {
     shop.till.stop(0);
     unpick.startRevoking("first");

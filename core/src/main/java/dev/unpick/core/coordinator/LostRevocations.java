@@ -1,8 +1,11 @@
 package dev.unpick.core.coordinator;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.unpick.core.revocation.PrincipalState;
 import dev.unpick.core.revocation.RevocationLog;
 import dev.unpick.core.revocation.Revocations;
+import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.StateTable;
 import dev.unpick.model.codec.Codec;
@@ -15,12 +18,23 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
-/** Merges into the coordinator's revocation log the changes that only a partition's copy has. */
+/**
+ * Merges into the coordinator's revocation log the changes that only a partition's copy has. Those
+ * of a lineage that this history never had are from another side of a fork, and let nobody off.
+ */
 final class LostRevocations {
   private final RevocationLog log;
 
-  /** The digests and the changes of other logs that have been merged. */
+  /** The digests and the changes of other logs that have been merged, and its own lineages. */
   private final StateTable<Long, Long> merged;
+
+  private final Register<Long> lineage;
+
+  /**
+   * @param changed the states that are new here
+   * @param overruled those that stay stricter than another side has had them published
+   */
+  record Merge(List<PrincipalState> changed, List<PrincipalState> overruled) {}
 
   LostRevocations(Staging staging, RevocationLog log) {
     this.log = log;
@@ -30,9 +44,19 @@ final class LostRevocations {
             Tables.Control.MERGED_REVOCATIONS,
             hash -> Keys.of(hash.longValue()),
             Codec.NUMBER);
+    lineage = staging.register(Spaces.CONTROL, Tables.Control.LINEAGE, Codec.NUMBER, 0L);
+    log.setLineage(lineage.get());
   }
 
-  /** Takes a digest, or a change's hash. */
+  void resumed(long next) {
+    if (!knows(next)) {
+      merged.put(next, 0L);
+      lineage.set(next);
+      log.setLineage(next);
+    }
+  }
+
+  /** Takes a digest, a change's hash or a lineage. */
   boolean knows(long hash) {
     return log.hasHad(hash) || merged.get(hash) != null;
   }
@@ -58,17 +82,30 @@ final class LostRevocations {
       version = change.version();
     }
 
-    /** Returns the states that it has changed. Every copy is then replaced with the result. */
-    List<PrincipalState> merge(long digest) {
+    /** Every copy is then replaced with the result. */
+    Merge merge(long digest) {
       Map<String, PrincipalState> states = new TreeMap<>();
+      Map<String, PrincipalState> beforeOtherSide = new TreeMap<>();
       for (Step step : steps) {
         if (!knows(step.change.hash())) {
           merged.put(step.change.hash(), 0L);
           for (PrincipalState lost : step.change.states()) {
             String name = lost.principal();
             PrincipalState own = states.getOrDefault(name, log.current().of(name));
+            if (!knows(step.change.lineage())) {
+              beforeOtherSide.putIfAbsent(name, own);
+            }
             states.put(name, own.equals(step.before.of(name)) ? lost : stricter(own, lost));
           }
+        }
+      }
+      var overruled = new ArrayList<PrincipalState>();
+      for (PrincipalState own : beforeOtherSide.values()) {
+        PrincipalState other = requireNonNull(states.get(own.principal()));
+        if ((own.isBlocked() && !other.isBlocked())
+            || !other.inForce().containsAll(own.inForce())) {
+          overruled.add(stricter(own, other));
+          states.put(own.principal(), overruled.getLast());
         }
       }
       states.values().removeIf(state -> state.equals(log.current().of(state.principal())));
@@ -76,7 +113,7 @@ final class LostRevocations {
         log.replaceAll(version, List.copyOf(states.values()));
       }
       merged.put(digest, 0L);
-      return List.copyOf(states.values());
+      return new Merge(List.copyOf(states.values()), overruled);
     }
   }
 

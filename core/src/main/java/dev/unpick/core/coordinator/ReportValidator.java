@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Lets a partition's reports in, and lets it obey this leader, only if all that it has from the
@@ -91,6 +92,10 @@ final class ReportValidator {
             id -> Keys.of(id.longValue()),
             Heeded.CODEC);
     lostRevocations = new LostRevocations(staging, repairStore.revocations());
+  }
+
+  void resumed(long lineage) {
+    lostRevocations.resumed(lineage);
   }
 
   Lineage.Mandate mandateFor(int partition) {
@@ -224,7 +229,9 @@ final class ReportValidator {
       catalog.services().forEach(service -> abandonNetting(service.firstPartition()));
     }
     Revocations before = repairStore.revocations().current();
-    List<PrincipalState> changed = survey.log.merge(survey.footing.digest());
+    LostRevocations.Merge merge = survey.log.merge(survey.footing.digest());
+    List<PrincipalState> changed =
+        Stream.concat(merge.changed().stream(), merge.overruled().stream()).distinct().toList();
     lost.takeOverRevocations(changed);
     lost.ask();
     if (wasAhead || !changed.isEmpty()) {
@@ -232,8 +239,9 @@ final class ReportValidator {
     }
     // Gossip may have brought this partition the revocations of repairs that it has not seen.
     boolean revoked =
-        changed.stream()
-            .anyMatch(state -> !state.inForce().equals(before.of(state.principal()).inForce()));
+        !merge.overruled().isEmpty()
+            || changed.stream()
+                .anyMatch(state -> !state.inForce().equals(before.of(state.principal()).inForce()));
     if (published || revoked) {
       // Decisions may have been done without this partition.
       redos.begin(

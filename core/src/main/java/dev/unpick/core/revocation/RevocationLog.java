@@ -4,6 +4,8 @@ import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.StateTable;
 import dev.unpick.model.Hashes;
 import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Decoder;
+import dev.unpick.model.codec.Encoder;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Spaces;
@@ -29,15 +31,27 @@ public final class RevocationLog {
    * The new states of some principals.
    *
    * @param whole it lists every principal, and stands for all changes before it
+   * @param lineage when the coordinator that made it had last been resumed, or 0
    */
-  public record Change(long version, boolean whole, List<PrincipalState> states) {
-    public static final Codec<Change> CODEC =
-        new Codec<>(
-            (out, change) ->
-                PrincipalState.LIST
-                    .writer()
-                    .accept(out.number(change.version).flag(change.whole), change.states),
-            in -> new Change(in.number(), in.flag(), PrincipalState.LIST.reader().apply(in)));
+  public record Change(long version, boolean whole, long lineage, List<PrincipalState> states) {
+    public static final Codec<Change> CODEC = new Codec<>(Change::write, Change::read);
+
+    public Change(long version, boolean whole, List<PrincipalState> states) {
+      this(version, whole, 0, states);
+    }
+
+    /** Up to value format 4, the second number has only its lowest bit. */
+    private static void write(Encoder out, Change change) {
+      out.number(change.version).number(change.lineage * 2 + (change.whole ? 1 : 0));
+      PrincipalState.LIST.writer().accept(out, change.states);
+    }
+
+    private static Change read(Decoder in) {
+      long version = in.number();
+      long packed = in.number();
+      return new Change(
+          version, packed % 2 == 1, packed / 2, PrincipalState.LIST.reader().apply(in));
+    }
 
     /** The same in every copy and every release. */
     public long hash() {
@@ -59,6 +73,7 @@ public final class RevocationLog {
   private long firstVersion = 1;
   private long lastClock;
   private long digest;
+  private long lineage;
   private final Set<Long> hashes = new HashSet<>(Set.of(0L));
   private final Set<String> principals = new TreeSet<>();
 
@@ -124,10 +139,15 @@ public final class RevocationLog {
     return lastClock;
   }
 
+  /** For the changes that are made here from now on. */
+  public void setLineage(long lineage) {
+    this.lineage = lineage;
+  }
+
   /** Makes a change, unless there is nothing in it. For the coordinator alone. */
   public void append(List<PrincipalState> states) {
     if (!states.isEmpty()) {
-      take(List.of(new Change(version + 1, false, states)));
+      take(List.of(new Change(version + 1, false, lineage, states)));
     }
   }
 
@@ -136,7 +156,7 @@ public final class RevocationLog {
     Revocations next = current.with(changed);
     changed.forEach(state -> principals.add(state.principal()));
     List<PrincipalState> all = principals.stream().map(next::of).toList();
-    take(List.of(new Change(Math.max(version, otherVersion) + 1, true, all)));
+    take(List.of(new Change(Math.max(version, otherVersion) + 1, true, lineage, all)));
   }
 
   /** Copies those of another group's changes that come next. */
