@@ -28,6 +28,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Repairs while services are down, and what others can do meanwhile. */
 final class OutagesTest {
@@ -146,6 +147,16 @@ final class OutagesTest {
 
     assertThat(repair.state()).isEqualTo(RepairView.State.DONE);
     assertThat(unpick.get(shops.get(1).total, "a")).isEqualTo(sold[1]);
+  }
+
+  /** Three show that they take turns. Then one seals, the other switches, and so does the first. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void thatTakesFewTurns(boolean owing) {
+    shops.forEach(shop -> unpick.as("bot").set(shop.price, "a", 9L));
+    unpick.as("till").call(east.sell, new Sale("a", owing));
+
+    assertThat(takeTurns(6).state()).isEqualTo(RepairView.State.DONE);
   }
 
   /** West gets a call with the bot's price, and can run it only while east is up too. */

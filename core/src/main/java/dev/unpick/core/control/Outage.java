@@ -14,23 +14,39 @@ import org.jspecify.annotations.Nullable;
  * Silent partitions hold an epoch's frontier, so the others are to publish what those cannot
  * change. Each answers with a {@link Survey}, and once all have they get a {@link Clearance}.
  *
- * @param round another one begins whenever the absent partitions are others
+ * @param round another one begins whenever the absent partitions are others, or the seal changes
  * @param since the repair changes nothing before this clock value any more
+ * @param sealed no live action may join. Only such a round's clearance lets anything switch, and
+ *     any other's serves to find out whether a seal is worth it
  */
-public record Outage(long round, Set<Integer> absent, long since, @Nullable Clearance clearance) {
-  static final Codec<Outage> CODEC =
+public record Outage(
+    long round, Set<Integer> absent, long since, boolean sealed, @Nullable Clearance clearance) {
+  public static final Codec<Outage> CODEC =
       new Codec<>(
           (out, it) ->
               out.signed(it.round)
                   .list(it.absent, Encoder::count)
                   .number(it.since)
+                  .flag(it.sealed)
                   .optional(it.clearance, Clearance::write),
           in ->
               new Outage(
                   in.signed(),
                   new TreeSet<>(in.list(Decoder::count)),
                   in.number(),
+                  in.flag(),
                   in.optional(Clearance::read)));
+
+  /** How far a partition has got in a round. */
+  public enum Stage {
+    UNDECIDED,
+    /** It has something that could switch under a seal. */
+    WANTS_SEAL,
+    /** It is sealed, and has nothing left to draft. */
+    RESTS,
+    /** It has switched all that a sealed round has cleared. */
+    SWITCHED
+  }
 
   /**
    * A present partition's answer.
@@ -64,6 +80,6 @@ public record Outage(long round, Set<Integer> absent, long since, @Nullable Clea
   }
 
   public Outage with(@Nullable Clearance other) {
-    return new Outage(round, absent, since, other);
+    return new Outage(round, absent, since, sealed, other);
   }
 }

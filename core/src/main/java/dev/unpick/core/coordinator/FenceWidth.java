@@ -89,7 +89,7 @@ final class FenceWidth {
     usefulAt = futile && usefulAt != 0 ? usefulAt : now;
     countOutages(frontierClock > latest.frontierClock, now);
     futileAt = futile ? now : futileAt;
-    movedAt = frontierClock > latest.frontierClock ? now : movedAt;
+    movedAt = movedAt == 0 || frontierClock > latest.frontierClock ? now : movedAt;
     if (longAgo.frontierClock == 0) {
       longAgo = sighting;
     } else if (futile || now - movedAt > STALL_MICROS) {

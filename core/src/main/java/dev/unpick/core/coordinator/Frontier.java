@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.function.BiPredicate;
 
 /**
  * The least of all low marks, and of all messages that their receivers have not reported. Nothing
@@ -68,6 +69,23 @@ record Frontier(Position position, Map<Integer, String> holders) {
               });
     }
     return new Frontier(least.position, least.holders);
+  }
+
+  /** Like an idle partition, one that rests under a seal gets more work only through a message. */
+  static boolean isAtRest(
+      Set<Integer> absent,
+      Reports reports,
+      Repair repair,
+      BiPredicate<Integer, Report.Progress> rests) {
+    return without(
+            absent,
+            reports,
+            repair,
+            true,
+            (partition, progress) ->
+                rests.test(partition, progress) ? Position.END : Position.START)
+        .position
+        .equals(Position.END);
   }
 
   private static final class Least {

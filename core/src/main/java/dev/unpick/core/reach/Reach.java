@@ -65,7 +65,8 @@ public record Reach(Map<String, Fields> fields, Callees calls) {
                         || read.getValue().meets(citable(read.getKey())));
   }
 
-  boolean isCalled(String service, String handler) {
+  /** Whether a handler's calls could change, appear or vanish. */
+  public boolean isCalled(String service, String handler) {
     return handler.equals(Flows.UNKNOWN_HANDLER) || calls.include(service, handler);
   }
 

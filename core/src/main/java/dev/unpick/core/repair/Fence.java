@@ -24,7 +24,7 @@ import java.util.SequencedSet;
  * passed it. So it is fenced while the frontier is that near, which lapses by itself in an outage.
  * Where damage spreads between keys as fast as it is repaired, the coordinator has the fence
  * widened to every cell that is wrong or that the repair keeps changing. Losing either is safe.
- * Only the {@link Seal} and the fence around a key that is switching must hold, and are stored.
+ * Only the seals and the fence around a key that is switching must hold, and are stored.
  */
 final class Fence {
   /** How near the clock the frontier must be for an overdue key to be fenced. */
@@ -78,7 +78,7 @@ final class Fence {
     this.frontier = frontier;
     widenedAt = staging.register(space, Tables.Epoch.FENCE_WIDENED_AT, Codec.NUMBER, NARROW);
     count = staging.register(space, Tables.Epoch.FENCE_COUNT, Codec.NUMBER, 0L);
-    seal = new Seal(staging, space, clock.read());
+    seal = new Seal(staging, space);
     inherited = isWidened();
   }
 
@@ -105,11 +105,13 @@ final class Fence {
   /**
    * Whether a live action has to wait.
    *
+   * @param sealed a seal keeps it out
    * @param amended it is a call with an amendment that is not final yet
    * @param old the frontier has yet to pass the approval. No fence hurries that, so a request that
    *     only reads a cell which nobody writes is let in
    */
-  boolean stops(Action action, Run run, Taint taint, boolean amended, boolean old, long now) {
+  boolean stops(
+      Action action, Run run, Taint taint, boolean sealed, boolean amended, boolean old, long now) {
     boolean request = action.origin() instanceof Origin.Request;
     boolean narrow = (taint.delaysSwitch() || amended) && isFrontierNear();
     boolean wide =
@@ -117,7 +119,7 @@ final class Fence {
             && isWide(now);
     boolean stops =
         taint.meetsSwitch()
-            || (taint.isWrong() && seal.holds())
+            || sealed
             || narrow
             || (wide && !(request && run.isDone() && fenceAdmission.pass(action, now)));
     if (stops && fenced.add(action.key())) {

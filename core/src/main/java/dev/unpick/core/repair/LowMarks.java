@@ -47,20 +47,26 @@ final class LowMarks {
   }
 
   Position ofWork(boolean alone) {
-    Position kept =
-        !alone ? amendments.lowMark(Set.of()) : arrivals.isBusy() ? Position.START : Position.END;
-    return Position.min(queuedFrom(), Position.min(kept, scouting.lowMark()));
+    if (!alone) {
+      return ofWorkWithout(Set.of());
+    }
+    return arrivals.isBusy() ? Position.START : Position.min(queuedFrom(), scouting.lowMark());
+  }
+
+  /** Whether all that is left waits for the absent partitions. */
+  boolean restWithout(Set<Integer> absent) {
+    return ofWorkWithout(absent).equals(Position.END);
+  }
+
+  private Position ofWorkWithout(Set<Integer> absent) {
+    return Position.min(queuedFrom(), Position.min(amendments.lowMark(absent), scouting.lowMark()));
   }
 
   /** Leaves out what waits for the absent partitions. */
   Position inOutage(Set<Integer> absent, UnaryOperator<Set<Integer>> unconfirmed, long now) {
     Set<Integer> peers = new TreeSet<>(messenger.sent().keySet());
     peers.removeAll(absent);
-    return Stream.of(
-            queuedFrom(),
-            scouting.lowMark(),
-            amendments.lowMark(absent),
-            messenger.leastTo(unconfirmed.apply(peers)))
+    return Stream.of(ofWorkWithout(absent), messenger.leastTo(unconfirmed.apply(peers)))
         .reduce(Position.before(clock.advance(now) + 1), Position::min);
   }
 }

@@ -3,26 +3,24 @@ package dev.unpick.core.repair;
 import dev.unpick.core.control.Outage;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.reach.Exposure;
-import dev.unpick.core.replay.PartialSwitch;
-import dev.unpick.model.Cells;
+import dev.unpick.core.repair.PartialSwitchJobs.Outcome;
+import dev.unpick.core.replay.Message;
 import dev.unpick.model.Position;
-import dev.unpick.model.RowRef;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.function.ToLongFunction;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * During an outage, switches the keys and the parts of keys that no absent partition can change.
- * None of its state is stored: a new leader, like a new round, looks at every key again.
+ * Only its seal is stored: a new leader, like a new round, looks at every key again.
  */
 final class PartialPublisher {
   private static final int ITEMS_PER_SLICE_STEP = 16;
-
-  /** How near the clock the present partitions' frontier must be for cells to be fenced. */
-  private static final long NEAR_MICROS = 300_000;
 
   private final Parts parts;
   private final OpenKeys keys;
@@ -30,31 +28,100 @@ final class PartialPublisher {
   private final JobContexts contexts;
   private final Publisher publisher;
   private final PartialSwitchJobs switches;
+  private final PartialSeal seal;
+
+  /** The keys that the seal may still wait for. */
+  private final SequencedSet<OpenKey> awaited = new LinkedHashSet<>();
+
   private @Nullable Outage outage;
+  private Outage.Stage stage = Outage.Stage.UNDECIDED;
+  private boolean news;
 
   /** Null until the round has had a clearance. */
   private @Nullable PositionQueue<OpenKey> due;
 
   PartialPublisher(
-      Parts parts, OpenKeys keys, RepairQueue queue, JobContexts contexts, Publisher publisher) {
+      Parts parts,
+      long epoch,
+      OpenKeys keys,
+      RepairQueue queue,
+      JobContexts contexts,
+      Publisher publisher) {
     this.parts = parts;
     this.keys = keys;
     this.queue = queue;
     this.contexts = contexts;
     this.publisher = publisher;
     switches = new PartialSwitchJobs(parts.history(), keys, queue, publisher);
+    seal = new PartialSeal(parts.staging(), epoch);
+  }
+
+  PartialSeal seal() {
+    return seal;
   }
 
   @Nullable Outage outage() {
     return outage;
   }
 
-  /** Returns whether a round has begun or ended. */
-  boolean follow(@Nullable Outage next) {
+  void follow(@Nullable Outage next) {
     boolean same = outage == null ? next == null : next != null && next.round() == outage.round();
     outage = next;
-    due = same ? due : null;
-    return !same;
+    seal.follow(next);
+    if (!same) {
+      enter(Outage.Stage.UNDECIDED);
+    }
+  }
+
+  private void enter(Outage.Stage next) {
+    stage = next;
+    news = true;
+    due = null;
+    awaited.clear();
+  }
+
+  /** The test says whether all work that is left waits for some partitions. */
+  Outage.Stage stage(Predicate<Set<Integer>> restsWithout) {
+    return outage != null && seal.covers(null) && restsWithout.test(outage.absent())
+        ? Outage.Stage.RESTS
+        : stage;
+  }
+
+  /** Whether its round or its stage has changed since this was last asked. */
+  boolean takeNews() {
+    boolean was = news;
+    news = false;
+    return was;
+  }
+
+  /** Whether the cells that are wrong now may stay so until the outage ends. */
+  boolean isCleared() {
+    return outage != null && (outage.clearance() != null || seal.lastClearance() != null);
+  }
+
+  /** Whether no absent partition can change a call again. */
+  boolean isFinal(Message.CallChange amendment) {
+    Outage.Clearance last = seal.lastClearance();
+    return last != null
+        && knowsItsReads()
+        && amendment.position().isBefore(last.frontier())
+        && !last.reach().isCalled(parts.service().name(), amendment.call().handler());
+  }
+
+  /** Release 0.5.0 did not learn all that its drafts wait for. */
+  private boolean knowsItsReads() {
+    return contexts.trustsReads() && queue.used().isWhole();
+  }
+
+  /** Gives a key the next turn under the seal, since a live action waits for that. */
+  void hurry(OpenKey key) {
+    if (due != null && seal.awaits(key) && keys.isIdle(key)) {
+      publisher.place(key);
+      if (!progressOf(key).hurried) {
+        progressOf(key).hurried = true;
+        due.add(Position.START, key);
+      }
+    }
   }
 
   /** Call it whenever a key with a draft is free for another job. */
@@ -62,13 +129,21 @@ final class PartialPublisher {
     if (due == null || outage == null || key.status == null) {
       return;
     }
+    if (outage.sealed()) {
+      if (!seal.awaits(key)) {
+        return;
+      }
+      awaited.add(key);
+    }
     if (key.partial == null || key.partial.round != outage.round()) {
-      key.partial = new PartialProgress(outage.round());
+      key.partial = new PartialProgress(outage);
     }
     if (!key.partial.isDone(key.status)) {
       key.partial.changed(key.status);
     }
-    if (key.partial.dueAt != null && !key.partial.queued) {
+    if (key.partial.dueAt != null
+        && !key.partial.queued
+        && !(key.queue != null && key.partial.yields())) {
       key.partial.queued = true;
       due.add(key.partial.dueAt, key);
     }
@@ -77,8 +152,12 @@ final class PartialPublisher {
   /** The floor is the frontier of all partitions. */
   Jobs.@Nullable Job next(long through, Position floor) {
     Outage.Clearance clearance = outage == null ? null : outage.clearance();
-    // Release 0.5.0 did not learn all that its drafts wait for.
-    if (outage == null || clearance == null || !contexts.trustsReads() || !queue.used().isWhole()) {
+    if (outage == null || clearance == null || stage != Outage.Stage.UNDECIDED) {
+      return null;
+    }
+    Outage round = outage;
+    if (!knowsItsReads()) {
+      endSeal();
       return null;
     }
     if (due == null) {
@@ -88,6 +167,9 @@ final class PartialPublisher {
     }
     int items = ITEMS_PER_SLICE_STEP * parts.settings().sliceSteps();
     if (!hasDue(due, clearance.frontier(), items / 2)) {
+      if (hasSwitched(clearance.frontier())) {
+        endSeal();
+      }
       return null;
     }
     var exposure =
@@ -99,21 +181,24 @@ final class PartialPublisher {
             clearance.reach(),
             Position.max(floor, Position.before(outage.since())));
     var leases = new ArrayList<Lease>();
-    for (int expected = 0; expected < items && hasDue(due, clearance.frontier(), 1); ) {
+    for (int expected = 0;
+        expected < items && due != null && hasDue(due, clearance.frontier(), 1); ) {
       OpenKey key = due.removeFirst();
       progressOf(key).queued = false;
-      if (key.status == null || key.busy || key.progress.switching() || !keys.isSettled(key)) {
+      if (key.status == null
+          || key.busy
+          || key.progress.switching()
+          || !keys.isSettled(key)
+          || progressOf(key).isDone(key.status)) {
         continue;
       }
       expected += key.spill != null ? items : Math.max(2, key.draftSize);
       if (!exposure.isNone()) {
         leases.add(keys.lend(key, through));
         queue.review(key);
-      } else if (key.queue == null && key.status.last().isBefore(clearance.frontier())) {
-        progressOf(key).done(key.status, 0, 0);
-        publisher.switchNow(key);
       } else {
-        missed(key, _ -> Cells.ALL, 0, clearance);
+        boolean cleared = round.sealed() && key.status.last().isBefore(clearance.frontier());
+        lookedAt(round, key, cleared ? switches.switchWhole(key) : Outcome.MISSED, 0);
         review(key);
       }
     }
@@ -125,7 +210,22 @@ final class PartialPublisher {
             exposure,
             clearance.frontier(),
             Position.after(clearance.order()),
-            (key, found, missed) -> lookedAt(key, found, missed, clearance));
+            round.sealed(),
+            (key, outcome, work) -> lookedAt(round, key, outcome, work));
+  }
+
+  private boolean hasSwitched(Position frontier) {
+    while (!awaited.isEmpty() && !seal.awaits(awaited.getFirst())) {
+      awaited.removeFirst();
+    }
+    return awaited.isEmpty() && !keys.hasCleared(frontier);
+  }
+
+  private void endSeal() {
+    if (seal.holds()) {
+      seal.lift();
+      enter(Outage.Stage.SWITCHED);
+    }
   }
 
   /**
@@ -147,19 +247,14 @@ final class PartialPublisher {
     return Objects.requireNonNull(key.partial);
   }
 
-  private void missed(
-      OpenKey key, ToLongFunction<RowRef> cells, int work, Outage.Clearance clearance) {
-    long clock = parts.clock().read();
-    progressOf(key).missed(cells, work, clock, clock - clearance.frontier().clock() < NEAR_MICROS);
-  }
-
-  private void lookedAt(
-      OpenKey key, PartialSwitch found, boolean missed, Outage.Clearance clearance) {
-    if (missed) {
-      Map<RowRef, Long> free = found.freeCells();
-      missed(key, row -> free.getOrDefault(row, 0L), found.work(), clearance);
-    } else {
-      progressOf(key).done(key.status, found.work(), parts.clock().read());
+  private void lookedAt(Outage round, OpenKey key, Outcome outcome, int work) {
+    if (outage == null || outage.round() != round.round()) {
+      return;
+    }
+    if (outcome == Outcome.MISSED && !round.sealed()) {
+      enter(Outage.Stage.WANTS_SEAL);
+    } else if (outcome == Outcome.DONE || (outcome == Outcome.MISSED && progressOf(key).missed())) {
+      progressOf(key).done(key.status, work, parts.clock().read());
     }
   }
 }

@@ -26,18 +26,29 @@ record PartialSwitchJobs(History history, OpenKeys keys, RepairQueue queue, Publ
   /** With more visits queued, a key is taken to need all its cells. */
   private static final int MOST_VISITS = 256;
 
-  interface Listener {
-    /** Some parts have missed their turn if they wait only for the frontier, or for a visit. */
-    void lookedAt(OpenKey key, PartialSwitch found, boolean missed);
+  /** What has come of a look at a key. */
+  enum Outcome {
+    /** All that is left is held, or is about to switch whole. */
+    DONE,
+    /** Some free parts have switched, and others are left. */
+    ADVANCED,
+    /** Its free parts wait for a seal, for the frontier or for a visit. */
+    MISSED
   }
 
-  /** See {@link PartialSwitch}. */
+  interface Listener {
+    /** The work is how many actions had to be loaded. */
+    void lookedAt(OpenKey key, Outcome outcome, int work);
+  }
+
+  /** See {@link PartialSwitch}. Without a seal, it only looks. */
   Jobs.Job job(
       List<Lease> leases,
       Setting setting,
       Exposure exposure,
       Position frontier,
       Position order,
+      boolean sealed,
       Listener listener) {
     var switches = new ArrayList<PartialSwitch>();
     return new Jobs.Job() {
@@ -60,7 +71,9 @@ record PartialSwitchJobs(History history, OpenKeys keys, RepairQueue queue, Publ
           Lease lease = leases.get(index);
           if (index < switches.size()) {
             PartialSwitch found = switches.get(index);
-            listener.lookedAt(lease.key, found, !switchAll(lease, found, setting, now));
+            lease.draft = found.segment() == null ? lease.draft : null;
+            Outcome outcome = sealed ? switchAll(lease.key, found, setting, now) : look(found);
+            listener.lookedAt(lease.key, outcome, found.work());
           }
           keys.takeBack(lease);
           queue.review(lease.key);
@@ -70,23 +83,29 @@ record PartialSwitchJobs(History history, OpenKeys keys, RepairQueue queue, Publ
     };
   }
 
-  /** Returns false if some free parts are left. */
-  private boolean switchAll(Lease lease, PartialSwitch found, Setting setting, long now) {
-    OpenKey key = lease.key;
+  private static Outcome look(PartialSwitch found) {
+    return found.isWhole() || found.segment() != null || found.leavesFreeParts()
+        ? Outcome.MISSED
+        : Outcome.DONE;
+  }
+
+  Outcome switchWhole(OpenKey key) {
+    if (key.queue != null) {
+      return Outcome.MISSED;
+    }
+    publisher.switchNow(key);
+    return Outcome.DONE;
+  }
+
+  private Outcome switchAll(OpenKey key, PartialSwitch found, Setting setting, long now) {
     if (found.isWhole()) {
-      if (key.queue == null) {
-        publisher.switchNow(key);
-      }
-      return key.queue == null;
+      return switchWhole(key);
     }
-    if (found.segment() != null) {
-      lease.draft = null;
-      if (isStillNeeded(key, found.cells())) {
-        return false;
-      }
-      publisher.switchPart(key, found, setting, now);
+    if (found.segment() == null || isStillNeeded(key, found.cells())) {
+      return look(found);
     }
-    return !found.leavesFreeParts();
+    publisher.switchPart(key, found, setting, now);
+    return found.leavesFreeParts() ? Outcome.ADVANCED : Outcome.DONE;
   }
 
   /** Whether a queued visit has yet to pass a change of some cells on, or may add to it. */

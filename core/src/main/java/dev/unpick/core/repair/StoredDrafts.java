@@ -98,10 +98,14 @@ final class StoredDrafts {
       nextDue = Math.min(nextDue, clock);
     }
 
+    boolean mayHaveAny(long before) {
+      return !isEmpty() && nextDue < before;
+    }
+
     /** The next of those that are due before a clock value. Each is handed out once. */
     List<Draft> take(long before, int limit) {
       var taken = new ArrayList<Draft>();
-      if (isEmpty() || nextDue >= before) {
+      if (!mayHaveAny(before)) {
         return taken;
       }
       nextDue = Long.MAX_VALUE;

@@ -28,14 +28,14 @@ final class Taint {
   /** The reads whose sources said that they are under repair, narrowed to those cells. */
   private final List<Reads.Remote> doubted = new ArrayList<>(0);
 
+  private final List<Reads.Remote> misreadElsewhere = new ArrayList<>(0);
+
   /** The wrong rows that it met, of a key that can switch them at once. */
   private @Nullable Set<RowRef> switchable;
 
   private @Nullable OpenKey key;
   private boolean misreadHere;
-  private boolean misreadElsewhere;
   private boolean circulating;
-  private boolean meetsPart;
   private boolean staleReceipt;
 
   /** The function gives what the source of each remote read said against it. */
@@ -79,7 +79,7 @@ final class Taint {
    * @param failsToo whether it also fails on a key's draft
    */
   boolean mayHaveFailed(Predicate<OpenKey> failsToo) {
-    return misreadElsewhere || (misreadHere && key != null && !failsToo.test(key));
+    return !misreadElsewhere.isEmpty() || (misreadHere && key != null && !failsToo.test(key));
   }
 
   /** Its own key, if it has met a wrong cell of that. */
@@ -89,12 +89,17 @@ final class Taint {
 
   /** It saw or replaced a value that the draft has otherwise, so it must join the queue. */
   boolean isWrong() {
-    return misreadElsewhere || key != null;
+    return !misreadElsewhere.isEmpty() || key != null;
+  }
+
+  /** Its look-ups and citations of wrong cells. */
+  List<Reads.Remote> misreadElsewhere() {
+    return misreadElsewhere;
   }
 
   /** It touches a cell that is about to be given its repaired value. */
   boolean meetsSwitch() {
-    return meetsPart || (key != null && key.progress.switching());
+    return key != null && key.progress.switching();
   }
 
   /** It would keep a key from switching once again. */
@@ -151,7 +156,6 @@ final class Taint {
       return false;
     }
     key = mark.key();
-    meetsPart |= keys.isFenced(key, row, cells);
     if (key.finalRows != null) {
       switchable = switchable == null ? new LinkedHashSet<>() : switchable;
       switchable.add(row);
@@ -161,7 +165,7 @@ final class Taint {
 
   private void inspect(Reads.Remote read, Position frontier) {
     for (long rest = notices.contradicted(read); rest != 0; rest &= rest - 1) {
-      misreadElsewhere = true;
+      misreadElsewhere.add(read);
       staleReceipt |=
           read.cited()
               && notices.isKnown(read, Cells.first(rest))
@@ -174,7 +178,7 @@ final class Taint {
   private void heed(Frame.Suspicion suspicion, Reads.Remote read) {
     circulating |= (suspicion.circulating() & read.mask()) != 0;
     if ((suspicion.wrong() & read.mask()) != 0) {
-      misreadElsewhere = true;
+      misreadElsewhere.add(read);
       doubted.add(read.with(suspicion.wrong() & read.mask(), read.values()));
     }
   }

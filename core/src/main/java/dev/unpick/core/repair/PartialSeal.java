@@ -1,0 +1,79 @@
+package dev.unpick.core.repair;
+
+import dev.unpick.core.control.Outage;
+import dev.unpick.core.state.Register;
+import dev.unpick.core.state.Staging;
+import dev.unpick.model.Position;
+import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@link Seal} of an outage. It covers every wrong cell until the present partitions are at
+ * rest, and then each key until its free parts have switched. What is held is open after that.
+ */
+final class PartialSeal {
+  /** A new leader refuses as much as its predecessor may have promised to. */
+  private final Register<Boolean> holds;
+
+  private long round;
+
+  /** Null until the present partitions have come to rest under this seal. */
+  private Outage.@Nullable Clearance clearance;
+
+  private Outage.@Nullable Clearance last;
+
+  PartialSeal(Staging staging, long epoch) {
+    holds =
+        staging.register(
+            Spaces.ofEpoch(epoch), Tables.Epoch.PARTIAL_SEAL, RepairAttempt.FLAG, false);
+  }
+
+  void follow(@Nullable Outage outage) {
+    Outage sealed = outage != null && outage.sealed() ? outage : null;
+    if (sealed == null) {
+      lift();
+    } else if (sealed.round() != round) {
+      holds.set(true);
+    }
+    round = sealed == null ? 0 : sealed.round();
+    clearance = sealed == null ? null : sealed.clearance();
+    last = clearance == null ? last : clearance;
+  }
+
+  void lift() {
+    if (holds()) {
+      holds.set(false);
+    }
+  }
+
+  boolean holds() {
+    return holds.get();
+  }
+
+  /** Whether it keeps live actions off a key's wrong cells, or with null off all wrong cells. */
+  boolean covers(@Nullable OpenKey key) {
+    return holds() && (clearance == null || (key != null && awaits(key)));
+  }
+
+  /** Whether a key has been cleared, and may have something left to switch. */
+  boolean awaits(OpenKey key) {
+    return clearance != null
+        && key.status != null
+        && key.status.first().isBefore(clearance.frontier())
+        && (key.progress.switching()
+            || key.partial == null
+            || key.partial.round != round
+            || !key.partial.isDone(key.status));
+  }
+
+  /** That of the last seal under which this leader has switched. It stays true. */
+  Outage.@Nullable Clearance lastClearance() {
+    return last;
+  }
+
+  /** Whether cells may have switched since a read point. */
+  boolean cameAfter(Position point) {
+    return last != null && point.clock() <= last.order();
+  }
+}
