@@ -1,4 +1,4 @@
-# K135: A stranger could use up a node's sockets
+# K135 and K229: A stranger could use up a node's sockets
 
 **Found** by an outside check of size and load, by a model. New connections got no answer, and old ones 503.
 

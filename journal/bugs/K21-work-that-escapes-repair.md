@@ -1,7 +1,5 @@
 # Rejections and patches miss work done on a wrong value
 
-**The rejection is open. The patch is fixed.**
-
 **Found.** A known issue, which an outside check by a model saw once.
 
 **How it shows.** A bot sets a show's seats to 0, and a booking is rejected. Revoking the bot brings the seats back, but not the booking.

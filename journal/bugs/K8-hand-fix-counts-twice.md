@@ -35,3 +35,5 @@ A load on 50 services asked about 29 sales, among 1,227 decisions.
 
 **Cost.** One more posting for each add that is no fact's. History from before 0.4.0 has none, so there a repair reads a counter's later adds until it meets one in the right direction.
 Two tests had demanded that no sale is asked about, which was the bug. They now demand that only the first is.
+
+**Later.** 0.5.0 lists the candidates in one question for each counter. What that left open is in [K204](K204-fixes-through-facts.md).

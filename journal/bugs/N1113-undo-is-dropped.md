@@ -7,3 +7,5 @@ Found on real nodes in an outside check of repairs, by a model.
 **Fix.** It now raises `missed-order`. The order itself is not kept.
 
 **Test.** There is no test of its own.
+
+The simulator had met it as seed 150007498 (K110).

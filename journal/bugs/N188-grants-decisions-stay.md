@@ -9,3 +9,5 @@
   - Take back every earlier decision of every delegate. That reverses sound ones, with their outside effects.
   - Learn the grant's holder from its requests, and take back that name's. It has the same fault on a smaller scale, and misses a grant that only decided.
   - Ask, while the decision stands. That would be right. It needs a new choice, "take the decision back", and a question on an action that is undone or has been kept, where a revision has room for one. There was no time for it.
+
+**Closed by 0.5.0.** Revoking such a grant lists those orders in a question (dff3e5ac), and that test has gone.

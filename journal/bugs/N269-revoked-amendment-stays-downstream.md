@@ -19,3 +19,5 @@ Such a repair is not void, since its other rulings stand. Reopening it had the s
   the run on *b* is right, and the run on *a* would charge a revoked value again. The action's record is the same in both. So it is when a later repair has replaced *b* before the take-back. The run on *b* is kept, nothing is sent, and a person is asked
   (`aRunEndsAlsoIfTheRevocationChangedTheSameValue`, which is expected to fail). To tell them apart, every draft, notice and amendment would have to carry the ruling that it comes from.
 - **Without the fix:** With the repair not voided, the test finds 998 owed for 0.
+
+**Closed by 0.5.0.** The test passes, and is no longer an expected failure.

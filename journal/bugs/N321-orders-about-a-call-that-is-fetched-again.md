@@ -25,3 +25,5 @@ and a chain of live calls can have any length. Only a note that the coordinator 
 **Cost.** One repair message and about 50 stored bytes for each call that an order names, and for each of its ancestors. They expire with the repair's revisions.
 
 **Test.** `OrdersAboutLostCallsTest`. Its last test is expected to fail.
+
+**Closed by 0.5.0.** The test passes, and is no longer an expected failure.

@@ -8,3 +8,5 @@
 - **Tried:** The run that an amendment or a patch had made is now [worked out again](N401-redo-rewrites-a-fact.md), since it saw the values on record. That does not carry over. The lost run saw some of today's values and some of the recorded ones, and nothing in the partition says which:
   the same two revocations in the other order leave the same values, and there 999 is right. Only to redo each repair by itself would tell, and peers that are ahead cannot answer as of an earlier repair.
 - **Test:** `RedoneOrdersTest.anActionInDoubtKeepsTheRunOfAnEarlierLostRepair`, which is expected to fail.
+
+**Closed by 0.5.0.** The test passes, and is no longer an expected failure.

@@ -8,3 +8,5 @@
 - **Tried:** To visit what the repair had undone as well. That mended it, but the stop of a repair that had undone 120,000 actions took 41 s in place of 6, on a busy machine, and one of 420,000 had not ended after a minute. It was taken out again.
   Why it is so slow was not looked into. Only withdrawn calls need the visit, and the listing does not tell them from other undone actions.
 - **Test:** `TakenBackOrdersTest.aFactThatAReopenedAmendmentHadWithdrawnIsBack_thoughNoValueChanges`, which is expected to fail.
+
+**Closed by 0.5.0.** The test passes, and is no longer an expected failure.

@@ -5,3 +5,5 @@
 - **Cause:** The taken-back repair never touched the action, and its take-back changes nothing that the action reads today. So nothing visits it, and its record does not say where the value came from.
 - **Still open.** Each value that a replay reads would have to name the ruling behind it, through calls and look-ups. To rework every action in doubt on today's values instead would bring back [revoked prices](N182-reopen-brings-price-back.md). The action is asked about, and `replace` or `undo` mends it.
 - **Test:** `TakenBackOrdersTest.aRunOnAReopenedAmendmentsValueEnds_thoughThatWasHiddenBeforeAndIsNow`, which is expected to fail.
+
+**Closed by 0.5.0.** The test passes, and is no longer an expected failure.

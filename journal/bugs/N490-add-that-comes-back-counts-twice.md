@@ -6,3 +6,5 @@
 - **Still open.** To book it like a [missing add](N481-top-up-of-a-free-sale.md) would pair it with the first later add of that amount, which mostly ran before the revocation. So every stop and reinstatement would ask about everyday work, and still miss the clerk.
   It needs a debt that starts when the revocation was published, and there was no time to build that.
 - **Test:** `FixByHandTest.anAddThatWasEnteredAgainIsAskedAboutWhenTheFirstComesBack`, which is expected to fail.
+
+**Closed by 0.5.0.** The test passes, and is no longer an expected failure.

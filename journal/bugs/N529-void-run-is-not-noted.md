@@ -7,3 +7,5 @@
 - **Cause:** A run is made void by the take-back's revision. `Judge.weigh` drops that revision if its results are those that are published, and an insert into a row that is there has none.
 - **Tried:** Nothing, for lack of time. The revision should be kept whenever the last run's own results differ.
 - **Test:** `HiddenInsertTest`, which is expected to fail.
+
+**Closed by 0.5.0.** The test passes, and is no longer an expected failure.

@@ -18,3 +18,5 @@ So after the upgrade each ledger reads its revised actions once, and tells the s
 The test is `PostingsTest.oneThatAnEarlierReleaseHasBothReversedAndUndoneIsAskedAbout`. The pass takes 256 actions at a time, and was not measured.
 
 The posting's key names its first sender, so the pass misses one that had moved to another action before it was reversed (`soIsOneThatHadMovedToAnotherSenderBefore`, which is expected to fail). The first sender would have to pass the word on, and an old record names the taker only in a note that the next repair clears. It also misses a reversal that had run, and was not yet confirmed, at the upgrade. That follows from the code, and was not run.
+
+**Closed by 0.5.0.** The test passes, and is no longer an expected failure.

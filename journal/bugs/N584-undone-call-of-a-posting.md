@@ -12,3 +12,5 @@
 
 **Left.** Calls from before 0.4.0 have no mark, until they expire (`norCanOneThatAnEarlierReleaseRecorded`, which is expected to fail). Two fixes were considered, and neither was built.
 Climbing from each undone call to its root covers no cascade, and chains can be 100,000 deep. Marking them at the upgrade means reading all of history, and passing marks from partition to partition into a store beside it.
+
+**Closed by 0.5.0.** The test passes, and is no longer an expected failure.

@@ -775,3 +775,5 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2286: A stale save passed unasked after `{"as": "adds"}`](N2286-stale-save-after-recast.md)
 - [N2287: A parent with no key was missed under another spelling, and a reused value led to its former row](N2287-parents-by-value.md)
 - [N2131: A repair needs many more turns while services take turns to be down](N2131-sealing-needs-more-turns.md)
+- [K133: A webhook missed new decisions about outside effects](K133-webhook-misses-decisions.md)
+- [K149, K151, K154, K155, K162 and K165: What only costs time](K149-costs-of-time.md)
