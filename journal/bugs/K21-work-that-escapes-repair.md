@@ -12,3 +12,5 @@ patch did not run it.
 answered the question in the decider's place. A `keep` was of other results, so it is asked for again.
 
 **Tests.** `WhatRepairsLeaveTest.aPatchReachesAKeptActionWhoseAuthorCitedAWrongValue`, and `aRequestRejectedOnAWrongValueIsCarriedOut`, which is expected to fail.
+
+**Closed by 0.5.0.** Such a rejection is reported, and stays final (`aRequestRejectedOnAWrongValueIsReported_andNotCarriedOutASecondTime`).
