@@ -45,7 +45,7 @@ create or replace function unpick.describe(rel oid) returns jsonb language sql s
       where f.conrelid = rel and f.contype = 'f'
         and (select relkind from pg_class where oid = f.confrelid) = 'r' order by f.conname),
     'reacts', exists (select from pg_rewrite where ev_class = rel) or exists (
-      select from pg_trigger where tgrelid = rel and not tgisinternal and tgtype & 16 <> 0 and tgname <> '!unpick'))
+      select from pg_trigger where tgrelid = rel and not tgisinternal and tgtype & 16 <> 0 and tgname !~ '^!unpick'))
 $$;
 
 -- PostgreSQL checks deferrable unique and exclusion constraints by triggers that are off for a
@@ -54,6 +54,18 @@ create or replace function unpick.rechecks(rel regclass, state "char") returns t
   select 'alter table only ' || rel || string_agg(format(' enable %s trigger %I', case state when 'O' then 'always' end, tgname), ',')
   from pg_trigger where tgrelid = rel and tgfoid = 'unique_key_recheck'::regproc and tgenabled = state
 $$;
+
+-- Makes or mends one trigger. In when it fires, %s stands for the table.
+create or replace function unpick.keep_trigger(target regclass, called text, fires text, runs regproc, argument text default null)
+returns void language plpgsql set search_path = pg_catalog, pg_temp as $$
+begin
+  if not exists (select from pg_trigger where (tgrelid, tgname, tgfoid, tgnargs) = (target, called, runs, num_nonnulls(argument))) then
+    execute format('create or replace trigger %I %s execute function %s(%s)', called, format(fires, target), runs, argument);
+  end if;
+  if exists (select from pg_trigger where (tgrelid, tgname) = (target, called) and tgenabled <> 'A') then
+    execute format('alter table only %s enable always trigger %I', target, called);
+  end if;
+end $$;
 
 -- Gives a table its triggers, and notes its columns if they have changed. Its own statements call
 -- it again through the event trigger, so each step first looks whether it is still needed.
@@ -67,7 +79,6 @@ declare
   on_write regproc := 'unpick.guard';
   on_truncate regproc := 'unpick.guard';
   deferring boolean := watched and exists (select from pg_constraint where conrelid = target and contype = 'p' and condeferrable);
-  disabled text;
   described jsonb;
   earlier unpick.layouts;
   next_id bigint;
@@ -81,18 +92,18 @@ begin
       into on_write from pg_attribute join pg_type t on t.oid = atttypid where attrelid = target and attnum > 0;
   end if;
   if not converted then
-    if not exists (select from pg_trigger where tgrelid = target and tgname = '!unpick' and tgfoid = on_write and tgnargs = deferring::int) then
-      execute format('create or replace trigger "!unpick" %s insert or update or delete on %s for each row execute function %s(%s)',
-        case kind when 'f' then 'before' else 'after' end, target, on_write, case when deferring then 'tuples' end);
+    if kind = 'r' then
+      perform unpick.keep_trigger(target, '!unpick', 'after insert or update or delete on %s for each row', on_write,
+        case when deferring then 'tuples' end);
+    else
+      -- With a trigger for each row, postgres_fdw goes by addresses, which remote partitions share.
+      perform unpick.keep_trigger(rel, case when rel = target then '!unpick' else '!unpick below' end,
+          'before insert or update or delete on %s', on_write)
+        from (with recursive family (rel) as (
+          select target::oid union select inhparent from pg_inherits join family on inhrelid = rel) table family) family;
     end if;
-    if (kind = 'r' or current_setting('server_version_num')::int >= 160000)
-        and not exists (select from pg_trigger where tgrelid = target and tgname = '!unpick truncate' and tgfoid = on_truncate) then
-      execute format('create or replace trigger "!unpick truncate" before truncate on %s execute function %s()', target, on_truncate);
-    end if;
-    select string_agg(format('enable always trigger %I', tgname), ', ') into disabled
-      from pg_trigger where tgrelid = target and tgname in ('!unpick', '!unpick truncate') and tgenabled <> 'A';
-    if disabled is not null then
-      execute format('alter table %s %s', target, disabled);
+    if kind = 'r' or current_setting('server_version_num')::int >= 160000 then
+      perform unpick.keep_trigger(target, '!unpick truncate', 'before truncate on %s', on_truncate);
     end if;
   end if;
   -- An undo writes as a replica. An upgrade must lock no table, and leaves this to the first undo.
@@ -166,6 +177,8 @@ begin
     perform unpick.watch(relation, false) from (
       select distinct relation from pg_locks
       where pid = pg_backend_pid() and locktype = 'relation' and mode = 'AccessExclusiveLock'
+      -- A foreign table has triggers on its parents too.
+      union select ftrelid from pg_foreign_table where tg_tag = 'DROP TRIGGER'
       -- A change to an enum or a composite type locks none.
       union select rel from unpick.layouts where tg_tag = 'ALTER TYPE'
         and (jsonb_path_exists(body, '$.columns.labels') or jsonb_path_exists(body, '$.columns.attributes'))) tables;

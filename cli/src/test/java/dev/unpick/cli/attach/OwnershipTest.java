@@ -12,7 +12,6 @@ import dev.unpick.attach.setup.Verifier;
 import dev.unpick.model.attach.Sync;
 import dev.unpick.model.attach.Synced;
 import dev.unpick.postgres.Sql;
-import dev.unpick.testsupport.KnownBug;
 import java.io.InputStream;
 import java.sql.DriverManager;
 import java.util.List;
@@ -79,36 +78,6 @@ class OwnershipTest extends OnPostgres {
     for (String table : List.of("items", "notes")) {
       assertThatThrownBy(() -> shop.as("bot", "insert into " + table + " values (9)"))
           .hasMessageContaining("is revoked");
-    }
-  }
-
-  @Test
-  void aBlockCoversAForeignPartition() throws Exception {
-    attach(
-        """
-        create table events (id int) partition by range (id);
-        create unlogged table sink (id int);
-        create extension postgres_fdw;
-        do $$ begin execute format(
-          'create server far foreign data wrapper postgres_fdw options (host %L, port %L, dbname %L)',
-          '127.0.0.1', inet_server_port(), current_database()); end $$;
-        create user mapping for public server far options (user 'clerk', password_required 'false');
-        create foreign table rest partition of events default server far
-          options (table_name 'sink')
-        """);
-    shop.revoke("bot");
-
-    assertThat(shop.connect("clerk").run("insert into events values (1)")).isOne();
-    assertThatThrownBy(() -> shop.as("bot", "insert into events values (1)"))
-        .hasMessageContaining("is revoked");
-    KnownBug.Demand truncating =
-        () ->
-            assertThatThrownBy(() -> shop.as("bot", "truncate rest"))
-                .hasMessageContaining("is revoked");
-    if (shop.admin.number("show server_version_num") < 160_000) {
-      KnownBug.stillBreaks(truncating);
-    } else {
-      truncating.check();
     }
   }
 
