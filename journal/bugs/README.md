@@ -779,3 +779,4 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [K149, K151, K154, K155, K162 and K165: What only costs time](K149-costs-of-time.md)
 - [K172: Known issues had no tests, and closed bugs read as open](K172-known-issues-without-tests.md)
 - [N2132: Attaching made a delete from a foreign table hit other rows](N2132-foreign-delete-hits-other-rows.md)
+- [N2133: A node that was down during a rollback never started again](N2133-node-away-in-a-rollback.md)

@@ -28,6 +28,7 @@ import dev.unpick.node.config.Fingerprint;
 import dev.unpick.node.config.LayoutRecord;
 import dev.unpick.node.config.NodeSpec;
 import dev.unpick.node.config.TopologyCache;
+import dev.unpick.node.deploy.AcceptedRollout;
 import dev.unpick.node.deploy.LocalRollout;
 import dev.unpick.node.deploy.Uploader;
 import dev.unpick.node.services.KeptCode;
@@ -240,8 +241,7 @@ class RolloutTest {
           "\nconnectors: {post: {type: smtp, host: localhost, port: 1, from: a@example.com}}\n";
       Cluster halfEdited =
           ClusterFile.parse(own.file(), (Files.readString(own.file()) + mail).getBytes(UTF_8));
-      assertThatThrownBy(() -> new LocalRollout(halfEdited, node))
-          .hasMessageContaining("jars from before");
+      assertThat(whyPassedOver(halfEdited, node)).contains("jars from before");
 
       Cluster edited = withFee(own, 70);
       var later = new LocalRollout(edited, node);
@@ -279,10 +279,8 @@ class RolloutTest {
               .replace("jars: [", "jars: [{path: new.jar, settings: {a: b}}, ");
       Cluster shifted = ClusterFile.parse(shop.cluster.file(), longer.getBytes(UTF_8));
 
-      assertThatThrownBy(() -> new LocalRollout(shifted, node))
-          .hasMessageContaining("still has the jar with");
-      assertThatThrownBy(() -> new LocalRollout(copied, node))
-          .hasMessageContaining("still has the jar with");
+      assertThat(whyPassedOver(shifted, node)).contains("still has the jar with");
+      assertThat(whyPassedOver(copied, node)).contains("still has the jar with");
     }
   }
 
@@ -351,8 +349,25 @@ class RolloutTest {
       local.takeUp(withFee(shop.cluster, 50));
       local.keepUp(ClusterTopology.NONE.withRollout(rolloutOfAFee(shop.cluster, node)), () -> {});
 
-      assertThatThrownBy(() -> new LocalRollout(shop.cluster, node))
-          .hasMessageContaining("from before the last deployment");
+      assertThat(whyPassedOver(shop.cluster, node)).contains("from before the last deployment");
+    }
+  }
+
+  @Test
+  void aNodeThatWasAwayInARollbackStarts_andCatchesUp() throws Exception {
+    try (var shop = new ShopCluster(folder, 1, "jars: [{path: classes, settings: {fee: '0'}}]")) {
+      NodeSpec node = shop.cluster.nodeOrThrow("n1");
+      var local = new LocalRollout(shop.cluster, node);
+      local.takeUp(withFee(shop.cluster, 50));
+      local.keepUp(ClusterTopology.NONE.withRollout(rolloutOfAFee(shop.cluster, node)), () -> {});
+      var rollback = ClusterTopology.NONE.withRollout(rolloutOf(2, shop.cluster, node));
+
+      new LocalRollout(shop.cluster, node).keepUp(rollback, () -> {});
+
+      var restarted = new LocalRollout(shop.cluster, node);
+      assertThat(Fingerprint.of(restarted.started().jars()))
+          .isEqualTo(Fingerprint.of(shop.cluster.jars()));
+      assertThat(restarted.trouble()).isEmpty();
     }
   }
 
@@ -365,9 +380,8 @@ class RolloutTest {
       Path file = shop.cluster.file();
       String edited = Files.readString(file).replace("fee: '0'", "fee: '0', other: x");
 
-      assertThatThrownBy(
-              () -> new LocalRollout(ClusterFile.parse(file, edited.getBytes(UTF_8)), node))
-          .hasMessageContaining("setting fee");
+      assertThat(whyPassedOver(ClusterFile.parse(file, edited.getBytes(UTF_8)), node))
+          .contains("setting fee");
     }
   }
 
@@ -385,8 +399,8 @@ class RolloutTest {
       Cluster last = with.apply(settings.contains("50") ? "fee: '60'" : "fee: '60', added: x");
       local.keepUp(ClusterTopology.NONE.withRollout(rolloutOf(2, last, node)), () -> {});
 
-      assertThatThrownBy(() -> new LocalRollout(with.apply(settings), node))
-          .hasMessageContaining("from before the last deployment");
+      assertThat(whyPassedOver(with.apply(settings), node))
+          .contains("from before the last deployment");
     }
   }
 
@@ -462,6 +476,21 @@ class RolloutTest {
       assertThat(local.bars(0, topology)).isFalse();
       assertThat(local.bars(1, topology)).isTrue();
     }
+  }
+
+  /** The node must run the deployment, and say why, also after another restart. */
+  private static String whyPassedOver(Cluster own, NodeSpec node) throws IOException {
+    String note = Files.readString(node.data().resolve("deployed.json"));
+    Rollout deployed = Json.read(note, AcceptedRollout.class).rollout();
+    var first = new LocalRollout(own, node);
+    first.keepUp(ClusterTopology.NONE.withRollout(deployed), () -> {});
+    var second = new LocalRollout(own, node);
+
+    assertThat(List.of(first, second))
+        .allMatch(it -> Fingerprint.of(it.started().jars()) == deployed.release())
+        .allMatch(it -> it.started().connectors().isEmpty());
+    assertThat(second.trouble()).isEqualTo(first.trouble());
+    return first.trouble().orElseThrow();
   }
 
   private static Cluster withFee(Cluster own, int fee) {

@@ -51,6 +51,12 @@ public final class RestartCommand extends ConnectedCommand {
             connection.client().call(connection.token(), "GET", "/v1/node", null, JsonNode.class)));
     local.checkServices();
     local.checkLayout();
+    local
+        .whyPassedOver()
+        .ifPresent(
+            why -> {
+              throw new CommandFailure(why);
+            });
     StartCache.prepare(terminal::progress);
     List<LocalNode> nodes =
         names.isEmpty() ? local.members() : names.stream().map(local::node).toList();

@@ -50,6 +50,7 @@ public final class UpCommand extends TerminalCommand {
         Activation.await(terminal, connection);
       }
     }
+    local.whyPassedOver().ifPresent(terminal::warn);
     List<LocalNode> nodes = local.nodes();
     terminal.say(
         """

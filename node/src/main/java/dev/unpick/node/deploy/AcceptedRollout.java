@@ -93,32 +93,29 @@ public record AcceptedRollout(
     return pieces;
   }
 
-  /**
-   * Whether the machine's own parts are as they were.
-   *
-   * @throws IllegalArgumentException if an edit to one would take back the deployment of another
-   */
+  /** Whether the machine's own parts are as they were, or their edit is passed over. */
   boolean holdsFor(Cluster own, Path data) throws IOException {
+    return contentsOf(own).equals(replaced) || stalePiece(own, data).isPresent();
+  }
+
+  /** What an edit of the machine's own parts would bring back from before the deployment. */
+  private Optional<String> stalePiece(Cluster own, Path data) throws IOException {
     List<Long> now = contentsOf(own);
-    if (now.equals(replaced)) {
-      return true;
-    }
     List<Long> deployed = contentsOf(rollout, own, data);
+    if (now.equals(replaced) || now.equals(deployed)) {
+      return Optional.empty();
+    }
     for (int part = 0; part < PARTS.size(); part++) {
       if (now.get(part).equals(replaced.get(part)) && !now.get(part).equals(deployed.get(part))) {
-        throw takenBack(own, PARTS.get(part));
+        return Optional.of(PARTS.get(part));
       }
     }
-    if (!now.equals(deployed)) {
-      Collection<Long> past = pastPieces != null ? pastPieces : piecesOfReplacedRelease(data);
-      Map<String, Long> deployedPieces = piecesOf(unpack(own, rollout, data));
-      for (Map.Entry<String, Long> piece : withGaps(piecesOf(own), deployedPieces).entrySet()) {
-        if (past.contains(piece.getValue()) && !deployedPieces.containsValue(piece.getValue())) {
-          throw takenBack(own, piece.getKey());
-        }
-      }
-    }
-    return false;
+    Collection<Long> past = pastPieces != null ? pastPieces : piecesOfReplacedRelease(data);
+    Map<String, Long> deployedPieces = piecesOf(unpack(own, rollout, data));
+    return withGaps(piecesOf(own), deployedPieces).entrySet().stream()
+        .filter(it -> past.contains(it.getValue()) && !deployedPieces.containsValue(it.getValue()))
+        .map(Map.Entry::getKey)
+        .findFirst();
   }
 
   /** To lack a deployed setting is a piece too. Any new jar lacks the deployed one. */
@@ -138,10 +135,18 @@ public record AcceptedRollout(
     return kept.isSound(release) ? piecesOf(kept.unpack(release), Map.of()).values() : Set.of();
   }
 
-  private static IllegalArgumentException takenBack(Cluster own, String name) {
-    return new IllegalArgumentException(
-        "%s or its jars have changed, but it still has the %s from before the last deployment. Give this machine all that was deployed, or take the change back and make it with `unpick deploy`"
-            .formatted(own.file(), name));
+  /** Why a node would start with the deployment, though its own files have changed since. */
+  public static Optional<String> whyPassedOver(Cluster own, NodeSpec node) throws IOException {
+    AcceptedRollout accepted = read(node.data()).orElse(null);
+    if (accepted == null) {
+      return Optional.empty();
+    }
+    return accepted
+        .stalePiece(own, node.data())
+        .map(
+            piece ->
+                "The change to %s or its jars is not taken up, since it still has the %s from before the last deployment. Give this machine all that was deployed, or make the change with `unpick deploy`"
+                    .formatted(own.file(), piece));
   }
 
   /** Either the zip or the unpacked jars may be damaged, and a start makes each from the other. */

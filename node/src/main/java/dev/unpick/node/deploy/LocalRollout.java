@@ -22,6 +22,7 @@ import java.time.InstantSource;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -67,6 +68,7 @@ public final class LocalRollout {
   /** The serial of one that the cluster has, and that it cannot run. */
   private volatile long refused;
 
+  private volatile Optional<String> passedOver;
   private long saved;
   private @Nullable Rollout examined;
   private volatile NodeReport.Code code = NodeReport.Code.NONE;
@@ -77,6 +79,7 @@ public final class LocalRollout {
     this.self = self;
     kept = new KeptCode(self.data());
     installation = new Installation(own);
+    passedOver = AcceptedRollout.whyPassedOver(own, self);
     AcceptedRollout accepted = AcceptedRollout.read(self.data()).orElse(null);
     if (accepted != null && accepted.holdsFor(own, self.data())) {
       LOG.info(
@@ -84,6 +87,7 @@ public final class LocalRollout {
           own.file());
       running = accepted.rollout();
       started = unpack(accepted.rollout());
+      saved = passedOver.isPresent() ? accepted.rollout().serial() : 0;
     } else {
       outdated = accepted == null ? null : accepted.rollout();
       started = own;
@@ -100,6 +104,11 @@ public final class LocalRollout {
   /** What the node starts with. */
   public Cluster started() {
     return started;
+  }
+
+  /** Why it has not taken up a change to the machine's own files, if that is so. */
+  public Optional<String> trouble() {
+    return passedOver;
   }
 
   /** Takes up an edit to the machine's own file. */
@@ -300,6 +309,7 @@ public final class LocalRollout {
               wanted, AcceptedRollout.contentsOf(own), pastPieces, missed == wanted.serial())
           .save(self.data());
       saved = wanted.serial();
+      passedOver = Optional.empty();
     }
   }
 

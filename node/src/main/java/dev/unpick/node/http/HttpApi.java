@@ -40,6 +40,7 @@ public final class HttpApi implements AutoCloseable {
   private final AuditRoutes audit;
   private final Optional<OidcClient> oidc;
   private Supplier<Optional<String>> backupTrouble = Optional::empty;
+  private Supplier<Optional<String>> filesTrouble = Optional::empty;
 
   /** The cluster is asked for each time, since its file may be read again. */
   public HttpApi(
@@ -102,7 +103,8 @@ public final class HttpApi implements AutoCloseable {
                     .trouble()
                     .or(() -> certificate.flatMap(ServedCertificate::trouble))
                     .or(() -> oidc.flatMap(OidcClient::trouble))
-                    .or(backupTrouble),
+                    .or(backupTrouble)
+                    .or(filesTrouble),
             HttpClients.create(
                 vertx,
                 new HttpClientOptions(),
@@ -121,6 +123,7 @@ public final class HttpApi implements AutoCloseable {
   public void mount(TopologyAgent agent, KeptCode kept, long release) {
     new NodeRoutes(agent, audit, kept, release).mount(routes);
     new DeployRoutes(agent, audit, kept).mount(routes);
+    filesTrouble = agent.rollout()::trouble;
     metrics.watchNodes(() -> new NodeListing(agent));
   }
 
