@@ -139,6 +139,16 @@ class RolloutTest {
       nodes.addAll(List.of(run(file, "n2"), run(file, "n3")));
       awaitRelease(shop, shop.cluster);
       deploy(shop, shop.cluster);
+      nodes.removeLast().close();
+      try (var _ = Node.startFromJars(shop.cluster, "n3", () -> {})) {
+        deploy(shop, next);
+        Path data = shop.cluster.nodeOrThrow("n3").data();
+        long release = Fingerprint.of(next.jars());
+        StoredCluster.await(
+            "the second try", () -> TopologyCache.read(data).rollout().release() == release);
+        deploy(shop, shop.cluster);
+      }
+      nodes.add(run(file, "n3"));
       deploy(shop, next);
       awaitRelease(shop, next);
       quote(shop, "new");
@@ -149,7 +159,8 @@ class RolloutTest {
   }
 
   @Test
-  void aRestoreRefusesTheConnectorThatADeploymentHadReplaced() throws Exception {
+  void aRestoreRefusesTheConnectorThatADeploymentHadReplaced_alsoOnAnEmptiedNode()
+      throws Exception {
     Files.createDirectory(folder.resolve("backup"));
     String settings =
         """
@@ -174,6 +185,18 @@ class RolloutTest {
 
       assertThatThrownBy(() -> restore(shop.cluster)).hasMessageContaining("other connectors");
       restore(next);
+
+      try (var _ = run(Files.writeString(file, next.source()), "n1")) {
+        Path data = next.nodes().getFirst().data();
+        StoredCluster.await("the nodes", () -> TopologyCache.read(data).version() > 0);
+        ClusterTopology restored = TopologyCache.read(data);
+        Cluster stale =
+            ClusterFile.parse(
+                folder.resolve("emptied/cluster.yaml"),
+                shop.cluster.source().replace("classes", "../classes").getBytes(UTF_8));
+
+        assertThat(new LocalRollout(stale, stale.nodeOrThrow("n1")).bars(1, restored)).isTrue();
+      }
     }
   }
 
@@ -426,6 +449,26 @@ class RolloutTest {
       assertThat(deployedWith.apply("{name: returns}").services())
           .extracting(Cluster.ServiceSpec::name)
           .containsExactly("shop", "returns");
+    }
+  }
+
+  @Test
+  void aMachineMayBeGivenTheDeployedFile_thoughThatLacksIt() throws Exception {
+    String jars = "jars: [{path: classes, settings: {fee: '0'}}]";
+    try (var shop = new ShopCluster(folder, 1, jars, "replicas: 1\nservices: [{name: shop}]")) {
+      NodeSpec node = shop.cluster.nodeOrThrow("n1");
+      String extended =
+          Files.readString(shop.cluster.file())
+              .replace("{name: shop}", "{name: shop}, {name: sales, rolledBack: true}");
+      Cluster deployed =
+          withFee(ClusterFile.parse(shop.cluster.file(), extended.getBytes(UTF_8)), 50);
+      new LocalRollout(shop.cluster, node)
+          .keepUp(ClusterTopology.NONE.withRollout(rolloutOf(1, deployed, node)), () -> {});
+
+      var restarted = new LocalRollout(withFee(shop.cluster, 50), node);
+
+      assertThat(restarted.started().services()).isEqualTo(deployed.services());
+      assertThat(restarted.trouble()).isEmpty();
     }
   }
 
