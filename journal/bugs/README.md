@@ -780,3 +780,5 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [K172: Known issues had no tests, and closed bugs read as open](K172-known-issues-without-tests.md)
 - [N2132: Attaching made a delete from a foreign table hit other rows](N2132-foreign-delete-hits-other-rows.md)
 - [N2133: A node that was down during a rollback never started again](N2133-node-away-in-a-rollback.md)
+- [N2134: After a restore, an emptied node paid the provider that a deployment had replaced](N2134-restore-forgets-the-deployment.md)
+- [N2135: A rolled-back service broke `verify --from`, a second rollback, and a copied file](N2135-rolled-back-service-leaves-traps.md)

@@ -1,5 +1,6 @@
 package dev.unpick.backup;
 
+import dev.unpick.model.Hashes;
 import java.util.List;
 
 /**
@@ -10,8 +11,10 @@ import java.util.List;
  * @param files the names under which it has uploaded its layout and its kept releases
  */
 public record Deployed(int groups, long release, List<String> files) {
-  /** Services are only ever added, so the number of groups tells layouts apart. */
-  public static String layoutName(int groups) {
-    return "layout-" + groups + ".json";
+  /** Services are only ever added or rolled back, so these tell layouts apart. */
+  public static String layoutName(int groups, List<String> rolledBack) {
+    String mark =
+        rolledBack.isEmpty() ? "" : "-" + Long.toHexString(Hashes.of(0, rolledBack.toString()));
+    return "layout-" + groups + mark + ".json";
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -34,7 +35,7 @@ class AnotherClusterTest {
       owner.shipAll();
 
       assertThat(owner.backup.latestCut().micros()).isGreaterThanOrEqualTo(written);
-      assertThat(owner.incarnation.files()).doesNotContainKey(Deployed.layoutName(3));
+      assertThat(owner.incarnation.files()).doesNotContainKey(Deployed.layoutName(3, List.of()));
       owner.assertRestores(owner.backup.latestCut());
     }
   }

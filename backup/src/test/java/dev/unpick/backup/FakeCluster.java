@@ -100,7 +100,8 @@ final class FakeCluster implements AutoCloseable {
   /** Returns what holds one of its groups up. */
   Optional<String> ship(int node) throws IOException {
     var deployed =
-        new Deployed(groups.size(), 7, List.of(Deployed.layoutName(groups.size()), "7.zip"));
+        new Deployed(
+            groups.size(), 7, List.of(Deployed.layoutName(groups.size(), List.of()), "7.zip"));
     Path file = Files.writeString(folder.resolve("file"), "of " + groups.size());
     List<Group.Leader> led =
         groups.stream().map(it -> it.leader).filter(it -> it.node == node).toList();

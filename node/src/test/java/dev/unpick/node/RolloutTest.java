@@ -439,7 +439,8 @@ class RolloutTest {
             String given =
                 ClusterFile.parse(file, first.replace(sales, other).getBytes(UTF_8)).source();
             return ClusterFile.parse(
-                file, DerivedFiles.withRolledBack(given, shop.cluster, _ -> false).getBytes(UTF_8));
+                file,
+                DerivedFiles.withRolledBack(given, shop.cluster, (_, _) -> false).getBytes(UTF_8));
           };
 
       Cluster back = deployedWith.apply("");

@@ -95,7 +95,7 @@ final class RestartPlanner {
     if (rollout == null) {
       return null;
     }
-    boolean isOverriddenEverywhere = true;
+    boolean isOverriddenEverywhere = !topology.nodes().isEmpty();
     for (Member node : topology.nodes()) {
       NodeReport report = round.of(node.name());
       NodeReport.Code code = report == null ? NodeReport.Code.NONE : report.code();

@@ -79,6 +79,11 @@ public record ClusterTopology(
     groups = Collections.unmodifiableMap(new TreeMap<>(groups));
   }
 
+  /** It is later than {@link #NONE}, and has yet to record its nodes too. */
+  public static ClusterTopology withOnly(Rollout rollout) {
+    return NONE.withRollout(rollout).edited(it -> it.changedMillis = 1);
+  }
+
   public Stamp stamp() {
     long orderedMillis = orders == null ? 0 : orders.getLast().orderedMillis();
     return new Stamp(orderedMillis, version, changedMillis);

@@ -9,7 +9,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.client.wire.Orders;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.function.IntPredicate;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 
 /** Makes one machine's cluster file out of another's. */
@@ -90,9 +90,10 @@ public final class DerivedFiles {
    *
    * <p>None is put before another, or a node with the file as given would number them otherwise.
    *
-   * @param hasRun by a group's number
+   * @param hasRun by a service and the number of one of its groups
    */
-  public static String withRolledBack(String source, Cluster last, IntPredicate hasRun) {
+  public static String withRolledBack(
+      String source, Cluster last, BiPredicate<Cluster.ServiceSpec, Integer> hasRun) {
     ObjectNode file = PlainYaml.tree(source);
     ArrayNode services = file.withArrayProperty("services");
     JsonNode earlier = PlainYaml.tree(last.source()).path("services");
@@ -101,7 +102,8 @@ public final class DerivedFiles {
       Cluster.ServiceSpec spec = last.services().get(index);
       IntStream groups = IntStream.range(firstGroup, firstGroup + spec.partitions());
       firstGroup += spec.partitions();
-      if (index == services.size() && (spec.rolledBack() != null || groups.noneMatch(hasRun))) {
+      if (index == services.size()
+          && (spec.rolledBack() != null || groups.noneMatch(it -> hasRun.test(spec, it)))) {
         services.add(
             ((ObjectNode) earlier.get(index))
                 .retain("name", "attached")

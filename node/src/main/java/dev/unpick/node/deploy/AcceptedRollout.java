@@ -8,6 +8,7 @@ import dev.unpick.model.Hashes;
 import dev.unpick.model.Json;
 import dev.unpick.model.topology.Rollout;
 import dev.unpick.node.config.Cluster;
+import dev.unpick.node.config.ClusterFile;
 import dev.unpick.node.config.Declarations;
 import dev.unpick.node.config.DerivedFiles;
 import dev.unpick.node.config.Fingerprint;
@@ -93,16 +94,27 @@ public record AcceptedRollout(
     return pieces;
   }
 
-  /** Whether the machine's own parts are as they were, or their edit is passed over. */
+  /** Whether the machine's own parts are as they were, or their edit brings nothing to take up. */
   boolean holdsFor(Cluster own, Path data) throws IOException {
-    return contentsOf(own).equals(replaced) || stalePiece(own, data).isPresent();
+    return contentsOf(own).equals(replaced)
+        || lacksOnlyRolledBack(own, data)
+        || stalePiece(own, data).isPresent();
+  }
+
+  /** Whether they are those that were given to `deploy`, which added rolled-back services. */
+  private boolean lacksOnlyRolledBack(Cluster own, Path data) {
+    String whole =
+        DerivedFiles.withRolledBack(own.source(), over(own, rollout, data), (_, _) -> true);
+    Cluster completed = ClusterFile.parse(own.file(), whole.getBytes(UTF_8));
+    return !completed.services().equals(own.services())
+        && contentsOf(completed).equals(contentsOf(rollout, own, data));
   }
 
   /** What an edit of the machine's own parts would bring back from before the deployment. */
   private Optional<String> stalePiece(Cluster own, Path data) throws IOException {
     List<Long> now = contentsOf(own);
     List<Long> deployed = contentsOf(rollout, own, data);
-    if (now.equals(replaced) || now.equals(deployed)) {
+    if (now.equals(replaced) || now.equals(deployed) || lacksOnlyRolledBack(own, data)) {
       return Optional.empty();
     }
     for (int part = 0; part < PARTS.size(); part++) {

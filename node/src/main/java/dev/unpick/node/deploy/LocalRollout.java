@@ -10,6 +10,7 @@ import dev.unpick.model.topology.ClusterTopology;
 import dev.unpick.model.topology.Rollout;
 import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.ClusterFile;
+import dev.unpick.node.config.Fingerprint;
 import dev.unpick.node.config.Installation;
 import dev.unpick.node.config.LayoutRecord;
 import dev.unpick.node.config.NodeSpec;
@@ -172,6 +173,12 @@ public final class LocalRollout {
   public static boolean takesConnectorsBack(Cluster own, Rollout rollout, Path data) {
     return !rollout.isReplacedBy(hashOf(AcceptedRollout.contentsOf(own)))
         && !AcceptedRollout.over(own, rollout, data).connectors().equals(own.connectors());
+  }
+
+  /** A machine's files as a rollout, for which no machine with the same ones has to wait. */
+  public static Rollout of(Cluster own, long serial) {
+    return new Rollout(serial, Fingerprint.of(own.jars()), own.source())
+        .replacedBy(hashOf(AcceptedRollout.contentsOf(own)));
   }
 
   private static long hashOf(List<Long> contents) {

@@ -9,17 +9,20 @@ import dev.unpick.model.topology.ClusterTopology;
 import dev.unpick.model.topology.Rollout;
 import dev.unpick.node.auth.PeerProof;
 import dev.unpick.node.auth.Permission;
+import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.DerivedFiles;
 import dev.unpick.node.services.KeptCode;
 import dev.unpick.node.topology.KeyedOrder;
 import dev.unpick.node.topology.LocalTopology;
 import dev.unpick.node.topology.NodeListing;
 import dev.unpick.node.topology.TopologyAgent;
+import dev.unpick.sdk.Service;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 
@@ -77,11 +80,23 @@ final class DeployRoutes {
             latest -> {
               String file =
                   DerivedFiles.withRolledBack(
-                      order.file(), agent.rollout().deployedIn(latest), topology::hasRun);
+                      order.file(), agent.rollout().deployedIn(latest), this::hasRun);
               var proposal = new ClusterTopology.Proposal(checked(exchange, order, file), Map.of());
               return it -> it.withProposal(proposal);
             });
     return new NodeListing(agent).list();
+  }
+
+  /** The partition of a rolled-back service is founded too, under a release that lacks it. */
+  private boolean hasRun(Cluster.ServiceSpec service, int partition) {
+    return agent.local().activeRelease(partition).stream()
+        .anyMatch(
+            release -> {
+              List<Service> code = kept.load(release);
+              return code == null
+                  || service.attached() != null
+                  || code.stream().anyMatch(it -> it.name().equals(service.name()));
+            });
   }
 
   private Rollout checked(Exchange exchange, Orders.Deploy order, String file) throws IOException {
