@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 abstract class InProcessCafe {
   static final String TWO_NODES =
       """
+      replicas: 1
       services: [{name: cafe, partitions: 2, placement: [[n1], [n2]]}]
       coordinator: {placement: [n1]}
       nodes: [{name: n1, port: %s, peerPort: %s}, {name: n2, port: %s, peerPort: %s}]
@@ -52,8 +54,8 @@ abstract class InProcessCafe {
   @BeforeEach
   void writeTheClusterFile() throws IOException {
     home = System.setProperty("user.home", folder.toString());
-    String layout = layout().formatted(Stream.generate(Ports::reserve).limit(4).toArray());
-    cluster = read("cluster.yaml", "name: cafe\nreplicas: 1\n" + layout);
+    String layout = Pattern.compile("%s").matcher(layout()).replaceAll(_ -> "" + Ports.reserve());
+    cluster = read("cluster.yaml", "name: cafe\n" + layout);
     new LocalCluster(cluster).createSecrets();
   }
 
@@ -100,10 +102,14 @@ abstract class InProcessCafe {
   }
 
   static JsonNode exits(Cluster cluster, int code, String... arguments) {
-    var all =
-        Stream.concat(Stream.of(arguments), Stream.of("--json", "--cluster=" + cluster.file()));
-    Ran ran = CafeCluster.run(cluster.file(), all.toArray(String[]::new));
+    Ran ran = run(cluster, arguments);
     assertThat(ran.exitCode()).as("%s: %s", List.of(arguments), ran).isEqualTo(code);
     return ran.json();
+  }
+
+  static Ran run(Cluster cluster, String... arguments) {
+    var all =
+        Stream.concat(Stream.of(arguments), Stream.of("--json", "--cluster=" + cluster.file()));
+    return CafeCluster.run(cluster.file(), all.toArray(String[]::new));
   }
 }

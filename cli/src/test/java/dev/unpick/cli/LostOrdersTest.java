@@ -16,6 +16,7 @@ class LostOrdersTest extends InProcessCafe {
   @Override
   String layout() {
     return BACKUP
+        + "replicas: 1\n"
         + "services: [{name: cafe, partitions: 1}]\nnodes: [{name: n1, port: %s, peerPort: %s}]\n";
   }
 
