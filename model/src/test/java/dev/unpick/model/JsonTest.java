@@ -1,8 +1,10 @@
 package dev.unpick.model;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import dev.unpick.model.view.FeedPage;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -10,6 +12,16 @@ class JsonTest {
   record Line(String item, long quantity) {}
 
   record Order(List<Line> lines) {}
+
+  @Test
+  void readsTheFeedOfANodeThatIsNotUpgradedYet() {
+    String page =
+        """
+        {"changes":[],"cursor":"c","reset":false,"copying":false,"more":false,"unavailable":[]}
+        """;
+
+    assertThat(Json.readAnswer(page, FeedPage.class).origins()).isEmpty();
+  }
 
   @Test
   void explainsMistakesInTheSendersTerms() {

@@ -3,6 +3,7 @@ package dev.unpick.model.view;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +25,13 @@ public record FeedPage(
     boolean copying,
     boolean more,
     List<String> unavailable,
-    Map<Integer, Long> origins) {
+    @Nullable Map<Integer, Long> origins) {
+
+  /** A node of release 0.5.0 names none. */
+  @Override
+  public Map<Integer, Long> origins() {
+    return Objects.requireNonNullElse(origins, Map.of());
+  }
 
   /**
    * A whole row.
