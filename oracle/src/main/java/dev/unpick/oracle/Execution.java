@@ -336,7 +336,7 @@ final class Execution implements Context {
     UnaryOperator<List<String>> find = keys -> withOwnRows(keys, number, from, to, limit);
     Function<List<String>, String> end =
         find.andThen(found -> found.size() == limit ? found.getLast() + '\0' : to);
-    List<String> stored = view.keys(number, from, to, end);
+    List<String> stored = view.keys(number, from, to, limit + rows.size(), end);
     String covered = end.apply(stored);
     scans.add(new Reads.Scan(number, from, covered, View.below(stored, covered)));
     return find.apply(stored).stream().<Row>map(key -> row(table, key)).toList();

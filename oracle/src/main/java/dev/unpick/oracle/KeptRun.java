@@ -224,7 +224,7 @@ final class KeptRun {
       note(changed, own, guard.row().table(), holds == guard.held() ? 0 : Cells.bit(guard.cell()));
     }
     for (Reads.Scan scan : reads.scans()) {
-      boolean same = rows.keys(scan.table(), scan.from(), scan.to()).equals(scan.keys());
+      boolean same = rows.stillShows(scan);
       note(changed, own, scan.table(), same ? 0 : Cells.EXISTENCE);
     }
     for (Reads.Remote read : reads.remotes()) {

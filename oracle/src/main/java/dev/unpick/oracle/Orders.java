@@ -383,7 +383,23 @@ final class Orders {
     return !given.isEmpty() && given.containsKey(moves.nameOf(action));
   }
 
-  /** Where an item of a list has gone is the model's to say. */
+  /** The changes by their items' present places. Null unless each is unique, and as it was. */
+  private static @Nullable JsonNode following(JsonNode changes, JsonNode is) {
+    List<JsonNode> before = changes.get("was").valueStream().toList();
+    List<JsonNode> now = is.valueStream().toList();
+    ObjectNode moved = ((ObjectNode) changes).objectNode();
+    for (int place = 0; place < before.size(); place++) {
+      JsonNode change = changes.get(Integer.toString(place));
+      JsonNode item = before.get(place);
+      if (change != null
+          && Collections.frequency(before, item) == 1
+          && Collections.frequency(now, item) == 1) {
+        moved.set(Integer.toString(now.indexOf(item)), change);
+      }
+    }
+    return !moved.isEmpty() && moved.size() == changes.size() - 1 ? moved : null;
+  }
+
   private static boolean mayHaveMoved(JsonNode was, JsonNode is) {
     return was.size() != is.size()
         || IntStream.range(0, was.size())
@@ -399,7 +415,9 @@ final class Orders {
     }
     if (old.isArray() && changes.has("was")) {
       if (mayHaveMoved(changes.get("was"), old)) {
-        return Changes.merge(old, changes);
+        // Only the model's own rule says where an item is that has also changed.
+        JsonNode moved = following(changes, old);
+        return moved == null ? Changes.merge(old, changes) : changed(old, moved);
       }
       return changed(old, ((ObjectNode) changes.deepCopy()).without("was"));
     }

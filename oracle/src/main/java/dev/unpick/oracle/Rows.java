@@ -5,6 +5,7 @@ import dev.unpick.model.Deployment;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Keys;
+import dev.unpick.model.history.Reads;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
 import java.util.Arrays;
@@ -74,9 +75,13 @@ final class Rows {
     dropIfLarge(entry);
   }
 
-  /** The keys with {@code from <= key < to}: a view, to be used before the next write. */
-  List<String> keys(int table, String from, String to) {
-    return scannable.between(table, from, to);
+  /** The first keys with {@code from <= key < to}. */
+  List<String> keys(int table, String from, String to, int most) {
+    return scannable.between(table, from, to, most);
+  }
+
+  boolean stillShows(Reads.Scan scan) {
+    return keys(scan.table(), scan.from(), scan.to(), scan.keys().size() + 1).equals(scan.keys());
   }
 
   /** Compares every row in both directions. These rows are of no further use afterwards. */

@@ -42,7 +42,8 @@ record View(World world, int partition, List<Reads> earlier) {
    *
    * @param end where the scan would end, if there were just these keys
    */
-  List<String> keys(int table, String from, String to, Function<List<String>, String> end) {
+  List<String> keys(
+      int table, String from, String to, int most, Function<List<String>, String> end) {
     return earlier.stream()
         .map(
             reads ->
@@ -56,7 +57,7 @@ record View(World world, int partition, List<Reads> earlier) {
         .filter(scan -> end.apply(below(scan.keys(), to)).compareTo(scan.to()) <= 0)
         .map(scan -> below(scan.keys(), to))
         .findFirst()
-        .orElseGet(() -> world.rows(partition).keys(table, from, to));
+        .orElseGet(() -> world.rows(partition).keys(table, from, to, most));
   }
 
   static List<String> below(List<String> sorted, String end) {

@@ -89,7 +89,7 @@ final class World {
       }
     }
     for (Reads.Scan scan : reads.scans()) {
-      if (!own.keys(scan.table(), scan.from(), scan.to()).equals(scan.keys())) {
+      if (!own.stillShows(scan)) {
         return false;
       }
     }
