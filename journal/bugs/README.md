@@ -761,6 +761,11 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2244: a node that restarted while the coordinator was down uploaded nothing](N2244-no-upload-without-coordinator.md)
 - [N2245: a restore passed over the newest incarnation in silence](N2245-restore-skips-newest-incarnation.md)
 - [N2246: a listed time lacked a part of a log](N2246-listed-time-lacks-a-log.md)
+- [N2360: verify failed a right repair in another locale](N2360-verify-replays-in-another-locale.md)
+- [N2361: verify could not load a jar that reads a file](N2361-verify-hides-the-jars-files.md)
+- [N2362: the Java client refused an earlier release's feed](N2362-new-client-refuses-an-older-feed.md)
+- [N2363: verify failed a right repair after a lost unblocking](N2363-verify-fails-after-a-lost-unblocking.md)
+- [K320: the oracle asked the engine where an amended item had gone](K320-oracle-borrows-the-list-rule.md)
 - [N2235: Six more ways past what an operator had seen](N2235-approvals-at-their-edges.md)
 - [N2130: A call that had stuck one leader could stick the next](N2130-stuck-leader-hands-over-too-soon.md)
 - [K158: Long values could stop the adapter](K158-report-too-large.md)

@@ -10,7 +10,12 @@ import dev.unpick.sdk.Row;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.ServiceProvider;
 import dev.unpick.sdk.Table;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 
 /** The service that the commands are tried on. */
@@ -47,6 +52,13 @@ public final class Cafe implements ServiceProvider {
 
   @Override
   public List<Service> services(Map<String, String> settings) {
+    if (settings.containsKey("rates")) {
+      try {
+        Files.readString(Path.of(settings.get("rates")));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
     if (settings.containsKey("warehouse")) {
       return List.of(Warehouse.SERVICE);
     }
@@ -76,6 +88,9 @@ public final class Cafe implements ServiceProvider {
   private static void order(Context context, Order order) {
     if (Thread.currentThread().getName().startsWith("verify")) {
       System.setProperty(REPLAYED_HERE, "true");
+      if (!Locale.getDefault().equals(Locale.US)) {
+        throw new Rejection("Nodes have another locale");
+      }
     }
     long price = context.lookUp(MENU, order.item()).get(PRICE);
     long charged = 0;

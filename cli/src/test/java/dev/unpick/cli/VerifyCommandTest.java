@@ -46,7 +46,7 @@ class VerifyCommandTest {
         name: cafe
         replicas: 1
         tls: true
-        jars: [{path: '%s'}]
+        jars: [{path: '%s', settings: {rates: '%s'}}]
         backup: {url: '%s'}
         services: [{name: cafe, partitions: 2, placement: [[n1], [n2]]}]
         nodes:
@@ -55,6 +55,7 @@ class VerifyCommandTest {
         """
             .formatted(
                 classes,
+                Files.writeString(folder.resolve("rates"), "7"),
                 Files.createDirectory(folder.resolve("backup")),
                 Ports.reserve(),
                 Ports.reserve(),

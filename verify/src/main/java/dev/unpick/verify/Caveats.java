@@ -6,15 +6,22 @@ import dev.unpick.oracle.Report;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 
 /** Puts into words what a verification has not shown. */
 record Caveats(
-    ClusterCopy copy, RepairView repair, RevisionScan own, Report replay, long waitingCalls) {
+    ClusterCopy copy,
+    RepairView repair,
+    RevisionScan own,
+    Report replay,
+    long waitingCalls,
+    Set<Long> lostRepairs) {
   private static final List<String> ALWAYS_TRUSTED =
       List.of(
           "The stores hold the requests and the orders as they were given",
           "An action whose input and reads are unchanged had the results that it recorded",
           "The cluster's jars, which ran in the replay's process, left the replay alone",
+          "Unpick's own code finds an amended item of a list that has both moved and changed",
           "Receivers did what they confirmed, and only once",
           "Unpick's own code decodes the stores, the orders and the effects' statuses");
 
@@ -24,9 +31,7 @@ record Caveats(
     add(
         gaps,
         exempt(Oracle.Exemption.UNDER_REPAIR),
-        "Actions left out, with their rows, since the repairs "
-            + copy.publishing()
-            + " were being published");
+        "Actions left out, with their rows, since " + whyLeftOut());
     if (copy.firstClock() > 0) {
       long counted = repair.partitions().stream().mapToLong(it -> it.tally().actionCount()).sum();
       add(gaps, counted - own.actionCount(), "Actions of this repair that have expired");
@@ -45,6 +50,17 @@ record Caveats(
               + " would go unnoticed if no retained action sets or reads it");
     }
     return gaps;
+  }
+
+  private String whyLeftOut() {
+    var reasons = new ArrayList<String>();
+    if (!copy.publishing().isEmpty()) {
+      reasons.add("the repairs " + copy.publishing() + " were being published");
+    }
+    if (!lostRepairs.isEmpty()) {
+      reasons.add("the orders behind the repairs " + lostRepairs + " are lost");
+    }
+    return String.join(", and ", reasons);
   }
 
   List<String> trusted() {

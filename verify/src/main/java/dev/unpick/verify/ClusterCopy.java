@@ -24,7 +24,6 @@ import dev.unpick.sdk.Service;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -98,6 +97,11 @@ public final class ClusterCopy {
   /** Their decisions and amendments are in {@link #orders}. */
   public List<RepairView> repairs() {
     return repairs;
+  }
+
+  /** The same, with each revocation as far as it still holds after the orders that are lost. */
+  List<RepairView> repairsInForce() {
+    return mayHaveLostOrders() ? new LostPardons(archive, repairs).applied() : repairs;
   }
 
   RepairView doneRepair(long id) {
@@ -187,12 +191,18 @@ public final class ClusterCopy {
 
   /** Whether any retained action was revised under such an order. */
   public boolean restsOnLostOrders() {
-    var revisers = new HashSet<Long>();
+    return !lostRevisers().isEmpty();
+  }
+
+  /** The repairs that have done so. */
+  Set<Long> lostRevisers() {
+    var revisers = new TreeSet<Long>();
     for (Store store : mayHaveLostOrders() ? partitions : List.<Store>of()) {
       new Archive(store)
           .forEachRevised(entry -> entry.revisions().forEach(it -> revisers.add(it.repair())));
     }
-    return !revisers.stream().allMatch(archive::hasOrdersOf);
+    revisers.removeIf(archive::hasOrdersOf);
+    return revisers;
   }
 
   /** By partition. One that is not there has lost nothing, unless the coordinator has too. */

@@ -10,8 +10,13 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Starts JVMs that have Unpick's classes and one folder, and none of this process's secrets. */
-final class ConfinedJvm {
+/**
+ * Starts JVMs that have Unpick's classes and one folder, and none of this process's secrets.
+ *
+ * @param isTrusted whether they may open any file after all
+ * @param files those that they may read besides
+ */
+record ConfinedJvm(boolean isTrusted, List<String> files) {
   private static final List<String> SYSTEM =
       List.of(
           "/lib",
@@ -29,10 +34,8 @@ final class ConfinedJvm {
           "/proc/meminfo",
           "/sys/devices/system");
 
-  private ConfinedJvm() {}
-
   /** Its errors go to its output. Only with {@link Confinement} is it kept from other files. */
-  static Process start(Path folder, Class<?> main, String argument) throws IOException {
+  Process start(Path folder, Class<?> main, String argument) throws IOException {
     Path home = Path.of(System.getProperty("java.home"));
     List<String> java =
         List.of(
@@ -50,7 +53,7 @@ final class ConfinedJvm {
             "-cp",
             System.getProperty("java.class.path"));
     var command = new ArrayList<>(java);
-    if (Confinement.isAvailable()) {
+    if (!isTrusted && Confinement.isAvailable()) {
       command.addAll(List.of(Confinement.class.getName(), folder.toString(), readable(home)));
       command.addAll(java);
     }
@@ -64,10 +67,11 @@ final class ConfinedJvm {
   }
 
   /** A distribution's JDK links to its settings elsewhere. */
-  private static String readable(Path home) throws IOException {
+  private String readable(Path home) throws IOException {
     try (Stream<Path> jdk = Files.walk(home.toRealPath())) {
       return Stream.of(
               SYSTEM.stream(),
+              files.stream(),
               Stream.of(home, RocksLibrary.cache()),
               jdk.filter(Files::isSymbolicLink),
               Stream.of(System.getProperty("java.class.path").split(File.pathSeparator, -1)))

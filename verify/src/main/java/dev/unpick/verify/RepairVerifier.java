@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +51,7 @@ public final class RepairVerifier {
   /** An oracle for this copy, which the caller may give threads and memory. */
   public Oracle oracle() {
     Oracle oracle =
-        Oracle.of(copy.catalog(), copy.partitions(), copy.repairs())
+        Oracle.of(copy.catalog(), copy.partitions(), copy.repairsInForce())
             .withOrders(copy::orders)
             .upgradedAfter(copy.lastRepairOfEarlierRelease())
             .withDeployments((_, _) -> Oracle.Presence.EITHER)
@@ -62,6 +63,11 @@ public final class RepairVerifier {
 
   /** Runs that oracle. */
   public Verification verify(Oracle oracle) {
+    return verify(oracle, Set.of());
+  }
+
+  /** It leaves out the keys that some repairs have reached, since their orders are lost. */
+  private Verification verify(Oracle oracle, Set<Long> leftOut) {
     var own = new RevisionScan(copy, repair.id());
     var waiting = new HashSet<Map.Entry<Position, Integer>>();
     Report now =
@@ -94,11 +100,18 @@ public final class RepairVerifier {
       throw new VerifyException(
           "The replay differs, but it lacks the code of the releases " + copy.missingReleases());
     }
-    if (!isClean && copy.restsOnLostOrders()) {
+    Set<Long> lost = isClean ? Set.of() : copy.lostRevisers();
+    if (!leftOut.containsAll(lost)) {
+      var unjudged = new HashSet<>(lost);
+      unjudged.addAll(copy.publishing());
+      return verify(oracle.beside(unjudged), lost);
+    }
+    // No order explains a cell that differs although every action is as the replay has it.
+    if (!lost.isEmpty() && !differsOnlyInState(checks)) {
       throw new VerifyException(
           "The replay differs, but a resume of the coordinator may have lost orders that it needs");
     }
-    var caveats = new Caveats(copy, repair, own, now, waiting.size());
+    var caveats = new Caveats(copy, repair, own, now, waiting.size(), leftOut);
     List<String> gaps = caveats.gaps(startIsSure, unchecked);
     Verification.Result ifClean =
         gaps.isEmpty() ? Verification.Result.VERIFIED : Verification.Result.INCOMPLETE;
@@ -122,6 +135,12 @@ public final class RepairVerifier {
             .map(it -> it.substring(0, Math.min(it.length(), EXAMPLE_CHARS)))
             .distinct()
             .toList());
+  }
+
+  private static boolean differsOnlyInState(List<Verification.Check> checks) {
+    List<String> failed =
+        checks.stream().filter(it -> it.errors() > 0).map(Verification.Check::name).toList();
+    return failed.contains("state") && List.of("state", "closure").containsAll(failed);
   }
 
   private static List<Verification.Check> checks(List<Report> reports, RevisionScan own) {

@@ -3,6 +3,7 @@ package dev.unpick.verify;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.unpick.model.Json;
+import dev.unpick.node.config.ProcessLocale;
 import dev.unpick.node.services.Fuel;
 import dev.unpick.oracle.Oracle;
 import dev.unpick.oracle.Scratch;
@@ -10,15 +11,19 @@ import dev.unpick.storage.DiskStore;
 import dev.unpick.storage.RocksLibrary;
 import dev.unpick.storage.error.StoreException;
 import java.io.BufferedReader;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,9 +43,9 @@ record ReplayProcess(long repair, Path folder, CutFiles after, @Nullable CutFile
   record Message(
       @Nullable String progress, @Nullable String refusal, @Nullable Verification result) {}
 
-  Verification run(Consumer<String> progress) throws IOException {
+  Verification run(ConfinedJvm jvm, Consumer<String> progress) throws IOException {
     Path job = Files.writeString(folder.resolve("replay.json"), Json.write(this));
-    Process child = ConfinedJvm.start(folder, ReplayProcess.class, job.toString());
+    Process child = jvm.start(folder, ReplayProcess.class, job.toString());
     try (BufferedReader output = child.inputReader(UTF_8)) {
       String last = "";
       for (String line; (line = output.readLine()) != null; ) {
@@ -63,6 +68,7 @@ record ReplayProcess(long repair, Path folder, CutFiles after, @Nullable CutFile
   }
 
   public static void main(String[] arguments) throws IOException {
+    ProcessLocale.pin();
     Thread.ofPlatform().daemon().start(ReplayProcess::endWithParent);
     var job = Json.read(Files.readString(Path.of(arguments[0])), ReplayProcess.class);
     RocksLibrary.load(job.folder);
@@ -70,8 +76,16 @@ record ReplayProcess(long repair, Path folder, CutFiles after, @Nullable CutFile
         LocalCut earlier = job.before == null ? null : LocalCut.withoutCode(job.before)) {
       tell(new Message(null, null, job.judge(cut, earlier == null ? null : earlier.copy())));
     } catch (VerifyException | IllegalArgumentException | StoreException e) {
-      tell(new Message(null, String.valueOf(e.getMessage()), null));
+      tell(new Message(null, e.getMessage() + adviceOn(e), null));
     }
+  }
+
+  private static String adviceOn(Throwable failure) {
+    return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+            .anyMatch(
+                it -> it instanceof AccessDeniedException || it instanceof FileNotFoundException)
+        ? ". The jars are kept from your files. If you trust them, add --unconfined"
+        : "";
   }
 
   private static void endWithParent() {

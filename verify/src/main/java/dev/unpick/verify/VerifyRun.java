@@ -7,10 +7,12 @@ import dev.unpick.client.UnpickClient;
 import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.LayoutRecord;
 import dev.unpick.storage.file.Folders;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -27,10 +29,13 @@ public final class VerifyRun implements AutoCloseable {
 
   private final long repair;
   private final Path folder;
+  private final boolean trustsJars;
   private final Consumer<String> progress;
   private final Thread cleaner;
 
-  public VerifyRun(long repair, Path parent, Consumer<String> progress) throws IOException {
+  public VerifyRun(long repair, Path parent, boolean trustsJars, Consumer<String> progress)
+      throws IOException {
+    this.trustsJars = trustsJars;
     this.repair = repair;
     this.progress = progress;
     Path own = Files.createTempDirectory(parent, "unpick-verify-").toAbsolutePath();
@@ -66,7 +71,12 @@ public final class VerifyRun implements AutoCloseable {
         }
       }
     }
-    return judge(cut, before, "a cut of the running cluster");
+    List<String> namedFiles =
+        cluster.jars().stream()
+            .flatMap(jar -> jar.settings().values().stream())
+            .filter(value -> new File(value).isFile())
+            .toList();
+    return judge(cut, before, namedFiles, "a cut of the running cluster");
   }
 
   /** Needs no running node. A null incarnation or time is chosen to suit the repair. */
@@ -86,7 +96,8 @@ public final class VerifyRun implements AutoCloseable {
     try (LocalCut open = LocalCut.withoutCode(cut)) {
       before = open.copy().firstClock() == 0 ? null : before(open, backup, chosen.incarnation());
     }
-    return judge(cut, before, "the backup's incarnation " + chosen.incarnation());
+    // Its settings are the audited party's, and may name any file.
+    return judge(cut, before, List.of(), "the backup's incarnation " + chosen.incarnation());
   }
 
   private @Nullable CutFiles before(LocalCut cut, Backup backup, String incarnation) {
@@ -99,12 +110,15 @@ public final class VerifyRun implements AutoCloseable {
     return CutFiles.restore(before.get(), folder.resolve("before"));
   }
 
-  private Outcome judge(CutFiles cut, @Nullable CutFiles before, String source) throws IOException {
+  private Outcome judge(
+      CutFiles cut, @Nullable CutFiles before, List<String> readable, String source)
+      throws IOException {
     progress.accept("Replaying history");
     return new Outcome(
         LayoutRecord.readFrom(cut.files()).cluster(),
         source,
-        new ReplayProcess(repair, folder, cut, before).run(progress));
+        new ReplayProcess(repair, folder, cut, before)
+            .run(new ConfinedJvm(trustsJars, readable), progress));
   }
 
   /** Whether this system can keep the cluster's jars from the user's other files. */

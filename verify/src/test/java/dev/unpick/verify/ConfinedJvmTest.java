@@ -21,10 +21,13 @@ final class ConfinedJvmTest {
     Path folder = Files.createDirectory(home.resolve("work"));
     Files.writeString(folder.resolve("cut"), "rows");
     Files.writeString(home.resolve("key"), "secret");
+    Path named = Files.writeString(home.resolve("rates"), "7");
 
-    Process child = ConfinedJvm.start(folder, Reader.class, folder.toString());
+    Process child =
+        new ConfinedJvm(false, List.of(named.toString()))
+            .start(folder, Reader.class, folder.toString());
 
-    assertThat(child.inputReader(UTF_8).lines()).containsExactly("rows", "denied", "null");
+    assertThat(child.inputReader(UTF_8).lines()).containsExactly("rows", "7", "denied", "null");
     assertThat(child.waitFor()).isZero();
   }
 
@@ -33,7 +36,7 @@ final class ConfinedJvmTest {
     private Reader() {}
 
     public static void main(String[] arguments) {
-      for (String name : List.of("cut", "../key")) {
+      for (String name : List.of("cut", "../rates", "../key")) {
         try {
           IO.println(Files.readString(Path.of(arguments[0], name)));
         } catch (IOException _) {

@@ -1,7 +1,6 @@
 package dev.unpick.verify;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -263,7 +262,9 @@ final class RepairVerifierTest {
     }
     unpick.cluster().timeline().runFor(Duration.ofSeconds(5));
 
-    assertThatThrownBy(() -> verify(shop.copy(), null)).hasMessageContaining("lost orders");
+    Verification found = verify(shop.copy(), null);
+    assertThat(found.result()).isEqualTo(Result.INCOMPLETE);
+    assertThat(found.gaps()).anyMatch(gap -> gap.endsWith("are lost"));
   }
 
   @Test
@@ -464,10 +465,32 @@ final class RepairVerifierTest {
     repair();
     loseOrders(() -> unpick.reinstate("bot"));
 
-    KnownBug.stillBreaks(
-        () ->
-            assertThatCode(() -> verify(shop.copyWith(shop.price, "salt", 6), null))
-                .doesNotThrowAnyException());
+    assertThat(failed(verify(shop.copyWith(shop.price, "salt", 6), null))).contains("state");
+  }
+
+  @Test
+  void onlyWhatALostAmendmentHasReachedIsLeftOut() {
+    repair();
+    ActionId edit = shop.ann.set(shop.price, "jam", 9L).action();
+    loseOrders(() -> unpick.decide(Ruling.Verdict.cancel(edit)));
+
+    Verification found = verify(shop.copy(), null);
+
+    assertThat(found.result()).isEqualTo(Result.INCOMPLETE);
+    assertThat(found.toString()).contains("are lost");
+    assertThat(failed(verify(shop.copyWith(shop.price, "salt", 6), null))).contains("state");
+    Result ofJam = verify(shop.copyWith(shop.price, "jam", 6), null).result();
+    assertThat(ofJam).isNotEqualTo(Result.VERIFIED);
+    KnownBug.stillBreaks(() -> assertThat(ofJam).isEqualTo(Result.WRONG));
+  }
+
+  @Test
+  void workAfterALostUnblockingMakesNoRepairWrong() {
+    repair();
+    loseOrders(() -> unpick.unblock("bot"));
+    unpick.as("bot").set(shop.price, "salt", 3L);
+
+    assertThat(verify(shop.copy(), null).result()).isEqualTo(Result.VERIFIED);
   }
 
   @Test

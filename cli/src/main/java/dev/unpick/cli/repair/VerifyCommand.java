@@ -91,8 +91,8 @@ public final class VerifyCommand extends ConnectedCommand {
   @Option(
       names = "--unconfined",
       description =
-          "With --from, go on if this system cannot keep the cluster's jars from your files and"
-              + " your key.")
+          "Do not keep the cluster's jars from your files and your key. Without Landlock, --from"
+              + " needs this.")
   private boolean unconfined;
 
   record Result(String file, SignedReport report) implements TerminalCommand.Judged {
@@ -169,7 +169,7 @@ public final class VerifyCommand extends ConnectedCommand {
 
   private VerifyRun.Outcome outcome(long id, Terminal terminal, @Nullable Connection connection)
       throws IOException {
-    try (var run = new VerifyRun(id, folder, terminal::progress)) {
+    try (var run = new VerifyRun(id, folder, unconfined, terminal::progress)) {
       if (connection != null) {
         return run.ofCluster(cluster(), connection.client(), connection.token(), reason);
       }

@@ -1,5 +1,6 @@
 package dev.unpick.core.coordinator;
 
+import dev.unpick.core.revocation.PrincipalState;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.VerdictLog;
@@ -87,6 +88,11 @@ public final class CoordinatorArchive {
         && repair.redo == null
         && !repair.mayHaveRunBefore
         && repair.orders.stream().noneMatch(it -> it.command().equals("lost"));
+  }
+
+  /** By the revocation log, which also has what lost orders have changed. */
+  public List<PrincipalState.InForce> revocationsOf(String principal) {
+    return repairs.stateOf(principal).inForce();
   }
 
   /** When the coordinator was last found to have lost some of its history, or 0. */
