@@ -8,6 +8,6 @@
 
 **Test.** `EveryAnswerIsCitedTest`.
 
-**Not done.** A writing handler that answers null or is rejected still has no receipt. Sessions would count each among their 256 sources, and could not repeat such a write to get rid of a stale one. A rejection whose text alone changes is not noticed.
+**Later.** N2260 did the same for writes.
 
 **Cost.** A write that cites a rejection always asks its source.

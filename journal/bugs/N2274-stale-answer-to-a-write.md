@@ -4,6 +4,10 @@
 
 **Cause.** That answer goes only when its write succeeds again, and that write is refused too.
 
-**Fix.** None was tried. A new session or `--forget-reads` ends it.
+**Fix.** Once a refusal has named that answer, the same call no longer cites it: its input is older than the answer. The answer goes when the call has a new one.
 
-**Test.** `NoReadIsLostTest.readingAgainEndsARefusalForThatAnswer` is expected to fail.
+**Rejected.** Dropping it at any read would save a write whose author still holds the old answer.
+
+**Test.** `NoReadIsLostTest.whatAWriteWasToldIsARead_andMakingThatWriteAgainEndsItsRefusal`, which failed before.
+
+**Limit.** Whoever cannot make that call again, or has stale answers of several, may need a new session, `--forget-reads` or `decisions_list`.

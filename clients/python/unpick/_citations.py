@@ -31,7 +31,7 @@ class _Stale(NamedTuple):
 
 
 class Citations:
-    """The latest read of each source, and earlier ones, which are bundled for room or before they expire.
+    """The latest read of each row. Earlier reads and answers are bundled for room, or before they expire.
 
     One goes only once a refusal has named it, and it has been made again.
     """
@@ -49,6 +49,15 @@ class Citations:
         if last and last.receipt != receipt:
             self._earlier.append(last)
             self._earlier_chars += len(last.receipt)
+        self.made_again(source)
+
+    def add_answer(self, source: Hashable, receipt: str) -> None:
+        """No save needs it, so it can be bundled at once."""
+        self.made_again(source)
+        self._earlier.append(_Read(receipt, time.time(), frozenset([source])))
+        self._earlier_chars += len(receipt)
+
+    def made_again(self, source: Hashable) -> None:
         if self._refused:  # Only now, so that a write which is merely repeated is refused again.
             self._release(source)
         while self._earlier_chars > _MAX_KEPT_CHARS:
@@ -76,12 +85,14 @@ class Citations:
                 self._mark(read, stale[read.receipt])
 
     def cannot_repeat(self, source: Hashable) -> None:
-        """It was refused as stale, so it is a write, whose answer cannot be had again."""
+        """It was refused as stale, so it is a write, and other reads may keep it from being made again."""
         for stale in self._refused.values():
             stale.unread.discard(source)
 
-    def accepted(self) -> None:
-        """A write has been saved with all the reads."""
+    def accepted(self, source: Hashable) -> None:
+        """A write has been saved with all that `for_write` gave it."""
+        if self._replaced_by(source):
+            self._release(source)
         self._refused.clear()
 
     def _mark(self, read: _Read, renewed: str | None) -> None:
@@ -94,8 +105,28 @@ class Citations:
     def receipts(self) -> list[str]:
         return [read.receipt for read in self._all()]
 
-    def make_room(self, bundle: Callable[[list[str]], str]) -> None:
-        """The function has the cluster give one receipt for several."""
+    def for_write(self, source: Hashable, bundle: Callable[[list[str]], str]) -> list[str]:
+        """The function has the cluster give one receipt for several.
+
+        A write that asks again for an answer which a refusal has named does not rest on that.
+        """
+        aside = self._replaced_by(source)
+        renewed = [receipt for read in aside if (receipt := self._refused[read.receipt].renewed)]
+        self._keep([read for read in self._earlier if read not in aside])
+        try:
+            self._make_room(bundle, _MAX_RECEIPTS - len(renewed))
+            return renewed + self.receipts()
+        finally:
+            self._keep(aside + self._earlier)
+
+    def _replaced_by(self, source: Hashable) -> list[_Read]:
+        """What its answer will release, if it is the source of something stale."""
+        stale = [read for read in self._earlier if read.receipt in self._refused]
+        if not any(source in read.sources for read in stale):
+            return []
+        return [read for read in stale if self._refused[read.receipt].unread <= {source}]
+
+    def _make_room(self, bundle: Callable[[list[str]], str], most: int) -> None:
         if self._has_overflowed:
             detail = "This session has read more since its last write than it can cite."
             raise Refused("too-large", detail + " Begin a new one, and read again what this write rests on", False)
@@ -108,7 +139,7 @@ class Citations:
         set_aside: list[_Read] = []
         stale = None
         try:
-            for members in self._bundles():
+            for members in self._bundles(most):
                 sent = [read.receipt for read in members]
                 sources = frozenset(each for read in members for each in read.sources)
                 try:
@@ -126,13 +157,13 @@ class Citations:
         if stale:
             raise stale
 
-    def _bundles(self) -> Iterator[list[_Read]]:
+    def _bundles(self, most: int) -> Iterator[list[_Read]]:
         """Each must have left the earlier reads before the next is asked for."""
         if _older(self._earlier, _LIFETIME / 2):  # A bundle's receipt lasts a day from now.
             while ageing := _older(self._earlier, _LIFETIME / 4):
                 yield _fitting(ageing)
         room = _MAX_CHARS - sum(len(each.receipt) for each in self._latest.values())
-        while len(self._earlier) + len(self._latest) > _MAX_RECEIPTS or self._earlier_chars > room:
+        while len(self._earlier) + len(self._latest) > most or self._earlier_chars > room:
             if not (members := self._older_half()):
                 return
             yield members

@@ -148,6 +148,7 @@ class Session:
         found = self._client._read("/v1/get", request)
         fields: dict[str, Any] | None = found["fields"]
         self._citations.add((service, table, key, select), found["receipt"])
+        self._citations.made_again((service, table, key))
         if fields is not None:
             copies = self._copies.setdefault((service, table, key), {})
             copies.pop(select, None)
@@ -220,7 +221,7 @@ class Session:
                 else:
                     copy.apply(row, idempotency_key, base.select or None, action)
 
-        self._make_room(service, key)  # If that fails, the save is not in doubt.
+        self._cite(service, key)  # If that fails, the save is not in doubt.
         with _if_in_doubt(lambda: apply(None)):
             saved = self._write("save", idempotency_key, service=service, table=table, key=key, fields=row, **left)
         apply(saved.action)
@@ -231,39 +232,40 @@ class Session:
             copy.deleted = True
         return self._write("delete", idempotency_key, service=service, table=table, key=key)
 
-    def _make_room(self, service: str, key: str) -> Refused | None:
-        """Returns a refusal for stale reads, which stop neither a query nor the repeat of a saved write."""
+    def _cite(self, service: str, key: str, content: str = "") -> tuple[list[str], Refused | None]:
+        """Also gives any refusal for stale reads, which stop neither a query nor the repeat of a saved write."""
 
         def bundle(receipts: list[str]) -> str:
             request = {"service": service, "key": key, "receipts": receipts}
             return str(self._client._write("/v1/cite", request, None)["receipt"])
 
         try:
-            self._citations.make_room(bundle)
+            return self._citations.for_write(content, bundle), None
         except Refused as refused:
             if refused.problem == "stale-receipt":
-                return refused
+                return [_UNVERIFIABLE], refused
             refused.idempotency_key = None  # The write itself was not sent.
             raise
-        return None
 
     def _write(self, op: str, idempotency_key: str, **request: Any) -> Saved:
-        obstacle = self._make_room(request["service"], self._client._connection.key_of(request) or "reads")
-        cited = [_UNVERIFIABLE] if obstacle else self.receipts
+        content = _json.dumps(request)
+        # The rejection of an edit tells of its row.
+        subject = content if op == "invoke" else (request["service"], request["table"], request["key"])
+        cited, obstacle = self._cite(request["service"], self._client._connection.key_of(request) or "reads", content)
         try:
             saved = self._client._write(f"/v1/{op}", {**request, "receipts": cited}, idempotency_key)
         except Refused as refused:
             if refused.problem == "stale-receipt":
                 self._citations.refused(cited, refused)
-                self._citations.cannot_repeat(_json.dumps(request))
+                self._citations.cannot_repeat(content)
                 if obstacle:
                     obstacle.idempotency_key = refused.idempotency_key
                     raise obstacle from None
             elif refused.receipt:
-                self._citations.add(_json.dumps(request), refused.receipt)
+                self._citations.add_answer(subject, refused.receipt)
             raise
         if "receipt" in saved:
-            self._citations.add(_json.dumps(request), saved["receipt"])
+            self._citations.add_answer(subject, saved["receipt"])
         else:  # So it was no query, and its reads were found sound.
-            self._citations.accepted()
+            self._citations.accepted(content)
         return Saved(saved["action"], saved.get("answer"))

@@ -26,7 +26,6 @@ import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Rejection;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
-import dev.unpick.testsupport.KnownBug;
 import dev.unpick.testsupport.Ports;
 import java.io.IOException;
 import java.net.URI;
@@ -89,6 +88,11 @@ class NoReadIsLostTest {
                   .readOnly())
           .handler(Handler.of(Worker.endpoint("buy"), 1, (context, of) -> reject(context, of, 0)))
           .handler(Handler.answering(Worker.endpoint("sell"), 1, NoReadIsLostTest::price))
+          .handler(Handler.of(Worker.endpoint("buyIfCheap"), 1, (context, of) -> reject(context, of, 1)))
+          .handler(Handler.answering(Worker.endpoint("sellAndAnswerNull"), 1, (context, of) -> {
+            context.row(ITEMS, of.item()).set(NOTE, "sold");
+            return price(context, of) > 1 ? null : "cheap";
+          }))
           .build();
 
   private static Cluster cluster;
@@ -255,39 +259,60 @@ class NoReadIsLostTest {
     assertThat(worker.call("answer", tea)).matches("[\\d-]+");
   }
 
-  @Test
-  void whatRestsOnTheRejectionOfAWriteIsAskedAboutToo() throws Exception {
-    assertThat(worker.call("buy", tea)).isEqualTo("rejected");
+  @ParameterizedTest
+  @ValueSource(strings = {"buy", "buyIfCheap", "sell", "sellAndAnswerNull"})
+  void whatAWriteWasToldIsARead_andMakingThatWriteAgainEndsItsRefusal(String handler)
+      throws Exception {
+    look(handler, tea);
     String misled = credit();
     revoke("spoiler-of-" + tea);
+    assertThat(asked()).containsExactly(misled);
 
-    List<String> asked = asked();
-    KnownBug.stillBreaks(() -> assertThat(asked).contains(misled));
+    assertRefused();
+    worker.read(tea);
+    assertRefused();
+    look(handler, tea);
+    credit();
+    assertThat(asked()).containsExactly(misled);
   }
 
   @Test
-  void theAnswerToAWriteIsARead() throws Exception {
+  void aWriteThatIsMadeAgainIsFirstToldOfItsStaleAnswer() throws Exception {
     look("sell", tea);
+    look("sell", jam);
+    revoke("spoiler-of-" + tea);
+    revoke("spoiler-of-" + jam);
+
+    assertThat(worker.call("sell", tea)).isEqualTo(STALE);
+    assertThat(worker.call("sell", tea)).isEqualTo(STALE);
+    assertRefused();
+  }
+
+  @Test
+  void theRejectionOfAnEditIsAReadOfItsRow() throws Exception {
+    put("inserter-for-" + agent, agent, 5);
+    assertThat(worker.insert(agent)).isEqualTo("rejected");
+    String misled = credit();
+    revoke("inserter-for-" + agent);
+
+    assertThat(asked()).containsExactly(misled);
+    assertRefused();
+    worker.read(jam);
+    assertRefused();
+    worker.read(agent);
+    credit();
+  }
+
+  @Test
+  void moreRejectionsThanARequestCanCarryAreAllCited() throws Exception {
+    look("buy", tea);
+    for (int item = 0; item < 260; item++) {
+      look("buy", "missing" + item);
+    }
     String misled = credit();
     revoke("spoiler-of-" + tea);
 
     assertThat(asked()).containsExactly(misled);
-    assertRefused();
-  }
-
-  @Test
-  void readingAgainEndsARefusalForThatAnswer() throws Exception {
-    assumeTrue(!(worker instanceof Worker.OverMcp), "There, listing decisions ends it");
-    look("sell", tea);
-    revoke("spoiler-of-" + tea);
-    assertRefused();
-
-    worker.read(tea);
-    worker.call("sell", tea);
-
-    String write = worker.call("credit", "c" + ++numbers);
-    assertThat(write).matches(STALE + "|[\\d-]+");
-    KnownBug.stillBreaks(() -> assertThat(write).isNotEqualTo(STALE));
   }
 
   private void look(String kind, String item) throws Exception {

@@ -31,6 +31,8 @@ interface Worker extends AutoCloseable {
 
   String call(String handler, String item) throws Exception;
 
+  String insert(String item) throws Exception;
+
   @Override
   default void close() throws IOException {}
 
@@ -46,8 +48,17 @@ interface Worker extends AutoCloseable {
 
     @Override
     public String call(String handler, String item) {
+      return write(Request.invoke(endpoint(handler), new Of(item)));
+    }
+
+    @Override
+    public String insert(String item) {
+      return write(Request.insert("shop", "items", item, Json.MAPPER.createObjectNode()));
+    }
+
+    private String write(Request.Write write) {
       try {
-        return await(session.write(Request.invoke(endpoint(handler), new Of(item))))
+        return await(session.write(write))
             .action()
             .toString();
       } catch (RefusedException e) {
@@ -79,6 +90,11 @@ interface Worker extends AutoCloseable {
       return ask("invoke", "shop", handler, new Of(item));
     }
 
+    @Override
+    public String insert(String item) throws IOException {
+      return ask("insert", "shop", "items", item, Map.of());
+    }
+
     private String ask(Object... step) throws IOException {
       process.outputWriter(UTF_8).append(Json.write(List.of(step))).append('\n').flush();
       return process.inputReader(UTF_8).readLine();
@@ -102,9 +118,18 @@ interface Worker extends AutoCloseable {
       JsonNode result =
           tool(
               "shop-call-" + handler,
-              handler.matches("credit|buy|sell")
+              handler.matches("credit|buy.*|sell.*")
                   ? Map.of("input", input, "idempotencyKey", UUID.randomUUID())
                   : Map.of("input", input));
+      return outcome(result);
+    }
+
+    @Override
+    public String insert(String item) throws Exception {
+      return outcome(tool("shop-edit", Map.of("op", "insert", "table", "items", "key", item, "idempotencyKey", UUID.randomUUID())));
+    }
+
+    private static String outcome(JsonNode result) {
       return result.has("type")
           ? result.get("type").asText().replaceFirst(".*:", "")
           : result.required("action").asText();
@@ -138,7 +163,15 @@ interface Worker extends AutoCloseable {
 
     @Override
     public String call(String handler, String item) {
-      CafeCluster.Ran ran = run("call", "shop." + handler, Json.write(new Of(item)));
+      return outcome(run("call", "shop." + handler, Json.write(new Of(item))));
+    }
+
+    @Override
+    public String insert(String item) {
+      return outcome(run("edit", "shop.items", item, "--insert", "price=1"));
+    }
+
+    private static String outcome(CafeCluster.Ran ran) {
       return ran.exitCode() == 0
           ? ran.json().required("action").asText()
           : (ran.err() + ran.out()).replaceFirst("(?s).*(stale-receipt|rejected).*", "$1");

@@ -1,5 +1,7 @@
 package dev.unpick.client;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.unpick.client.wire.Batches;
 import dev.unpick.model.Limits;
 import dev.unpick.model.api.Problem;
@@ -21,7 +23,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a session cites: the latest read of each source, and the earlier ones, which are bundled
+ * What a session cites: the latest read of each row, and its earlier reads and its answers, which are bundled
  * when a write has no room for them, or before they expire. One goes only once a refusal has named
  * it, and it has been made again.
  */
@@ -43,7 +45,11 @@ final class Citations {
   private boolean hasOverflowed;
 
   /** It goes, or is renewed, at the first read after which nothing is left to read again. */
-  private record Stale(Set<Object> unread, @Nullable String renewed) {}
+  private record Stale(Set<Object> unread, @Nullable String renewed) {
+    Stream<Cited> renew(Cited read) {
+      return Stream.ofNullable(renewed).map(it -> new Cited(it, read.sources, read.at, true));
+    }
+  }
 
   Citations(InstantSource clock) {
     this.clock = clock;
@@ -56,19 +62,29 @@ final class Citations {
     if (last != null) {
       keep(last);
     }
+    madeAgain(source);
+  }
+
+  /** No save needs it, so it can be bundled at once. */
+  void addAnswer(Object source, String receipt) {
+    keep(new Cited(receipt, Set.of(source), clock.instant(), false));
+    madeAgain(source);
+  }
+
+  void madeAgain(Object source) {
     // Only now, so that a write which is merely repeated is refused again.
     refused.values().forEach(stale -> stale.unread.remove(source));
-    refused.entrySet().removeIf(it -> release(it.getKey(), it.getValue()));
+    refused.entrySet().removeIf(it -> it.getValue().unread.isEmpty() && replace(it.getKey(), it.getValue()));
     while (earlierChars > MAX_KEPT_CHARS) {
       hasOverflowed = true;
       drop(earlier.getFirst());
     }
   }
 
-  private boolean release(Cited read, Stale stale) {
-    boolean goes = stale.unread.isEmpty() && drop(read);
-    if (goes && stale.renewed != null) {
-      keep(new Cited(stale.renewed, read.sources, read.at, true));
+  private boolean replace(Cited read, Stale stale) {
+    boolean goes = drop(read);
+    if (goes) {
+      stale.renew(read).forEach(this::keep);
     }
     return goes;
   }
@@ -88,13 +104,14 @@ final class Citations {
         .forEach(read -> mark(read, stale.get(read.text())));
   }
 
-  /** It was refused as stale, so it is a write, whose answer cannot be had again. */
+  /** It was refused as stale, so it is a write, and other reads may keep it from being made again. */
   void cannotRepeat(Object source) {
     refused.values().forEach(stale -> stale.unread.remove(source));
   }
 
-  /** A write has been saved with all the reads. */
-  void accepted() {
+  /** A write has been saved with all that {@link #forRequest} gave it. */
+  void accepted(Object source) {
+    replacedBy(source).forEach(read -> replace(read, requireNonNull(refused.get(read))));
     refused.clear();
   }
 
@@ -113,6 +130,28 @@ final class Citations {
         parts.forEach(this::keep);
       }
     }
+  }
+
+  /** A write that asks again for an answer which a refusal has named does not rest on that. */
+  List<Cited> forRequest(int others, Object source) {
+    List<Cited> aside = replacedBy(source);
+    List<Cited> renewed = aside.stream().flatMap(it -> requireNonNull(refused.get(it)).renew(it)).toList();
+    aside.forEach(this::drop);
+    try {
+      return Stream.concat(renewed.stream(), forWrite(others + renewed.size()).stream()).toList();
+    } finally {
+      aside.forEach(this::keep);
+    }
+  }
+
+  /** What its answer will release, if it is the source of something stale. */
+  private List<Cited> replacedBy(Object source) {
+    if (refused.keySet().stream().noneMatch(read -> read.sources.contains(source))) {
+      return List.of();
+    }
+    return earlier.stream()
+        .filter(read -> refused.get(read) instanceof Stale it && Set.of(source).containsAll(it.unread))
+        .toList();
   }
 
   /** Leaves room for as many {@code others}, if bundling earlier reads can. */

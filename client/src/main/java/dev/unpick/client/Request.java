@@ -11,7 +11,12 @@ public sealed interface Request {
   String service();
 
   /** A linearizable read of the named fields, or of all if none is named. */
-  record Get(String service, String table, String key, List<String> fields) implements Request {}
+  record Get(String service, String table, String key, List<String> fields) implements Request {
+    /** It equals that of each read of the same row. */
+    public Object row() {
+      return List.of(service, table, key);
+    }
+  }
 
   /**
    * An action.
@@ -21,6 +26,16 @@ public sealed interface Request {
    */
   record Write(String service, Change change, String idempotencyKey, List<String> receipts)
       implements Request {
+    /** It equals that of each write which asks for the same. */
+    public Object content() {
+      return List.of(service, change);
+    }
+
+    /** What its answer or its rejection tells of. */
+    public Object subject() {
+      return change instanceof Edit edit ? get(service, edit.table(), edit.key()).row() : content();
+    }
+
     public Write keyed(String key) {
       return new Write(service, change, key, receipts);
     }

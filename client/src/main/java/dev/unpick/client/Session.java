@@ -73,7 +73,7 @@ public final class Session {
               if (failure == null) {
                 remember(request, saved.receipt());
                 if (saved.receipt() == null) {
-                  accepted(); // It was no query, so its reads were checked.
+                  accepted(request); // It was no query, so its reads were checked.
                 }
               } else if (is(failure, Problem.STALE_RECEIPT)) {
                 cannotRepeat(request);
@@ -92,7 +92,7 @@ public final class Session {
 
   private CompletableFuture<List<String>> receiptsFor(Request.Write write) {
     try {
-      return Cited.receipts(cited(write.receipts().size()), some -> bundle(some, write));
+      return Cited.receipts(cited(write), some -> bundle(some, write));
     } catch (RefusedException e) {
       return CompletableFuture.failedFuture(e);
     }
@@ -145,8 +145,8 @@ public final class Session {
     return citations.receipts();
   }
 
-  private synchronized List<Cited> cited(int others) {
-    return citations.forWrite(others);
+  private synchronized List<Cited> cited(Request.Write write) {
+    return citations.forRequest(write.receipts().size(), write.content());
   }
 
   private synchronized void refused(Request.Write write, RefusedException stale) {
@@ -154,11 +154,11 @@ public final class Session {
   }
 
   private synchronized void cannotRepeat(Request.Write request) {
-    citations.cannotRepeat(List.of(request.service(), request.change()));
+    citations.cannotRepeat(request.content());
   }
 
-  private synchronized void accepted() {
-    citations.accepted();
+  private synchronized void accepted(Request.Write request) {
+    citations.accepted(request.content());
   }
 
   /** Starts afresh, for unrelated work. */
@@ -170,6 +170,7 @@ public final class Session {
 
   private synchronized void remember(Request.Get request, Found found) {
     citations.add(request, found.receipt());
+    citations.madeAgain(request.row());
     if (found.fields() != null) {
       var copy = new RowCopy(request, found.fields(), found.receipt());
       underway.stream().filter(it -> copy.isOf(it.service(), it.edit())).forEach(copy::overlap);
@@ -180,7 +181,7 @@ public final class Session {
 
   private synchronized void remember(Request.Write request, @Nullable String receipt) {
     if (receipt != null) {
-      citations.add(List.of(request.service(), request.change()), receipt);
+      citations.addAnswer(request.subject(), receipt);
     }
   }
 

@@ -104,10 +104,7 @@ final class Trial {
       return new Judgement(held.rewords(first) ? held : first, null, false, null, false);
     }
     Run today = code.run(input, List.of());
-    Handler<?> handler = code.handler();
-    boolean isQuery = handler != null && handler.isReadOnly();
-    return new Judgement(
-        isQuery ? first.withReasonOf(today) : first, null, false, today.isDone(), false);
+    return new Judgement(first.withReasonOf(today), null, false, today.isDone(), false);
   }
 
   /**

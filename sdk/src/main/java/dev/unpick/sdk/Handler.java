@@ -15,6 +15,7 @@ public record Handler<I extends Record>(
     Endpoint<I> endpoint,
     int version,
     Body<I> body,
+    boolean answers,
     boolean isFact,
     boolean isInternal,
     boolean isReadOnly,
@@ -43,18 +44,17 @@ public record Handler<I extends Record>(
   /** A handler with no answer. */
   public static <I extends Record> Handler<I> of(
       Endpoint<I> endpoint, int version, BiConsumer<Context, I> body) {
-    return answering(
-        endpoint,
-        version,
+    Body<I> silent =
         (context, input) -> {
           body.accept(context, input);
           return null;
-        });
+        };
+    return new Handler<>(endpoint, version, silent, false, false, false, false, false, "", null);
   }
 
   public static <I extends Record> Handler<I> answering(
       Endpoint<I> endpoint, int version, Body<I> body) {
-    return new Handler<>(endpoint, version, body, false, false, false, false, "", null);
+    return new Handler<>(endpoint, version, body, true, false, false, false, false, "", null);
   }
 
   /** It records something that happened in the world. If its reads change, a person decides. */
@@ -62,7 +62,7 @@ public record Handler<I extends Record>(
     return new Handler<>(
         endpoint,
         version,
-        body,
+        body, answers,
         true,
         isInternal,
         isReadOnly,
@@ -76,7 +76,7 @@ public record Handler<I extends Record>(
     return new Handler<>(
         endpoint,
         version,
-        body,
+        body, answers,
         isFact,
         true,
         isReadOnly,
@@ -91,7 +91,7 @@ public record Handler<I extends Record>(
    */
   public Handler<I> ignoringReceipts() {
     return new Handler<>(
-        endpoint, version, body, isFact, isInternal, isReadOnly, true, description, declaration);
+        endpoint, version, body, answers, isFact, isInternal, isReadOnly, true, description, declaration);
   }
 
   /** Says what it does, for people and for agents that get it as a tool. */
@@ -99,7 +99,7 @@ public record Handler<I extends Record>(
     return new Handler<>(
         endpoint,
         version,
-        body,
+        body, answers,
         isFact,
         isInternal,
         isReadOnly,
@@ -114,7 +114,7 @@ public record Handler<I extends Record>(
    */
   public Handler<I> readOnly() {
     return new Handler<>(
-            endpoint, version, body, isFact, isInternal, true, true, description, declaration)
+            endpoint, version, body, answers, isFact, isInternal, true, true, description, declaration)
         .declaring(Declaration.NOTHING);
   }
 
@@ -147,7 +147,7 @@ public record Handler<I extends Record>(
   public Handler<I> declaring(Declaration more) {
     Declaration all = declaration == null ? more : declaration.plus(more);
     return new Handler<>(
-        endpoint, version, body, isFact, isInternal, isReadOnly, ignoresReceipts, description, all);
+        endpoint, version, body, answers, isFact, isInternal, isReadOnly, ignoresReceipts, description, all);
   }
 
   /** The same handler around other code. */
@@ -155,7 +155,7 @@ public record Handler<I extends Record>(
     return new Handler<>(
         endpoint,
         version,
-        other,
+        other, answers,
         isFact,
         isInternal,
         isReadOnly,

@@ -1,6 +1,7 @@
 package dev.unpick.cli.data;
 
 import dev.unpick.cli.access.StateFolder;
+import dev.unpick.client.Request;
 import dev.unpick.client.wire.Batches;
 import dev.unpick.model.Limits;
 import dev.unpick.model.api.Receipt;
@@ -55,6 +56,14 @@ final class ReadLog {
       return name().contains("@");
     }
 
+    boolean isRefused() {
+      return name().endsWith(REFUSED);
+    }
+
+    boolean isReplacedBy(String ofSource) {
+      return name().startsWith(ofSource) && (isRefused() || isExpired() || file.toFile().length() == 0);
+    }
+
     boolean isExpired() {
       return millis < Instant.now().minus(LIFETIME).toEpochMilli();
     }
@@ -75,19 +84,23 @@ final class ReadLog {
    * named them.
    */
   void remember(Object source, String receipt) throws IOException {
-    String ofSource = prefix + StateFolder.name(source);
-    String name = ofSource + tag() + StateFolder.name(receipt);
+    String name = prefix + StateFolder.name(source) + tag() + StateFolder.name(receipt);
     try {
       StateFolder.write(folder, name, receipt);
     } catch (IOException e) {
       var _ = folder.resolve(name).toFile().createNewFile(); // A full disk may still take that.
       throw e;
     }
+    madeAgain(source);
+    if (source instanceof Request.Get get) {
+ madeAgain(get.row());
+}
+  }
+
+  private void madeAgain(Object source) throws IOException {
+    String ofSource = prefix + StateFolder.name(source);
     for (Entry entry : current()) {
-      boolean isRefused = entry.name().endsWith(REFUSED);
-      if (entry.name().startsWith(ofSource)
-          ? isRefused || entry.isExpired() || entry.file().toFile().length() == 0
-          : isRefused && !entry.namesItsSource()) {
+      if (entry.isReplacedBy(ofSource) || (entry.isRefused() && !entry.namesItsSource())) {
         Files.deleteIfExists(entry.file());
       }
     }
@@ -112,8 +125,14 @@ final class ReadLog {
     mark(entries, REFUSED);
   }
 
-  /** A write has been saved with all the reads. */
-  void accepted() throws IOException {
+  /** A write has been saved with all that {@link #recall} gave it. */
+  void accepted(Object write) throws IOException {
+    String ofWrite = prefix + StateFolder.name(write);
+    for (Entry entry : current()) {
+      if (entry.isReplacedBy(ofWrite)) {
+        Files.deleteIfExists(entry.file());
+      }
+    }
     mark(current(), "");
   }
 
@@ -132,11 +151,13 @@ final class ReadLog {
 
   /**
    * Receipts for all the reads, oldest first. Until they fit in a request, the older ones are
-   * replaced by what the bundler gives for them.
+   * replaced by what the bundler gives for them. A write does not rest on its own stale answers, which it asks for again.
    */
-  List<String> recall(int most, Bundler bundler) throws IOException {
+  List<String> recall(Object write, int most, Bundler bundler) throws IOException {
+    String ofWrite = prefix + StateFolder.name(write);
     while (true) {
       List<Entry> entries = current();
+      entries.removeIf(it -> it.isReplacedBy(ofWrite));
       var receipts = new ArrayList<String>();
       long bytes = 0;
       try {

@@ -58,10 +58,10 @@ abstract class WritingCommand extends SessionCommand {
     }
     Saved saved = send(terminal, connection, request, reads);
     if (saved.receipt() != null) {
-      remember(terminal, reads, sourceOf(request), saved.receipt());
+      remember(terminal, reads, request.subject(), saved.receipt());
     } else { // So it was no query, and its reads were found sound.
       try {
-        reads.accepted();
+        reads.accepted(request.content());
       } catch (IOException e) {
         terminal.warn("Your reads cannot be noted as sound: " + e);
       }
@@ -79,7 +79,7 @@ abstract class WritingCommand extends SessionCommand {
     List<String> recalled;
     try {
       recalled =
-          reads.recall(
+          reads.recall(request.content(),
               Limits.RECEIPTS - receipts.size(),
               some -> bundle(connection, request.service(), some, reads));
     } catch (RefusedException obstacle) {
@@ -97,10 +97,6 @@ abstract class WritingCommand extends SessionCommand {
         connection,
         request.citing(Stream.concat(recalled.stream(), receipts.stream()).distinct().toList()),
         reads);
-  }
-
-  private static Object sourceOf(Request.Write request) {
-    return List.of(request.service(), request.change());
   }
 
   private static String bundle(
@@ -138,7 +134,7 @@ abstract class WritingCommand extends SessionCommand {
       }
       String receipt = refused.refusal().receipt();
       if (receipt != null) {
-        remember(terminal, reads, sourceOf(request), receipt);
+        remember(terminal, reads, request.subject(), receipt);
       }
       if (refused.problem() != Problem.UNAVAILABLE) {
         throw refused;

@@ -47,10 +47,10 @@ class ReadLogTest {
     log("one", "ann").remember("tea", "second");
     log("one", "ann").remember("tea", "third");
 
-    assertThat(log("one", "ann").recall(9, ReadLogTest::bundle))
+    assertThat(log("one", "ann").recall("write", 9, ReadLogTest::bundle))
         .containsExactlyInAnyOrder("first", "second", "third");
-    assertThat(log("one", "bob").recall(9, ReadLogTest::bundle)).isEmpty();
-    assertThat(log("cafe", "one", "ann").recall(9, ReadLogTest::bundle)).isEmpty();
+    assertThat(log("one", "bob").recall("write", 9, ReadLogTest::bundle)).isEmpty();
+    assertThat(log("cafe", "one", "ann").recall("write", 9, ReadLogTest::bundle)).isEmpty();
     assertThat(Files.getPosixFilePermissions(folder.toFile().listFiles()[0].toPath()))
         .isEqualTo(PosixFilePermissions.fromString("rw-------"));
   }
@@ -59,7 +59,7 @@ class ReadLogTest {
   void readsStayCitedWhenAnotherKeySignsTheToken() throws IOException {
     log("old key", "ann").remember("tea", "receipt");
 
-    assertThat(log("new key", "ann").recall(9, ReadLogTest::bundle)).containsExactly("receipt");
+    assertThat(log("new key", "ann").recall("write", 9, ReadLogTest::bundle)).containsExactly("receipt");
   }
 
   @Test
@@ -70,7 +70,7 @@ class ReadLogTest {
       log.remember(read.hashCode(), read);
     }
 
-    List<String> cited = log.recall(2, ReadLogTest::bundle);
+    List<String> cited = log.recall("write", 2, ReadLogTest::bundle);
     assertThat(cited).hasSizeLessThanOrEqualTo(2).hasSameSizeAs(folder.toFile().list());
     assertThat(bundle(cited).split(" ", -1))
         .containsExactlyInAnyOrder("expired", "oldest", "older", "x", "latest");
@@ -82,13 +82,13 @@ class ReadLogTest {
     log.remember("tea", "stale");
     log.refused(List.of("stale"));
     log.remember("jam", "other");
-    assertThat(log.recall(9, ReadLogTest::bundle)).containsExactlyInAnyOrder("stale", "other");
+    assertThat(log.recall("write", 9, ReadLogTest::bundle)).containsExactlyInAnyOrder("stale", "other");
     log.remember("tea", "fresh");
-    assertThat(log.recall(9, ReadLogTest::bundle)).containsExactlyInAnyOrder("fresh", "other");
+    assertThat(log.recall("write", 9, ReadLogTest::bundle)).containsExactlyInAnyOrder("fresh", "other");
 
-    log.accepted();
+    log.accepted("write");
     log.remember("jam", "later");
-    assertThat(log.recall(9, ReadLogTest::bundle))
+    assertThat(log.recall("write", 9, ReadLogTest::bundle))
         .containsExactlyInAnyOrder("fresh", "other", "later");
   }
 
@@ -99,10 +99,10 @@ class ReadLogTest {
     log.remember("jam", "old jam");
     passHours(25);
     log.remember("tea", "new tea");
-    assertThat(log.recall(9, ReadLogTest::bundle)).containsExactly("old jam", "new tea");
+    assertThat(log.recall("write", 9, ReadLogTest::bundle)).containsExactly("old jam", "new tea");
 
     passHours(31 * 24);
-    assertThat(log.recall(9, ReadLogTest::bundle)).isEmpty();
+    assertThat(log.recall("write", 9, ReadLogTest::bundle)).isEmpty();
   }
 
   @Test
@@ -112,13 +112,13 @@ class ReadLogTest {
     reader = monday;
     log("one", "ann").remember("tea", "of monday");
     reader = reader(processes, 0, 2000);
-    assertThat(log("one", "ann").recall(9, ReadLogTest::bundle)).containsExactly("of monday");
+    assertThat(log("one", "ann").recall("write", 9, ReadLogTest::bundle)).containsExactly("of monday");
 
     passHours(24);
-    assertThat(log("one", "ann").recall(9, ReadLogTest::bundle)).isEmpty();
+    assertThat(log("one", "ann").recall("write", 9, ReadLogTest::bundle)).isEmpty();
     for (Reader other : List.of(monday, reader(processes, 34816, 2000), Reader.of(secrets))) {
       reader = other;
-      assertThat(log("one", "ann").recall(9, ReadLogTest::bundle)).containsExactly("of monday");
+      assertThat(log("one", "ann").recall("write", 9, ReadLogTest::bundle)).containsExactly("of monday");
     }
   }
 
@@ -136,10 +136,10 @@ class ReadLogTest {
                   return "";
                 });
         do {
-          assertThat(log.recall(9, ReadLogTest::bundle)).contains("stale");
+          assertThat(log.recall("write", 9, ReadLogTest::bundle)).contains("stale");
         } while (!marking.isDone());
         marking.get();
-        log.accepted();
+        log.accepted("write");
       }
     }
   }
@@ -149,10 +149,10 @@ class ReadLogTest {
     ReadLog log = log("one", "ann");
     log.remember("tea", "lost");
     Files.writeString(folder.toFile().listFiles()[0].toPath(), "");
-    assertThat(log.recall(9, ReadLogTest::bundle)).containsExactly(Receipt.UNVERIFIABLE);
+    assertThat(log.recall("write", 9, ReadLogTest::bundle)).containsExactly(Receipt.UNVERIFIABLE);
 
     log.remember("tea", "fresh");
-    assertThat(log.recall(9, ReadLogTest::bundle)).containsExactly("fresh");
+    assertThat(log.recall("write", 9, ReadLogTest::bundle)).containsExactly("fresh");
   }
 
   @Test
@@ -164,7 +164,7 @@ class ReadLogTest {
 
     log.refused(List.of("old"));
     log.remember("tea", "fresh");
-    assertThat(log.recall(9, ReadLogTest::bundle)).containsExactly("fresh");
+    assertThat(log.recall("write", 9, ReadLogTest::bundle)).containsExactly("fresh");
   }
 
   /** A process of session 1, as in a container. */

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param action set if the refusal was recorded
  * @param partial set if a listing lacks only the groups that are silent
- * @param receipt set if a query was rejected
+ * @param receipt set if there is an action
  * @param stale which receipts are, if that is the problem
  */
 @JsonIgnoreProperties(ignoreUnknown = true)

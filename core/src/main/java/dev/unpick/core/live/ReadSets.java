@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /**
  * One group's copy of what agents have read, by task. A read leaves only for a bundle that has it,
@@ -43,11 +44,11 @@ public final class ReadSets {
               out.bytes(read.receipt().toBytes())
                   .number(read.micros())
                   .count(read.level())
-                  .fixed(read.source()),
+                  .fixed(read.source()).flag(read.ofWrite()),
           in -> {
             var read = new Read(Receipt.fromBytes(in.bytes()), in.number(), in.count());
             return in.hasMore()
-                ? new Read(read.receipt(), read.micros(), read.level(), in.fixed())
+                ? new Read(read.receipt(), read.micros(), read.level(), in.fixed(), in.flag())
                 : read;
           });
 
@@ -105,6 +106,9 @@ public final class ReadSets {
       case ReadSetCommand.ListReads _ -> {
         return new Reply.ReadSet(task == null ? List.of() : List.copyOf(readsOf(task).values()));
       }
+      case ReadSetCommand.ListStale _ -> {
+        return new Reply.ReadSet(task == null ? List.of() : marked(task).toList());
+      }
       case ReadSetCommand.AddRead(String name, Read read, List<Long> replaced) -> {
         Task before = task == null ? begin(name, now) : without(task, replaced);
         Task after = withinLimits(with(before, read, now));
@@ -122,13 +126,16 @@ public final class ReadSets {
     return new Reply.Accepted();
   }
 
+  private Stream<Read> marked(Task task) {
+    return readsOf(task).values().stream().filter(read -> task.stale.contains(read.id()));
+  }
+
   private Task withoutStale(Task task, ReadSetCommand.DropStale drop) {
     List<Long> ids =
-        readsOf(task).values().stream()
+        marked(task)
             .filter(read -> drop.sources().contains(read.source()))
             .filter(read -> (read.receipt().mask() & ~drop.mask()) == 0)
             .map(Read::id)
-            .filter(task.stale::contains)
             .toList();
     return without(task, ids).marking(task.stale.stream().filter(id -> !ids.contains(id)).toList());
   }

@@ -1,5 +1,6 @@
 package dev.unpick.core.live;
 
+import dev.unpick.core.exec.Program;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.repair.Repairs;
 import dev.unpick.core.state.QuotaMeter;
@@ -141,7 +142,7 @@ public final class Requests {
     if (reply == null) {
       reply =
           switch (run(request, now)) {
-            case Runner.Committed(Action action) -> answer(action, request.arrival, false);
+            case Runner.Committed(Action action) -> answer(action, request.arrival, request.task, false);
             case Runner.Refused refused -> Reply.refuse(refused.problem(), refused.detail());
             case Runner.Fetching _ -> null;
           };
@@ -191,19 +192,20 @@ public final class Requests {
       return null;
     }
     return Repeats.isRepeat(first, arrival, task)
-        ? answer(first, arrival, true)
+        ? answer(first, arrival, task, true)
         : Reply.refuse(Problem.KEY_REUSED, "This idempotency key was used for a different request");
   }
 
   /** A repeated answer may have been overtaken by a repair, so its receipt is always checked. */
-  private Reply answer(Action action, Intake.Arrival arrival, boolean repeated) {
+  private Reply answer(Action action, Intake.Arrival arrival, Runner.@Nullable Task task, boolean repeated) {
     Run run = action.run();
     growth.add(repeated ? run.answer().length() : 0);
     var id = new ActionId(parts.id(), action.position());
-    Receipt receipt =
-        run.answer().isEmpty() && !arrival.isQuery()
-            ? null
-            : new Receipt(
+    boolean answers = task != null && task.program() instanceof Program.Handled<?> it && it.handler().answers();
+    if (run.isDone() && run.answer().isEmpty() && !arrival.isQuery() && !answers) {
+      return new Reply.Done(id, "", null);
+    }
+    var receipt = new Receipt(
                 parts.id(),
                 RowRef.answerOf(action.position()),
                 action.position().clock(),
@@ -217,7 +219,7 @@ public final class Requests {
               run.status() == Run.Status.REJECTED ? Problem.REJECTED : Problem.HANDLER_FAILED,
               run.answer(),
               id)
-          .withReceipt((receipt != null && arrival.isQuery()) ? Json.write(receipt) : null);
+          .withReceipt(Json.write(receipt));
     }
     return new Reply.Done(id, run.answer(), receipt);
   }

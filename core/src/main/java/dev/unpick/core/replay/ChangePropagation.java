@@ -226,9 +226,9 @@ final class ChangePropagation {
   /** Tells of another answer. A reader may have asked for it before an overtaker changed it. */
   void answer(Revised stored, @Nullable Revision was, @Nullable Revision draft, boolean rebased) {
     Action action = stored.action();
-    if (action.origin() instanceof Origin.Request && action.run().mayBeCited()) {
+    if (action.origin() instanceof Origin.Request) {
       Cells answer = answerOf(stored, draft);
-      if (rebased || !answer.equals(answerOf(stored, was))) {
+      if ((rebased && (stored.mayHaveAnotherAnswer() || !answer.equals(stored.answerCells()))) || !answer.equals(answerOf(stored, was))) {
         findings.add(new Finding.Answered(action.position(), answer.get(1)));
       }
     }

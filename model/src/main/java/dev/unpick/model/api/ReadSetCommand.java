@@ -1,6 +1,7 @@
 package dev.unpick.model.api;
 
 import dev.unpick.model.Hashes;
+import dev.unpick.model.RowRef;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -16,9 +17,10 @@ public sealed interface ReadSetCommand extends Command {
    *
    * @param micros when it was made, or a bundle's latest was
    * @param level 0 for a read, and for a bundle one more than its members have
-   * @param source the same for all reads of one row, and for all answers to one query
+   * @param source the same for all reads of one row, and for all answers to one request
+   * @param ofWrite it is what a write was told
    */
-  record Read(Receipt receipt, long micros, int level, long source) {
+  record Read(Receipt receipt, long micros, int level, long source, boolean ofWrite) {
     /** Stands for reads that were not kept. No write that cites it is saved. */
     public static final Read GAP = new Read(Receipt.UNVERIFIED, 0, 0);
 
@@ -29,7 +31,12 @@ public sealed interface ReadSetCommand extends Command {
           receipt,
           micros,
           level,
-          Hashes.of(Hashes.of(receipt.partition(), receipt.row().table()), receipt.row().key()));
+          sourceOf(receipt.partition(), receipt.row()),
+          level == 0 && receipt.row().table() == RowRef.ANSWERS);
+    }
+
+    public static long sourceOf(int partition, RowRef row) {
+      return Hashes.of(Hashes.of(partition, row.table()), row.key());
     }
 
     /**
@@ -70,6 +77,9 @@ public sealed interface ReadSetCommand extends Command {
 
   /** Answered with {@link Reply.ReadSet}. */
   record ListReads(String task) implements ReadSetCommand {}
+
+  /** The same for those that are marked. */
+  record ListStale(String task) implements ReadSetCommand {}
 
   static String taskOf(String principal, String name) {
     return principal + " " + name;

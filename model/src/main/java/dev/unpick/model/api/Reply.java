@@ -33,7 +33,7 @@ public sealed interface Reply
    * A saved action.
    *
    * @param answer JSON, or empty if the handler gave none
-   * @param receipt covers the answer, if there is one or it is a query's
+   * @param receipt covers the answer, unless it is a write's that can give none
    */
   record Done(ActionId action, String answer, @Nullable Receipt receipt) implements Reply {}
 
@@ -48,7 +48,7 @@ public sealed interface Reply
    * A request or an order that was not carried out.
    *
    * @param action set if the refusal was recorded
-   * @param receipt for a rejected query, or a stale bundle that was checked. It is JSON until the
+   * @param receipt for a refusal that was recorded, or a stale bundle that was checked. It is JSON until the
    *     node that answers its sender signs it
    * @param stale the receipts that are known to be stale
    */

@@ -58,6 +58,12 @@ public record Revised(Action action, List<Revision> revisions, @Nullable List<Wr
     return !revisions.isEmpty() && revisions.getLast().wouldSucceed();
   }
 
+  /** False if {@link #answerCells} has never changed, and no undo can change it. */
+  public boolean mayHaveAnotherAnswer() {
+    return action.run().tellsItsSender()
+        || revisions.stream().anyMatch(it -> it.run().isDone() && !it.run().answer().isEmpty());
+  }
+
   public Cells answerCells() {
     return current().answerCells(action.run(), wouldSucceed());
   }

@@ -133,10 +133,10 @@ public record Run(
 
   /**
    * The same after a repair. A refusal that it has found needless, or given another reason, is no
-   * longer what its sender was told.
+   * longer what its sender was told. A write that answered nothing says no more for being undone.
    */
   public Cells answerCells(Run first, boolean wouldSucceed) {
-    if (wouldSucceed) {
+    if (wouldSucceed || (!isDone() && !first.tellsItsSender())) {
       return answerCells("");
     }
     return rewords(first) ? answerCells(rejectionAsJson()) : answerCells();
@@ -151,7 +151,7 @@ public record Run(
     return Json.write(Map.of("rejected", answer));
   }
 
-  /** A query that stays refused, with the reason of its replay. A failure's text can vary. */
+  /** A request that stays refused, with the reason of its replay. A failure's text can vary. */
   public Run withReasonOf(Run replay) {
     if (replay.isDone() || (status == Status.FAILED && replay.status == Status.FAILED)) {
       return this;
@@ -163,8 +163,8 @@ public record Run(
         reads);
   }
 
-  /** Whether its sender may hold a receipt. A query has one whatever it answers. */
-  public boolean mayBeCited() {
+  /** A query or a refusal does, whatever its text. */
+  public boolean tellsItsSender() {
     return !answer.isEmpty() || changesNothing();
   }
 

@@ -84,9 +84,7 @@ final class Citing {
     if (task == null || !agent.identity().may(Permission.WRITE)) {
       return send(group, command);
     }
-    boolean isRead =
-        command instanceof Command.Get || (command instanceof Command.Invoke it && it.query());
-    return isRead
+    return isRead(command)
         ? memory.reading(
             agent.identity().principal(),
             group,
@@ -100,6 +98,19 @@ final class Citing {
             write(agent.identity(), task, group, (Command.Write) command));
   }
 
+  private static boolean isRead(Command command) {
+    return command instanceof Command.Get || (command instanceof Command.Invoke it && it.query());
+  }
+
+  /** The rejection of an edit tells of its row. */
+  private long sourceOf(int group, Command command, Receipt receipt) {
+    return switch (command) {
+      case Command.Invoke it -> Hashes.of(Hashes.of(group, it.handler()), it.input());
+      case Command.Edit it -> Read.sourceOf(group, new RowRef(catalog.ofPartition(group).tableNumberOrThrow(it.edit().table()), it.edit().key()));
+      default -> Read.sourceOf(group, receipt.row());
+    };
+  }
+
   private Reply noted(Identity identity, String task, int group, Command command, Reply reply) {
     Receipt receipt =
         switch (reply) {
@@ -108,15 +119,10 @@ final class Citing {
           default -> Receipt.ofRejection(reply);
         };
     if (receipt != null) {
-      Read read =
-          (command instanceof Command.Invoke query && query.query())
-              ? new Read(
-                  receipt, now(), 0, Hashes.of(Hashes.of(group, query.handler()), query.input()))
-              : new Read(receipt, now(), 0);
+      var read = new Read(receipt, now(), 0, sourceOf(group, command, receipt), !isRead(command));
       // After a rollback, a whole row has fewer cells than it had.
       boolean isWhole =
-          !receipt.values().exists()
-              || (command instanceof Command.Get get && get.fields().isEmpty());
+          command instanceof Command.Get get && (get.fields().isEmpty() || !receipt.values().exists());
       if (readSets.add(
           new ReadSetCommand.DropStale(
               task, Set.of(read.source()), isWhole ? Cells.ALL : receipt.mask()),
@@ -180,7 +186,7 @@ final class Citing {
             .filter(
                 read ->
                     needsCode(identity, read)
-                        ? wasTold || isWritesAnswer(read)
+                        ? wasTold || read.ofWrite()
                         : !isRepeatable(identity, read))
             .toList();
     Map<Receipt, Reply> answers =
@@ -221,7 +227,7 @@ final class Citing {
     Receipt it = read.receipt();
     var unchecked =
         new Receipt(it.partition(), it.row(), it.clock(), it.mask(), it.values(), -1, true);
-    return new Read(unchecked, read.micros(), read.level(), read.source());
+    return new Read(unchecked, read.micros(), read.level(), read.source(), read.ofWrite());
   }
 
   private Reply write(Identity identity, String task, int group, Command.Write write) {
@@ -257,10 +263,26 @@ final class Citing {
     if (stale.isEmpty() && !new HashSet<>(receipts(reads)).containsAll(write.receipts())) {
       return reply;
     }
+    if (obstacle == null && asksAgain(task, group, write, stale)) {
+      reads.removeAll(stale);
+      Reply again = send(group, write.citing(receipts(reads)));
+      if (again instanceof Reply.Done done && done.receipt() == null) {
+        readSets.change(new ReadSetCommand.DropStale(task, Set.of(stale.getFirst().source()), Cells.ALL));
+      }
+      return again;
+    }
     // A partition whose clock is ahead can refuse reads that their own sources find right.
     stale = stale.isEmpty() ? reads : stale;
     readSets.change(new ReadSetCommand.MarkStale(task, ids(stale)));
     return Reply.refuse(Problem.STALE_RECEIPT, explain(identity, stale));
+  }
+
+  /** Whether those are all its own earlier answers, which a refusal has named. */
+  private boolean asksAgain(String task, int group, Command.Write write, List<Read> stale) {
+    return write instanceof Command.Invoke
+        && !stale.isEmpty()
+        && stale.stream().allMatch(it -> it.source() == sourceOf(group, write, it.receipt()))
+        && readSets.listStale(task).containsAll(stale);
   }
 
   /**
@@ -398,11 +420,7 @@ final class Citing {
   private boolean needsCode(Identity identity, Read read) {
     return read.receipt().row().table() == RowRef.ANSWERS
         && !isExpiring(read)
-        && (!isWritesAnswer(read) || readsRows(identity));
-  }
-
-  private static boolean isWritesAnswer(Read answer) {
-    return answer.equals(new Read(answer.receipt(), answer.micros(), 0));
+        && (!read.ofWrite() || readsRows(identity));
   }
 
   private boolean readsRows(Identity identity) {

@@ -35,8 +35,17 @@ final class ReadSetQuorum {
 
   /** Oldest first. */
   List<Read> list(String task) {
+    return list(new ReadSetCommand.ListReads(task));
+  }
+
+  /** Those that the last refusal has named. */
+  List<Read> listStale(String task) {
+    return list(new ReadSetCommand.ListStale(task));
+  }
+
+  private List<Read> list(ReadSetCommand listing) {
     var byId = new LinkedHashMap<Long, Read>();
-    for (Reply reply : ask(List.of(new ReadSetCommand.ListReads(task)))) {
+    for (Reply reply : ask(List.of(listing))) {
       ((Reply.ReadSet) reply).reads().forEach(read -> byId.put(read.id(), read));
     }
     return byId.values().stream().sorted(Read.OLDEST_FIRST).toList();
