@@ -9,7 +9,6 @@ import java.lang.management.MemoryUsage;
 import java.lang.ref.SoftReference;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import javax.management.Notification;
 import javax.management.NotificationEmitter;
@@ -28,8 +27,6 @@ final class HeapWatch implements Runnable {
 
   /** Of the old generation, after a collection. */
   private static final double CROWDED_SHARE = 0.9;
-
-  private static final int NEWS_LOOKS = 3;
 
   private final OutOfMemoryError full =
       new OutOfMemoryError("The heap was full. Give this node more memory");
@@ -53,13 +50,12 @@ final class HeapWatch implements Runnable {
   private boolean wasCrowded;
   private long fullAtLastLook;
   private long fullTwoLooksAgo;
-  private final AtomicLong roomyCollections = new AtomicLong();
+  private final RoomyCollections roomy = new RoomyCollections(fullCollections());
 
   private HeapWatch() {
     for (MemoryPoolMXBean pool : oldGenerations) {
       pool.setCollectionUsageThreshold((long) (pool.getUsage().getMax() * CROWDED_SHARE));
     }
-    roomyCollections.set(fullCollections());
     for (GarbageCollectorMXBean collector : fullCollectors) {
       ((NotificationEmitter) collector)
           .addNotificationListener((news, _) -> countIfRoomy(news), null, null);
@@ -67,31 +63,17 @@ final class HeapWatch implements Runnable {
   }
 
   private void countIfRoomy(Notification news) {
-    var after =
+    var collection =
         GarbageCollectionNotificationInfo.from((CompositeData) news.getUserData())
-            .getGcInfo()
-            .getMemoryUsageAfterGc();
+.getGcInfo();
+ var after = collection.getMemoryUsageAfterGc();
     for (MemoryPoolMXBean pool : oldGenerations) {
       MemoryUsage usage = after.get(pool.getName());
       if (usage == null || usage.getUsed() >= pool.getCollectionUsageThreshold()) {
         return;
       }
     }
-    roomyCollections.incrementAndGet();
-  }
-
-  /**
-   * Whether every full collection so far is known to have left room. G1 may take several to find
-   * one piece for a large array. The news comes late, and from a full heap not at all.
-   */
-  private boolean allLeftRoom() {
-    for (int waits = 0; waits < NEWS_LOOKS; waits++) {
-      if (roomyCollections.get() >= fullCollections()) {
-        return true;
-      }
-      LockSupport.parkNanos(LOOK_NANOS);
-    }
-    return false;
+    roomy.add(collection.getId());
   }
 
   static void start() {
@@ -116,7 +98,7 @@ final class HeapWatch implements Runnable {
     boolean recovered = fullCollections - fullTwoLooksAgo <= 1 && !isCrowded();
     fullTwoLooksAgo = fullAtLastLook;
     fullAtLastLook = fullCollections;
-    if (((cleared || wasCleared) && (crowded || wasCrowded) && !recovered && !allLeftRoom())
+    if (((cleared || wasCleared) && (crowded || wasCrowded) && !recovered && !roomy.awaitAll(fullCollections, LOOK_NANOS))
         || thrashes) {
       throw full;
     }

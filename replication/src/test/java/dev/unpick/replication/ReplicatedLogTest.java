@@ -37,6 +37,20 @@ class ReplicatedLogTest {
     }
   }
 
+  /** Its listener makes room for each by that, so a restart does not load one for every group. */
+  @Test
+  void theSizesOfEntriesAreKnownAfterARestart() throws IOException {
+    try (var group = new TestGroup(root, "a").startAll()) {
+      String entry = "x".repeat(1000);
+      group.write(entry);
+      group.kill("a");
+      TestNode restarted = group.start("a");
+      group.awaitEverywhere(entry);
+
+      assertThat(restarted.expected).containsExactly(LogRecord.HEADER_BYTES + 1000);
+    }
+  }
+
   @Test
   void fiveReplicasOutliveTwoLeaders() throws IOException {
     try (var group = new TestGroup(root, "a", "b", "c", "d", "e").startAll()) {

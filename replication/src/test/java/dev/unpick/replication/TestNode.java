@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class TestNode implements LogListener, AutoCloseable {
   final String name;
   final List<String> entries = new CopyOnWriteArrayList<>();
+  final List<Integer> expected = new CopyOnWriteArrayList<>();
   final Links links;
   final ReplicatedLog log;
   volatile long leadingTerm;
@@ -63,6 +64,11 @@ final class TestNode implements LogListener, AutoCloseable {
 
   LogStatus.Disk disk() {
     return log.status().disk();
+  }
+
+  @Override
+  public void expect(int bytes) {
+    expected.add(bytes);
   }
 
   @Override

@@ -8,6 +8,7 @@ import java.nio.channels.CancelledKeyException;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -114,6 +115,10 @@ final class Connection implements Cork.Flushable {
 
   /** Any thread may. It never blocks, and calls nobody back. */
   void write(ByteBuffer frame) {
+    write(List.of(frame));
+  }
+
+  void write(List<ByteBuffer> frame) {
     synchronized (this) {
       if (closed) {
         return;
@@ -124,7 +129,7 @@ final class Connection implements Cork.Flushable {
         queue(
             new Frame(Frame.CLOCK, ByteBuffer.allocate(Long.BYTES).putLong(time).array()).encode());
       }
-      queue(frame);
+      frame.forEach(this::queue);
       if (awaitsRoom || writing) {
         return;
       }

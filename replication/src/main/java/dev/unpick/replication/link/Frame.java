@@ -1,6 +1,8 @@
 package dev.unpick.replication.link;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.zip.CRC32C;
 
 /**
@@ -31,10 +33,31 @@ record Frame(long id, byte[] body) {
     return frame.putInt(CHECKSUM_OFFSET, checksum(frame.array(), body));
   }
 
+  /** The same, with no copy of a body that is in several parts. */
+  static List<ByteBuffer> around(long id, List<ByteBuffer> body) {
+    ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES).putInt(0, bytesOf(body)).putLong(ID_OFFSET, id);
+    header.putInt(CHECKSUM_OFFSET, checksum(header.array(), body));
+    var frame = new ArrayList<>(body);
+    frame.addFirst(header);
+    return frame;
+  }
+
+  static int bytesOf(List<ByteBuffer> parts) {
+    int bytes = 0;
+    for (ByteBuffer part : parts) {
+      bytes += part.remaining();
+    }
+    return bytes;
+  }
+
   static int checksum(byte[] header, byte[] body) {
+    return checksum(header, List.of(ByteBuffer.wrap(body)));
+  }
+
+  private static int checksum(byte[] header, List<ByteBuffer> body) {
     var crc = new CRC32C();
     crc.update(header, ID_OFFSET, Long.BYTES);
-    crc.update(body, 0, body.length);
+    body.forEach(part -> crc.update(part.duplicate()));
     return (int) crc.getValue();
   }
 }

@@ -43,7 +43,7 @@ final class Outbound {
   private final Handshake handshake;
   private final Sockets sockets;
   private final Map<Long, Pending> pending = new HashMap<>();
-  private final List<ByteBuffer> backlog = new ArrayList<>();
+  private final List<List<ByteBuffer>> backlog = new ArrayList<>();
   private long backlogBytes;
   private @Nullable Connection connection;
   private boolean dialing;
@@ -60,11 +60,11 @@ final class Outbound {
     this.sockets = sockets;
   }
 
-  void request(long id, ByteBuffer frame, Links.Reply reply, long deadlineNanos) {
+  void request(long id, List<ByteBuffer> frame, Links.Reply reply, long deadlineNanos) {
     Cork.around(() -> queueRequest(id, frame, reply, deadlineNanos));
   }
 
-  private void queueRequest(long id, ByteBuffer frame, Links.Reply reply, long deadlineNanos) {
+  private void queueRequest(long id, List<ByteBuffer> frame, Links.Reply reply, long deadlineNanos) {
     String refusal;
     synchronized (this) {
       refusal = pending.size() < MAX_PENDING ? refusal() : "too many requests await an answer";
@@ -77,11 +77,11 @@ final class Outbound {
     reply.failed(new LinkException(peer + ": " + refusal, false));
   }
 
-  void send(ByteBuffer frame) {
+  void send(List<ByteBuffer> frame) {
     Cork.around(() -> queue(frame));
   }
 
-  private synchronized void queue(ByteBuffer frame) {
+  private synchronized void queue(List<ByteBuffer> frame) {
     if (refusal() == null) {
       write(frame);
     }
@@ -133,14 +133,14 @@ final class Outbound {
     return waiting > most ? "too much is waiting to be sent" : null;
   }
 
-  private void write(ByteBuffer frame) {
+  private void write(List<ByteBuffer> frame) {
     owedAnswer = true;
     if (connection != null && proved) {
       connection.write(frame);
       return;
     }
     backlog.add(frame);
-    backlogBytes += frame.remaining();
+    backlogBytes += Frame.bytesOf(frame);
     if (connection == null && !dialing) {
       dialing = true;
       sockets.dial(peer, this::greet, this::fail);

@@ -254,7 +254,7 @@ final class Consensus {
     for (byte[] record : append.records()) {
       entries.add(
           Model.entry(
-              append.previous().index() + entries.size() + 1, LogRecord.decode(record), record));
+              append.previous().index() + entries.size() + 1, LogRecord.decode(record), record, record.length));
     }
     RaftMessage answer =
         ask(

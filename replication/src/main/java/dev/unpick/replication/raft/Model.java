@@ -59,11 +59,11 @@ final class Model {
   }
 
   /** The bytes, if there are any, are the record's encoding. */
-  static LogEntry entry(long index, LogRecord record, byte @Nullable [] bytes) {
+  static LogEntry entry(long index, LogRecord record, byte @Nullable [] bytes, int size) {
     Object operation =
         switch (record) {
           case LogRecord.TermStart _ -> TERM_START;
-          case LogRecord.Data _ -> new Payload(bytes, null);
+          case LogRecord.Data _ -> new Payload(bytes, size, null);
           case LogRecord.Change change -> change(change.members());
         };
     return FACTORY

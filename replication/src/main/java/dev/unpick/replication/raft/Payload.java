@@ -13,12 +13,11 @@ final class Payload {
   /** An encoded {@link LogRecord.Data}. */
   volatile byte @Nullable [] record;
 
-  /** 0 if the entry was on disk before this process began. */
   final int bytes;
 
-  Payload(byte @Nullable [] record, Proposals.@Nullable Slot proposal) {
+  Payload(byte @Nullable [] record, int bytes, Proposals.@Nullable Slot proposal) {
     this.record = record;
-    bytes = record == null ? 0 : record.length;
+    this.bytes = bytes;
     this.proposal = proposal;
   }
 }

@@ -210,7 +210,8 @@ final class RaftGroup implements ReplicatedLog {
     if (slot == null) {
       return;
     }
-    var payload = new Payload(new LogRecord.Data(term, ByteBuffer.wrap(entry)).encode(), slot);
+    byte[] record = new LogRecord.Data(term, ByteBuffer.wrap(entry)).encode();
+    var payload = new Payload(record, record.length, slot);
     if (!lock.step(() -> replicate(term, payload, slot, entry.length))) {
       slot.fail(STOPPED);
     }

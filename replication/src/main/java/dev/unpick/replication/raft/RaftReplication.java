@@ -186,7 +186,7 @@ public final class RaftReplication implements Replication {
       links.request(
           peer,
           lane,
-          Wire.encode(group, request),
+          Wire.inParts(group, request),
           timeout,
           new Links.Reply() {
             @Override

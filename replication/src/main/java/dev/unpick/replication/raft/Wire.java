@@ -32,6 +32,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** The bytes of a {@link Message}: its group's name, a tag, and its fields in order. */
@@ -50,22 +51,33 @@ final class Wire {
 
   static byte[] encode(String group, Message message) {
     ByteBuffer out = text(ByteBuffer.allocate(mostBytes(group, message)), group);
-    write(out, message);
+    write(out, message, out::put);
     // A few spare bytes cost less than a copy of an entry.
     return out.remaining() <= FIXED_BYTES
         ? out.array()
         : Arrays.copyOf(out.array(), out.position());
   }
 
-  private static void write(ByteBuffer out, Message message) {
+  /** The same bytes, but a lone entry is not copied. Every large one travels alone. */
+  static List<ByteBuffer> inParts(String group, Message message) {
+    if (!(message.unsealed() instanceof Append append) || append.records().size() != 1) {
+      return List.of(ByteBuffer.wrap(encode(group, message)));
+    }
+    byte[] entry = append.records().getFirst();
+    ByteBuffer head = text(ByteBuffer.allocate(mostBytes(group, message) - entry.length), group);
+    write(head, message, _ -> {});
+    return List.of(head.flip(), ByteBuffer.wrap(entry));
+  }
+
+  private static void write(ByteBuffer out, Message message, Consumer<byte[]> entries) {
     switch (message) {
       case InLineage(long lineage, Message request) ->
-          write(out.put((byte) 13).putLong(lineage), request);
+          write(out.put((byte) 13).putLong(lineage), request, entries);
       case Heartbeat(long term, long index) -> out.put((byte) 16).putLong(term).putLong(index);
       case Bundle(List<Addressed> messages) -> {
         out.put((byte) 17).putInt(messages.size());
-        messages.forEach(each -> write(text(out, each.group), each.message));
-      }
+        messages.forEach(each -> write(text(out, each.group), each.message, entries));
+}
       case Superseded(long lineage) -> out.put((byte) 14).putLong(lineage);
       case Absent(boolean hasRun) -> flag(out.put((byte) 15), hasRun);
       case Append append -> {
@@ -73,7 +85,8 @@ final class Wire {
         flag(out.putLong(append.commitIndex()), append.offersSnapshot())
             .putInt(append.records().size());
         for (byte[] record : append.records()) {
-          out.putInt(record.length).put(record);
+          out.putInt(record.length);
+ entries.accept(record);
         }
       }
       case Appended(long term, boolean matched, long index) ->

@@ -16,6 +16,9 @@ final class HistoryBuffer {
   /** Most blocks fit in this, with the record that fills them. */
   private static final int ROOM_BYTES = BLOCK_BYTES * 5 / 4;
 
+  /** A longer record goes straight into its block. */
+  private static final int LONG_BYTES = 64 << 10;
+
   final PostingBuffer postings = new PostingBuffer();
   private final List<RecordBlock> blocks = new ArrayList<>();
   private final List<byte[]> freeRooms = new ArrayList<>();
@@ -33,7 +36,12 @@ final class HistoryBuffer {
       lastClock = record.clock();
     }
     openBlock.number(record.clock() - lastClock);
-    openBlock.sized(record.bytes());
+    if (record.bytes().length > LONG_BYTES) {
+      openBlock.number(record.bytes().length);
+      endBlock(record.bytes());
+    } else {
+      openBlock.sized(record.bytes());
+    }
     lastClock = record.clock();
     if (openBlock.size() >= BLOCK_BYTES) {
       endBlock();
@@ -103,13 +111,14 @@ final class HistoryBuffer {
         : new RecordBlock(blockClocks[index], openBlock.array(), openBlock.size());
   }
 
-  private void endBlock() {
-    int length = openBlock.size();
+  private void endBlock(byte... tail) {
+    int length = openBlock.size() + tail.length;
     byte[] bytes =
         length > ROOM_BYTES || freeRooms.isEmpty()
             ? new byte[Math.max(length, ROOM_BYTES)]
             : freeRooms.removeLast();
-    System.arraycopy(openBlock.array(), 0, bytes, 0, length);
+    System.arraycopy(openBlock.array(), 0, bytes, 0, openBlock.size());
+    System.arraycopy(tail, 0, bytes, openBlock.size(), tail.length);
     blocks.add(new RecordBlock(blockClocks[blocks.size()], bytes, length));
     blockBytes += bytes.length;
     openBlock.clear();
