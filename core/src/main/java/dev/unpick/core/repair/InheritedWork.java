@@ -29,7 +29,7 @@ public final class InheritedWork {
     long after = batches.get() << CHUNKS_PER_BATCH_BITS;
     visits = RepairQueue.log(staging, space).after(after);
     sweeps = Sweeps.log(staging, space).after(after);
-    remote = RemoteCellCache.log(staging, space).after(after);
+    remote = RemoteLog.log(staging, space).after(after);
     forecasts = Forecasts.table(staging, space);
   }
 

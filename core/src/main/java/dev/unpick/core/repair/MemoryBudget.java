@@ -10,6 +10,8 @@ import java.util.function.IntSupplier;
  * time.
  */
 record MemoryBudget(Settings settings, Workers workers, IntSupplier shares) {
+  private static final int ASSIGNMENT_BYTES = 512;
+
   private long share() {
     return workers.memory() / Math.max(1, shares.getAsInt());
   }
@@ -31,6 +33,12 @@ record MemoryBudget(Settings settings, Workers workers, IntSupplier shares) {
   /** For packets that have arrived and wait for the queue, and again for those on their way out. */
   long packets() {
     return Math.max(share() / 8, 64 << 10);
+  }
+
+  /** How many things that other partitions have said of their cells stay in the heap. */
+  long remoteAssignments() {
+    long entries = settings.cacheEntries();
+    return Math.min(share() / 2 / ASSIGNMENT_BYTES, entries * entries / 16);
   }
 
   /** For the texts among what other partitions have said of their cells. */

@@ -7,7 +7,6 @@ import dev.unpick.core.state.PendingLog;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.Value;
 import dev.unpick.model.history.Reads;
-import dev.unpick.model.store.Tables;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +22,7 @@ final class RemoteCellCache {
   private final RemoteValues remote;
   private final JobContexts contexts;
   private final MemoryBudget memoryBudget;
-  private final PendingLog<RemoteValues.Assignment> log;
+  private final RemoteLog log;
   private long heldChars;
 
   RemoteCellCache(
@@ -39,16 +38,8 @@ final class RemoteCellCache {
     this.remote = remote;
     this.contexts = contexts;
     this.memoryBudget = memoryBudget;
-    log = log(staging, space);
     // Whoever needs a value for which this leader has no room asks for it again.
-    log.recover(
-        entry ->
-            remote.assign(admit(entry.item().value()) ? entry.item() : entry.item().unknown()));
-  }
-
-  static PendingLog<RemoteValues.Assignment> log(Staging staging, int space) {
-    return new PendingLog<>(
-        staging, space, Tables.Epoch.REMOTE_CELLS, RemoteValues.Assignment.CODEC);
+    log = new RemoteLog(remote, staging, space, said -> admit(said.value()) ? said : said.unknown());
   }
 
   RemoteValues remote() {
@@ -59,8 +50,7 @@ final class RemoteCellCache {
     Value value = said.value();
     RemoteValues.Assignment kept =
         value == null || admit(value) ? said : said.storedAt(store(value));
-    remote.assign(kept);
-    return log.add(kept);
+    return log.assign(kept);
   }
 
   private boolean admit(@Nullable Value value) {
@@ -89,11 +79,11 @@ final class RemoteCellCache {
   }
 
   void release(PendingLog.Entry<RemoteValues.Assignment> entry) {
-    log.release(entry);
+    log.release(entry.item().key());
   }
 
   /** Call it before each seal. */
   void flush() {
-    log.flush();
+    log.flush(memoryBudget.remoteAssignments());
   }
 }

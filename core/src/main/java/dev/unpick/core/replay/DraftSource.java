@@ -74,7 +74,7 @@ final class DraftSource implements Source {
 
   private RemoteValues.Steady remotes() {
     if (remotes == null) {
-      remotes = setting.remote().steady();
+      remotes = setting.remote().steady(view.bench.store);
     }
     return remotes;
   }
@@ -294,7 +294,7 @@ final class DraftSource implements Source {
               Value recorded = read.values().get(cell);
               return Objects.requireNonNullElse(
                   setting
-                      .remote()
+                      .remote().steady(view.bench.store)
                       .at(
                           read.partition(),
                           read.row(),

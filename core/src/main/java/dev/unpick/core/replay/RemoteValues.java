@@ -1,14 +1,18 @@
 package dev.unpick.core.replay;
 
+import dev.unpick.core.state.Staging;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.Value;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
+import dev.unpick.model.store.StoreReader;
+import dev.unpick.model.store.Tables;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
@@ -22,12 +26,26 @@ import org.jspecify.annotations.Nullable;
  * the read points that are being assigned, and their readers are visited again afterwards. That
  * visit trusts a draft whose reads still hold, so one judgement must not see both: it reads through
  * a {@link Steady}.
+ *
+ * <p>A cell's function can be moved to the epoch's part of the store. It leaves the heap only once
+ * the store has it, so whoever misses it here finds it there.
  */
 public final class RemoteValues {
   private static final long IN_MEMORY = -1;
   private static final Said UNCHANGED = new Said(false, null, IN_MEMORY);
 
   private final Map<Key, Steps> steps = new ConcurrentHashMap<>();
+  private final int space;
+
+  /** Only for the partition's thread. A job brings its own. */
+  private final StoreReader store;
+
+  private volatile boolean someAreStored;
+
+  public RemoteValues(StoreReader store, int space) {
+    this.store = store;
+    this.space = space;
+  }
 
   /**
    * A cell has a value at the read points from one to another, both included.
@@ -55,6 +73,10 @@ public final class RemoteValues {
 
     public Assignment storedAt(long other) {
       return new Assignment(partition, row, cell, first, last, null, other);
+    }
+
+    public Key key() {
+      return new Key(partition, row, cell);
     }
 
     public Assignment unknown() {
@@ -93,6 +115,23 @@ public final class RemoteValues {
     final NavigableMap<Position, Said> byPoint = new TreeMap<>();
     int assignments;
     boolean read;
+
+    byte[] encode() {
+      var out = new Encoder();
+      byPoint.forEach(
+          (point, said) -> out.position(point).flag(said.changed).optional(said.value, Encoder::value).signed(said.address));
+      return out.toBytes();
+    }
+
+    /** Nobody knows any more whether it has been read. */
+    static Steps decode(byte[] bytes) {
+      var cell = new Steps();
+      cell.read = true;
+      for (var in = new Decoder(bytes); in.hasMore(); ) {
+        cell.byPoint.put(in.position(), new Said(in.flag(), in.optional(Decoder::value), in.signed()));
+      }
+      return cell;
+    }
   }
 
   private record Said(boolean changed, @Nullable Value value, long address) {
@@ -101,7 +140,8 @@ public final class RemoteValues {
     }
   }
 
-  private record Key(int partition, RowRef row, int cell) {
+  /** One cell of another partition. */
+  public record Key(int partition, RowRef row, int cell) {
     // Written out: a record's own versions are slow until compiled, and a first repair is cold.
     @Override
     public boolean equals(@Nullable Object other) {
@@ -132,6 +172,11 @@ public final class RemoteValues {
   /** A view for one thread, in which each value stays as it was first read. */
   final class Steady {
     private final Map<Read, Said> seen = new HashMap<>(4);
+    private final StoreReader reader;
+
+    private Steady(StoreReader reader) {
+      this.reader = reader;
+    }
 
     /** See {@link RemoteValues#at}. */
     @Nullable Value at(
@@ -145,19 +190,19 @@ public final class RemoteValues {
       var read = new Read(key, point);
       Said said = seen.get(read);
       if (said == null) {
-        said = said(key, point);
+        said = said(key, point, reader);
         seen.put(read, said);
       }
       return said.or(recorded, blocks);
     }
   }
 
-  Steady steady() {
-    return new Steady();
+  Steady steady(StoreReader reader) {
+    return new Steady(reader);
   }
 
   /**
-   * The value at a read point, or null if its source must be asked.
+   * The value at a read point, or null if its source must be asked. Not for jobs.
    *
    * @param recorded what a published run saw there, which holds unless a notice says otherwise
    * @param blocks loads the value at an address
@@ -169,23 +214,23 @@ public final class RemoteValues {
       Position point,
       @Nullable Value recorded,
       LongFunction<Value> blocks) {
-    return said(new Key(partition, row, cell), point).or(recorded, blocks);
+    return said(new Key(partition, row, cell), point, store).or(recorded, blocks);
   }
 
-  private Said said(Key key, Position point) {
-    var step = floor(key, point, true);
+  private Said said(Key key, Position point, StoreReader reader) {
+    var step = floor(key, point, true, reader);
     return step == null ? UNCHANGED : step.getValue();
   }
 
   /** Whether what was said about a read point took effect before the frontier. */
   public boolean isFinal(int partition, RowRef row, int cell, Position point, Position frontier) {
-    var step = floor(new Key(partition, row, cell), point, true);
+    var step = floor(new Key(partition, row, cell), point, true, store);
     return step != null && !frontier.isBefore(step.getKey());
   }
 
   /** Whether anything has been said about any of an assignment's read points. */
   public boolean mentions(Assignment other) {
-    var step = floor(new Key(other.partition, other.row, other.cell), other.last, false);
+    var step = floor(other.key(), other.last, false, store);
     return step != null && (step.getValue().changed || other.first.isBefore(step.getKey()));
   }
 
@@ -194,7 +239,7 @@ public final class RemoteValues {
       return;
     }
     Steps cell =
-        steps.computeIfAbsent(new Key(next.partition, next.row, next.cell), _ -> new Steps());
+        steps.computeIfAbsent(next.key(), key -> Objects.requireNonNullElseGet(stored(key, store), Steps::new));
     Position end = next.last.successor();
     // It must be one step to a worker, or a read point beyond the end could get the new value.
     synchronized (cell) {
@@ -211,7 +256,7 @@ public final class RemoteValues {
    * allows.
    */
   public boolean forgetIfUnread(Assignment only, BooleanSupplier allowed) {
-    var key = new Key(only.partition, only.row, only.cell);
+    Key key = only.key();
     Steps cell = steps.get(key);
     if (cell == null) {
       return false;
@@ -226,8 +271,41 @@ public final class RemoteValues {
     }
   }
 
-  private Map.@Nullable Entry<Position, Said> floor(Key key, Position point, boolean reads) {
-    Steps cell = steps.isEmpty() ? null : steps.get(key);
+  /** Adds a cell of the heap to the open batch. Returns its bytes. */
+  public int save(Key key, Staging staging) {
+    Steps cell = Objects.requireNonNull(steps.get(key));
+    byte[] bytes;
+    synchronized (cell) {
+      cell.read = true;
+      bytes = cell.encode();
+    }
+    staging.put(space, storeKey(key), bytes);
+    return bytes.length;
+  }
+
+  /** Call it before the first {@link #evict}, or if an earlier leader has saved cells. */
+  public void heedStore() {
+    someAreStored = true;
+  }
+
+  /** The store must have the cell as it is now. */
+  public void evict(Key key) {
+    steps.remove(key);
+  }
+
+  private @Nullable Steps stored(Key key, StoreReader reader) {
+    byte[] bytes = someAreStored ? reader.get(space, storeKey(key)) : null;
+    return bytes == null ? null : Steps.decode(bytes);
+  }
+
+  private static byte[] storeKey(Key key) {
+    return Staging.tagged(
+        Tables.Epoch.REMOTE_STEPS, new Encoder().number(key.partition).row(key.row).number(key.cell).toBytes());
+  }
+
+  private Map.@Nullable Entry<Position, Said> floor(Key key, Position point, boolean reads, StoreReader reader) {
+    Steps held = steps.isEmpty() ? null : steps.get(key);
+    Steps cell = held == null ? stored(key, reader) : held;
     if (cell == null) {
       return null;
     }

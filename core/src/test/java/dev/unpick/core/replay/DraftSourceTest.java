@@ -17,6 +17,7 @@ import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.store.MemoryStore;
 import dev.unpick.sdk.Service;
+import dev.unpick.model.store.Spaces;
 import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -32,7 +33,7 @@ final class DraftSourceTest {
           List.of(
               new Reads.Remote(1, LINE, READ_AT, Cells.bit(1), Cells.EMPTY.with(1, CITED), true)));
 
-  private final RemoteValues remote = new RemoteValues();
+  private final RemoteValues remote = new RemoteValues(new MemoryStore(), Spaces.ofEpoch(1));
 
   /** Otherwise the next visit would find that its reads hold, and keep the doubt. */
   @Test

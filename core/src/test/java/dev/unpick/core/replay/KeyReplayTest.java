@@ -18,6 +18,7 @@ import dev.unpick.model.history.Write;
 import dev.unpick.model.store.MemoryStore;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
+import dev.unpick.model.store.Spaces;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -88,7 +89,7 @@ final class KeyReplayTest {
         parts.code(),
         parts.history(),
         null,
-        new RemoteValues(),
+        new RemoteValues(new MemoryStore(), Spaces.ofEpoch(1)),
         null,
         null,
         new BitSet(),

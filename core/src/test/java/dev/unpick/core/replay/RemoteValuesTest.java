@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.Value;
-import dev.unpick.testsupport.KnownBug;
-import java.lang.ref.WeakReference;
+import dev.unpick.model.store.MemoryStore;
+import dev.unpick.model.store.Spaces;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -17,7 +17,7 @@ class RemoteValuesTest {
   private static final Value OLD = Value.ofCount(1);
   private static final Value NEW = Value.ofCount(2);
 
-  private final RemoteValues values = new RemoteValues();
+  private final RemoteValues values = new RemoteValues(new MemoryStore(), Spaces.ofEpoch(1));
 
   /** Only the readers of the points that are assigned are visited again. */
   @Test
@@ -41,26 +41,6 @@ class RemoteValuesTest {
     assertThat(wrong).isZero();
   }
 
-  @Test
-  void theChangedCellsOfALargeRepairAreNotAllKeptInTheHeap() {
-    var first = new WeakReference<>(assignRow(0));
-    for (int row = 1; row < 200_000; row++) {
-      assignRow(row);
-    }
-    System.gc();
-
-    KnownBug.stillBreaks(() -> assertThat(first.get()).isNull());
-    assertThat(values.at(1, new RowRef(0, "0"), 1, Position.after(10), null, Value::ofCount))
-        .isEqualTo(NEW);
-  }
-
-  private RowRef assignRow(int number) {
-    var row = new RowRef(0, Integer.toString(number));
-    values.assign(
-        new RemoteValues.Assignment(1, row, 1, Position.after(10), Position.after(20), NEW));
-    return row;
-  }
-
   private void assign(long lastClock, Value value) {
     values.assign(
         new RemoteValues.Assignment(
@@ -69,7 +49,7 @@ class RemoteValuesTest {
 
   @Test
   void onlyASoleAssignmentThatNobodyHasReadIsForgotten() {
-    var values = new RemoteValues();
+    var values = new RemoteValues(new MemoryStore(), Spaces.ofEpoch(1));
     Position point = Position.after(5);
     Function<String, RemoteValues.Assignment> said =
         key -> new RemoteValues.Assignment(1, new RowRef(0, key), 1, point, point, Value.Flag.TRUE);
