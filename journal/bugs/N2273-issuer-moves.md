@@ -4,8 +4,10 @@
 
 **Cause.** An account is its issuer and subject, so her name seemed to be another's.
 
-**Fix.** The same subject with the same name is the same account.
+**First fix.** The same subject with the same name was the same account. That let a renamed person return, and made one person of two who had one subject and name at two providers.
 
-**Test.** `WhoIsWhoTest.anAccountKeepsItsNameWhenItsProviderMoves`.
+**Fix.** A known subject at another issuer is the same account if the same key has vouched for it. Without that proof it is refused, until `oidc.sameAs` or `oidc.differsFrom` lists the earlier issuer.
 
-**Limit.** With another issuer and another name too, it is a new account: two providers may use one subject for different people. `WhoIsWhoTest.aRenamedAccountKeepsItsNameWhenItsProviderMoves` is expected to fail.
+**Test.** In `WhoIsWhoTest`: `anAccountKeepsItsNameWhenItsProviderMoves`, `aRenamedAccountKeepsItsNameWhenItsProviderMoves` and `oneSubjectUnderAnotherIssuerAndKeyIsRefusedUntilTheFileSaysWhoItIs`. The last two failed before this fix.
+
+**Limit.** Where everybody is named by `sub`, no account is recorded, so that a sign-on needs no coordinator. A subject is then one principal at any issuer. That frees nobody from a revocation, and gives nobody two approvals.

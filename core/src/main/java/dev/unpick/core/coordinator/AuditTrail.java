@@ -50,7 +50,7 @@ final class AuditTrail {
         switch (command) {
           case AuditCommand.Note note -> List.of(add(note, now));
           case AuditCommand.NoteVerification note -> List.of(addVerification(note, now));
-          case AuditCommand.NameAccount naming -> List.of(name(naming, now));
+          case AuditCommand.NameAccount naming -> List.of(new AccountNames(this, numbersByOrder).name(naming, now));
           case AuditCommand.ListVerifications(long repair) ->
               verificationsOf(repair).map(this::entry).toList();
           case AuditCommand.ListEntries(long before, int limit) ->
@@ -62,30 +62,7 @@ final class AuditTrail {
   }
 
   AuditEntry add(AuditCommand.Note note, long now) {
-    return add(note, Hashes.of(0, Json.write(note)), now);
-  }
-
-  private AuditEntry name(AuditCommand.NameAccount naming, long now) {
-    String name = naming.name();
-    for (int holder = 2; isAnothers(name, naming.account()); holder++) {
-      name = naming.name() + "/" + holder;
-    }
-    var author = new Control.Author(name, "It is new here", naming.account());
-    var note = new AuditCommand.Note(author, "account", naming.account());
-    AuditEntry entry = add(note, Hashes.of(1, naming.account()), now);
-    numbersByOrder.put(Hashes.of(2, entry.principal()), entry.number());
-    return entry;
-  }
-
-  /** With the same subject and name, it is the same account at a provider that has moved. */
-  private boolean isAnothers(String name, String account) {
-    Long number = numbersByOrder.get(Hashes.of(2, name));
-    return number != null
-        && !entry(number).detail().split(" ", 2)[0].equals(account.split(" ", 2)[0]);
-  }
-
-  private AuditEntry add(AuditCommand.Note note, long order, long now) {
-
+    long order = Hashes.of(0, Json.write(note));
     Control.Author author = note.author();
     Long earlier = author.idempotencyKey().isEmpty() ? null : numbersByOrder.get(order);
     if (earlier != null) {

@@ -1,5 +1,7 @@
 package dev.unpick.model.api;
 
+import java.util.List;
+
 /** A command for the coordinator's list of {@link AuditEntry}s. */
 public sealed interface AuditCommand extends Command {
   /** Adds an entry, unless the author's key has added the same one. Answered with that entry. */
@@ -9,8 +11,14 @@ public sealed interface AuditCommand extends Command {
   record NoteVerification(Control.Author author, long repair, String detail)
       implements AuditCommand {}
 
-  /** Names a provider's account, unless it has a name. Answered with the entry that named it. */
-  record NameAccount(String account, String name) implements AuditCommand {}
+  /**
+   * Names a provider's account, unless it has a name. Answered with the entry that named it.
+   *
+   * @param signer the thumbprint of the key that vouches for the subject
+   * @param sameAs earlier issuers that had the same accounts
+   * @param differsFrom those that had others
+   */
+  record NameAccount(String subject, String issuer, String signer, List<String> sameAs, List<String> differsFrom, String name) implements AuditCommand {}
 
   /** A repair's latest, newest first. */
   record ListVerifications(long repair) implements AuditCommand {}

@@ -67,8 +67,7 @@ final class AuditRoutes {
   }
 
   /** The name under which an account first signed on, which is this one if it never has. */
-  String nameOf(String account, String name) {
-    var naming = new AuditCommand.NameAccount(account, name);
+  String nameOf(AuditCommand.NameAccount naming) {
     Reply reply = groups.execute(Catalog.COORDINATOR, List.of(naming)).join().getFirst();
     return entriesOrThrow(reply).getFirst().principal();
   }

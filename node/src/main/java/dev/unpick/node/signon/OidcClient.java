@@ -37,6 +37,7 @@ import com.nimbusds.openid.connect.sdk.token.OIDCTokens;
 import dev.unpick.client.RefusedException;
 import dev.unpick.client.wire.SignOn;
 import dev.unpick.model.Json;
+import dev.unpick.model.api.AuditCommand;
 import dev.unpick.model.api.Problem;
 import dev.unpick.node.auth.ExternalTokens;
 import dev.unpick.node.auth.Identity;
@@ -56,13 +57,15 @@ public final class OidcClient implements AutoCloseable {
   /** What the provider says of a sign-on. */
   public sealed interface Progress {}
 
-  public record SignedOn(Identity claimed, String subject) implements Progress {}
+  public record SignedOn(Identity claimed, String subject, String signer) implements Progress {}
 
   public record Pending(boolean slowDown) implements Progress {}
 
   private final OidcProvider provider;
   private final OidcTokens tokens;
   private final String issuer;
+  private final List<String> sameAs;
+  private final List<String> differsFrom;
   private final ClientID id;
   private final boolean namesPeopleByOtherClaims;
   private final Scope scope;
@@ -75,6 +78,8 @@ public final class OidcClient implements AutoCloseable {
 
   private OidcClient(OidcConfig config, Map<String, String> environment) {
     issuer = config.issuer();
+    sameAs = requireNonNullElse(config.sameAs(), List.of());
+    differsFrom = requireNonNullElse(config.differsFrom(), List.of());
     provider = new OidcProvider(issuer);
     tokens = new OidcTokens(config, provider);
     if (config.clientId().isBlank()) {
@@ -101,6 +106,10 @@ public final class OidcClient implements AutoCloseable {
   /** Whether an account may be known by another name than its subject. */
   public boolean namesPeopleByOtherClaims() {
     return namesPeopleByOtherClaims;
+  }
+
+  public AuditCommand.NameAccount naming(SignedOn person) {
+    return new AuditCommand.NameAccount(person.subject, issuer, person.signer, sameAs, differsFrom, person.claimed.principal());
   }
 
   public String issuer() {

@@ -135,7 +135,7 @@ final class OidcTokens implements ExternalTokens {
       }
     }
     return new OidcClient.SignedOn(
-        mapping.identify(claims, opened.expires()), Identity.nameFor(subject));
+        mapping.identify(claims, opened.expires()), Identity.nameFor(subject), opened.signer);
   }
 
   private Opened open(String token) {

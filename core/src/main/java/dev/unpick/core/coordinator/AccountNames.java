@@ -1,0 +1,80 @@
+package dev.unpick.core.coordinator;
+
+import dev.unpick.core.state.StateTable;
+import dev.unpick.model.Hashes;
+import dev.unpick.model.api.AuditCommand;
+import dev.unpick.model.api.AuditCommand.NameAccount;
+import dev.unpick.model.api.AuditEntry;
+import dev.unpick.model.api.Control;
+import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.Refusal;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives each account one name, and each name one account. A subject at two issuers is one account
+ * if one key has vouched for both. Otherwise the cluster file must say whether it is.
+ *
+ * @param numbers those of the trail's entries, by hashes that are seeded with these constants
+ */
+record AccountNames(AuditTrail trail, StateTable<Long, Long> numbers) {
+  private static final int ACCOUNT = 1;
+  private static final int NAME = 2;
+  private static final int VOUCHED = 3;
+
+  /** Of a subject's first account. The numbers after it are for its others. */
+  private static final int SUBJECT = 4;
+
+  AuditEntry name(NameAccount naming, long now) {
+    String vouched = naming.subject() + " by " + naming.signer();
+    AuditEntry entry =
+        Stream.concat(Stream.of(naming.issuer()), naming.sameAs().stream())
+            .map(issuer -> find(ACCOUNT, accountAt(issuer, naming)))
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElseGet(() -> find(VOUCHED, vouched) instanceof AuditEntry moved && !isAnothers(moved, naming) ? moved : add(naming, now));
+    put(ACCOUNT, accountAt(naming.issuer(), naming), entry);
+    put(VOUCHED, vouched, entry);
+    return entry;
+  }
+
+  private AuditEntry add(NameAccount naming, long now) {
+    int place = SUBJECT;
+    for (AuditEntry twin; (twin = find(place, naming.subject())) != null; place++) {
+      if (!isAnothers(twin, naming)) {
+        throw new Refusal(
+            Problem.FORBIDDEN,
+            "This cluster knows %s, and cannot tell whether that is you. List that issuer under oidc.sameAs or oidc.differsFrom in the cluster file"
+                .formatted(twin.detail()));
+      }
+    }
+    String name = naming.name();
+    for (int holder = 2; find(NAME, name) != null; holder++) {
+      name = naming.name() + "/" + holder;
+    }
+    String account = accountAt(naming.issuer(), naming);
+    var author = new Control.Author(name, "It is new here", account);
+    AuditEntry entry = trail.add(new AuditCommand.Note(author, "account", account), now);
+    put(NAME, name, entry);
+    put(place, naming.subject(), entry);
+    return entry;
+  }
+
+  private static boolean isAnothers(AuditEntry entry, NameAccount naming) {
+    return naming.differsFrom().stream().anyMatch(issuer -> entry.detail().equals(accountAt(issuer, naming)));
+  }
+
+  private static String accountAt(String issuer, NameAccount naming) {
+    return naming.subject() + " at " + issuer;
+  }
+
+  private @Nullable AuditEntry find(int kind, String text) {
+    Long number = numbers.get(Hashes.of(kind, text));
+    return number == null ? null : trail.entry(number);
+  }
+
+  private void put(int kind, String text, AuditEntry entry) {
+    numbers.put(Hashes.of(kind, text), entry.number());
+  }
+}
