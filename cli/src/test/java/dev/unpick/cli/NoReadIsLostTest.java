@@ -88,11 +88,16 @@ class NoReadIsLostTest {
                   .readOnly())
           .handler(Handler.of(Worker.endpoint("buy"), 1, (context, of) -> reject(context, of, 0)))
           .handler(Handler.answering(Worker.endpoint("sell"), 1, NoReadIsLostTest::price))
-          .handler(Handler.of(Worker.endpoint("buyIfCheap"), 1, (context, of) -> reject(context, of, 1)))
-          .handler(Handler.answering(Worker.endpoint("sellAndAnswerNull"), 1, (context, of) -> {
-            context.row(ITEMS, of.item()).set(NOTE, "sold");
-            return price(context, of) > 1 ? null : "cheap";
-          }))
+          .handler(
+              Handler.of(Worker.endpoint("buyIfCheap"), 1, (context, of) -> reject(context, of, 1)))
+          .handler(
+              Handler.answering(
+                  Worker.endpoint("sellAndAnswerNull"),
+                  1,
+                  (context, of) -> {
+                    context.row(ITEMS, of.item()).set(NOTE, "sold");
+                    return price(context, of) > 1 ? null : "cheap";
+                  }))
           .build();
 
   private static Cluster cluster;

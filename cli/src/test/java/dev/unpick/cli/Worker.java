@@ -58,9 +58,7 @@ interface Worker extends AutoCloseable {
 
     private String write(Request.Write write) {
       try {
-        return await(session.write(write))
-            .action()
-            .toString();
+        return await(session.write(write)).action().toString();
       } catch (RefusedException e) {
         return ProblemDetails.slug(e.problem());
       }
@@ -126,7 +124,18 @@ interface Worker extends AutoCloseable {
 
     @Override
     public String insert(String item) throws Exception {
-      return outcome(tool("shop-edit", Map.of("op", "insert", "table", "items", "key", item, "idempotencyKey", UUID.randomUUID())));
+      return outcome(
+          tool(
+              "shop-edit",
+              Map.of(
+                  "op",
+                  "insert",
+                  "table",
+                  "items",
+                  "key",
+                  item,
+                  "idempotencyKey",
+                  UUID.randomUUID())));
     }
 
     private static String outcome(JsonNode result) {

@@ -23,9 +23,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a session cites: the latest read of each row, and its earlier reads and its answers, which are bundled
- * when a write has no room for them, or before they expire. One goes only once a refusal has named
- * it, and it has been made again.
+ * What a session cites: the latest read of each row, and its earlier reads and its answers, which
+ * are bundled when a write has no room for them, or before they expire. One goes only once a
+ * refusal has named it, and it has been made again.
  */
 final class Citations {
   /** The cluster's clock judges a receipt's age, and may be ahead of this one. */
@@ -74,7 +74,9 @@ final class Citations {
   void madeAgain(Object source) {
     // Only now, so that a write which is merely repeated is refused again.
     refused.values().forEach(stale -> stale.unread.remove(source));
-    refused.entrySet().removeIf(it -> it.getValue().unread.isEmpty() && replace(it.getKey(), it.getValue()));
+    refused
+        .entrySet()
+        .removeIf(it -> it.getValue().unread.isEmpty() && replace(it.getKey(), it.getValue()));
     while (earlierChars > MAX_KEPT_CHARS) {
       hasOverflowed = true;
       drop(earlier.getFirst());
@@ -104,7 +106,9 @@ final class Citations {
         .forEach(read -> mark(read, stale.get(read.text())));
   }
 
-  /** It was refused as stale, so it is a write, and other reads may keep it from being made again. */
+  /**
+   * It was refused as stale, so it is a write, and other reads may keep it from being made again.
+   */
   void cannotRepeat(Object source) {
     refused.values().forEach(stale -> stale.unread.remove(source));
   }
@@ -135,7 +139,8 @@ final class Citations {
   /** A write that asks again for an answer which a refusal has named does not rest on that. */
   List<Cited> forRequest(int others, Object source) {
     List<Cited> aside = replacedBy(source);
-    List<Cited> renewed = aside.stream().flatMap(it -> requireNonNull(refused.get(it)).renew(it)).toList();
+    List<Cited> renewed =
+        aside.stream().flatMap(it -> requireNonNull(refused.get(it)).renew(it)).toList();
     aside.forEach(this::drop);
     try {
       return Stream.concat(renewed.stream(), forWrite(others + renewed.size()).stream()).toList();
@@ -150,7 +155,8 @@ final class Citations {
       return List.of();
     }
     return earlier.stream()
-        .filter(read -> refused.get(read) instanceof Stale it && Set.of(source).containsAll(it.unread))
+        .filter(
+            read -> refused.get(read) instanceof Stale it && Set.of(source).containsAll(it.unread))
         .toList();
   }
 

@@ -64,9 +64,8 @@ final class HeapWatch implements Runnable {
 
   private void countIfRoomy(Notification news) {
     var collection =
-        GarbageCollectionNotificationInfo.from((CompositeData) news.getUserData())
-.getGcInfo();
- var after = collection.getMemoryUsageAfterGc();
+        GarbageCollectionNotificationInfo.from((CompositeData) news.getUserData()).getGcInfo();
+    var after = collection.getMemoryUsageAfterGc();
     for (MemoryPoolMXBean pool : oldGenerations) {
       MemoryUsage usage = after.get(pool.getName());
       if (usage == null || usage.getUsed() >= pool.getCollectionUsageThreshold()) {
@@ -98,7 +97,10 @@ final class HeapWatch implements Runnable {
     boolean recovered = fullCollections - fullTwoLooksAgo <= 1 && !isCrowded();
     fullTwoLooksAgo = fullAtLastLook;
     fullAtLastLook = fullCollections;
-    if (((cleared || wasCleared) && (crowded || wasCrowded) && !recovered && !roomy.awaitAll(fullCollections, LOOK_NANOS))
+    if (((cleared || wasCleared)
+            && (crowded || wasCrowded)
+            && !recovered
+            && !roomy.awaitAll(fullCollections, LOOK_NANOS))
         || thrashes) {
       throw full;
     }

@@ -9,9 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The state behind a log. Calls come one at a time, in log order. Blocking slows the replica. */
 public interface LogListener {
-  /**
-   * An entry of about this size is about to be loaded for the next call.
-   */
+  /** An entry of about this size is about to be loaded for the next call. */
   default void expect(int bytes) {}
 
   void committed(long index, ByteBuffer entry);

@@ -62,7 +62,8 @@ public record Handler<I extends Record>(
     return new Handler<>(
         endpoint,
         version,
-        body, answers,
+        body,
+        answers,
         true,
         isInternal,
         isReadOnly,
@@ -76,7 +77,8 @@ public record Handler<I extends Record>(
     return new Handler<>(
         endpoint,
         version,
-        body, answers,
+        body,
+        answers,
         isFact,
         true,
         isReadOnly,
@@ -91,7 +93,16 @@ public record Handler<I extends Record>(
    */
   public Handler<I> ignoringReceipts() {
     return new Handler<>(
-        endpoint, version, body, answers, isFact, isInternal, isReadOnly, true, description, declaration);
+        endpoint,
+        version,
+        body,
+        answers,
+        isFact,
+        isInternal,
+        isReadOnly,
+        true,
+        description,
+        declaration);
   }
 
   /** Says what it does, for people and for agents that get it as a tool. */
@@ -99,7 +110,8 @@ public record Handler<I extends Record>(
     return new Handler<>(
         endpoint,
         version,
-        body, answers,
+        body,
+        answers,
         isFact,
         isInternal,
         isReadOnly,
@@ -114,7 +126,16 @@ public record Handler<I extends Record>(
    */
   public Handler<I> readOnly() {
     return new Handler<>(
-            endpoint, version, body, answers, isFact, isInternal, true, true, description, declaration)
+            endpoint,
+            version,
+            body,
+            answers,
+            isFact,
+            isInternal,
+            true,
+            true,
+            description,
+            declaration)
         .declaring(Declaration.NOTHING);
   }
 
@@ -147,7 +168,16 @@ public record Handler<I extends Record>(
   public Handler<I> declaring(Declaration more) {
     Declaration all = declaration == null ? more : declaration.plus(more);
     return new Handler<>(
-        endpoint, version, body, answers, isFact, isInternal, isReadOnly, ignoresReceipts, description, all);
+        endpoint,
+        version,
+        body,
+        answers,
+        isFact,
+        isInternal,
+        isReadOnly,
+        ignoresReceipts,
+        description,
+        all);
   }
 
   /** The same handler around other code. */
@@ -155,7 +185,8 @@ public record Handler<I extends Record>(
     return new Handler<>(
         endpoint,
         version,
-        other, answers,
+        other,
+        answers,
         isFact,
         isInternal,
         isReadOnly,

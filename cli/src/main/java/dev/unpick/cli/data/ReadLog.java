@@ -61,7 +61,8 @@ final class ReadLog {
     }
 
     boolean isReplacedBy(String ofSource) {
-      return name().startsWith(ofSource) && (isRefused() || isExpired() || file.toFile().length() == 0);
+      return name().startsWith(ofSource)
+          && (isRefused() || isExpired() || file.toFile().length() == 0);
     }
 
     boolean isExpired() {
@@ -93,8 +94,8 @@ final class ReadLog {
     }
     madeAgain(source);
     if (source instanceof Request.Get get) {
- madeAgain(get.row());
-}
+      madeAgain(get.row());
+    }
   }
 
   private void madeAgain(Object source) throws IOException {
@@ -151,7 +152,8 @@ final class ReadLog {
 
   /**
    * Receipts for all the reads, oldest first. Until they fit in a request, the older ones are
-   * replaced by what the bundler gives for them. A write does not rest on its own stale answers, which it asks for again.
+   * replaced by what the bundler gives for them. A write does not rest on its own stale answers,
+   * which it asks for again.
    */
   List<String> recall(Object write, int most, Bundler bundler) throws IOException {
     String ofWrite = prefix + StateFolder.name(write);

@@ -79,7 +79,8 @@ abstract class WritingCommand extends SessionCommand {
     List<String> recalled;
     try {
       recalled =
-          reads.recall(request.content(),
+          reads.recall(
+              request.content(),
               Limits.RECEIPTS - receipts.size(),
               some -> bundle(connection, request.service(), some, reads));
     } catch (RefusedException obstacle) {

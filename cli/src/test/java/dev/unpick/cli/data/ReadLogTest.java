@@ -59,7 +59,8 @@ class ReadLogTest {
   void readsStayCitedWhenAnotherKeySignsTheToken() throws IOException {
     log("old key", "ann").remember("tea", "receipt");
 
-    assertThat(log("new key", "ann").recall("write", 9, ReadLogTest::bundle)).containsExactly("receipt");
+    assertThat(log("new key", "ann").recall("write", 9, ReadLogTest::bundle))
+        .containsExactly("receipt");
   }
 
   @Test
@@ -82,9 +83,11 @@ class ReadLogTest {
     log.remember("tea", "stale");
     log.refused(List.of("stale"));
     log.remember("jam", "other");
-    assertThat(log.recall("write", 9, ReadLogTest::bundle)).containsExactlyInAnyOrder("stale", "other");
+    assertThat(log.recall("write", 9, ReadLogTest::bundle))
+        .containsExactlyInAnyOrder("stale", "other");
     log.remember("tea", "fresh");
-    assertThat(log.recall("write", 9, ReadLogTest::bundle)).containsExactlyInAnyOrder("fresh", "other");
+    assertThat(log.recall("write", 9, ReadLogTest::bundle))
+        .containsExactlyInAnyOrder("fresh", "other");
 
     log.accepted("write");
     log.remember("jam", "later");
@@ -112,13 +115,15 @@ class ReadLogTest {
     reader = monday;
     log("one", "ann").remember("tea", "of monday");
     reader = reader(processes, 0, 2000);
-    assertThat(log("one", "ann").recall("write", 9, ReadLogTest::bundle)).containsExactly("of monday");
+    assertThat(log("one", "ann").recall("write", 9, ReadLogTest::bundle))
+        .containsExactly("of monday");
 
     passHours(24);
     assertThat(log("one", "ann").recall("write", 9, ReadLogTest::bundle)).isEmpty();
     for (Reader other : List.of(monday, reader(processes, 34816, 2000), Reader.of(secrets))) {
       reader = other;
-      assertThat(log("one", "ann").recall("write", 9, ReadLogTest::bundle)).containsExactly("of monday");
+      assertThat(log("one", "ann").recall("write", 9, ReadLogTest::bundle))
+          .containsExactly("of monday");
     }
   }
 

@@ -33,7 +33,11 @@ record AccountNames(AuditTrail trail, StateTable<Long, Long> numbers) {
             .map(issuer -> find(ACCOUNT, accountAt(issuer, naming)))
             .filter(Objects::nonNull)
             .findFirst()
-            .orElseGet(() -> find(VOUCHED, vouched) instanceof AuditEntry moved && !isAnothers(moved, naming) ? moved : add(naming, now));
+            .orElseGet(
+                () ->
+                    find(VOUCHED, vouched) instanceof AuditEntry moved && !isAnothers(moved, naming)
+                        ? moved
+                        : add(naming, now));
     put(ACCOUNT, accountAt(naming.issuer(), naming), entry);
     put(VOUCHED, vouched, entry);
     return entry;
@@ -62,7 +66,8 @@ record AccountNames(AuditTrail trail, StateTable<Long, Long> numbers) {
   }
 
   private static boolean isAnothers(AuditEntry entry, NameAccount naming) {
-    return naming.differsFrom().stream().anyMatch(issuer -> entry.detail().equals(accountAt(issuer, naming)));
+    return naming.differsFrom().stream()
+        .anyMatch(issuer -> entry.detail().equals(accountAt(issuer, naming)));
   }
 
   private static String accountAt(String issuer, NameAccount naming) {

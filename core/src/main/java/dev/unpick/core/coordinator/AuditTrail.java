@@ -50,7 +50,8 @@ final class AuditTrail {
         switch (command) {
           case AuditCommand.Note note -> List.of(add(note, now));
           case AuditCommand.NoteVerification note -> List.of(addVerification(note, now));
-          case AuditCommand.NameAccount naming -> List.of(new AccountNames(this, numbersByOrder).name(naming, now));
+          case AuditCommand.NameAccount naming ->
+              List.of(new AccountNames(this, numbersByOrder).name(naming, now));
           case AuditCommand.ListVerifications(long repair) ->
               verificationsOf(repair).map(this::entry).toList();
           case AuditCommand.ListEntries(long before, int limit) ->

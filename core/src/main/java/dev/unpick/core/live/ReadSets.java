@@ -44,7 +44,8 @@ public final class ReadSets {
               out.bytes(read.receipt().toBytes())
                   .number(read.micros())
                   .count(read.level())
-                  .fixed(read.source()).flag(read.ofWrite()),
+                  .fixed(read.source())
+                  .flag(read.ofWrite()),
           in -> {
             var read = new Read(Receipt.fromBytes(in.bytes()), in.number(), in.count());
             return in.hasMore()

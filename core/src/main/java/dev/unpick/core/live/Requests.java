@@ -142,7 +142,8 @@ public final class Requests {
     if (reply == null) {
       reply =
           switch (run(request, now)) {
-            case Runner.Committed(Action action) -> answer(action, request.arrival, request.task, false);
+            case Runner.Committed(Action action) ->
+                answer(action, request.arrival, request.task, false);
             case Runner.Refused refused -> Reply.refuse(refused.problem(), refused.detail());
             case Runner.Fetching _ -> null;
           };
@@ -197,23 +198,26 @@ public final class Requests {
   }
 
   /** A repeated answer may have been overtaken by a repair, so its receipt is always checked. */
-  private Reply answer(Action action, Intake.Arrival arrival, Runner.@Nullable Task task, boolean repeated) {
+  private Reply answer(
+      Action action, Intake.Arrival arrival, Runner.@Nullable Task task, boolean repeated) {
     Run run = action.run();
     growth.add(repeated ? run.answer().length() : 0);
     var id = new ActionId(parts.id(), action.position());
-    boolean answers = task != null && task.program() instanceof Program.Handled<?> it && it.handler().answers();
+    boolean answers =
+        task != null && task.program() instanceof Program.Handled<?> it && it.handler().answers();
     if (run.isDone() && run.answer().isEmpty() && !arrival.isQuery() && !answers) {
       return new Reply.Done(id, "", null);
     }
-    var receipt = new Receipt(
-                parts.id(),
-                RowRef.answerOf(action.position()),
-                action.position().clock(),
-                Cells.bit(1),
-                run.answerCells(),
-                repairs.standing().lastDone(),
-                repeated,
-                parts.coverage().leaderOf(parts.id()));
+    var receipt =
+        new Receipt(
+            parts.id(),
+            RowRef.answerOf(action.position()),
+            action.position().clock(),
+            Cells.bit(1),
+            run.answerCells(),
+            repairs.standing().lastDone(),
+            repeated,
+            parts.coverage().leaderOf(parts.id()));
     if (!run.isDone()) {
       return new Reply.Refused(
               run.status() == Run.Status.REJECTED ? Problem.REJECTED : Problem.HANDLER_FAILED,

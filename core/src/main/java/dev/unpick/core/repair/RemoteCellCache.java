@@ -39,7 +39,8 @@ final class RemoteCellCache {
     this.contexts = contexts;
     this.memoryBudget = memoryBudget;
     // Whoever needs a value for which this leader has no room asks for it again.
-    log = new RemoteLog(remote, staging, space, said -> admit(said.value()) ? said : said.unknown());
+    log =
+        new RemoteLog(remote, staging, space, said -> admit(said.value()) ? said : said.unknown());
   }
 
   RemoteValues remote() {

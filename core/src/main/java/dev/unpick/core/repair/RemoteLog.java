@@ -32,7 +32,8 @@ final class RemoteLog {
   private final Staging staging;
   private final PendingLog<Assignment> log;
   private final Register<Long> anySaved;
-  private final SequencedMap<Key, List<PendingLog.Entry<Assignment>>> logged = new LinkedHashMap<>();
+  private final SequencedMap<Key, List<PendingLog.Entry<Assignment>>> logged =
+      new LinkedHashMap<>();
   private final Set<Key> busy = new HashSet<>();
 
   /** By the batch that saves each, oldest first. */

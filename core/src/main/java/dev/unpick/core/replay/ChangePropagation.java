@@ -228,7 +228,8 @@ final class ChangePropagation {
     Action action = stored.action();
     if (action.origin() instanceof Origin.Request) {
       Cells answer = answerOf(stored, draft);
-      if ((rebased && (stored.mayHaveAnotherAnswer() || !answer.equals(stored.answerCells()))) || !answer.equals(answerOf(stored, was))) {
+      if ((rebased && (stored.mayHaveAnotherAnswer() || !answer.equals(stored.answerCells())))
+          || !answer.equals(answerOf(stored, was))) {
         findings.add(new Finding.Answered(action.position(), answer.get(1)));
       }
     }

@@ -294,7 +294,8 @@ final class DraftSource implements Source {
               Value recorded = read.values().get(cell);
               return Objects.requireNonNullElse(
                   setting
-                      .remote().steady(view.bench.store)
+                      .remote()
+                      .steady(view.bench.store)
                       .at(
                           read.partition(),
                           read.row(),

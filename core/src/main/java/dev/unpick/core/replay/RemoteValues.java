@@ -119,7 +119,11 @@ public final class RemoteValues {
     byte[] encode() {
       var out = new Encoder();
       byPoint.forEach(
-          (point, said) -> out.position(point).flag(said.changed).optional(said.value, Encoder::value).signed(said.address));
+          (point, said) ->
+              out.position(point)
+                  .flag(said.changed)
+                  .optional(said.value, Encoder::value)
+                  .signed(said.address));
       return out.toBytes();
     }
 
@@ -128,7 +132,8 @@ public final class RemoteValues {
       var cell = new Steps();
       cell.read = true;
       for (var in = new Decoder(bytes); in.hasMore(); ) {
-        cell.byPoint.put(in.position(), new Said(in.flag(), in.optional(Decoder::value), in.signed()));
+        cell.byPoint.put(
+            in.position(), new Said(in.flag(), in.optional(Decoder::value), in.signed()));
       }
       return cell;
     }
@@ -239,7 +244,8 @@ public final class RemoteValues {
       return;
     }
     Steps cell =
-        steps.computeIfAbsent(next.key(), key -> Objects.requireNonNullElseGet(stored(key, store), Steps::new));
+        steps.computeIfAbsent(
+            next.key(), key -> Objects.requireNonNullElseGet(stored(key, store), Steps::new));
     Position end = next.last.successor();
     // It must be one step to a worker, or a read point beyond the end could get the new value.
     synchronized (cell) {
@@ -300,10 +306,12 @@ public final class RemoteValues {
 
   private static byte[] storeKey(Key key) {
     return Staging.tagged(
-        Tables.Epoch.REMOTE_STEPS, new Encoder().number(key.partition).row(key.row).number(key.cell).toBytes());
+        Tables.Epoch.REMOTE_STEPS,
+        new Encoder().number(key.partition).row(key.row).number(key.cell).toBytes());
   }
 
-  private Map.@Nullable Entry<Position, Said> floor(Key key, Position point, boolean reads, StoreReader reader) {
+  private Map.@Nullable Entry<Position, Said> floor(
+      Key key, Position point, boolean reads, StoreReader reader) {
     Steps held = steps.isEmpty() ? null : steps.get(key);
     Steps cell = held == null ? stored(key, reader) : held;
     if (cell == null) {

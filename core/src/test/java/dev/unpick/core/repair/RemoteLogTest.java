@@ -63,7 +63,10 @@ class RemoteLogTest {
         case 0, 1 -> seal(random.nextInt(4));
         case 2, 3, 4 -> commit();
         case 5 -> elect();
-        default -> said.add(log.assign(assignment(random.nextInt(6), from, from + random.nextInt(30), step)).item());
+        default ->
+            said.add(
+                log.assign(assignment(random.nextInt(6), from, from + random.nextInt(30), step))
+                    .item());
       }
       for (int row = 0; row < 6; row++) {
         long clock = said.isEmpty() || random.nextBoolean() ? from : said.getLast().last().clock();
@@ -74,7 +77,11 @@ class RemoteLogTest {
 
   private @Nullable Value lastSaid(int row, Position point) {
     return said.reversed().stream()
-        .filter(it -> it.row().equals(row(row)) && !point.isBefore(it.first()) && !it.last().isBefore(point))
+        .filter(
+            it ->
+                it.row().equals(row(row))
+                    && !point.isBefore(it.first())
+                    && !it.last().isBefore(point))
         .findFirst()
         .map(Assignment::value)
         .orElse(null);
@@ -85,7 +92,8 @@ class RemoteLogTest {
   }
 
   private static Assignment assignment(int row, long first, long last, long value) {
-    return new Assignment(1, row(row), 1, Position.after(first), Position.after(last), Value.ofCount(value));
+    return new Assignment(
+        1, row(row), 1, Position.after(first), Position.after(last), Value.ofCount(value));
   }
 
   private static RowRef row(int number) {

@@ -72,7 +72,7 @@ record DeclarationMix(Dice dice, Set<Feature> features) {
         it.endpoint(),
         it.version(),
         it.body(),
- it.answers(),
+        it.answers(),
         it.isFact(),
         it.isInternal(),
         it.isReadOnly(),

@@ -18,7 +18,14 @@ public sealed interface AuditCommand extends Command {
    * @param sameAs earlier issuers that had the same accounts
    * @param differsFrom those that had others
    */
-  record NameAccount(String subject, String issuer, String signer, List<String> sameAs, List<String> differsFrom, String name) implements AuditCommand {}
+  record NameAccount(
+      String subject,
+      String issuer,
+      String signer,
+      List<String> sameAs,
+      List<String> differsFrom,
+      String name)
+      implements AuditCommand {}
 
   /** A repair's latest, newest first. */
   record ListVerifications(long repair) implements AuditCommand {}

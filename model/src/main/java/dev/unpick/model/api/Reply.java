@@ -48,8 +48,8 @@ public sealed interface Reply
    * A request or an order that was not carried out.
    *
    * @param action set if the refusal was recorded
-   * @param receipt for a refusal that was recorded, or a stale bundle that was checked. It is JSON until the
-   *     node that answers its sender signs it
+   * @param receipt for a refusal that was recorded, or a stale bundle that was checked. It is JSON
+   *     until the node that answers its sender signs it
    * @param stale the receipts that are known to be stale
    */
   record Refused(

@@ -106,7 +106,12 @@ final class Citing {
   private long sourceOf(int group, Command command, Receipt receipt) {
     return switch (command) {
       case Command.Invoke it -> Hashes.of(Hashes.of(group, it.handler()), it.input());
-      case Command.Edit it -> Read.sourceOf(group, new RowRef(catalog.ofPartition(group).tableNumberOrThrow(it.edit().table()), it.edit().key()));
+      case Command.Edit it ->
+          Read.sourceOf(
+              group,
+              new RowRef(
+                  catalog.ofPartition(group).tableNumberOrThrow(it.edit().table()),
+                  it.edit().key()));
       default -> Read.sourceOf(group, receipt.row());
     };
   }
@@ -122,7 +127,8 @@ final class Citing {
       var read = new Read(receipt, now(), 0, sourceOf(group, command, receipt), !isRead(command));
       // After a rollback, a whole row has fewer cells than it had.
       boolean isWhole =
-          command instanceof Command.Get get && (get.fields().isEmpty() || !receipt.values().exists());
+          command instanceof Command.Get get
+              && (get.fields().isEmpty() || !receipt.values().exists());
       if (readSets.add(
           new ReadSetCommand.DropStale(
               task, Set.of(read.source()), isWhole ? Cells.ALL : receipt.mask()),
@@ -267,7 +273,8 @@ final class Citing {
       reads.removeAll(stale);
       Reply again = send(group, write.citing(receipts(reads)));
       if (again instanceof Reply.Done done && done.receipt() == null) {
-        readSets.change(new ReadSetCommand.DropStale(task, Set.of(stale.getFirst().source()), Cells.ALL));
+        readSets.change(
+            new ReadSetCommand.DropStale(task, Set.of(stale.getFirst().source()), Cells.ALL));
       }
       return again;
     }

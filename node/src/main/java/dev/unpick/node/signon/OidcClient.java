@@ -109,7 +109,8 @@ public final class OidcClient implements AutoCloseable {
   }
 
   public AuditCommand.NameAccount naming(SignedOn person) {
-    return new AuditCommand.NameAccount(person.subject, issuer, person.signer, sameAs, differsFrom, person.claimed.principal());
+    return new AuditCommand.NameAccount(
+        person.subject, issuer, person.signer, sameAs, differsFrom, person.claimed.principal());
   }
 
   public String issuer() {

@@ -33,6 +33,7 @@ class ClaimMappingTest {
 
   private static ClaimMapping mapping(String role, String... labelClaims) {
     var group = new OidcConfig.Group("g", role, null, null, List.of(labelClaims));
-    return new ClaimMapping(new OidcConfig("", null, null, "", null, null, null, null, List.of(group)));
+    return new ClaimMapping(
+        new OidcConfig("", null, null, "", null, null, null, null, List.of(group)));
   }
 }

@@ -35,7 +35,8 @@ record Frame(long id, byte[] body) {
 
   /** The same, with no copy of a body that is in several parts. */
   static List<ByteBuffer> around(long id, List<ByteBuffer> body) {
-    ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES).putInt(0, bytesOf(body)).putLong(ID_OFFSET, id);
+    ByteBuffer header =
+        ByteBuffer.allocate(HEADER_BYTES).putInt(0, bytesOf(body)).putLong(ID_OFFSET, id);
     header.putInt(CHECKSUM_OFFSET, checksum(header.array(), body));
     var frame = new ArrayList<>(body);
     frame.addFirst(header);

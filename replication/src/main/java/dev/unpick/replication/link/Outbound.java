@@ -64,7 +64,8 @@ final class Outbound {
     Cork.around(() -> queueRequest(id, frame, reply, deadlineNanos));
   }
 
-  private void queueRequest(long id, List<ByteBuffer> frame, Links.Reply reply, long deadlineNanos) {
+  private void queueRequest(
+      long id, List<ByteBuffer> frame, Links.Reply reply, long deadlineNanos) {
     String refusal;
     synchronized (this) {
       refusal = pending.size() < MAX_PENDING ? refusal() : "too many requests await an answer";

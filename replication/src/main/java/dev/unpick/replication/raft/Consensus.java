@@ -254,7 +254,10 @@ final class Consensus {
     for (byte[] record : append.records()) {
       entries.add(
           Model.entry(
-              append.previous().index() + entries.size() + 1, LogRecord.decode(record), record, record.length));
+              append.previous().index() + entries.size() + 1,
+              LogRecord.decode(record),
+              record,
+              record.length));
     }
     RaftMessage answer =
         ask(

@@ -92,7 +92,11 @@ record StoredReplica(
               && change.members().hasSameAs(members);
       members = record instanceof LogRecord.Change change ? change.members() : members;
       entries.add(
-          Model.entry(++index, repeats ? new LogRecord.TermStart(record.term()) : record, null, found.bytes()));
+          Model.entry(
+              ++index,
+              repeats ? new LogRecord.TermStart(record.term()) : record,
+              null,
+              found.bytes()));
     }
     return entries;
   }

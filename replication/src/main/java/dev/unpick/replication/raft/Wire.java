@@ -77,7 +77,7 @@ final class Wire {
       case Bundle(List<Addressed> messages) -> {
         out.put((byte) 17).putInt(messages.size());
         messages.forEach(each -> write(text(out, each.group), each.message, entries));
-}
+      }
       case Superseded(long lineage) -> out.put((byte) 14).putLong(lineage);
       case Absent(boolean hasRun) -> flag(out.put((byte) 15), hasRun);
       case Append append -> {
@@ -86,7 +86,7 @@ final class Wire {
             .putInt(append.records().size());
         for (byte[] record : append.records()) {
           out.putInt(record.length);
- entries.accept(record);
+          entries.accept(record);
         }
       }
       case Appended(long term, boolean matched, long index) ->

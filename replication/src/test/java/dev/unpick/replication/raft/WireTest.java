@@ -25,7 +25,9 @@ class WireTest {
   void aLargeEntryIsSentWithoutACopy() throws IOException {
     var entry = new byte[16 << 20];
     new SplittableRandom(1).nextBytes(entry);
-    var append = new Message.InLineage(7, new Message.Append(3, new Position(2, 5), 4, false, List.of(entry)));
+    var append =
+        new Message.InLineage(
+            7, new Message.Append(3, new Position(2, 5), 4, false, List.of(entry)));
     var address = new Address("127.0.0.1", Ports.reserve());
     var config = new LinkConfig("a", address, Map.of("a", address), "secret", null);
     var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
