@@ -3,7 +3,9 @@ package dev.unpick.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.unpick.client.wire.Webhooks;
 import dev.unpick.model.Json;
+import dev.unpick.model.webhook.EventType;
 import dev.unpick.node.auth.Identity;
 import dev.unpick.node.auth.KeyRing;
 import dev.unpick.node.auth.Role;
@@ -106,6 +108,8 @@ class LimitsTest {
         new Limit(
             "a number's digits", 100, 413, size -> upsert("n", "'weight':" + "9".repeat(size))),
         new Limit("a decimal's places", 100, 413, size -> upsert("d", "'weight':1e-" + size)),
+        new Limit("a value", 262_144, 500, size -> work("v", "text", size, 1)),
+        new Limit("an exponent's digits", 9, 413, size -> upsert("e", "'weight':0e" + "1".repeat(size))),
         new Limit("a counter", 0, 422, size -> upsert("c", "'count':100000000000000000" + size)),
         new Limit("context operations", 100_000, 500, size -> work("o", "operate", 0, size)),
         new Limit("calls", 4096, 500, size -> work("c", "call", 0, size)),
@@ -118,6 +122,7 @@ class LimitsTest {
             "wide texts deleted", 16, 500, size -> work(stocked("d", size), "delete", 0, size)),
         new Limit("wide texts in a row", 21, 500, LimitsTest::wideRow),
         new Limit("a body", 8 << 20, 413, size -> batch(1, size)),
+        new Limit("webhooks", 16, 409, LimitsTest::webhooks),
         new Limit("a batch", 4096, 413, size -> batch(size, 1 << 20)),
         new Limit(
             "KiB of a request line",
@@ -171,6 +176,16 @@ class LimitsTest {
               .required("receipt"));
     }
     return post("upsert", "'table':'box','key':'citing','receipts':" + Json.write(receipts));
+  }
+
+  /** They name the cluster's own node, and an event that does not happen here. */
+  private static HttpResponse<String> webhooks(int count) throws Exception {
+    String url = nodes.cluster().urls().getFirst().toString();
+    var add = new Webhooks.Add("hook" + count, url, List.of(EventType.DECISION_OPENED), "a test");
+    if (count > 1) {
+      succeeds(webhooks(count - 1));
+    }
+    return send(request("webhooks").header("Idempotency-Key", add.name()).POST(HttpRequest.BodyPublishers.ofString(Json.write(add))));
   }
 
   private static HttpResponse<String> wideRow(int fields) throws Exception {

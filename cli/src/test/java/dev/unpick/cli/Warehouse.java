@@ -44,6 +44,7 @@ public final class Warehouse {
         case "call" -> context.call("c" + at, WORK, new Job("callee", "", 0, 0));
         case "lookUp" -> context.lookUp(BOX, "other" + at).exists();
         case "write" -> context.row(BOX, key).upsert().set(TEXTS.getFirst(), narrow);
+        case "text" -> context.row(BOX, key).upsert().set(TEXTS.getFirst(), "x".repeat(at));
         case "wideRows" -> context.row(BOX, key).upsert().set(TEXTS.getFirst(), wide);
         case "wideFields" -> context.row(BOX, job.key).upsert().set(TEXTS.get(at), wide);
         case "wideSwap" -> swap(context.row(BOX, key), wide);

@@ -34,6 +34,9 @@ public enum HeapShare {
   /** Messages that wait for them. */
   WAITING_MESSAGES(16),
 
+  /** Large entries on their way from other nodes to this one's disk. */
+  ARRIVING_ENTRIES(16),
+
   /** The data of the logs' latest entries. */
   LOG_CACHE(16),
 

@@ -9,6 +9,7 @@ import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Refusal;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,11 +34,7 @@ record AccountNames(AuditTrail trail, StateTable<Long, Long> numbers) {
             .map(issuer -> find(ACCOUNT, accountAt(issuer, naming)))
             .filter(Objects::nonNull)
             .findFirst()
-            .orElseGet(
-                () ->
-                    find(VOUCHED, vouched) instanceof AuditEntry moved && !isAnothers(moved, naming)
-                        ? moved
-                        : add(naming, now));
+.or(() -> Optional.ofNullable(find(VOUCHED, vouched)).filter(it -> !isAnothers(it, naming))).orElseGet(() -> add(naming, now));
     put(ACCOUNT, accountAt(naming.issuer(), naming), entry);
     put(VOUCHED, vouched, entry);
     return entry;

@@ -2,7 +2,7 @@ package dev.unpick.core.repair;
 
 import dev.unpick.core.replay.RemoteValues;
 import dev.unpick.core.replay.RemoteValues.Assignment;
-import dev.unpick.core.replay.RemoteValues.Key;
+import dev.unpick.core.replay.RemoteValues.RemoteCell;
 import dev.unpick.core.state.PendingLog;
 import dev.unpick.core.state.QuotaMeter;
 import dev.unpick.core.state.Register;
@@ -32,12 +32,12 @@ final class RemoteLog {
   private final Staging staging;
   private final PendingLog<Assignment> log;
   private final Register<Long> anySaved;
-  private final SequencedMap<Key, List<PendingLog.Entry<Assignment>>> logged =
+  private final SequencedMap<RemoteCell, List<PendingLog.Entry<Assignment>>> logged =
       new LinkedHashMap<>();
-  private final Set<Key> busy = new HashSet<>();
+  private final Set<RemoteCell> busy = new HashSet<>();
 
   /** By the batch that saves each, oldest first. */
-  private final SequencedMap<Key, Long> leaving = new LinkedHashMap<>();
+  private final SequencedMap<RemoteCell, Long> leaving = new LinkedHashMap<>();
 
   private long assignments;
 
@@ -68,7 +68,7 @@ final class RemoteLog {
       return;
     }
     remote.assign(said);
-    Key key = said.key();
+    RemoteCell key = said.key();
     leaving.remove(key);
     if (busy.contains(key)) {
       return;
@@ -84,7 +84,7 @@ final class RemoteLog {
   }
 
   /** Takes a cell's assignments out of the log. */
-  void release(Key key) {
+  void release(RemoteCell key) {
     var entries = logged.remove(key);
     if (entries != null) {
       entries.forEach(log::release);
@@ -102,7 +102,7 @@ final class RemoteLog {
         anySaved.set(1L);
         remote.heedStore();
       }
-      Key oldest = logged.firstEntry().getKey();
+      RemoteCell oldest = logged.firstEntry().getKey();
       int saved = remote.save(oldest, staging);
       bytes += saved;
       release(oldest);

@@ -34,7 +34,7 @@ public final class RemoteValues {
   private static final long IN_MEMORY = -1;
   private static final Said UNCHANGED = new Said(false, null, IN_MEMORY);
 
-  private final Map<Key, Steps> steps = new ConcurrentHashMap<>();
+  private final Map<RemoteCell, Steps> steps = new ConcurrentHashMap<>();
   private final int space;
 
   /** Only for the partition's thread. A job brings its own. */
@@ -75,8 +75,8 @@ public final class RemoteValues {
       return new Assignment(partition, row, cell, first, last, null, other);
     }
 
-    public Key key() {
-      return new Key(partition, row, cell);
+    public RemoteCell key() {
+      return new RemoteCell(partition, row, cell);
     }
 
     public Assignment unknown() {
@@ -146,11 +146,11 @@ public final class RemoteValues {
   }
 
   /** One cell of another partition. */
-  public record Key(int partition, RowRef row, int cell) {
+  public record RemoteCell(int partition, RowRef row, int cell) {
     // Written out: a record's own versions are slow until compiled, and a first repair is cold.
     @Override
     public boolean equals(@Nullable Object other) {
-      return other instanceof Key that
+      return other instanceof RemoteCell that
           && partition == that.partition
           && cell == that.cell
           && row.equals(that.row);
@@ -162,7 +162,7 @@ public final class RemoteValues {
     }
   }
 
-  private record Read(Key key, Position point) {
+  private record Read(RemoteCell key, Position point) {
     @Override
     public boolean equals(@Nullable Object other) {
       return other instanceof Read that && key.equals(that.key) && point.equals(that.point);
@@ -191,7 +191,7 @@ public final class RemoteValues {
         Position point,
         @Nullable Value recorded,
         LongFunction<Value> blocks) {
-      var key = new Key(partition, row, cell);
+      var key = new RemoteCell(partition, row, cell);
       var read = new Read(key, point);
       Said said = seen.get(read);
       if (said == null) {
@@ -219,17 +219,17 @@ public final class RemoteValues {
       Position point,
       @Nullable Value recorded,
       LongFunction<Value> blocks) {
-    return said(new Key(partition, row, cell), point, store).or(recorded, blocks);
+    return said(new RemoteCell(partition, row, cell), point, store).or(recorded, blocks);
   }
 
-  private Said said(Key key, Position point, StoreReader reader) {
+  private Said said(RemoteCell key, Position point, StoreReader reader) {
     var step = floor(key, point, true, reader);
     return step == null ? UNCHANGED : step.getValue();
   }
 
   /** Whether what was said about a read point took effect before the frontier. */
   public boolean isFinal(int partition, RowRef row, int cell, Position point, Position frontier) {
-    var step = floor(new Key(partition, row, cell), point, true, store);
+    var step = floor(new RemoteCell(partition, row, cell), point, true, store);
     return step != null && !frontier.isBefore(step.getKey());
   }
 
@@ -262,7 +262,7 @@ public final class RemoteValues {
    * allows.
    */
   public boolean forgetIfUnread(Assignment only, BooleanSupplier allowed) {
-    Key key = only.key();
+    RemoteCell key = only.key();
     Steps cell = steps.get(key);
     if (cell == null) {
       return false;
@@ -278,7 +278,7 @@ public final class RemoteValues {
   }
 
   /** Adds a cell of the heap to the open batch. Returns its bytes. */
-  public int save(Key key, Staging staging) {
+  public int save(RemoteCell key, Staging staging) {
     Steps cell = Objects.requireNonNull(steps.get(key));
     byte[] bytes;
     synchronized (cell) {
@@ -295,23 +295,23 @@ public final class RemoteValues {
   }
 
   /** The store must have the cell as it is now. */
-  public void evict(Key key) {
+  public void evict(RemoteCell key) {
     steps.remove(key);
   }
 
-  private @Nullable Steps stored(Key key, StoreReader reader) {
+  private @Nullable Steps stored(RemoteCell key, StoreReader reader) {
     byte[] bytes = someAreStored ? reader.get(space, storeKey(key)) : null;
     return bytes == null ? null : Steps.decode(bytes);
   }
 
-  private static byte[] storeKey(Key key) {
+  private static byte[] storeKey(RemoteCell key) {
     return Staging.tagged(
         Tables.Epoch.REMOTE_STEPS,
         new Encoder().number(key.partition).row(key.row).number(key.cell).toBytes());
   }
 
   private Map.@Nullable Entry<Position, Said> floor(
-      Key key, Position point, boolean reads, StoreReader reader) {
+      RemoteCell key, Position point, boolean reads, StoreReader reader) {
     Steps held = steps.isEmpty() ? null : steps.get(key);
     Steps cell = held == null ? stored(key, reader) : held;
     if (cell == null) {

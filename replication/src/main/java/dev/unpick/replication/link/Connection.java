@@ -40,6 +40,8 @@ final class Connection implements Cork.Flushable {
   private int maxBodyBytes = MAX_HANDSHAKE_BYTES;
   private byte @Nullable [] body;
   private int filled;
+  private int unwanted;
+  private Door door = (_, _) -> true;
   private boolean heard;
 
   // These belong to the thread that is writing.
@@ -58,6 +60,11 @@ final class Connection implements Cork.Flushable {
 
   private boolean awaitsRoom;
   private volatile boolean closed;
+
+  interface Door {
+    /** A frame that it turns away is skipped. */
+    boolean admits(long id, int bytes);
+  }
 
   /** Closes the channel if it throws. */
   Connection(
@@ -88,11 +95,15 @@ final class Connection implements Cork.Flushable {
     receiver = step;
   }
 
+  void guard(Door other) {
+ door = other;
+}
+
   synchronized void trust(Consumer<Frame> traffic) {
     receiver =
         frame -> {
           if (frame.id() == Frame.CLOCK) {
-            commitClock.observe(ByteBuffer.wrap(frame.body()).getLong());
+            commitClock.observe(frame.number());
           } else {
             traffic.accept(frame);
           }
@@ -127,7 +138,7 @@ final class Connection implements Cork.Flushable {
       if (time > sentClock) {
         sentClock = time;
         queue(
-            new Frame(Frame.CLOCK, ByteBuffer.allocate(Long.BYTES).putLong(time).array()).encode());
+            Frame.of(Frame.CLOCK, time).encode());
       }
       frame.forEach(this::queue);
       if (awaitsRoom || writing) {
@@ -266,6 +277,9 @@ final class Connection implements Cork.Flushable {
 
   private void receive(ByteBuffer bytes) {
     while (!closed) {
+      int skipped = Math.min(unwanted, bytes.remaining());
+      bytes.position(bytes.position() + skipped);
+      unwanted -= skipped;
       byte[] target = body == null ? header : body;
       int count = Math.min(target.length - filled, bytes.remaining());
       bytes.get(target, filled, count);
@@ -287,6 +301,8 @@ final class Connection implements Cork.Flushable {
     int length = fields.getInt(0);
     if (length < 0 || length > maxBodyBytes) {
       close("a frame of " + length + " bytes is over the limit of " + maxBodyBytes);
+    } else if (!door.admits(fields.getLong(Frame.ID_OFFSET), length)) {
+      unwanted = length;
     } else {
       try {
         body = new byte[length];

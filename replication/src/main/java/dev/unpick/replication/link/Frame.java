@@ -26,6 +26,17 @@ record Frame(long id, byte[] body) {
   /** Its body is the sender's commit clock, which has moved since the last such frame. */
   static final long CLOCK = -3;
 
+  /** Its body is the number of a request that was skipped, for lack of room. */
+  static final long NO_ROOM = -4;
+
+  static Frame of(long id, long number) {
+ return new Frame(id, ByteBuffer.allocate(Long.BYTES).putLong(number).array());
+}
+
+ long number() {
+ return ByteBuffer.wrap(body).getLong();
+}
+
   ByteBuffer encode() {
     ByteBuffer frame = ByteBuffer.allocate(HEADER_BYTES + body.length);
     frame.putInt(0, body.length).putLong(ID_OFFSET, id);

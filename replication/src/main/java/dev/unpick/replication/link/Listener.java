@@ -27,12 +27,14 @@ final class Listener {
 
   private final Handshake handshake;
   private final Sockets sockets;
+  private final LargeArrivals arrivals;
   private final Map<Lane, Links.Service> services = new ConcurrentHashMap<>();
   private final Set<Inbound> strangers = new HashSet<>();
   private final Map<Origin, Inbound> admitted = new HashMap<>();
   private boolean warnedThisSweep;
 
-  Listener(Handshake handshake, Sockets sockets) {
+  Listener(Handshake handshake, Sockets sockets, LargeArrivals arrivals) {
+ this.arrivals = arrivals;
     this.handshake = handshake;
     this.sockets = sockets;
   }
@@ -62,6 +64,7 @@ final class Listener {
             heard.accept(origin.peer());
           }
         });
+    arrivals.sweep();
     warnedThisSweep = false;
     for (Inbound stranger : List.copyOf(strangers)) {
       if (++stranger.sweeps > HANDSHAKE_SWEEPS) {
@@ -74,6 +77,7 @@ final class Listener {
     final Connection connection;
     final String address;
     @Nullable Origin origin;
+    LargeArrivals.@Nullable Arrival arriving;
     int sweeps;
 
     Inbound(SocketChannel socket) throws IOException {
@@ -90,6 +94,27 @@ final class Listener {
         older.connection.close("it has dialed again");
       }
       connection.trust(frame -> receive(proved, frame));
+      if (lane == Lane.RAFT) {
+        connection.guard(this::hasRoom);
+      }
+    }
+
+    boolean hasRoom(long id, int bytes) {
+      if (bytes > Links.LARGE_BYTES) {
+        if (arrivals.isFull()) {
+          connection.write(Frame.of(Frame.NO_ROOM, id).encode());
+          return false;
+        }
+        arriving = arrivals.begin(bytes);
+      }
+      return true;
+    }
+
+    /** Gives up the room of the frame that was last begun, when it is run. */
+    Runnable takeArrival() {
+      LargeArrivals.Arrival taken = arriving;
+      arriving = null;
+      return taken == null ? () -> {} : taken::end;
     }
 
     void receive(Origin from, Frame frame) {
@@ -103,8 +128,12 @@ final class Listener {
         return;
       }
       long id = frame.id();
+      Runnable release = takeArrival();
       try {
-        service.handle(from.peer(), frame.body(), response -> respond(id, response));
+        service.handle(from.peer(), frame.body(), response -> {
+ release.run();
+ respond(id, response);
+});
       } catch (RuntimeException e) {
         LOG.error("A request from {} could not be handled", from.peer(), e);
         connection.close(e.toString());
@@ -120,6 +149,7 @@ final class Listener {
     }
 
     void closed(String reason) {
+ takeArrival().run();
       if (origin == null) {
         strangers.remove(this);
         if (!warnedThisSweep) {

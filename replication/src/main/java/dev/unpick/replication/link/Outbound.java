@@ -163,9 +163,10 @@ final class Outbound {
   }
 
   private void receive(Frame frame) {
+    boolean wasSkipped = frame.id() == Frame.NO_ROOM;
     Pending request;
     synchronized (this) {
-      request = pending.remove(frame.id());
+      request = pending.remove(wasSkipped ? frame.number() : frame.id());
     }
     if (request == null) {
       return;
@@ -173,6 +174,8 @@ final class Outbound {
     // A late response is never passed on: votes rely on having a bounded lifetime.
     if (System.nanoTime() - request.deadlineNanos() > 0) {
       timeOut(request);
+    } else if (wasSkipped) {
+      request.reply().failed(new LinkException(peer + ": it has no room for that now", false));
     } else {
       request.reply().received(frame.body());
     }

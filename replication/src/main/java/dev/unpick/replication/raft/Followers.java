@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.unpick.replication.Position;
 import dev.unpick.replication.disk.ReplicaDisk;
+import dev.unpick.replication.link.Links;
 import io.microraft.RaftEndpoint;
 import io.microraft.impl.state.FollowerState;
 import io.microraft.impl.state.LeaderState;
@@ -31,9 +32,6 @@ final class Followers {
 
   /** How long a leader stays one without hearing from a majority. */
   private static final int LONELY_TICKS = 30;
-
-  /** Full batches of small actions stay below it. */
-  private static final int LARGE_BYTES = 6 << 20;
 
   /** An append has timed out by then. A replica that stops does not end its turn itself. */
   private static final long TURN_MILLIS = 15_000;
@@ -288,7 +286,7 @@ final class Followers {
 
   /** A large entry travels alone, and only with the turn. */
   private boolean mayCarry(Follower follower, int firstEntryBytes) {
-    if (firstEntryBytes <= LARGE_BYTES || follower.turn != null) {
+    if (firstEntryBytes <= Links.LARGE_BYTES || follower.turn != null) {
       return true;
     }
     LargeAppends.Turn turn = host.largeAppends().claim(follower.name);

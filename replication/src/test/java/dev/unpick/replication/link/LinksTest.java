@@ -21,7 +21,12 @@ import java.time.InstantSource;
 import java.util.Date;
 import java.util.List;
 import java.util.Map;
+import java.util.ArrayList;
 import java.util.Random;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
@@ -58,6 +63,35 @@ class LinksTest {
         assertThat(ask(client, "server", body).join()).isEqualTo(body);
       }
       assertThat(callers).containsOnly("client");
+    }
+  }
+
+  @Test
+  void aNodeHoldsOnlySoManyBytesOfLargeAppends_howeverManyLeadersSendThem() throws Exception {
+    var entry = new byte[Links.LARGE_BYTES + 1];
+    var held = new LinkedBlockingQueue<Consumer<byte[]>>();
+    var leaders = new ArrayList<Links>();
+    var config = new LinkConfig("server", address, Map.of(), "secret", null);
+    try (Links server = Links.open(config, serverClock, 2L * entry.length)) {
+      server.serve(Lane.RAFT, (_, _, respond) -> held.add(respond));
+      Function<Links, CompletableFuture<byte[]>> append = it -> it.request("server", Lane.RAFT, entry, Duration.ofMinutes(1));
+      for (String name : List.of("a", "b", "c")) {
+        var own = new Address("127.0.0.1", Ports.reserve());
+        leaders.add(Links.open(new LinkConfig(name, own, Map.of("server", address), "secret", null), clientClock));
+      }
+      var _ = append.apply(leaders.get(0));
+      var _ = append.apply(leaders.get(1));
+      Consumer<byte[]> first = held.take();
+      var _ = held.take();
+
+      assertThatThrownBy(() -> append.apply(leaders.get(2)).get(10, TimeUnit.SECONDS)).hasMessageContaining("no room");
+
+      first.accept(HELLO);
+      CompletableFuture<byte[]> again = append.apply(leaders.get(2));
+      held.take().accept(HELLO);
+      assertThat(again.join()).isEqualTo(HELLO);
+    } finally {
+      leaders.forEach(Links::close);
     }
   }
 
