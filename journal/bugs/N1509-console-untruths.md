@@ -10,4 +10,4 @@
 
 **Later.** The dialog got a field for currencies that a plan does not show yet, as in an outage, and a plan's page says who has applied it. The test covers both. A question's count got its unit, *Reinstate* and *Take the decisions back* go once that is done, and cards scroll on a phone. Those have no test.
 
-**Not done.** *Unblock* stays after an unblocking.
+*Unblock* goes once nobody is blocked, which `ConsoleTest` checks. With more than four principals their one button stays.

@@ -109,7 +109,8 @@ class LimitsTest {
             "a number's digits", 100, 413, size -> upsert("n", "'weight':" + "9".repeat(size))),
         new Limit("a decimal's places", 100, 413, size -> upsert("d", "'weight':1e-" + size)),
         new Limit("a value", 262_144, 500, size -> work("v", "text", size, 1)),
-        new Limit("an exponent's digits", 9, 413, size -> upsert("e", "'weight':0e" + "1".repeat(size))),
+        new Limit(
+            "an exponent's digits", 9, 413, size -> upsert("e", "'weight':0e" + "1".repeat(size))),
         new Limit("a counter", 0, 422, size -> upsert("c", "'count':100000000000000000" + size)),
         new Limit("context operations", 100_000, 500, size -> work("o", "operate", 0, size)),
         new Limit("calls", 4096, 500, size -> work("c", "call", 0, size)),
@@ -185,7 +186,10 @@ class LimitsTest {
     if (count > 1) {
       succeeds(webhooks(count - 1));
     }
-    return send(request("webhooks").header("Idempotency-Key", add.name()).POST(HttpRequest.BodyPublishers.ofString(Json.write(add))));
+    return send(
+        request("webhooks")
+            .header("Idempotency-Key", add.name())
+            .POST(HttpRequest.BodyPublishers.ofString(Json.write(add))));
   }
 
   private static HttpResponse<String> wideRow(int fields) throws Exception {

@@ -47,7 +47,9 @@ final class Citations {
   /** It goes, or is renewed, at the first read after which nothing is left to read again. */
   private record Stale(Set<Object> unread, @Nullable String renewed) {
     Stream<Cited> renew(Cited read) {
-      return renewed == null ? Stream.empty() : Stream.of(new Cited(renewed, read.sources, read.at, true));
+      return renewed == null
+          ? Stream.empty()
+          : Stream.of(new Cited(renewed, read.sources, read.at, true));
     }
   }
 
@@ -156,7 +158,8 @@ final class Citations {
     }
     return earlier.stream()
         .filter(
-            read -> refused.containsKey(read) && Set.of(source).containsAll(refused.get(read).unread))
+            read ->
+                refused.containsKey(read) && Set.of(source).containsAll(refused.get(read).unread))
         .toList();
   }
 

@@ -118,7 +118,10 @@ function reopen({ repair }) {
   );
 }
 
-export function commands(state, approved, principals, verdicts, held, reversals, latest) {
+/** More principals than this share their buttons. */
+export const MOST_BUTTONS = 4;
+
+export function commands(state, approved, principals, verdicts, held, reversals, unblocked, latest) {
   const since = reversals.map(({ what }) => what);
   const button = (tag, label, onclick, disabled) => h(tag, { onclick, disabled }, label);
   if (!session.mayOperate || state === "stopping") return null;
@@ -131,7 +134,7 @@ export function commands(state, approved, principals, verdicts, held, reversals,
         button("button.primary", "Approve the effects…", () => apply(latest())),
     ];
   const revoked = principals.filter((name) => !since.includes(`reinstated ${name}`));
-  const choices = revoked.length > 4 ? [] : revoked.map((name) => [name]);
+  const choices = revoked.length > MOST_BUTTONS ? [] : revoked.map((name) => [name]);
   if (revoked.length > 1) choices.push(revoked);
   if (state === "done" || state === "discarded" || state === "stopped")
     return [
@@ -142,7 +145,9 @@ export function commands(state, approved, principals, verdicts, held, reversals,
         !reopening(repair) &&
         since.at(-1) !== "took its decisions back" &&
         button("button", "Take the decisions back…", () => reopen(latest())),
-      choices.map((names) => button("button", `Unblock ${some(names)}…`, () => unblock(names))),
+      choices
+        .filter((names) => !names.every((name) => unblocked.includes(name)))
+        .map((names) => button("button", `Unblock ${some(names)}…`, () => unblock(names))),
       choices.map((names) => button("button", `Reinstate ${some(names)}…`, () => reinstate(names))),
     ];
   return [

@@ -22,7 +22,7 @@ import {
 import { damageGraph, statusBar, total } from "./graph.js";
 import { liveTraffic } from "./live.js";
 import { moneyTab } from "./money.js";
-import { commands, revocations } from "./orders.js";
+import { commands, MOST_BUTTONS, revocations } from "./orders.js";
 import { holdScroll, recall, remember } from "./place.js";
 import { questionBanners } from "./questions.js";
 
@@ -281,6 +281,8 @@ function scope(repair) {
 }
 
 /** The parts of the page that follow the repair. `draw` takes a summary and the last examples. */
+const revokedBy = (repair) => [...new Set(revocations(repair).map((ruling) => ruling.principal))];
+
 function overview(page, latest, open) {
   const state = region("span", badge);
   const buttons = region("div.buttons", (...data) => commands(...data, latest));
@@ -296,9 +298,10 @@ function overview(page, latest, open) {
     liveTraffic(page),
   );
   let backlogs;
+  let unblocked = [];
   const draw = (summary, examples) => {
     const { repair, services } = summary;
-    const principals = [...new Set(revocations(repair).map((ruling) => ruling.principal))];
+    const principals = revokedBy(repair);
     const actions = examples.map((each) => each.action);
     const entries = actions
       .filter((each) => principals.includes(each.principal))
@@ -307,7 +310,7 @@ function overview(page, latest, open) {
     const approved =
       repair.rulings.every((ruling) => ruling["@type"] === "TakeBack") || isApproved(repair);
     const stage = lacksOnlyTheAbsent(repair) ? "planned" : repair.state;
-    buttons.show(stage, approved, principals, summary.verdicts, isHeld(repair), repair.reversals);
+    buttons.show(stage, approved, principals, summary.verdicts, isHeld(repair), repair.reversals, unblocked);
     put(lead, story(summary));
     put(warned, warnings(summary));
     asked.show(repair.questions);
@@ -324,6 +327,11 @@ function overview(page, latest, open) {
   });
   page.every(1000, async () => {
     if (latest().repair.doneMicros > 0) backlogs = await get("backlogs");
+  });
+  page.every(2000, async () => {
+    const names = revokedBy(repair).slice(0, MOST_BUTTONS);
+    const standings = await Promise.all(names.map((principal) => get("principals/standing", { principal })));
+    unblocked = names.filter((_, at) => !standings[at].blocked);
   });
   const title = h(
     "div.title",

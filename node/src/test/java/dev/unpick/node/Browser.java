@@ -108,6 +108,10 @@ final class Browser implements AutoCloseable {
     until(List.of(texts), () -> Stream.of(texts).allMatch(text()::contains));
   }
 
+  void stopsSeeing(String text) {
+    until("no " + text, () -> !text().contains(text));
+  }
+
   String text() {
     return driver.findElement(By.tagName("body")).getText().replaceAll("\\s+", " ");
   }

@@ -128,6 +128,10 @@ class ConsoleTest {
       browser.type("reason", "it is mended");
       browser.click("Unblock");
       browser.sees("Unblock pricer", "done");
+      browser.click("Repairs");
+      browser.click("Revoke pricer");
+      browser.sees("Reinstate pricer…");
+      browser.stopsSeeing("Unblock pricer…");
 
       browser.click("Cluster");
       browser.sees("Every partition has a leader", "Placement", "active", "No replica is moving");

@@ -34,7 +34,11 @@ record AccountNames(AuditTrail trail, StateTable<Long, Long> numbers) {
             .map(issuer -> find(ACCOUNT, accountAt(issuer, naming)))
             .filter(Objects::nonNull)
             .findFirst()
-.or(() -> Optional.ofNullable(find(VOUCHED, vouched)).filter(it -> !isAnothers(it, naming))).orElseGet(() -> add(naming, now));
+            .or(
+                () ->
+                    Optional.ofNullable(find(VOUCHED, vouched))
+                        .filter(it -> !isAnothers(it, naming)))
+            .orElseGet(() -> add(naming, now));
     put(ACCOUNT, accountAt(naming.issuer(), naming), entry);
     put(VOUCHED, vouched, entry);
     return entry;

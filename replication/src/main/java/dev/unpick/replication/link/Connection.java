@@ -96,8 +96,8 @@ final class Connection implements Cork.Flushable {
   }
 
   void guard(Door other) {
- door = other;
-}
+    door = other;
+  }
 
   synchronized void trust(Consumer<Frame> traffic) {
     receiver =
@@ -137,8 +137,7 @@ final class Connection implements Cork.Flushable {
       long time = commitClock.latest();
       if (time > sentClock) {
         sentClock = time;
-        queue(
-            Frame.of(Frame.CLOCK, time).encode());
+        queue(Frame.of(Frame.CLOCK, time).encode());
       }
       frame.forEach(this::queue);
       if (awaitsRoom || writing) {

@@ -30,12 +30,12 @@ record Frame(long id, byte[] body) {
   static final long NO_ROOM = -4;
 
   static Frame of(long id, long number) {
- return new Frame(id, ByteBuffer.allocate(Long.BYTES).putLong(number).array());
-}
+    return new Frame(id, ByteBuffer.allocate(Long.BYTES).putLong(number).array());
+  }
 
- long number() {
- return ByteBuffer.wrap(body).getLong();
-}
+  long number() {
+    return ByteBuffer.wrap(body).getLong();
+  }
 
   ByteBuffer encode() {
     ByteBuffer frame = ByteBuffer.allocate(HEADER_BYTES + body.length);

@@ -34,7 +34,7 @@ final class Listener {
   private boolean warnedThisSweep;
 
   Listener(Handshake handshake, Sockets sockets, LargeArrivals arrivals) {
- this.arrivals = arrivals;
+    this.arrivals = arrivals;
     this.handshake = handshake;
     this.sockets = sockets;
   }
@@ -130,10 +130,13 @@ final class Listener {
       long id = frame.id();
       Runnable release = takeArrival();
       try {
-        service.handle(from.peer(), frame.body(), response -> {
- release.run();
- respond(id, response);
-});
+        service.handle(
+            from.peer(),
+            frame.body(),
+            response -> {
+              release.run();
+              respond(id, response);
+            });
       } catch (RuntimeException e) {
         LOG.error("A request from {} could not be handled", from.peer(), e);
         connection.close(e.toString());
@@ -149,7 +152,7 @@ final class Listener {
     }
 
     void closed(String reason) {
- takeArrival().run();
+      takeArrival().run();
       if (origin == null) {
         strangers.remove(this);
         if (!warnedThisSweep) {

@@ -18,17 +18,17 @@ import java.security.KeyPairGenerator;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.Date;
 import java.util.List;
 import java.util.Map;
-import java.util.ArrayList;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
@@ -74,17 +74,21 @@ class LinksTest {
     var config = new LinkConfig("server", address, Map.of(), "secret", null);
     try (Links server = Links.open(config, serverClock, 2L * entry.length)) {
       server.serve(Lane.RAFT, (_, _, respond) -> held.add(respond));
-      Function<Links, CompletableFuture<byte[]>> append = it -> it.request("server", Lane.RAFT, entry, Duration.ofMinutes(1));
+      Function<Links, CompletableFuture<byte[]>> append =
+          it -> it.request("server", Lane.RAFT, entry, Duration.ofMinutes(1));
       for (String name : List.of("a", "b", "c")) {
         var own = new Address("127.0.0.1", Ports.reserve());
-        leaders.add(Links.open(new LinkConfig(name, own, Map.of("server", address), "secret", null), clientClock));
+        leaders.add(
+            Links.open(
+                new LinkConfig(name, own, Map.of("server", address), "secret", null), clientClock));
       }
       var _ = append.apply(leaders.get(0));
       var _ = append.apply(leaders.get(1));
       Consumer<byte[]> first = held.take();
       var _ = held.take();
 
-      assertThatThrownBy(() -> append.apply(leaders.get(2)).get(10, TimeUnit.SECONDS)).hasMessageContaining("no room");
+      assertThatThrownBy(() -> append.apply(leaders.get(2)).get(10, TimeUnit.SECONDS))
+          .hasMessageContaining("no room");
 
       first.accept(HELLO);
       CompletableFuture<byte[]> again = append.apply(leaders.get(2));
