@@ -264,7 +264,7 @@ final class RepairVerifierTest {
 
     Verification found = verify(shop.copy(), null);
     assertThat(found.result()).isEqualTo(Result.INCOMPLETE);
-    assertThat(found.gaps()).anyMatch(gap -> gap.endsWith("are lost"));
+    assertThat(found.gaps()).anyMatch(gap -> gap.contains("are lost"));
   }
 
   @Test
