@@ -123,7 +123,11 @@ public final class Cut {
     return source.name();
   }
 
-  /** What the coordinator's node ran. */
+  public int groupCount() {
+    return groups.size();
+  }
+
+  /** What the coordinator's node ran, unless that lacked a service. */
   public Deployed deployed() {
     return deployed;
   }

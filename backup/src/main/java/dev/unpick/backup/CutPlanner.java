@@ -11,10 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.PriorityQueue;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -46,7 +44,12 @@ final class CutPlanner {
   /** Null unless some group has uploaded nothing since it was restored from this. */
   private final @Nullable Cut parent;
 
-  private final Set<Integer> uploaded;
+  /** By group, its last progress. */
+  private final Map<Integer, Progress> heads;
+
+  /** The coordinator's node may have run without some of these. */
+  private final int leastGroups;
+
   private @Nullable Deployed deployed;
   private long oldestLog;
 
@@ -66,13 +69,12 @@ final class CutPlanner {
     oldestLog = time;
     stragglers = purpose == Purpose.CLUSTER ? source.stragglersAt(time) : Map.of();
     parent = purpose == Purpose.CLUSTER && source.latest().isEmpty() ? planParent(source) : null;
-    uploaded =
-        parent == null
-            ? Set.of()
-            : Incarnation.merge(source.heads()).values().stream()
-                .filter(it -> it.through() > 0)
-                .map(Progress::group)
-                .collect(Collectors.toSet());
+    heads = purpose == Purpose.COORDINATOR ? Map.of() : Incarnation.merge(source.heads());
+    leastGroups =
+        heads.values().stream()
+            .filter(it -> it.mayHaveRunBy(time))
+            .mapToInt(it -> it.group() + 1)
+            .reduce(0, Math::max);
   }
 
   private static Cut planParent(Incarnation child) {
@@ -105,15 +107,29 @@ final class CutPlanner {
     }
     require(Search::isWhole);
     return new Cut(
-        source,
-        time,
-        requireNonNull(deployed),
-        groups().mapToObj(this::result).toList(),
-        oldestLog);
+        source, time, wholeLayout(), groups().mapToObj(this::result).toList(), oldestLog);
+  }
+
+  /** What the coordinator's node ran, or else one that knew of all the groups. */
+  private Deployed wholeLayout() {
+    Deployed own = requireNonNull(deployed);
+    if (own.groups() >= leastGroups) {
+      return own;
+    }
+    int last = leastGroups - 1;
+    Progress end = requireNonNull(heads.get(last));
+    return (end.last().batch() == 0
+            ? Stream.<LogFile>empty()
+            : source.logsFrom(Math.min(time, end.through())))
+        .flatMap(log -> read(log).stream())
+        .filter(index -> index.groups().stream().anyMatch(it -> it.group() == last))
+        .map(LogFile.Index::deployed)
+        .findFirst()
+        .orElse(own);
   }
 
   private boolean isInherited(int group) {
-    return parent != null && !uploaded.contains(group);
+    return parent != null && heads.getOrDefault(group, Progress.empty(group, 0)).through() == 0;
   }
 
   private Cut.Group result(int group) {
@@ -128,10 +144,12 @@ final class CutPlanner {
         : broken.stream().mapToLong(Search::beforeBreak).min().orElseThrow();
   }
 
-  /** The coordinator says how many groups there were. */
   private IntStream groups() {
     return IntStream.range(
-        0, deployed == null || purpose == Purpose.COORDINATOR ? 1 : deployed.groups());
+        0,
+        deployed == null || purpose == Purpose.COORDINATOR
+            ? 1
+            : Math.max(deployed.groups(), leastGroups));
   }
 
   private Stream<Search> needed() {

@@ -35,6 +35,9 @@ public interface LedGroup {
 
   int number();
 
+  /** For the coordinator, how many groups may serve, though this node may know of fewer. */
+  int enlistedGroups();
+
   /** Reads those of this node. */
   Clocks clocks();
 

@@ -55,6 +55,12 @@ record Progress(
     return new Progress(group, other, chain, last, through, checked, bytesUntilBase);
   }
 
+  /** Whether it may have done anything by a time. */
+  boolean mayHaveRunBy(long micros) {
+    long origin = last.time().origin();
+    return origin == 0 ? through < micros : origin <= micros;
+  }
+
   /** An idle group's is only checked. */
   boolean needsBase() {
     return bytesUntilBase <= 0

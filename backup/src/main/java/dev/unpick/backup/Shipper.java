@@ -57,6 +57,7 @@ public final class Shipper {
   /** The last group that the backup's coordinator has announced. Any, if it has none yet. */
   private int lastAnnounced;
 
+  private int knownGroups;
   private boolean placeIsTaken;
 
   /** While the store has this node's last file, it is the store that the rest here describes. */
@@ -129,12 +130,16 @@ public final class Shipper {
       soundFiles.clear();
     }
     if (!shipments.keySet().containsAll(led)) {
-      takeOver(led, deployed.groups());
+      takeOver(led, groupCount(led, deployed));
     }
     led.getFirst().passTime(lastTime);
     clocks.watch(led.getFirst().clocks());
     var ends = new LinkedHashMap<LedGroup, CompletableFuture<LedGroup.End>>();
     led.forEach(group -> ends.put(group, group.end()));
+    // No batch may go up ahead of the groups that it enlists.
+    if (groupCount(led, deployed) > knownGroups) {
+      takeOver(led, groupCount(led, deployed));
+    }
     if (!ownsPlace(ends)) {
       retain(Set.of());
       return false;
@@ -238,7 +243,12 @@ public final class Shipper {
     shipments.keySet().retainAll(led);
   }
 
+  private static int groupCount(List<? extends LedGroup> led, Deployed deployed) {
+    return led.stream().mapToInt(LedGroup::enlistedGroups).reduce(deployed.groups(), Math::max);
+  }
+
   private void takeOver(List<? extends LedGroup> led, int groups) {
+    knownGroups = groups;
     List<Incarnation.Head> heads = target.heads();
     Map<Integer, Progress> found = Incarnation.merge(heads);
     lastTime = heads.stream().mapToLong(Incarnation.Head::time).reduce(lastTime, Math::max);

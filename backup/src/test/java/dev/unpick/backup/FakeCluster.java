@@ -39,6 +39,9 @@ final class FakeCluster implements AutoCloseable {
   /** By node, how far its clock is ahead. */
   final long[] ahead = new long[NODES.size()];
 
+  /** By node, how many of the last groups its cluster file lacks. */
+  final int[] unknown = new int[NODES.size()];
+
   long lineage;
   long now = Instant.parse("2027-01-01T00:00:00Z").toEpochMilli() * 1000;
   private final Path folder;
@@ -119,10 +122,9 @@ final class FakeCluster implements AutoCloseable {
 
   /** Returns what holds one of its groups up. */
   Optional<String> ship(int node) throws IOException {
-    var deployed =
-        new Deployed(
-            groups.size(), 7, List.of(Deployed.layoutName(groups.size(), List.of()), "7.zip"));
-    Path file = Files.writeString(folder.resolve("file"), "of " + groups.size());
+    int known = groups.size() - unknown[node];
+    var deployed = new Deployed(known, 7, List.of(Deployed.layoutName(known, List.of()), "7.zip"));
+    Path file = Files.writeString(folder.resolve("file"), "of " + known);
     List<Group.Leader> led =
         groups.stream().map(it -> it.leader).filter(it -> it.node == node).toList();
     var brief = new Shipper.Brief(groups.getFirst().last.time().origin(), audit.basesNeededFrom());
@@ -268,6 +270,11 @@ final class FakeCluster implements AutoCloseable {
       @Override
       public void passTime(long commitMicros) {
         clock.observe(commitMicros);
+      }
+
+      @Override
+      public int enlistedGroups() {
+        return number == 0 ? groups.size() : 0;
       }
 
       @Override

@@ -397,6 +397,39 @@ class UntrustedPlaceTest {
   }
 
   @Test
+  void aServiceThatTheCoordinatorsNodeLacksIsKeptAndRestored() throws IOException {
+    cluster.unknown[0] = 1;
+    cluster.addGroup().elect(1);
+    long write = work(cluster);
+
+    assertLatestHas(write);
+    assertRestores(early);
+
+    cluster.runForHours(3);
+    cluster.backup.prune(cluster.incarnation, Duration.ofHours(1));
+    cluster.pass(Duration.ofMinutes(1));
+    cluster.ship(0);
+    assertLatestHas(write);
+  }
+
+  @Test
+  void alsoIfItsLeaderLeadsNothingElse_andItIsMissedUntilItHasUploaded() throws IOException {
+    cluster.groups.getLast().elect(0);
+    work(cluster);
+    cluster.unknown[0] = 1;
+    FakeCluster.Group added = cluster.new Group(2);
+    cluster.groups.add(added);
+    added.elect(1);
+    long write = added.write(10);
+    cluster.pass(Duration.ofMinutes(1));
+    cluster.ship(0);
+
+    assertThat(cluster.backup.latestCut().stragglers()).containsOnlyKeys(2);
+    cluster.shipAll();
+    assertLatestHas(write);
+  }
+
+  @Test
   void norDoesTheCoordinator() throws IOException {
     cluster.runForHours(2);
     work(cluster);

@@ -104,8 +104,7 @@ public final class BackupCommand {
         Cut cut = moment.of(backup, terminal);
         Instant time = cut.wallTime();
         terminal.progress("Reading what " + time + " needs");
-        var checked =
-            new Checked(cut.incarnation(), cut.micros(), cut.deployed().groups(), cut.check());
+        var checked = new Checked(cut.incarnation(), cut.micros(), cut.groupCount(), cut.check());
         terminal.say(
             "%s can be restored. The %s of its %s are sound."
                 .formatted(

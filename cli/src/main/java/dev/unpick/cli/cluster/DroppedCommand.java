@@ -63,7 +63,8 @@ final class DroppedCommand extends ConnectedCommand {
     try (var kept = new KeptReplica(folder)) {
       long after = lastShared(kept, connection.inspector());
       try (Writer file = Files.newBufferedWriter(out, StandardOpenOption.CREATE_NEW)) {
-        for (List<Action> page; !(page = kept.actionsAfter(after, PAGE)).isEmpty(); ) {
+        List<Action> page = kept.actionsAfter(after, PAGE);
+        while (!page.isEmpty()) {
           for (Action action : page) {
             if (action.run().isDone() && !action.handler().equals(Action.CITE)) {
               file.write(Json.escapeSurrogates(Json.write(lineOf(kept.group(), action))) + "\n");
@@ -71,7 +72,7 @@ final class DroppedCommand extends ConnectedCommand {
               effects += action.run().effects().size();
             }
           }
-          after = page.getLast().position().clock();
+          page = kept.actionsAfter(page.getLast().position().clock(), PAGE);
         }
       }
     }

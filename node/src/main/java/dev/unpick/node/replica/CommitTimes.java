@@ -1,11 +1,16 @@
 package dev.unpick.node.replica;
 
 import dev.unpick.backup.LedGroup;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.codec.Codec;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.CommitClock;
 import dev.unpick.model.store.CommitTime;
+import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
+import dev.unpick.model.store.Tables;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -17,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CommitTimes {
   private static final long CONFIRM_MILLIS = 1000;
+  private static final byte[] ENLISTED = {Tables.Control.ENLISTED};
 
   private final RunningReplica replica;
   private final CommitClock clock;
@@ -24,6 +30,7 @@ final class CommitTimes {
   private LedGroup.Point applied = LedGroup.Point.START;
   private CommitTime proposed = CommitTime.NONE;
   private volatile @Nullable Term leading;
+  private volatile int enlistedGroups;
 
   CommitTimes(RunningReplica replica, CommitClock clock, SteadyClock wall) {
     this.replica = replica;
@@ -35,6 +42,7 @@ final class CommitTimes {
   synchronized void lead(long term, long index, Store store) {
     applied(index, store.lastBatch(), CommitTime.of(store));
     proposed = applied.time();
+    noteEnlisted(store.get(Spaces.CONTROL, ENLISTED));
     leading = new Term(term, replica.log().status().lineage());
   }
 
@@ -44,7 +52,16 @@ final class CommitTimes {
 
   synchronized Batch stamp(Batch batch) {
     proposed = proposed.next(clock, wall.micros());
+    if (replica.group() == Catalog.COORDINATOR) {
+      batch.puts().stream()
+          .filter(put -> put.space() == Spaces.CONTROL && Arrays.equals(put.key(), ENLISTED))
+          .forEach(put -> noteEnlisted(put.value()));
+    }
     return proposed.stamp(batch);
+  }
+
+  private void noteEnlisted(byte @Nullable [] partitions) {
+    enlistedGroups = partitions == null ? 0 : Math.toIntExact(Codec.NUMBER.decode(partitions)) + 1;
   }
 
   synchronized void applied(long index, long batch, CommitTime time) {
@@ -80,6 +97,11 @@ final class CommitTimes {
     @Override
     public int number() {
       return replica.group();
+    }
+
+    @Override
+    public int enlistedGroups() {
+      return enlistedGroups;
     }
 
     @Override
