@@ -80,7 +80,7 @@ record BackupCuts(Backup backup, @Nullable String incarnation, long repair) {
         Map.of(Catalog.COORDINATOR, folder),
         (group, store) -> {
           Upgrade.convertCopy(group, store);
-          repairs.addAll(ClusterCopy.repairsIn(store, cut.deployed().groups() - 1, cut.time()));
+          repairs.addAll(ClusterCopy.repairsIn(store, cut.groupCount() - 1, cut.time()));
         });
     return repairs;
   }

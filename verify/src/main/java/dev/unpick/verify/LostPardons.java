@@ -1,9 +1,9 @@
 package dev.unpick.verify;
 
 import dev.unpick.core.coordinator.CoordinatorArchive;
+import dev.unpick.core.revocation.PrincipalState;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Ruling;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -26,12 +26,18 @@ record LostPardons(CoordinatorArchive archive, List<RepairView> repairs) {
         || isEndedOnRecord(revoke.principal(), repair)) {
       return Stream.of(ruling);
     }
-    return archive.revocationsOf(revoke.principal()).stream()
-        .filter(it -> it.repair() == repair.id())
-        .map(it -> Objects.requireNonNullElse(it.revocation().lastClock(), Long.MAX_VALUE))
-        .max(Comparator.naturalOrder())
-        .<Ruling>map(end -> end == Long.MAX_VALUE ? revoke : revoke.endedAt(end))
-        .stream();
+    List<PrincipalState.InForce> left = archive.revocationsOf(revoke.principal());
+    // Release 0.3.0 did not note which repair had made a revocation.
+    long end =
+        left.stream()
+            .filter(it -> it.repair() == repair.id() || it.repair() == 0)
+            .mapToLong(
+                it -> Objects.requireNonNullElse(it.revocation().lastClock(), Long.MAX_VALUE))
+            .max()
+            .orElse(Long.MAX_VALUE);
+    return left.isEmpty()
+        ? Stream.empty()
+        : Stream.of(end == Long.MAX_VALUE ? revoke : revoke.endedAt(end));
   }
 
   private boolean isEndedOnRecord(String principal, RepairView revocation) {
