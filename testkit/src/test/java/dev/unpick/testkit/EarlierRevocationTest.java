@@ -4,10 +4,13 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.unpick.core.coordinator.StandingOrders;
+import dev.unpick.core.inspect.Viewer;
 import dev.unpick.core.revocation.PrincipalState;
 import dev.unpick.core.revocation.RevocationLog;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.api.Control;
+import dev.unpick.model.api.Question;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Ruling;
@@ -82,6 +85,31 @@ final class EarlierRevocationTest {
     assertThat(unpick.decisions()).isEmpty();
   }
 
+  /** Releases before 0.5.0 noted too little to take one back. */
+  @Test
+  void aRevokedOperatorsReopeningIsListed() {
+    var insert = unpick.as("ann").insert(item, "tea", Map.of("price", 5));
+    long amendment = unpick.amend(Amendment.undo(insert.action())).id();
+    var rogue = unpick.cluster().inspector(Viewer.operator("rogue"));
+    long reopening = requireNonNull(rogue.reopen(amendment, "a test").repair());
+    unpick.finish(unpick.order(new Control.Show(reopening)));
+    forget(reopening, "whole");
+    Group coordinator = unpick.cluster().coordinator();
+    coordinator.stop(0);
+    var staging = new Staging(coordinator.store(), 1000, 16);
+    StandingOrders.index(staging);
+    Batch index = staging.seal();
+    long last = coordinator.store().lastBatch();
+    coordinator.commit(
+        new Batch(
+            last + 1, last, index == null ? List.of() : index.puts(), List.of(), List.of(), 0));
+    coordinator.start();
+
+    unpick.revoke("rogue");
+
+    assertThat(unpick.questions()).map(Question::kind).containsExactly(Question.Kind.ORDERS_STAND);
+  }
+
   private long revokeUnder(String prefix) {
     var only = new Selector(null, null, prefix);
     var order = new Ruling.Revoke("bot", 0, Long.MAX_VALUE, null, null, null, null, only, null);
@@ -96,8 +124,8 @@ final class EarlierRevocationTest {
     Codec<ObjectNode> json = Codec.json(ObjectNode.class);
     ObjectNode stored =
         json.decode(requireNonNull(coordinator.store().get(Spaces.REPAIRS, Keys.of(repair))));
-    var put =
-        new Batch.Put(Spaces.REPAIRS, Keys.of(repair), json.encode(stored.remove(List.of(member))));
+    stored.findParents(member).forEach(parent -> ((ObjectNode) parent).remove(member));
+    var put = new Batch.Put(Spaces.REPAIRS, Keys.of(repair), json.encode(stored));
     long last = coordinator.store().lastBatch();
     coordinator.commit(new Batch(last + 1, last, List.of(put), List.of(), List.of(), 0));
     coordinator.start();

@@ -42,10 +42,20 @@ public final class StandingOrders {
 
   void note(Repair repair) {
     for (int order = 0; order < repair.orders.size(); order++) {
-      if (ABOUT_REPAIRS.contains(repair.orders.get(order).command())) {
+      if (outlasts(repair, order)) {
         repairs.add(repair, order);
       }
     }
+  }
+
+  private static boolean outlasts(Repair repair, int order) {
+    boolean isEarlierReopening =
+        order == 0
+            && !repair.rulings.isEmpty()
+            && repair.rulings.getFirst() instanceof Ruling.TakeBack back
+            && !back.stopped()
+            && repair.reopenings().isEmpty();
+    return isEarlierReopening || ABOUT_REPAIRS.contains(repair.orders.get(order).command());
   }
 
   /** Adds an entry to the audit trail. */
@@ -89,7 +99,7 @@ public final class StandingOrders {
     for (int place = 0; place < repair.orders.size(); place++) {
       RepairView.Order order = repair.orders.get(place);
       var authority = Authority.of(order, repair.via.getOrDefault(place, List.of()), repair.id);
-      if (ABOUT_REPAIRS.contains(order.command())
+      if (outlasts(repair, place)
           && revocation.spans(order.atMicros())
           && authority.names().contains(revocation.principal())) {
         found.add(
