@@ -1,5 +1,9 @@
 package dev.unpick.testkit;
 
+import java.util.Objects;
+import dev.unpick.model.ActionId;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.core.Settings;
@@ -26,6 +30,7 @@ final class NewCallsTest {
   private static final Field<Long> VALUE = NOTES.integer("value");
   private static final Endpoint<In> START = new Endpoint<>("front", "start", In.class, "key");
   private static final Endpoint<In> WRITE = new Endpoint<>("back", "write", In.class, "key");
+  private static final Endpoint<In> QUOTE = new Endpoint<>("back", "quote", In.class, "key");
   private static final Endpoint<In> COPY = new Endpoint<>("back", "copy", In.class, "key");
 
   private static void start(Context context, In in) {
@@ -44,12 +49,12 @@ final class NewCallsTest {
   private static Service front() {
     return Service.named("front")
         .tables(FLAGS)
-        .handler(Handler.of(START, 1, NewCallsTest::start))
+        .handler(Handler.of(START, 1, NewCallsTest::start).calls(WRITE, COPY))
         .build();
   }
 
   private static Service back(boolean writes) {
-    var back = Service.named("back").tables(NOTES);
+    var back = Service.named("back").tables(NOTES).handler(Handler.of(QUOTE, 1, NewCallsTest::copy).writes(NOTES));
     if (writes) {
       back.handler(
               Handler.of(WRITE, 1, (it, in) -> it.row(NOTES, in.key).set(VALUE, 7L)).writes(VALUE))
@@ -83,23 +88,29 @@ final class NewCallsTest {
     KnownBug.stillBreaks(() -> assertThat(other).isEqualTo(one));
   }
 
-  @Test
-  void aHandlerThatIsDeployedInAnOutageChangesNothingThatIsPublished() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHandlerThatIsDeployedAfterTheApprovalRunsInAFollowUp(boolean outage) {
     var unpick =
         TestCluster.of(
             new Catalog().add(front(), 1).add(back(false), 1), Settings.defaults("test"));
     unpick.as("ann").insert(NOTES, "a", Map.of("value", 1));
     unpick.as("first").set(VALUE, "a", 2L);
     startWithNoCalls(unpick, "p");
-    unpick.cluster().group(1).stop(0);
+    ActionId reader = unpick.as("clerk").call(QUOTE, new In("c")).action();
+    if (outage) {
+      unpick.cluster().group(1).stop(0);
+    }
     RepairView repair = unpick.startRevoking("first");
     unpick.cluster().timeline().runFor(Duration.ofSeconds(4));
-    long meanwhile = unpick.get(VALUE, "a");
+    assertThat(unpick.get(VALUE, "a")).isEqualTo(1);
 
     unpick.deploy(front(), back(true));
     unpick.finish(repair);
 
+    assertThat(Objects.requireNonNull(unpick.revised().get(reader)).revisions())
+        .filteredOn(it -> it.repair() == repair.id())
+        .hasSize(1);
     assertThat(unpick.get(VALUE, "a")).isEqualTo(7);
-    KnownBug.stillBreaks(() -> assertThat(meanwhile).isIn(2L, 7L));
   }
 }

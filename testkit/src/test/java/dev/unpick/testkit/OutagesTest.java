@@ -96,6 +96,7 @@ final class OutagesTest {
   private final Shop east = shops.getFirst();
   private final long[] sold = new long[2];
   private int requests;
+  private boolean billsEachSale;
 
   private Shop shop(int index) {
     return shops.get(index);
@@ -115,7 +116,7 @@ final class OutagesTest {
       groups.get(1 - up).stop(0);
       groups.get(up).start();
       for (int sale = 0; sale < 20; sale++) {
-        String input = Json.write(new Sale("a", false));
+        String input = Json.write(new Sale("a", billsEachSale));
         groups
             .get(up)
             .submit(
@@ -155,6 +156,7 @@ final class OutagesTest {
   void thatTakesFewTurns(boolean owing) {
     shops.forEach(shop -> unpick.as("bot").set(shop.price, "a", 9L));
     unpick.as("till").call(east.sell, new Sale("a", owing));
+    billsEachSale = owing;
 
     assertThat(takeTurns(6).state()).isEqualTo(RepairView.State.DONE);
   }
@@ -247,15 +249,23 @@ final class OutagesTest {
     assertThat(citeAfterRevoking("bot", Duration.ofSeconds(10))).isInstanceOf(Reply.Done.class);
   }
 
-  @Test
-  void alsoIfItsSourceHadGotANewLeader() {
+  private Reply citeAfterAnElectionIn(Group group) {
     Actor ann = unpick.as("ann");
     ann.cite(ann.readRow(shop(1).tab, "a").receipt()).set(east.total, "a", 1L);
     Receipt receipt = ann.readRow(shop(1).tab, "a").receipt();
-    groups.get(1).restart();
+    group.restart();
     unpick.settle();
+    return citeWhileWestIsDown(receipt);
+  }
 
-    Reply reply = citeWhileWestIsDown(receipt);
+  @Test
+  void alsoIfItsSourceHadGotANewLeader() {
+    assertThat(citeAfterAnElectionIn(groups.get(1))).isInstanceOf(Reply.Done.class);
+  }
+
+  @Test
+  void alsoIfTheCitingPartitionHad() {
+    Reply reply = citeAfterAnElectionIn(groups.getFirst());
 
     KnownBug.stillBreaks(() -> assertThat(reply).isInstanceOf(Reply.Done.class));
   }

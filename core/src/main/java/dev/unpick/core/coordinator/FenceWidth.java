@@ -1,5 +1,7 @@
 package dev.unpick.core.coordinator;
 
+import java.util.Set;
+import java.util.HashSet;
 /**
  * Decides whether the partitions' fences must be wide, which is when damage spreads about as fast
  * as it is repaired. Only the frontier shows that, so no partition can tell by itself.
@@ -32,6 +34,11 @@ final class FenceWidth {
   private long usefulAt;
   private long futileAt;
 
+  /** The partitions that have been silent ever since the frontier moved, or a turn ended. */
+  private final Set<Integer> away = new HashSet<>();
+
+  private long awaySince;
+
   /** Where the frontier was at a time. */
   private record Sighting(long frontierClock, long at) {
     static final Sighting NONE = new Sighting(0, 0);
@@ -62,18 +69,25 @@ final class FenceWidth {
    */
   boolean isTakingTurns() {
     return outages >= TURNS
-        && latest.at - movedAt < Math.min(2 * longestOutage, LONGEST_TURN_MICROS);
+        && latest.at - awaySince < Math.min(2 * longestOutage, LONGEST_TURN_MICROS);
   }
 
-  private void countOutages(boolean moved, long now) {
-    if (moved && movedAt != 0 && now - movedAt >= OUTAGE_MICROS && futileAt > movedAt) {
+  /** Where partitions owe each other messages, the frontier moves only in every other turn. */
+  private void countOutages(boolean moved, Set<Integer> silent, long now) {
+    boolean allAreBack = away.retainAll(silent) && away.isEmpty();
+    boolean ends = moved || allAreBack;
+    if (ends && awaySince != 0 && now - awaySince >= OUTAGE_MICROS && futileAt > awaySince) {
       outages++;
-      longestOutage = Math.max(longestOutage, now - movedAt);
+      longestOutage = Math.max(longestOutage, now - awaySince);
       outageEndedAt = now;
       losing |= outages >= TURNS;
     } else if (moved && now - outageEndedAt >= PATIENCE_MICROS) {
       outages = 0;
       longestOutage = 0;
+    }
+    awaySince = ends || awaySince == 0 ? now : awaySince;
+    if (moved || away.isEmpty()) {
+      away.addAll(silent);
     }
   }
 
@@ -84,12 +98,12 @@ final class FenceWidth {
    *     partition
    * @param old the frontier is still before the repair began
    */
-  void observe(long frontierClock, boolean futile, boolean old, long now) {
+  void observe(long frontierClock, Set<Integer> silent, boolean futile, boolean old, long now) {
     var sighting = new Sighting(frontierClock, now);
     usefulAt = futile && usefulAt != 0 ? usefulAt : now;
-    countOutages(frontierClock > latest.frontierClock, now);
+    countOutages(frontierClock > latest.frontierClock, silent, now);
     futileAt = futile ? now : futileAt;
-    movedAt = movedAt == 0 || frontierClock > latest.frontierClock ? now : movedAt;
+    movedAt = frontierClock > latest.frontierClock ? now : movedAt;
     if (longAgo.frontierClock == 0) {
       longAgo = sighting;
     } else if (futile || now - movedAt > STALL_MICROS) {

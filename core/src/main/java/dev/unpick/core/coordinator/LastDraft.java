@@ -1,5 +1,6 @@
 package dev.unpick.core.coordinator;
 
+import org.jspecify.annotations.Nullable;
 import dev.unpick.core.control.Digests;
 import dev.unpick.model.api.RepairView;
 import java.util.Map;
@@ -12,6 +13,7 @@ import java.util.TreeMap;
  * @param through the clock value up to which it was whole
  * @param lagging the partitions whose sums end earlier, and where
  * @param drift stands for all that other repairs have changed in the plan
+ * @param partial null unless absent partitions kept it from being whole
  */
 record LastDraft(
     long epoch,
@@ -20,13 +22,18 @@ record LastDraft(
     long through,
     Map<Integer, Long> lagging,
     long hash,
-    int drift) {
-  /** A plan is whole up to a clock value, with these sums by partition. */
+    int drift,
+    @Nullable Partial partial) {
+  /** The next whole draft is compared with the last, if any, so that an outage changes no plan. */
+  record Partial(@Nullable LastDraft lastWhole) {}
+
+  /** A plan is drafted up to a clock value, with these sums by partition. */
   static LastDraft of(
       Repair plan,
       RepairView.Draft counts,
       long published,
       long through,
+ boolean whole,
       Map<Integer, Digests> digests) {
     var lagging = new TreeMap<Integer, Long>();
     long hash = 0;
@@ -39,9 +46,25 @@ record LastDraft(
       hash += sum.hash();
       compared += own.getValue().compared().hash();
     }
-    LastDraft last = plan.lastDraft;
+    LastDraft lastWhole = plan.lastDraft == null ? null : plan.lastDraft.lastWhole();
+    LastDraft last = whole && lastWhole != null ? lastWhole : plan.lastDraft;
     int drift = last == null ? 0 : last.driftOf(plan.epoch(), counts, published, compared);
-    return new LastDraft(plan.epoch(), counts, published, through, lagging, hash, drift);
+    return new LastDraft(plan.epoch(), counts, published, through, lagging, hash, drift, whole ? null : new Partial(lastWhole));
+  }
+
+  private @Nullable LastDraft lastWhole() {
+    return partial == null ? this : partial.lastWhole;
+  }
+
+  /** Whether a draft that was shown is one of an outage that has lasted up to this one. */
+  boolean wasNeverWhole(RepairView.Draft seen) {
+    LastDraft whole = lastWhole();
+    return partial != null && (whole == null || whole.counts.after() < seen.after());
+  }
+
+  /** Whether it is of the same attempt as another, and as whole. */
+  boolean continues(@Nullable LastDraft other) {
+    return other != null && epoch == other.epoch && (partial == null) == (other.partial == null);
   }
 
   private int driftOf(long nextEpoch, RepairView.Draft next, long publishedNow, long nextHash) {

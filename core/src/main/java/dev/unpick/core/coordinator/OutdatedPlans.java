@@ -13,7 +13,7 @@ record OutdatedPlans(RepairStore repairStore) {
   /** Call it for each open repair in each step. */
   void review(Repair repair, @Nullable RepairProgress course, long now) {
     if (course == null
-        || !course.hasCaughtUp()
+        || !(course.hasCaughtUp() || course.isReadable())
         || repair.epoch() < repairStore.coordinatorState().lastDone) {
       return;
     }
@@ -21,7 +21,7 @@ record OutdatedPlans(RepairStore repairStore) {
       noteDraft(repair, course.lastDraft());
     }
     RepairView.Draft approved = repair.approvedDraft;
-    if (approved == null) {
+    if (approved == null || !(course.hasCaughtUp() || repair.approvedInOutage)) {
       return;
     }
     boolean awaitsAnother = repair.phase() == Phase.PLAN && !repair.approvers.isEmpty();
@@ -37,7 +37,7 @@ record OutdatedPlans(RepairStore repairStore) {
 
   /** What live traffic adds to a draft is stored when that is dropped. */
   private void noteDraft(Repair plan, LastDraft draft) {
-    boolean isNew = plan.lastDraft == null || plan.lastDraft.epoch() != draft.epoch();
+    boolean isNew = !draft.continues(plan.lastDraft);
     plan.lastDraft = draft;
     if (isNew) {
       repairStore.save(plan);

@@ -23,13 +23,15 @@ public final class Code {
   private final Catalog catalog;
   private final int partition;
   private final Executor executor;
+  private final long lastTakerClock;
 
   public Code(Releases releases, Catalog catalog, int partition, Executor executor) {
-    this(releases, Patches.NONE, catalog, partition, executor);
+    this(releases, Patches.NONE, catalog, partition, executor, Long.MAX_VALUE);
   }
 
   private Code(
-      Releases releases, Patches patches, Catalog catalog, int partition, Executor executor) {
+      Releases releases, Patches patches, Catalog catalog, int partition, Executor executor, long lastTakerClock) {
+    this.lastTakerClock = lastTakerClock;
     this.patches = patches;
     this.releases = releases;
     this.catalog = catalog;
@@ -42,7 +44,12 @@ public final class Code {
   }
 
   public Code with(Patches others) {
-    return others.equals(patches) ? this : new Code(releases, others, catalog, partition, executor);
+    return others.equals(patches) ? this : new Code(releases, others, catalog, partition, executor, lastTakerClock);
+  }
+
+  /** No call waits for a release that became active after a clock value. */
+  public Code awaitedThrough(long clock) {
+    return new Code(releases, patches, catalog, partition, executor, clock);
   }
 
   public Patches patches() {
@@ -180,6 +187,9 @@ public final class Code {
     if (version == 0 || program instanceof Program.Broken) {
       // Live, such a call waits for the first release that takes it.
       for (Activation next : since.subList(1, since.size())) {
+        if (next.clock() > lastTakerClock) {
+          break;
+        }
         if (next.namesItsCode() && catalog.copyOf(next) == null) {
           return notKept(next);
         }

@@ -304,7 +304,7 @@ public final class Lookups {
 
   /** Whether every change to a receipt's cells is certain to reach this partition as a notice. */
   boolean isCovered(Receipt receipt) {
-    if (receipt.leader() != parts.coverage().leaderOf(receipt.partition())) {
+    if (!parts.coverage().isOfKnownHistory(receipt)) {
       return false; // A lost leader's clock may have been ahead of this one's.
     }
     Long since = parts.coverage().since(receipt.partition(), receipt.row());

@@ -71,6 +71,7 @@ public final class Reading {
     Cells cells = parts.rows().get(row);
     mask = cells.exists() ? mask : Cells.EXISTENCE;
     long clock = parts.clock().advance(now);
+    parts.clock().secure(now); // The receipt's batch must keep later writes above it.
     boolean suspect = isSuspect(row, mask, Position.after(clock));
     var receipt =
         new Receipt(
@@ -81,7 +82,7 @@ public final class Reading {
             cells.only(mask),
             repairs.standing().lastDone(),
             suspect,
-            parts.coverage().leaderOf(parts.id()));
+            parts.coverage().leaderOf(parts.id()), parts.staging().coveringBatch());
     gets.add(receipt.values().chars());
     return new Reply.Read(cells.exists() ? JsonValues.fields(table, cells, mask) : null, receipt);
   }

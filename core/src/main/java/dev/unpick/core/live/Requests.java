@@ -211,7 +211,7 @@ public final class Requests {
                 run.answerCells(),
                 repairs.standing().lastDone(),
                 repeated,
-                parts.coverage().leaderOf(parts.id()));
+                parts.coverage().leaderOf(parts.id()), parts.staging().coveringBatch());
     if (!run.isDone()) {
       return new Reply.Refused(
               run.status() == Run.Status.REJECTED ? Problem.REJECTED : Problem.HANDLER_FAILED,

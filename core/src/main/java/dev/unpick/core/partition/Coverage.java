@@ -1,5 +1,7 @@
 package dev.unpick.core.partition;
 
+import dev.unpick.model.api.Receipt;
+import dev.unpick.core.control.Lineage.Stamp;
 import dev.unpick.core.state.Clock;
 import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.StateTable;
@@ -28,8 +30,8 @@ public final class Coverage {
 
   /**
    * By source and table, the source's clock after which every read is covered. It holds only for
-   * the two leaders that agreed on it: an older receipt may be from a history that a restore or a
-   * resume has forgotten.
+   * this leader, and until the source loses what it has told it: an older receipt may be from a
+   * history that a restore or a resume has forgotten.
    */
   private final Map<Long, Long> since = new HashMap<>();
 
@@ -42,8 +44,7 @@ public final class Coverage {
   /** Not stored: a new leader's actions check their receipts again. */
   private final Map<RemoteRow, Integer> checks = new HashMap<>();
 
-  /** By source, the tenure of its leader. */
-  private final Map<Integer, Long> leaders = new HashMap<>();
+  private final Map<Integer, Leader> leaders = new HashMap<>();
 
   private final ArrayDeque<Ended> ended = new ArrayDeque<>();
 
@@ -55,6 +56,9 @@ public final class Coverage {
 
   /** The source's clock up to which a row's reads have been {@linkplain #giveUp given up}. */
   private final RowMarks givenUp = new RowMarks();
+
+  /** With the last batch that it has of each of some predecessors. */
+  private record Leader(long tenure, List<Stamp> earlier) {}
 
   private record RemoteRow(int source, RowRef row) {}
 
@@ -91,18 +95,28 @@ public final class Coverage {
         table(source, row), table -> Math.max(sourceClock, floors.getOrDefault(table, 0L)));
   }
 
-  public void heard(int source, long tenure) {
-    if (leaderOf(source) != tenure && leaders.put(source, tenure) != null) {
-      forget(source);
+  public void heard(int source, long tenure, List<Stamp> earlier) {
+    if (leaderOf(source) != tenure) {
+      leaders.put(source, new Leader(tenure, earlier));
     }
   }
 
   /** Zero if it has not been heard. */
   public long leaderOf(int source) {
-    return leaders.getOrDefault(source, 0L);
+    Leader leader = leaders.get(source);
+    return leader == null ? 0 : leader.tenure;
   }
 
-  /** A source has a new leader. */
+  /** Whether the last leader that was heard of a receipt's source has what it read. */
+  public boolean isOfKnownHistory(Receipt receipt) {
+    Leader leader = leaders.get(receipt.partition());
+    return leader != null
+        && (leader.tenure == receipt.leader()
+            || leader.earlier.stream()
+                .anyMatch(it -> it.tenure() == receipt.leader() && it.batch() >= receipt.batch()));
+  }
+
+  /** A source may no longer know that it owes notices. */
   public void forget(int source) {
     for (long table : List.copyOf(since.keySet())) {
       if (table >>> Integer.SIZE == source) {

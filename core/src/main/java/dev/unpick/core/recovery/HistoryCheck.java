@@ -47,8 +47,12 @@ public final class HistoryCheck {
      */
     default void peerLostActions(int peer, long throughClock) {}
 
-    /** The first message of a peer's new leader is about to be taken. */
-    default void leaderChanged(int peer) {}
+    /**
+     * The first message of a peer's new leader is about to be taken.
+     *
+     * @param whole it has all that this group has heard from its predecessors
+     */
+    default void leaderChanged(int peer, Envelope.Stamps stamps, boolean whole) {}
   }
 
   /** See {@link Envelope.Stamps}. */
@@ -138,7 +142,7 @@ public final class HistoryCheck {
       } else if (!stamps.follow(last)) {
         return false;
       }
-      listener.leaderChanged(peer);
+      listener.leaderChanged(peer, stamps, stamps.follow(last));
     }
     if (!last.covers(next)) {
       heard.putLazily(peer, new Heard(next, stamps.lastActions()));

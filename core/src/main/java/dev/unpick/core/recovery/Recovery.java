@@ -1,5 +1,6 @@
 package dev.unpick.core.recovery;
 
+import java.util.List;
 import dev.unpick.core.control.HistoryLost;
 import dev.unpick.core.control.Lineage.Stamp;
 import dev.unpick.core.link.Envelope;
@@ -66,7 +67,7 @@ public final class Recovery implements HistoryCheck.Listener {
     Outputs post = parts.post();
     var issued = new LeaderTerms.Issued(0, 0, parts.clock().beforeLease());
     tenures = new LeaderTerms(staging, Spaces.PACKETS, parts.term(), issued, now);
-    parts.coverage().heard(parts.id(), tenures.own());
+    parts.coverage().heard(parts.id(), tenures.own(), List.of());
     check = new HistoryCheck(staging, post, tenures, parts.clock()::read, this);
     idleLinkProbe =
         new IdleLinkProbe(post, check, parts.id(), parts.catalog().partitionCount(), now);
@@ -168,15 +169,18 @@ public final class Recovery implements HistoryCheck.Listener {
   }
 
   @Override
-  public void leaderChanged(int peer) {
-    parts.coverage().forget(peer);
+  public void leaderChanged(int peer, Envelope.Stamps stamps, boolean whole) {
+    parts.coverage().heard(peer, stamps.own().tenure(), stamps.earlier());
+    if (!whole) {
+ parts.coverage().forget(peer);
+}
   }
 
   /** See {@link HistoryCheck#admit}. */
   public boolean admit(Envelope envelope, long now) {
     boolean admitted = check.admit(envelope, now);
     if (admitted && envelope.stamps() != null) {
-      parts.coverage().heard(envelope.from(), envelope.stamps().own().tenure());
+      parts.coverage().heard(envelope.from(), envelope.stamps().own().tenure(), envelope.stamps().earlier());
     }
     return admitted;
   }

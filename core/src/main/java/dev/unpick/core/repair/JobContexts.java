@@ -1,5 +1,6 @@
 package dev.unpick.core.repair;
 
+import dev.unpick.core.exec.Code;
 import dev.unpick.core.partition.Parts;
 import dev.unpick.core.replay.RemoteValues;
 import dev.unpick.core.replay.Setting;
@@ -15,6 +16,7 @@ final class JobContexts {
   private final Rulings rulings;
   private final RemoteValues remote;
   private final Register<AttemptPhase> phase;
+  private final Seal seal;
   private final Register<Long> lastJob;
   private final boolean inherited;
 
@@ -24,7 +26,8 @@ final class JobContexts {
       long epoch,
       Rulings rulings,
       RemoteValues remote,
-      Register<AttemptPhase> phase) {
+      Register<AttemptPhase> phase, Seal seal) {
+    this.seal = seal;
     this.phase = phase;
     this.parts = parts;
     this.epoch = epoch;
@@ -58,7 +61,7 @@ final class JobContexts {
         parts.catalog(),
         parts.schema(),
         parts.executor(),
-        parts.code().with(rulings.patches()),
+        code(),
         parts.history(),
         rulings.snapshot(),
         remote,
@@ -70,6 +73,12 @@ final class JobContexts {
         phase.get() == AttemptPhase.ENDING_ALONE,
         inherited,
         trustsReads());
+  }
+
+  /** A release that comes after the approval could change what an outage has let switch. */
+  private Code code() {
+    Code code = parts.code().with(rulings.patches());
+    return phase.get().publishes() ? code.awaitedThrough(seal.order().clock()) : code;
   }
 
   long repair() {

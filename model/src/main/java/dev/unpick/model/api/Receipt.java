@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param repaired the last epoch of repair that the partition knew to be done
  * @param suspect whether a repair had already found these cells to be wrong
  * @param leader tells its maker from every other leader, also of a lost history. Zero if unknown
+ * @param batch that leader's log had all that was read by this one
  */
 public record Receipt(
     int partition,
@@ -27,7 +28,8 @@ public record Receipt(
     Cells values,
     long repaired,
     boolean suspect,
-    long leader) {
+    long leader,
+    long batch) {
   private static final int FORMAT = 1;
 
   /**
@@ -58,7 +60,7 @@ public record Receipt(
       Cells values,
       long repaired,
       boolean suspect) {
-    this(partition, row, clock, mask, values, repaired, suspect, 0);
+    this(partition, row, clock, mask, values, repaired, suspect, 0, 0);
   }
 
   public Reads.Remote citation() {
@@ -76,7 +78,7 @@ public record Receipt(
         .cells(values)
         .number(repaired)
         .flag(suspect)
-        .fixed(leader)
+        .fixed(leader).number(batch)
         .toBytes();
   }
 
@@ -91,6 +93,7 @@ public record Receipt(
         in.cells(),
         in.number(),
         in.flag(),
-        in.hasMore() ? in.fixed() : 0);
+        in.hasMore() ? in.fixed() : 0,
+ in.hasMore() ? in.number() : Long.MAX_VALUE);
   }
 }

@@ -255,15 +255,8 @@ public record RepairView(
      * Whether another repair has changed it. Of an earlier release's draft, only counts are known.
      */
     public boolean hasOutgrown(Draft seen) {
-      if (drift != null && seen.drift != null) {
-        return !drift.equals(seen.drift);
-      }
-      return after != seen.after && exceeds(seen);
-    }
-
-    /** For one that an outage keeps from being whole. */
-    public Draft onlyCounts() {
-      return new Draft(after, undone, reExecuted, awaitingDecision, outside, money, null);
+      return after != seen.after
+          && (drift != null && seen.drift != null ? !drift.equals(seen.drift) : exceeds(seen));
     }
 
     /** In any count or sum. */
