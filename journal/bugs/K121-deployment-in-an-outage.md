@@ -6,7 +6,10 @@ K223 is the same.
 
 **Cause.** A call that only a replay makes, and that no release of its time takes, runs the first later one that does.
 
-**Why it stays.** When a field switches, two futures look alike: no release comes, or one takes the absent service's call and writes that field. To allow for the second, nothing could be published in an outage of any service that calls.
-Holding deployments back would bar the one that ends the outage. Leaving the call to a follow-up would change the field just the same.
+**Fix.** A repair lets no call wait for a release that became active after its approval (`Code.awaitedThrough`). The call is listed as `handler-missing`, and the usual follow-up runs it.
+That is what happens with no outage, where the repair ends before the deployment.
 
-**Test.** `NewCallsTest.aHandlerThatIsDeployedInAnOutageChangesNothingThatIsPublished` is expected to fail.
+**A wrong guess.** We had rejected this, since the follow-up changes the field just the same. But so it does with no outage. What was wrong is that one repair revised the field's readers twice.
+
+**Test.** `NewCallsTest.aHandlerThatIsDeployedAfterTheApprovalRunsInAFollowUp` demands the same values with and without an outage, and one revision. It fails with the fix taken out.
+It replaces a test that forbade the value between the repair and the deployment, which a healthy cluster shows too.

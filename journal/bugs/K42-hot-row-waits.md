@@ -14,3 +14,6 @@ That script still fails for its [rejected request](K46-rejections-wait.md), whic
 
 **Cost, and what is left.** Such a repair is up to a seventh longer. Passes go to whoever asks first. Writers that together offer more than an eighth of the replay's speed are
 refused for the rest, and calls wait as before. Only a quicker replay of chains of look-ups would mend that.
+
+**The script, reviewed.** In its latest run the repair took 48 s, the value was right, a write waited 0.3 s, and the rejected request 38 s. That request reads the hot cell itself, whose right value comes from the last hop of the replay.
+Any answer within 5 s would be a guess. So the script's bound holds for the writes alone, and the request must only be answered once the cell has switched. `HotRowTest` and `unlessWhatItReadsHangsOnTheEndOfTheRepair` demand those two things.

@@ -28,3 +28,6 @@ so does a request that was rejected on another partition's cell.
 **Tests.** `WhatRepairsLeaveTest.aRequestThatItsHandlerRejectsDoesNotWaitForTheRepair`, and `unlessWhatItReadsHangsOnTheEndOfTheRepair`.
 
 **It is open again.** The early switch let a request spend money that never was ([N1111](N1111-money-that-never-was.md)): a replay elsewhere can still make a call that changes the cell. So nothing switches before the frontier has passed the approval. Only declarations could prove a cell final sooner, by a survey of all partitions like that of an outage. That was not built.
+
+**Why it stays (K146).** In the expected failure's story no handler declares anything. So until the last `list` is replayed, one may turn out to call `allot`, which sets the seats to 0. The record is the same in both cases, and they need opposite answers.
+That leaves fields which no handler declares. Switching those early would end the time in which [a stop drops the repair](K222-stop-publishes-the-rest.md), and needs a [seal](N2032-live-work-and-a-third-value.md) that cannot come to rest while history is being replayed. It was not tried again.

@@ -14,12 +14,20 @@ of needs no check. That can stay in memory, since a new leader covers only reads
 repair. Both marks are now kept by a hash of the row, in 16,384 slots, and never above their table's (`RowMarks`). A collision costs only a check.
 The next two tests show it.
 
-**Cost.** Up to 256 KB for a leader that has had notices. The source is still asked after a change of either leader, since an older receipt may be from a history that a
+**Cost.** Up to 256 KB for a leader that has had notices. The source is still asked after a change of the citing leader, since an older receipt may be from a history that a
 restore has forgotten, and for more and more rows as repairs fill the slots.
 
-**Still open: an election, and then an outage.** The outside check's script kills two of the source's nodes one after the other, and failed in two of six runs. It passed each time with both stopped first.
-`OutagesTest.alsoIfItsSourceHadGotANewLeader`, which is expected to fail, shows that an election in between is enough.
+## An election, and then an outage (K160)
 
-Take a receipt from the old leader's last second. In one history the new leader has all that the old one committed. In the other it was restored or resumed from a copy that lacks the write which the receipt shows.
-The reader has heard nothing of that write in either, and the receipt names no batch. So only the source can tell, and accepting the receipt unasked would bring [N15](N15-receipts-from-a-forgotten-history.md) back.
-A fix needs receipts that name their leader and batch, which is a new stored format, and each new leader's ancestry at every peer. It would still not cover a new leader of the citing partition. The write is refused retryably, and nothing is wrong, so it was not built.
+The outside check's script kills two of the source's nodes one after the other, and failed in two of six runs.
+
+**Cause.** The source's new leader may come from a copy that lacks the write which the receipt shows, and the receipt named no batch.
+
+**Fix.** It now names one. A new leader's first message already lists its predecessors' last batches, so the reader can tell. It keeps its coverage unless the source has lost something that it had heard.
+
+**Cost.** A few bytes in each receipt. One from release 0.5.0 is checked with its source, as before.
+
+**Test.** `OutagesTest.alsoIfItsSourceHadGotANewLeader`, which was an expected failure. `ForgottenReceiptTest` guards the other side.
+
+**Open: a new leader of the citing partition** (`alsoIfTheCitingPartitionHad`). Take a receipt from a batch later than the last that it has heard of. After an election that receipt is right. After a restore of the whole cluster it is
+[from a forgotten history](N15-receipts-from-a-forgotten-history.md). The partition's store is the same in both, so only the source can tell. Older receipts could pass if coverage were stored with each notice, which was not built.

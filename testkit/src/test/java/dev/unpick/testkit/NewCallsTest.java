@@ -1,12 +1,9 @@
 package dev.unpick.testkit;
 
-import java.util.Objects;
-import dev.unpick.model.ActionId;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.core.Settings;
+import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.sdk.Context;
@@ -19,7 +16,10 @@ import dev.unpick.testsupport.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Calls that exist only in a replay. */
 final class NewCallsTest {
@@ -54,7 +54,10 @@ final class NewCallsTest {
   }
 
   private static Service back(boolean writes) {
-    var back = Service.named("back").tables(NOTES).handler(Handler.of(QUOTE, 1, NewCallsTest::copy).writes(NOTES));
+    var back =
+        Service.named("back")
+            .tables(NOTES)
+            .handler(Handler.of(QUOTE, 1, NewCallsTest::copy).writes(NOTES));
     if (writes) {
       back.handler(
               Handler.of(WRITE, 1, (it, in) -> it.row(NOTES, in.key).set(VALUE, 7L)).writes(VALUE))

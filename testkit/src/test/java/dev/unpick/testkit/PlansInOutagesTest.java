@@ -1,33 +1,22 @@
 package dev.unpick.testkit;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static dev.unpick.testkit.CrmAndSales.CREDIT;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import dev.unpick.model.ActionId;
-import dev.unpick.model.history.Ruling;
-import static dev.unpick.testkit.CrmAndSales.CASH;
 import static dev.unpick.testkit.CrmAndSales.CUSTOMERS;
-import static dev.unpick.testkit.CrmAndSales.POST;
 import static dev.unpick.testkit.CrmAndSales.SALES;
 import static dev.unpick.testkit.CrmAndSales.TERMS;
-import static dev.unpick.testkit.CrmAndSales.WITHDRAW;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.unpick.model.Json;
-import dev.unpick.model.api.Caller;
-import dev.unpick.model.api.Command;
+import dev.unpick.model.ActionId;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
-import dev.unpick.model.api.Reply;
-import dev.unpick.testkit.CrmAndSales.In;
+import dev.unpick.model.history.Ruling;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An approval covers a plan as it was shown, also if a service was down then. */
 final class PlansInOutagesTest {
@@ -61,7 +50,9 @@ final class PlansInOutagesTest {
   }
 
   private void apply(RepairView read) {
-    orderAndWait(new Control.Apply(unpick.author(), read.id(), null, read.orders().size(), read.draft(), null));
+    orderAndWait(
+        new Control.Apply(
+            unpick.author(), read.id(), null, read.orders().size(), read.draft(), null));
   }
 
   @ParameterizedTest
@@ -92,7 +83,8 @@ final class PlansInOutagesTest {
     apply(read);
 
     assertThat(unpick.get(CREDIT, "c")).isEqualTo(differs ? 9 : 1);
-    assertThat(unpick.show(read).orders().getLast().command()).isEqualTo(differs ? "lapse" : "apply");
+    assertThat(unpick.show(read).orders().getLast().command())
+        .isEqualTo(differs ? "lapse" : "apply");
   }
 
   @Test

@@ -1,7 +1,8 @@
 package dev.unpick.core.coordinator;
 
-import java.util.Set;
 import java.util.HashSet;
+import java.util.Set;
+
 /**
  * Decides whether the partitions' fences must be wide, which is when damage spreads about as fast
  * as it is repaired. Only the frontier shows that, so no partition can tell by itself.

@@ -1,10 +1,10 @@
 package dev.unpick.core.coordinator;
 
-import org.jspecify.annotations.Nullable;
 import dev.unpick.core.control.Digests;
 import dev.unpick.model.api.RepairView;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a plan's next draft is compared with.
@@ -33,7 +33,7 @@ record LastDraft(
       RepairView.Draft counts,
       long published,
       long through,
- boolean whole,
+      boolean whole,
       Map<Integer, Digests> digests) {
     var lagging = new TreeMap<Integer, Long>();
     long hash = 0;
@@ -49,7 +49,15 @@ record LastDraft(
     LastDraft lastWhole = plan.lastDraft == null ? null : plan.lastDraft.lastWhole();
     LastDraft last = whole && lastWhole != null ? lastWhole : plan.lastDraft;
     int drift = last == null ? 0 : last.driftOf(plan.epoch(), counts, published, compared);
-    return new LastDraft(plan.epoch(), counts, published, through, lagging, hash, drift, whole ? null : new Partial(lastWhole));
+    return new LastDraft(
+        plan.epoch(),
+        counts,
+        published,
+        through,
+        lagging,
+        hash,
+        drift,
+        whole ? null : new Partial(lastWhole));
   }
 
   private @Nullable LastDraft lastWhole() {

@@ -30,7 +30,12 @@ public final class Code {
   }
 
   private Code(
-      Releases releases, Patches patches, Catalog catalog, int partition, Executor executor, long lastTakerClock) {
+      Releases releases,
+      Patches patches,
+      Catalog catalog,
+      int partition,
+      Executor executor,
+      long lastTakerClock) {
     this.lastTakerClock = lastTakerClock;
     this.patches = patches;
     this.releases = releases;
@@ -44,7 +49,9 @@ public final class Code {
   }
 
   public Code with(Patches others) {
-    return others.equals(patches) ? this : new Code(releases, others, catalog, partition, executor, lastTakerClock);
+    return others.equals(patches)
+        ? this
+        : new Code(releases, others, catalog, partition, executor, lastTakerClock);
   }
 
   /** No call waits for a release that became active after a clock value. */

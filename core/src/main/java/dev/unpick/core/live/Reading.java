@@ -82,7 +82,8 @@ public final class Reading {
             cells.only(mask),
             repairs.standing().lastDone(),
             suspect,
-            parts.coverage().leaderOf(parts.id()), parts.staging().coveringBatch());
+            parts.coverage().leaderOf(parts.id()),
+            parts.staging().coveringBatch());
     gets.add(receipt.values().chars());
     return new Reply.Read(cells.exists() ? JsonValues.fields(table, cells, mask) : null, receipt);
   }

@@ -211,7 +211,8 @@ public final class Requests {
                 run.answerCells(),
                 repairs.standing().lastDone(),
                 repeated,
-                parts.coverage().leaderOf(parts.id()), parts.staging().coveringBatch());
+                parts.coverage().leaderOf(parts.id()),
+                parts.staging().coveringBatch());
     if (!run.isDone()) {
       return new Reply.Refused(
               run.status() == Run.Status.REJECTED ? Problem.REJECTED : Problem.HANDLER_FAILED,

@@ -1,6 +1,5 @@
 package dev.unpick.core.partition;
 
-import dev.unpick.model.api.Receipt;
 import dev.unpick.core.control.Lineage.Stamp;
 import dev.unpick.core.state.Clock;
 import dev.unpick.core.state.Staging;
@@ -8,6 +7,7 @@ import dev.unpick.core.state.StateTable;
 import dev.unpick.model.Limits;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
+import dev.unpick.model.api.Receipt;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;

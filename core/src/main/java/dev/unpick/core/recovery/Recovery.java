@@ -1,6 +1,5 @@
 package dev.unpick.core.recovery;
 
-import java.util.List;
 import dev.unpick.core.control.HistoryLost;
 import dev.unpick.core.control.Lineage.Stamp;
 import dev.unpick.core.link.Envelope;
@@ -21,6 +20,7 @@ import dev.unpick.model.codec.Codec;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Tables;
 import java.util.Collection;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.ObjLongConsumer;
@@ -172,15 +172,17 @@ public final class Recovery implements HistoryCheck.Listener {
   public void leaderChanged(int peer, Envelope.Stamps stamps, boolean whole) {
     parts.coverage().heard(peer, stamps.own().tenure(), stamps.earlier());
     if (!whole) {
- parts.coverage().forget(peer);
-}
+      parts.coverage().forget(peer);
+    }
   }
 
   /** See {@link HistoryCheck#admit}. */
   public boolean admit(Envelope envelope, long now) {
     boolean admitted = check.admit(envelope, now);
     if (admitted && envelope.stamps() != null) {
-      parts.coverage().heard(envelope.from(), envelope.stamps().own().tenure(), envelope.stamps().earlier());
+      parts
+          .coverage()
+          .heard(envelope.from(), envelope.stamps().own().tenure(), envelope.stamps().earlier());
     }
     return admitted;
   }

@@ -26,7 +26,8 @@ final class JobContexts {
       long epoch,
       Rulings rulings,
       RemoteValues remote,
-      Register<AttemptPhase> phase, Seal seal) {
+      Register<AttemptPhase> phase,
+      Seal seal) {
     this.seal = seal;
     this.phase = phase;
     this.parts = parts;

@@ -1,8 +1,13 @@
 package dev.unpick.core.repair;
 
+import dev.unpick.core.history.Listings;
+import dev.unpick.core.partition.Parts;
 import dev.unpick.core.replay.Visit;
 import dev.unpick.core.state.Register;
+import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.store.Tables;
 import java.util.Objects;
 
 /** Queues some of an epoch's drafts again, a few at a time. */
@@ -18,13 +23,30 @@ final class Requeue implements WorkSource {
   /** Those up to here have been queued. It is the end when there is nothing to do. */
   private final Register<Position> queuedThrough;
 
-  Requeue(
-      Drafts drafts, RepairQueue queue, long mask, int limit, Register<Position> queuedThrough) {
+  private Requeue(Parts parts, int space, char table, Drafts drafts, RepairQueue queue, long mask) {
     this.drafts = drafts;
     this.queue = queue;
     this.mask = mask;
-    this.limit = limit;
-    this.queuedThrough = queuedThrough;
+    limit = parts.settings().sliceSteps();
+    queuedThrough = parts.staging().register(space, table, Codec.POSITION, Position.END);
+  }
+
+  static Requeue ofPreviews(Parts parts, int space, Drafts drafts, RepairQueue queue) {
+    return new Requeue(parts, space, Tables.Epoch.PREVIEW_SCAN, drafts, queue, Listings.PREVIEWS);
+  }
+
+  /** A plan may bring back rows that lack a field which came after it was drafted. */
+  static Requeue forNewFields(
+      Parts parts, int space, Drafts drafts, RepairQueue queue, boolean isPlan) {
+    var all = new Requeue(parts, space, Tables.Epoch.NEW_FIELDS_SCAN, drafts, queue, Cells.ALL);
+    Register<Long> known =
+        parts.staging().register(space, Tables.Epoch.KNOWN_FIELDS, Codec.NUMBER, 0L);
+    long count = parts.schema().addedFields().additions().size();
+    if (count > known.get() && isPlan) {
+      known.set(count);
+      all.begin();
+    }
+    return all;
   }
 
   /** Starts from the first draft. No frontier may have been issued yet. */

@@ -1,9 +1,9 @@
 package dev.unpick.core.coordinator;
 
-import java.util.Set;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class FenceWidthTest {

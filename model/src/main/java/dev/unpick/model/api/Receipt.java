@@ -78,7 +78,8 @@ public record Receipt(
         .cells(values)
         .number(repaired)
         .flag(suspect)
-        .fixed(leader).number(batch)
+        .fixed(leader)
+        .number(batch)
         .toBytes();
   }
 
@@ -94,6 +95,6 @@ public record Receipt(
         in.number(),
         in.flag(),
         in.hasMore() ? in.fixed() : 0,
- in.hasMore() ? in.number() : Long.MAX_VALUE);
+        in.hasMore() ? in.number() : Long.MAX_VALUE);
   }
 }
