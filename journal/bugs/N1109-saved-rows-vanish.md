@@ -6,4 +6,4 @@ Found on real nodes in an outside check of repairs, by a model.
 
 **Fix.** `DraftParts` now holds those too.
 
-**Test.** `FinalValuesTest.aRowThatIsSavedAfterTheOrderStaysThroughAnOutage`.
+**Test.** `HeldValuesTest.aRowThatIsSavedAfterTheOrderStaysThroughAnOutage`.

@@ -6,4 +6,4 @@ Found on real nodes in an outside check of repairs, by a model.
 
 **Fix.** They are now learned in any case. An attempt that 0.5.0 began publishes nothing more in an outage, so a halted partition serves again.
 
-**Test.** `FinalValuesTest.aSaveThatChangedNothingWaitsForTheServiceThatItCited`.
+**Test.** `HeldValuesTest.aSaveThatChangedNothingWaitsForTheServiceThatItCited`.

@@ -6,4 +6,4 @@ Found on real nodes in an outside check of repairs, by a model.
 
 **Fix.** It now holds the row that it may create.
 
-**Test.** `FinalValuesTest.anUpsertThatWaitsHoldsTheRowThatItMayCreate`.
+**Test.** `HeldValuesTest.anUpsertThatWaitsHoldsTheRowThatItMayCreate`.

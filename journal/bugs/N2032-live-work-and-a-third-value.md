@@ -31,4 +31,4 @@ We found one more way past either seal by reading: a call for which an amendment
 The shop has the same bytes whether or not the bank's replay lifts that hold, and cannot know beforehand whether the request will come. So it could only publish no price, or refuse every such write for the whole outage.
 Each breaks a promise. The price that it shows was right until that request, which is new damage like any during a repair.
 
-**Tests.** `OutageSealTest`, of which four cases of six failed before. It replaces `norIsAThirdValueSeenInAnOutage`, and also demands the final value during the outage. `PartialRepairTest.alsoIfItComesAfterTheSwitch` is expected to fail.
+**Tests.** `OutageSealTest`, of which four cases of six failed before. It replaces `norIsAThirdValueSeenInAnOutage`, and also demands the final value during the outage. `OutageSealTest.norDoesALaterWriteThatReliesOnAHeldValueChangeWhatHasSwitched` is expected to fail.

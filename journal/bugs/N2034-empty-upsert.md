@@ -6,4 +6,4 @@ Found on real nodes in an outside check of the fixes of N1101 to N1120, by a mod
 
 **Fix.** It is found among the reads.
 
-**Test.** `FinalValuesTest.anUpsertThatWaitsHoldsTheRowThatItMayCreate`.
+**Test.** `HeldValuesTest.anUpsertThatWaitsHoldsTheRowThatItMayCreate`.

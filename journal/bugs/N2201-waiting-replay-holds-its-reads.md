@@ -8,4 +8,4 @@ Found by seed 79704966319 at 9c8dd124, as `OutagesHoldUpLittle`.
 
 **Fix.** The early switch is gone, and so is this rule. All that the handler may write is held, as before.
 
-**Test.** `FinalValuesTest.aReplayThatWaitsInAnOutageHoldsNothingThatItOnlyReads`.
+**Test.** `HeldValuesTest.aReplayThatWaitsInAnOutageHoldsNothingThatItOnlyReads`.

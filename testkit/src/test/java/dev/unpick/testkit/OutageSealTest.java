@@ -6,8 +6,19 @@ import static dev.unpick.testkit.CrmAndSales.POST;
 import static dev.unpick.testkit.CrmAndSales.SALES;
 import static dev.unpick.testkit.CrmAndSales.TERMS;
 import static dev.unpick.testkit.CrmAndSales.WITHDRAW;
+import static dev.unpick.testkit.ShopAndBank.ACCOUNTS;
+import static dev.unpick.testkit.ShopAndBank.CHECKOUT;
+import static dev.unpick.testkit.ShopAndBank.DISCOUNT;
+import static dev.unpick.testkit.ShopAndBank.LINES;
+import static dev.unpick.testkit.ShopAndBank.ORDERS;
+import static dev.unpick.testkit.ShopAndBank.PRICE;
+import static dev.unpick.testkit.ShopAndBank.bank;
+import static dev.unpick.testkit.ShopAndBank.post;
+import static dev.unpick.testkit.ShopAndBank.shop;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.unpick.core.Settings;
+import dev.unpick.model.Catalog;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Command;
@@ -15,6 +26,7 @@ import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
 import dev.unpick.testkit.CrmAndSales.In;
+import dev.unpick.testsupport.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -114,5 +126,32 @@ final class OutageSealTest {
     cluster.group(POST).start();
     unpick.finish(repair);
     assertThat(unpick.get(CASH, "c")).isEqualTo(20);
+  }
+
+  /** Only the bank knows that the order should not be on hold, and that the discount applies. */
+  @Test
+  void norDoesALaterWriteThatReliesOnAHeldValueChangeWhatHasSwitched() {
+    var shop =
+        TestCluster.of(
+            new Catalog().add(shop(), 1).add(bank().build(), 1).add(post(), 1),
+            Settings.defaults("test"));
+    Actor ann = shop.as("ann");
+    ann.insert(ACCOUNTS, "a", Map.of("limit", 50));
+    ann.insert(ORDERS, "a", Map.of("held", 0));
+    ann.insert(LINES, "a/1", Map.of("price", 10));
+    shop.as("bot").set(PRICE, "a/1", 99L);
+    ann.call(CHECKOUT, new ShopAndBank.In("a", 0));
+    shop.cluster().group(2).stop(0);
+    RepairView repair = shop.startRevoking("bot");
+    shop.cluster().timeline().runFor(Duration.ofSeconds(3));
+    shop.settleAfterEachWrite(false);
+    ann.call(DISCOUNT, new ShopAndBank.In("a", 7));
+    long meanwhile = shop.get(PRICE, "a/1");
+
+    shop.cluster().group(2).start();
+    shop.finish(repair);
+
+    assertThat(shop.get(PRICE, "a/1")).isEqualTo(7);
+    KnownBug.stillBreaks(() -> assertThat(meanwhile).isIn(99L, 7L));
   }
 }

@@ -42,7 +42,6 @@ import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Service;
 import dev.unpick.testkit.ShopAndBank.In;
-import dev.unpick.testsupport.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -173,20 +172,6 @@ final class PartialRepairTest {
     assertThat(unpick.get(PRICE, "b/1")).isEqualTo(10);
     finish(repair);
     assertThat(unpick.get(PRICE, "a/1")).isEqualTo(7);
-  }
-
-  /** Only the bank knows that the order should not be on hold, and that the discount applies. */
-  @Test
-  void alsoIfItComesAfterTheSwitch() {
-    spoil("a");
-    RepairView repair = revokeWithoutTheBank();
-    assertThat(keepCalling(shop, DISCOUNT, 1)).hasExactlyElementsOfTypes(Reply.Done.class);
-    long meanwhile = unpick.get(PRICE, "a/1");
-
-    finish(repair);
-
-    assertThat(unpick.get(PRICE, "a/1")).isEqualTo(1);
-    KnownBug.stillBreaks(() -> assertThat(meanwhile).isIn(99L, 1L));
   }
 
   @Test
