@@ -10,3 +10,6 @@ resume](N12-calls-after-a-resume.md).
 **Fix.** See [going back in time](../going-back-in-time.md). A callee fetches the calls that it lacks, and undoes those whose caller is missing.
 
 **Test.** `PartitionGoesBackTest.bothGoBackToAnyPoints_andLeadersChangeWhileTheyRecover`.
+
+**The script, reviewed.** It now stops at `unpick up`. One copied folder beside two empty ones looks like a majority that has lost its disks, so the groups wait for an operator, as the runbook says.
+A copy of the script gives `up --no-wait` and `replica resume` there, and demands the same sums. All of its six restores were right.

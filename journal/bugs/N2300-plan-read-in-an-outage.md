@@ -8,4 +8,4 @@ Found on real nodes in an outside check of approvals, by a model. The operator w
 
 **Cost.** If another repair publishes first, what the returning service adds cannot be told from what that one changed. The plan must then be read again.
 
-**Test.** `PlansInOutagesTest`. Four of its five cases failed before.
+**Test.** The first three of `PlansInOutagesTest`. The first two failed before.

@@ -456,6 +456,8 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [K222: `repair stop` first publishes the rest of the mistake](K222-stop-publishes-the-rest.md)
 - [K152: In an outage, a second revocation publishes nothing](K152-second-revocation-waits.md)
 - [N2300: A plan that was read in an outage was applied though another repair had changed it](N2300-plan-read-in-an-outage.md)
+- [N2301: A plan that was read before an outage held up all repairs once it was applied](N2301-applied-plan-holds-all-in-an-outage.md)
+- [N2302: Nothing overtook an applied plan while it was drafted again](N2302-nothing-passes-a-redrafted-plan.md)
 - [K153: In an outage, an insert waits for one under another key](K153-insert-under-another-key.md)
 - [N2200: The simulator judged a repair before the one that overtook it](N2200-repairs-judged-out-of-order.md)
 - [N1001: Drained nodes with new disks founded a second cluster](N1001-drained-nodes-found-a-cluster.md)

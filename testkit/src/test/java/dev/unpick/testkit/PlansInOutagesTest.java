@@ -34,7 +34,7 @@ final class PlansInOutagesTest {
 
   private RepairView orderAndWait(Control order) {
     RepairView repair = unpick.order(order);
-    unpick.cluster().timeline().runFor(Duration.ofSeconds(4));
+    unpick.cluster().timeline().runFor(Duration.ofSeconds(8));
     return unpick.show(repair);
   }
 
@@ -98,6 +98,49 @@ final class PlansInOutagesTest {
 
     apply(read);
 
+    assertThat(unpick.get(CREDIT, "c")).isEqualTo(1);
+  }
+
+  @Test
+  void oneThatWasReadBeforeTheOutageAndAnotherRepairMustBeReadAgain() {
+    RepairView read = plan();
+    sales.stop(0);
+    undo(unrelated);
+
+    assertThatThrownBy(() -> apply(read)).hasMessageContaining("Read it again");
+
+    apply(unpick.show(read));
+    assertThat(unpick.get(CREDIT, "c")).isEqualTo(1);
+  }
+
+  @Test
+  void ifThatShowsOnlyAfterItsApprovalItLapses_andHoldsNobodyUp() {
+    RepairView read = plan();
+    sales.stop(0);
+    var undo = new Ruling.Verdict(unrelated, Ruling.Choice.UNDO, "", 0);
+    unpick.order(new Control.Decide(unpick.author(), null, List.of(undo)));
+    apply(read);
+
+    undo(related);
+
+    assertThat(unpick.show(read).orders().getLast().command()).isEqualTo("lapse");
+    apply(unpick.show(read));
+    assertThat(unpick.get(CREDIT, "c")).isEqualTo(900);
+  }
+
+  @Test
+  void norDoesOneThatIsOnlySlowToBeDraftedAgain() {
+    RepairView read = plan();
+    sales.holdRepair(true);
+    undo(unrelated);
+    apply(read);
+    unpick.settleAfterEachWrite(false);
+
+    undo(unpick.as("ann").insert(CUSTOMERS, "e", Map.of()).action());
+
+    assertThat(unpick.show(read).state()).isEqualTo(RepairView.State.WAITING);
+    sales.holdRepair(false);
+    unpick.finish(read);
     assertThat(unpick.get(CREDIT, "c")).isEqualTo(1);
   }
 }

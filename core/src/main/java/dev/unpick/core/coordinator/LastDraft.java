@@ -49,6 +49,12 @@ record LastDraft(
     LastDraft lastWhole = plan.lastDraft == null ? null : plan.lastDraft.lastWhole();
     LastDraft last = whole && lastWhole != null ? lastWhole : plan.lastDraft;
     int drift = last == null ? 0 : last.driftOf(plan.epoch(), counts, published, compared);
+    if (!whole
+        && lastWhole != null
+        && drift == lastWhole.drift
+        && counts.after() != lastWhole.counts.after()) {
+      drift = ~drift; // What was shown of the absent partitions may have changed.
+    }
     return new LastDraft(
         plan.epoch(),
         counts,
@@ -62,12 +68,6 @@ record LastDraft(
 
   private @Nullable LastDraft lastWhole() {
     return partial == null ? this : partial.lastWhole;
-  }
-
-  /** Whether a draft that was shown is one of an outage that has lasted up to this one. */
-  boolean wasNeverWhole(RepairView.Draft seen) {
-    LastDraft whole = lastWhole();
-    return partial != null && (whole == null || whole.counts.after() < seen.after());
   }
 
   /** Whether it is of the same attempt as another, and as whole. */

@@ -21,7 +21,7 @@ record OutdatedPlans(RepairStore repairStore) {
       noteDraft(repair, course.lastDraft());
     }
     RepairView.Draft approved = repair.approvedDraft;
-    if (approved == null || !(course.hasCaughtUp() || repair.approvedInOutage)) {
+    if (approved == null) {
       return;
     }
     boolean awaitsAnother = repair.phase() == Phase.PLAN && !repair.approvers.isEmpty();
@@ -31,7 +31,7 @@ record OutdatedPlans(RepairStore repairStore) {
         repair.approvedDraft = course.draft();
       }
     } else if (awaitsAnother || repairStore.mayHaveOutgrown(repair)) {
-      compare(repair, course.draft(), now);
+      compare(repair, course, now);
     }
   }
 
@@ -106,9 +106,18 @@ record OutdatedPlans(RepairStore repairStore) {
     }
   }
 
-  private void compare(Repair repair, RepairView.Draft draft, long now) {
+  private void compare(Repair repair, RepairProgress course, long now) {
+    RepairView.Draft draft = course.draft();
     if (draft.hasOutgrown(Objects.requireNonNull(repair.approvedDraft))) {
-      String why = "Another repair has changed it. Read it, and apply it again.";
+      boolean whole = course.hasCaughtUp();
+      if (!whole && !(repair.equals(repairStore.applying()) && course.isInLongOutage(now))) {
+        return;
+      }
+      String why =
+          (whole
+                  ? "Another repair has changed it."
+                  : "Another repair may have changed it, and a service is down.")
+              + " Read it, and apply it again.";
       repair.record("lapse", because(why), now);
       repair.approvers.clear();
 

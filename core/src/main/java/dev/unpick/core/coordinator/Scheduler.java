@@ -52,6 +52,11 @@ final class Scheduler {
     }
   }
 
+  /** Whether the next repair is only being drafted, to be compared with what was approved. */
+  boolean isChecking(Repair next) {
+    return !isPlansTurn() && repairStore.mayHaveOutgrown(next);
+  }
+
   /** Ends the plans' turn once they have been ready for a moment, or have had their time. */
   void timePlans(Predicate<Repair> isReady, long now) {
     if (isPlansTurn()) {

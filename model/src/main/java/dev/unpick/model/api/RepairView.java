@@ -256,7 +256,7 @@ public record RepairView(
      */
     public boolean hasOutgrown(Draft seen) {
       return after != seen.after
-          && (drift != null && seen.drift != null ? !drift.equals(seen.drift) : exceeds(seen));
+          && ((drift != null && seen.drift != null) ? !drift.equals(seen.drift) : exceeds(seen));
     }
 
     /** In any count or sum. */
