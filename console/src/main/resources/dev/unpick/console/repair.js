@@ -112,7 +112,7 @@ function warnings({ repair, relapses, kept, services }) {
     relapses > 0 &&
       !["discarded", "stopping", "stopped"].includes(repair.state) &&
       banner(
-        `It returns ${plural(relapses, "action")} in doubt to values that had been put right, so its outside effects need a second approval.`,
+        `It would return ${plural(relapses, "action")} in doubt to values that had been put right. That, and its outside effects, need a second approval.`,
       ),
     repair.expiredBeforeMicros > 0 &&
       banner(

@@ -12,14 +12,19 @@ import org.jspecify.annotations.Nullable;
  * @param kept whether a decision to keep it holds
  * @param wouldSucceed for a request that stays refused; null if there is no telling
  * @param executed whether the run's reads are those of a real execution at this position
+ * @param basis for an action in doubt, the run that its results come from
  */
 record Judgement(
     Run run,
     Doubt.@Nullable Cause cause,
     boolean kept,
     @Nullable Boolean wouldSucceed,
-    boolean executed) {
+    boolean executed, @Nullable Run basis) {
   static final Judgement CANCELLED = of(Run.CANCELLED);
+
+  Judgement(Run run, Doubt.@Nullable Cause cause, boolean kept, @Nullable Boolean wouldSucceed, boolean executed) {
+    this(run, cause, kept, wouldSucceed, executed, null);
+  }
 
   static Judgement of(Run run) {
     return new Judgement(run, null, false, false, true);

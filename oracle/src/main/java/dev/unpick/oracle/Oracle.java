@@ -1,4 +1,5 @@
 package dev.unpick.oracle;
+import dev.unpick.model.history.Revised;
 
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Position;
@@ -77,7 +78,8 @@ public final class Oracle {
   private BiFunction<Long, Long, Presence> presence = (_, _) -> Presence.LOADED;
   private Consumer<List<String>> firstErrors = _ -> {};
   private @Nullable Consumer<String> everyError;
-  private boolean thorough;
+  private BiConsumer<Revised, Run> keptRuns = (_, _) -> {};
+ private boolean thorough;
   private @Nullable BiConsumer<Position, Call> callsInFlight;
   private long fromClock;
   private List<Store> baseline;
@@ -113,6 +115,12 @@ public final class Oracle {
   /** Shows a visitor each effect that was first requested or should now stand, in serial order. */
   public Oracle onEffect(Consumer<Effect> visitor) {
     effects = visitor;
+    return this;
+  }
+
+  /** Shows a visitor each action in doubt with its kept run, if the replay is serial. */
+  public Oracle onKeptRun(BiConsumer<Revised, Run> visitor) {
+    keptRuns = visitor;
     return this;
   }
 
@@ -281,6 +289,7 @@ public final class Oracle {
             subject -> {
               Judgement right = player.play(orphaned(subject));
               closure.addIfAffected(subject, right);
+ if (right.basis() != null) { keptRuns.accept(subject.recorded(), right.basis()); }
               return right;
             });
     calls.checkAllRan(callsInFlight);

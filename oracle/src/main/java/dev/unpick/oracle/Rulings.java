@@ -37,6 +37,9 @@ final class Rulings {
   private final Set<Long> stopped = new HashSet<>();
 
   private final Set<Long> earlierTakeBacks = new HashSet<>();
+
+  /** The repairs whose relapses an operator has accepted. */
+  private final Set<Long> accepted = new HashSet<>();
   private final List<RepairView> repairs;
   private final long lastOfEarlierRelease;
 
@@ -94,7 +97,8 @@ final class Rulings {
 
         case Ruling.TakeBack _ when isOfEarlierRelease(repair.id()) ->
             earlierTakeBacks.add(repair.id());
-        case Ruling.OnHandler patch -> patches.add(repair, patch);
+        case Ruling.Relapses held when held.accepted() -> accepted.add(held.repair());
+ case Ruling.OnHandler patch -> patches.add(repair, patch);
         case Ruling.Unblock unblock -> unblock(unblock);
         case Ruling.Reinstate(String principal) -> end(principal, _ -> true, horizon);
         case Ruling.Retract(String principal, long made) ->
@@ -198,6 +202,16 @@ final class Rulings {
     return Objects.requireNonNullElse(only.service(), service).equals(service)
         && Objects.requireNonNullElse(only.handler(), request.handler()).equals(request.handler())
         && request.key().startsWith(Objects.requireNonNullElse(only.keyPrefix(), ""));
+  }
+
+  /** A repair holds its relapses until they are accepted, or it is taken back. */
+  boolean mayHold(long repair) {
+    return !accepted.contains(repair) && !stopped.contains(repair);
+  }
+
+  /** After a loss, the record of a stop may be gone. */
+  boolean mayBeTakenBack(long repair) {
+    return stopped.contains(repair) || lost != null;
   }
 
   boolean isOfEarlierRelease(long repair) {

@@ -255,13 +255,43 @@ final class Trial {
         && !world.stillShows(subject.partition(), first.reads())) {
       kept.approachButForCitations();
     }
+    Judgement held = held(cause);
+    return held != null ? held : doubt(cause, kept.run(), first);
+  }
+
+  /**
+   * Null unless the action is held, and has the results that it had before. Whether it had to be
+   * held depends on the sequence of repairs, which one replay does not have.
+   */
+  private @Nullable Judgement held(Cause cause) {
+    Revision latest = subject.recorded().latest();
+    if (latest == null || !latest.isHeld() || (latest.relapses() && !rulings.mayHold(latest.repair()))) {
+      return null;
+    }
+    for (Revision before : subject.earlier().revisions().reversed()) {
+      if (before.isHeld() && !before.relapses()) {
+        continue;
+      }
+      Run had = before.run().isDone() ? before.run().withReads(input, Reads.NONE) : Run.CANCELLED;
+      Judgement held = doubt(cause, had, had);
+      if (Runs.sameResults(held.run(), subject.recorded().current())) {
+        return held;
+      }
+      if (!rulings.mayBeTakenBack(before.repair())) {
+        break;
+      }
+    }
+    return null;
+  }
+
+  private Judgement doubt(Cause cause, Run kept, Run recorded) {
     Run results =
-        KeptWrites.inDoubt(kept.run(), first, world.rows(subject.partition()))
+        KeptWrites.inDoubt(kept, recorded, world.rows(subject.partition()))
             .withReads(input, Reads.NONE);
     Run answered = KeptWrites.onceKept(results);
     boolean isKept =
         subject.recorded().revisions().stream().anyMatch(shown -> isKept(shown, cause, answered));
-    return new Judgement(isKept ? answered : results, cause, isKept, false, false);
+    return new Judgement(isKept ? answered : results, cause, isKept, false, false, kept);
   }
 
   private Run keptRun() {

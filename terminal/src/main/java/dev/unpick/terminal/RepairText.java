@@ -200,7 +200,8 @@ public final class RepairText {
       case Ruling.Restore stop -> "take back repair " + stop.repair();
       case Ruling.TakeBack back ->
           (back.stopped() ? "take back repair " : "reopen repair ") + back.repair();
-      case Ruling.Decide _, Ruling.Recall _ -> "decisions";
+      case Ruling.Relapses held -> (held.accepted() ? "accept the relapses of repair " : "take back repair ") + held.repair();
+ case Ruling.Decide _, Ruling.Recall _ -> "decisions";
       case Ruling.Verdict verdict -> "decide " + verdict.action();
     };
   }
@@ -327,7 +328,7 @@ public final class RepairText {
     }
     if (summary.relapses() > 0) {
       lines.add(
-          ("It returns %s in doubt to values that had been put right, so its outside effects need"
+          ("It would return %s in doubt to values that had been put right. That, and its outside effects, need"
                   + " a second approval.")
               .formatted(Words.count(summary.relapses(), "action")));
     }

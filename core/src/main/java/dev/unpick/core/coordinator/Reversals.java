@@ -35,6 +35,7 @@ final class Reversals {
       }
     }
     repairStore.finish(repair, shares, now);
+ new Relapses(repairStore).announce(repair, now);
     if (repair.kind == Repair.Kind.TAKE_BACK) {
       repairStore.release(repairStore.findOrThrow(Objects.requireNonNull(repair.follows)));
     } else if (repair.phase().isStopped()) {
@@ -108,6 +109,9 @@ final class Reversals {
     if (rulings.size() == 1) {
       repairStore.release(repair);
       return;
+    }
+    if (Relapses.areHeld(repair, repair.shares)) {
+      rulings.add(Relapses.rulingOn(repair, false));
     }
     RepairView.Order stop = repair.orders.getLast();
     var author = new Control.Author(stop.principal(), stop.reason(), "");

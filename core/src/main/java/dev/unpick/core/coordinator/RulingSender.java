@@ -102,7 +102,18 @@ final class RulingSender {
                 withRedone().map(each -> new Directive.Redone(each.id, patchesOf(each))).toList(),
                 source.id,
                 repair.redo.mayHaveLeft(),
-                losses));
+                losses),
+        onRepairs(partition));
+  }
+
+  private List<Ruling> onRepairs(int partition) {
+    return withRedone()
+        .flatMap(each -> each.rulings.stream())
+        .filter(
+            ruling ->
+                (ruling instanceof Ruling.TakeBack back && back.stopped())
+                    || (ruling instanceof Ruling.Relapses held && held.partitions().contains(partition)))
+        .toList();
   }
 
   private Stream<Repair> withRedone() {

@@ -1,4 +1,5 @@
 package dev.unpick.core.history;
+import dev.unpick.model.history.Revision;
 
 import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
@@ -130,9 +131,10 @@ public final class Postings {
    *
    * @param counter the value that a guard of the replay was checked against
    */
-  public static long[] added(Action action, Run replay, Function<Reads.Guard, Value> counter) {
+  public static long[] added(Action action, Revision revision, Function<Reads.Guard, Value> counter) {
     Run first = action.run();
-    if (action.position().isLive() && covers(first, replay)) {
+    Run replay = revision.run();
+    if (action.position().isLive() && !revision.relapses() && covers(first, replay)) {
       return NONE;
     }
     Postings all = of(replay, action.position());
@@ -146,6 +148,9 @@ public final class Postings {
     var added = new Postings();
     for (int i = 0; i < all.size; i += 2) {
       added.add(all.pairs[i], all.pairs[i + 1] & ~recorded.maskOf(all.pairs[i]));
+    }
+    if (revision.relapses()) {
+      added.add(Terms.heldBy(revision.repair()), Terms.PRESENT);
     }
     if (action.hasMoved()) {
       added.add(Terms.moved(action.home().position()), Terms.PRESENT);

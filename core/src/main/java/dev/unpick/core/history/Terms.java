@@ -89,6 +89,11 @@ public final class Terms {
     return Hashes.of(home.hash(), -1);
   }
 
+  /** The actions whose relapses a repair holds. */
+  public static long heldBy(long repair) {
+    return Hashes.of(Hashes.of(PRINCIPALS, -2), repair);
+  }
+
   /** The first runs that added one amount to one counter, by each {@link Fix.Way}. */
   public static long added(Add add) {
     return Hashes.of(Hashes.of(row(add.row()), Long.SIZE + add.cell()), add.amount());

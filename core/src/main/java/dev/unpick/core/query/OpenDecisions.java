@@ -295,7 +295,7 @@ final class OpenDecisions {
         groupOf(touch).toString(),
         touch.revision().repair(),
         evidence.words.label(touch.action()),
-        doubt(touch).detail(),
+        touch.revision().relapses() ? detailOfRelapse(touch) : doubt(touch).detail(),
         objection != null && doubt(touch).cause().isAside()
             ? objection.wrong()
             : new Misreadings(evidence).between(seenBy(touch, saw), now.reads()),
@@ -305,6 +305,11 @@ final class OpenDecisions {
         null,
         groupOf(touch).options(),
         Long.toHexString(open.fingerprint()));
+  }
+
+  private static String detailOfRelapse(Touch touch) {
+    return "%s. It keeps the results that it had. It goes back to a revoked value if you apply repair %d again without an answer"
+        .formatted(doubt(touch).detail(), touch.revision().repair());
   }
 
   /** Its record, or for a fact that has none, what the last order about it saw. */

@@ -69,12 +69,13 @@ final class Doubts {
   private Revision revision(
       Doubt.Cause cause, String subject, String detail, Run kept, Reads attempted) {
     Run results = results(kept, attempted);
-    long seen = Doubt.seenOf(results);
-    Reads answered =
-        replayContext.ruled.keeps(seen)
-            ? Reads.NONE
-            : new EarlierAnswers(replayContext.stored, replayContext.ruled, source)
-                .find(cause, results, replayContext.citations().size());
+    Reads answered = answered(cause, results);
+    Run held = answered == null ? Relapse.heldRun(replayContext, keptRun, results) : null;
+    if (held != null) {
+      Run onRows = KeptWrites.onRows(held, source);
+      results = onRows.withReads(input, results.reads().plus(onRows.reads()));
+      answered = answered(cause, results);
+    }
     Reads reads = answered == null ? results.reads() : results.reads().plus(answered);
     Run run =
         results.isCancelled()
@@ -82,18 +83,13 @@ final class Doubts {
             : results.withReads(input, reads);
     return replayContext.revision(
         answered == null ? run : KeptWrites.kept(run),
-        new Doubt(
-            cause, subject, detail, seen, answered != null, answered == null && relapses(results)),
+        new Doubt(cause, subject, detail, Doubt.seenOf(results), answered != null, held != null),
         false);
   }
 
-  /** It is no relapse if an order about this very action brings a wrong value back. */
-  private boolean relapses(Run results) {
-    return !replayContext.stored.revisions().isEmpty()
-        && results.isDone()
-        && replayContext.orders.changesOnlyKeeps()
-        && !Outcomes.results(results).equals(Outcomes.results(replayContext.published.run()))
-        && keptRun.bringsBackAWrongValue();
+  /** Null unless somebody has kept these results. Otherwise, what else they were shown. */
+  private @Nullable Reads answered(Doubt.Cause cause, Run results) {
+    return replayContext.ruled.keeps(Doubt.seenOf(results)) ? Reads.NONE : new EarlierAnswers(replayContext.stored, replayContext.ruled, source).find(cause, results, replayContext.citations().size());
   }
 
   /**

@@ -19,10 +19,15 @@ public final class KeptWrites {
 
   /** A kept run with what it writes to these rows. Its reads are only what that depends on. */
   static Run onRows(Run kept, Source source, ReplayContext replayContext) {
+    return onRows(kept.withWrites(of(kept, source, replayContext)), source);
+  }
+
+  /** The same for results that a repair has published. */
+  static Run onRows(Run kept, Source source) {
     var writes = new ArrayList<Write>();
     var existence = new ArrayList<Reads.Local>();
     var ranges = new ArrayList<Reads.Guard>();
-    for (Write write : of(kept, source, replayContext)) {
+    for (Write write : kept.writes()) {
       Cells cells = Cells.EMPTY;
       if (dependsOnExistence(write)) {
         cells = Cells.of(source.cell(write.row(), 0));

@@ -18,7 +18,7 @@ final class Outcomes {
   /** It has if it only read other cells, since later repairs go by those. */
   static boolean areSame(Action action, Revision one, Revision other) {
     return Objects.equals(one.offered(), other.offered())
-        && Objects.equals(one.doubt(), other.doubt() == null ? null : other.doubt().standing())
+        && Objects.equals(one.doubt(), other.doubt())
         && one.wouldSucceed() == other.wouldSucceed()
         && !(action.isRefusedRequest() && one.run().rewords(other.run()))
         && parts(one.run()).equals(parts(other.run()));

@@ -159,7 +159,7 @@ final class Simulation {
                 new LiveWritesContinue(repairs, application.releases().getFirst(), everNamed),
                 new PlansTakeNoNumbers(application.catalog(), repairs, cluster.timeline()::now),
                 new CausesSortFirst(),
-                new RelapsesAreCounted(replicas),
+                new RelapsesAreCounted(replicas, repairs),
                 new SumsAreExact(application, replicas),
                 rollout,
                 replay,

@@ -63,7 +63,11 @@ final class EarlierDoubtTest {
     unpick.revoke("second");
     assertThat(unpick.get(SHARE, "a")).isEqualTo(4);
 
-    RepairView repair = unpick.revoke("first");
+    RepairView repair = unpick.await(unpick.startRevoking("first"), RepairView.State.NEEDS_APPROVAL);
+    unpick.settle();
+    assertThat(unpick.get(SHARE, "a")).isEqualTo(4);
+
+    unpick.apply(repair);
 
     assertThat(unpick.get(SHARE, "a")).isEqualTo(12);
     assertThat(repair.partitions().stream().mapToLong(share -> share.tally().relapses()).sum())

@@ -32,7 +32,9 @@ public final class HistoryCodec {
   private static final int WITH_SNAPSHOT = 64;
 
   private static final int KEPT = 1;
-  private static final int RELAPSES = 2;
+
+  /** Release 0.5.0 marked a relapse that it had published with 2. */
+  private static final int HELD = 4;
 
   private static final List<Doubt.Cause> CAUSES = List.of(Doubt.Cause.values());
   private static final List<Ruling.Choice> CHOICES = List.of(Ruling.Choice.values());
@@ -200,7 +202,7 @@ public final class HistoryCodec {
         .text(doubt.subject())
         .text(doubt.detail())
         .fixed(doubt.seen())
-        .number(doubt.kept() ? KEPT : doubt.relapses() ? RELAPSES : 0);
+        .number((doubt.kept() ? KEPT : 0) | (doubt.held() ? HELD : 0));
   }
 
   private static Doubt readDoubt(Decoder in) {
@@ -220,7 +222,7 @@ public final class HistoryCodec {
       in.flag();
     }
     Doubt.Cause cause = tag == DEBT ? Doubt.Cause.FIXED_BY_HAND : CAUSES.get(tag);
-    return new Doubt(cause, subject, detail, seen, state == KEPT, state == RELAPSES);
+    return new Doubt(cause, subject, detail, seen, (state & KEPT) != 0, (state & HELD) != 0);
   }
 
   private static Trigger readTrigger(Decoder in, int tag) {

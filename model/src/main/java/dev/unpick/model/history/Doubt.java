@@ -12,11 +12,11 @@ import java.nio.charset.StandardCharsets;
  * @param detail a sentence for the decider, such as the handler's reason for rejecting it
  * @param seen a hash of the replay's input and reads; a decision to keep holds only for these
  * @param kept whether somebody has decided to keep it
- * @param relapses whether its repair gives the action other results, which rest on a value that had
- *     been put right
+ * @param held whether it has the results that it had before instead, since its kept run would bring
+ *     back a value that had been put right
  */
 public record Doubt(
-    Cause cause, String subject, String detail, long seen, boolean kept, boolean relapses) {
+    Cause cause, String subject, String detail, long seen, boolean kept, boolean held) {
   public Doubt(Cause cause, String subject, String detail, long seen, boolean kept) {
     this(cause, subject, detail, seen, kept, false);
   }
@@ -66,13 +66,10 @@ public record Doubt(
     }
   }
 
-  /** The same question, where it stands from an earlier repair. */
-  public Doubt standing() {
-    return new Doubt(cause, subject, detail, seen, kept);
-  }
+  
 
   public Doubt onceKept() {
-    return new Doubt(cause, subject, detail, seen, true);
+    return new Doubt(cause, subject, detail, seen, true, held);
   }
 
   /** The results count too: a keep must not cover others than those that the decider saw. */

@@ -31,8 +31,14 @@ public record Revision(
     return doubt != null && !doubt.kept();
   }
 
+  /** See {@link Doubt#held}. */
+  public boolean isHeld() {
+    return doubt != null && doubt.held();
+  }
+
+  /** Whether it goes back to a wrong value if an operator accepts that. */
   public boolean relapses() {
-    return doubt != null && doubt.relapses();
+    return isHeld() && awaitsDecision();
   }
 
   public boolean awaitsCode() {
@@ -63,7 +69,7 @@ public record Revision(
         offered,
         verdicts,
         run,
-        doubt == null || other == repair ? doubt : doubt.standing(),
+        doubt,
         wouldSucceed,
         new Trigger.Amended());
   }

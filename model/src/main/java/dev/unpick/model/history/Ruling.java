@@ -1,4 +1,5 @@
 package dev.unpick.model.history;
+import java.util.List;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
@@ -262,6 +263,14 @@ public sealed interface Ruling {
    * @param left how many of them stand
    */
   record TakeBack(long repair, boolean stopped, long taken, long left) implements Ruling {}
+
+  /**
+   * Judges the actions again that a repair has {@linkplain Doubt#held held}.
+   *
+   * @param partitions those that have any
+   * @param accepted they get their kept runs. Otherwise that repair is being taken back
+   */
+  record Relapses(long repair, List<Integer> partitions, boolean accepted) implements Ruling {}
 
   /**
    * Stands for a verdict about each that an earlier repair's rulings in a range gave.

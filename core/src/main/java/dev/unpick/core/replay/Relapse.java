@@ -1,0 +1,66 @@
+package dev.unpick.core.replay;
+
+import dev.unpick.model.history.Revision;
+import dev.unpick.model.history.Run;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a kept run from bringing back a value that an earlier repair had put right, until an
+ * operator accepts that. "Relapses" in docs/internals/replay.md has the rule.
+ */
+final class Relapse {
+  private Relapse() {}
+
+  /** The run whose results stand instead of those of a kept run, or null if it is no relapse. */
+  static @Nullable Run heldRun(ReplayContext replayContext, KeptRun kept, Run results) {
+    RelapseRulings rulings = replayContext.setting.rulings().relapses();
+    List<Revision> past =
+        replayContext.stored.revisions().stream()
+            .filter(it -> !rulings.stopped().contains(it.repair()))
+            // A keep creates missing rows, and may since have been reopened.
+            .filter(it -> !it.isHeld() || it.relapses())
+            .toList();
+    if (past.isEmpty() || !results.isDone()) {
+      return null;
+    }
+    Revision before = SideQuestions.plain(past.getLast());
+    Revision published = replayContext.published;
+    if ((published.relapses() && rulings.accepted().contains(published.repair()))
+        || (isOrdered(replayContext, before) && !wasLastDoubtHeld(past))
+        || had(results, past)
+        || !kept.bringsBackAWrongValue(before)) {
+      return null;
+    }
+    return before.run().isDone() ? before.run() : Run.CANCELLED;
+  }
+
+  /** An order about this very action is what brings the value back. */
+  private static boolean isOrdered(ReplayContext replayContext, Revision before) {
+    LogChange orders = replayContext.orders;
+    return before.repair() == replayContext.published.repair()
+        ? !orders.changesOnlyKeeps()
+        : !new LogChange(List.of(), before.verdicts(), orders.after()).changesOnlyKeeps();
+  }
+
+  /** An answer that fails, or is reopened, accepts no relapse. */
+  private static boolean wasLastDoubtHeld(List<Revision> past) {
+    return past.reversed().stream().filter(it -> SideQuestions.plain(it).doubt() != null).limit(1).anyMatch(Revision::isHeld);
+  }
+
+  /** Whether it has these results, or had them when it was revoked or undone. */
+  private static boolean had(Run results, List<Revision> past) {
+    return past.reversed().stream()
+        .dropWhile(it -> it.run().isCancelled() && it.offered() != null)
+        .limit(1)
+        .anyMatch(it -> Outcomes.results(results).equals(Outcomes.results(it.run())));
+  }
+
+  /** Whether a hold is judged again, though nothing else has changed. A redo must count its own. */
+  static boolean isDueAgain(ReplayContext replayContext) {
+    RulingSet rulings = replayContext.setting.rulings();
+    long holder = replayContext.published.repair();
+    return replayContext.published.relapses()
+        && (holder == rulings.repair() || rulings.relapses().revisited().contains(holder));
+  }
+}

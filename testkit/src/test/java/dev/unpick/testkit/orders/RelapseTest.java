@@ -1,0 +1,192 @@
+package dev.unpick.testkit.orders;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.unpick.model.ActionId;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.sdk.Handler;
+import dev.unpick.sdk.Row;
+import dev.unpick.testkit.Group;
+import dev.unpick.testkit.TestCluster;
+import dev.unpick.testsupport.KnownBug;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A value that a repair has put right comes back only once an operator has accepted that. */
+final class RelapseTest {
+  private final Depot depot = new Depot();
+  private final TestCluster unpick = depot.unpick;
+
+  /** The first repair puts a price right, and the plan makes the handler reject the next. */
+  private RepairView planARelapse() {
+    depot.cap("owner", 1000);
+    return planARelapseUnderItsCap();
+  }
+
+  private RepairView planARelapseUnderItsCap() {
+    depot.price("owner", 5000);
+    depot.price("first", 300);
+    depot.price("second", 999);
+    depot.place();
+    unpick.revoke("second");
+    RepairView plan = depot.revocation("first");
+    unpick.advance(Duration.ofSeconds(1));
+    return plan;
+  }
+
+  @Test
+  void aRelapseIsNotPublishedBeforeAnOperatorHasSeenIt() {
+    unpick.discard(planARelapse());
+
+    unpick.startRevoking("first");
+    unpick.advance(Duration.ofSeconds(2));
+
+    assertThat(depot.owed()).isEqualTo(300);
+  }
+
+  @Test
+  void aPlanSaysThatItReturnsToARevokedPrice_andChargesItOnlyOnASecondApproval() {
+    RepairView plan = planARelapse();
+    assertThat(depot.operator.summary(plan.id()).relapses()).isEqualTo(1);
+
+    assertThat(depot.approve(plan).state()).isEqualTo(RepairView.State.NEEDS_APPROVAL);
+    assertThat(depot.owed()).isEqualTo(300);
+    assertThat(depot.card()).containsExactly(999L, -999L, 300L);
+
+    assertThat(depot.approve(plan).state()).isEqualTo(RepairView.State.DONE);
+    depot.assertOwed(999);
+  }
+
+  @Test
+  void ifItsQuestionIsAnsweredFirst_theRevokedPriceIsNeverChargedAgain() {
+    RepairView plan = planARelapse();
+    depot.approve(plan);
+
+    depot.replace("amount", 1000);
+    depot.approve(plan);
+
+    assertThat(depot.card()).containsExactly(999L, -999L, 300L, -300L, 1000L);
+  }
+
+  @Test
+  void aBetterInputIsNoRelapse_alsoForAWriteThatWaitsForItsRow() {
+    unpick.as("owner").delete(Depot.ACCOUNTS, "ann");
+    unpick.as("opener").insert(Depot.ACCOUNTS, "ann", Map.of("cap", 5000));
+    depot.price("first", 300);
+    depot.price("second", 999);
+    depot.place();
+    unpick.revoke("second");
+ unpick.revoke("opener");
+
+    RepairView repair = depot.approve(depot.revocation("first"));
+
+    assertThat(depot.asked()).containsExactly("now-rejected");
+    assertThat(depot.operator.summary(repair.id()).relapses()).isZero();
+    assertThat(repair.state()).isEqualTo(RepairView.State.DONE);
+  }
+
+  @Test
+  void norIfItIsStopped() {
+    unpick.stop(depot.approve(planARelapse()));
+
+    assertThat(depot.owed()).isEqualTo(300);
+    assertThat(depot.card()).containsExactly(999L, -999L, 300L);
+  }
+
+  @Test
+  void aKeepIsForTheResultsThatStand() {
+    RepairView held = depot.approve(planARelapse());
+    assertThat(depot.questions(null).getFirst().detail()).contains("apply repair " + held.id());
+
+    depot.decide("keep");
+
+    assertThat(depot.approve(held).state()).isEqualTo(RepairView.State.DONE);
+    depot.assertOwed(300);
+    assertThat(depot.asked()).isEmpty();
+  }
+
+  @Test
+  void anAnswerThatFailsAcceptsNothing() {
+    depot.approve(planARelapse());
+
+    depot.operator.decide(depot.answer(null, "replace").withInput(Depot.members("note", "again")));
+    unpick.advance(Duration.ofSeconds(1));
+
+    assertThat(depot.owed()).isEqualTo(300);
+    assertThat(depot.card()).containsExactly(999L, -999L, 300L);
+  }
+
+  @Test
+  void norDoesOneThatIsReopened() {
+    depot.approve(planARelapse());
+
+    depot.operator.reopen(depot.decide("undo").id(), "a test");
+    unpick.advance(Duration.ofSeconds(1));
+
+    assertThat(depot.owed()).isZero();
+    assertThat(depot.asked()).containsExactly("now-rejected");
+  }
+
+  @Test
+  void norDoesTheStopOfALaterRepair() {
+    ActionId cap = depot.cap("owner", 1000);
+    depot.approve(planARelapseUnderItsCap());
+    RepairView raising = depot.withhold(() -> depot.plan(null, Depot.change(cap, "fields", Map.of("cap", 9000))));
+    assertThat(depot.owed()).isEqualTo(5000);
+
+    unpick.stop(raising);
+
+    assertThat(depot.owed()).isEqualTo(300);
+    assertThat(depot.card()).containsExactly(999L, -999L, 300L);
+  }
+
+  @Test
+  void norDoesAnApprovalOfThePlanThatComesLate() {
+    RepairView plan = planARelapse();
+    depot.approve(plan);
+
+    assertThatThrownBy(() -> depot.operator.apply(plan.id(), ApplyOrder.asShown(plan, "a test")))
+        .hasMessageContaining("Read it again");
+    assertThat(depot.owed()).isEqualTo(300);
+  }
+
+  @Test
+  void aCallThatIsMadeAgainAndRejectedHasNoResultsMeanwhile() {
+    depot.price("owner", 5000);
+    depot.cap("owner", 1000);
+    depot.price("first", 0);
+    depot.price("second", 999);
+    depot.place();
+    unpick.revoke("second");
+
+    RepairView held = depot.approve(depot.revocation("first"));
+    assertThat(depot.owed()).isZero();
+    depot.decide("undo");
+
+    assertThat(depot.approve(held).state()).isEqualTo(RepairView.State.DONE);
+    assertThat(depot.card()).containsExactly(999L, -999L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRedoLeavesItHeldOrAccepted(boolean accepted) {
+    RepairView plan = planARelapse();
+    Group ledger = unpick.cluster().group(depot.lastCall().partition());
+    if (accepted) {
+      depot.approve(plan);
+    }
+    Group.Point point = ledger.point();
+    depot.approve(plan);
+
+    ledger.resumeFrom(point);
+    ledger.start();
+    unpick.advance(Duration.ofSeconds(3));
+
+    assertThat(depot.owed()).isEqualTo(accepted ? 999 : 300);
+  }
+}
