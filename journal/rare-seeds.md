@@ -146,7 +146,6 @@ The seeds from 150000000, at bfa20611, found these:
   - 150005646 fails `EverythingEnds` with work that has no bound.
 - **A reinstated reader of a lost write is not asked about** (150004635). Only a redo finds `read-lost`, and it passes over what is cancelled. A cancelled revision would have to keep the finding, or later repairs would have to know each loss.
 - **771300586**, at 63cfa9c3, waits for an absent service that cannot reach it. Its action inserts into a scannable table, as in 70014504 below. It was not traced further.
-- **The order among one action's new calls to different keys** goes by the run that first made each, so it can depend on the sequence of orders. Each result is a serial replay.
 - **`WorkIsLinear`** (61002227, 63005674, 63014124): the known square of a deep chain's positions.
 - **Plans of many amendments on hot rows are drafted again and again** (65004993, 68001978). Three of them took 220,000 executions for 3,000 actions. They end, and are right.
 - **The 20,000 seeds from 70000000**, at c2d50f27, had 15 failures. Nine are mended above, and two in [late rounds](effects-that-move.md#late-rounds). These are not:
@@ -178,6 +177,6 @@ Of 2,000 seeds from 79704965270, these failed.
 | 79704966629 | `CellsSwitchWhole` | [The simulator judged two repairs in the wrong order](bugs/N2200-repairs-judged-out-of-order.md) |
 | 79704966319 | `OutagesHoldUpLittle` | [A waiting replay held what it had only read](bugs/N2201-waiting-replay-holds-its-reads.md) |
 
-## Open on 9059a1d5
+## On 9059a1d5
 
-Of 1,500 seeds from 532105204507, 532105205715 fails `RelapsesAreCounted`: an action goes back to a revoked value uncounted. It is not traced.
+Of 1,500 seeds from 532105204507, 532105205715 failed `RelapsesAreCounted`. [The check was wrong](bugs/N2320-equal-results-taken-for-a-relapse.md).

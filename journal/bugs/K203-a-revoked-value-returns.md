@@ -16,6 +16,16 @@ So the values that the author cited stay (`ChosenValues`). No earlier repair can
 
 **Cost.** `keep` no longer keeps a wrong value that the author never saw, or saw only in an answer. Doubts that 0.5.0 published stand until a repair reaches them.
 
-**Open.** A handler that rejects the right value still keeps the revoked one, as N32's call does. The first law forces that: in the other sequence it is an ordinary `now-rejected`.
+**Fix, for the rest.** A handler that rejects the right value has only the revoked one to keep, as N32's call does. The first law forces that: in the other sequence it is an ordinary `now-rejected`.
+So the one action waits, and not its repair. It is [held](../../docs/internals/replay.md#relapses) at the results that it had, and the repair ends at `needs-approval`. The next approval starts a follow-up that publishes the kept runs, and the repair is done after that.
+That avoids all four faults of the first try: the decisions are ordinary published ones, a keep is for the held results, no repair loses its place, and an approval counts only once the list is whole.
 
-**Tests.** `CitedValuesTest`. `KeptRunTest.aRelapseIsNotPublishedBeforeAnOperatorHasSeenIt` is expected to fail.
+| Also considered | Why not |
+|---|---|
+| Do not seal the repair, and let it keep its place | One relapse would leave all other damage standing, and hold up every later revocation |
+| Hold the action until its decision is answered, with no approval | A repair that is done would break the first law |
+
+**Cost.** A relapse needs a second approval even with no outside effects, and its payments count against the limit only once it is accepted. A redo that finds the repaired results holds the action again.
+If a loss takes those too, the partition is back at the revoked value, and stays there. A transaction of an attached database is never held.
+
+**Tests.** `CitedValuesTest` and `RelapseTest`. Nine cases of the second were seen to fail first.

@@ -52,7 +52,7 @@ public record Position(long clock, int partition, String suffix) implements Comp
         index < WIDE_INDEX
             ? "" + (char) index
             : "" + WIDE_INDEX + (char) (index >>> 16) + (char) index;
-    String step = place + (char) (identity >>> 16) + (char) identity;
+    String step = place + unitsOf(identity);
     if (predecessor != null && predecessor.compareTo(this) > 0) {
       var path = new StringBuilder().append((char) 1).append(AFTER_PREDECESSOR);
       for (int shift = 48; shift >= 0; shift -= 16) {
@@ -81,6 +81,17 @@ public record Position(long clock, int partition, String suffix) implements Comp
     } catch (BufferUnderflowException _) {
       return this; // Somebody has made it up.
     }
+  }
+
+  /** The {@link #name} of a replay-only call that is made from here. */
+  public Position nameOfChild(long identity) {
+    Position own = name();
+    return new Position(
+        own.clock, own.partition, (isLive() ? "" + NAME : own.suffix) + unitsOf(identity));
+  }
+
+  private static String unitsOf(long identity) {
+    return "" + (char) (identity >>> 16) + (char) identity;
   }
 
   public boolean isName() {

@@ -27,7 +27,8 @@ class ConsoleRelapseTest {
       browser.sees("olga (operator)");
       browser.run("location.hash = '#/repair?id=" + plan + "'");
       browser.sees(
-          "The plan is ready", "It would return 1 action in doubt to values that had been put right");
+          "The plan is ready",
+          "It would return 1 action in doubt to values that had been put right");
       assertThat(client.inspect(olga).summary(plan).relapses()).isEqualTo(1);
 
       browser.click("Apply plan…");

@@ -19,10 +19,16 @@ record Judgement(
     Doubt.@Nullable Cause cause,
     boolean kept,
     @Nullable Boolean wouldSucceed,
-    boolean executed, @Nullable Run basis) {
+    boolean executed,
+    @Nullable Run basis) {
   static final Judgement CANCELLED = of(Run.CANCELLED);
 
-  Judgement(Run run, Doubt.@Nullable Cause cause, boolean kept, @Nullable Boolean wouldSucceed, boolean executed) {
+  Judgement(
+      Run run,
+      Doubt.@Nullable Cause cause,
+      boolean kept,
+      @Nullable Boolean wouldSucceed,
+      boolean executed) {
     this(run, cause, kept, wouldSucceed, executed, null);
   }
 

@@ -26,6 +26,9 @@ final class Moves {
 
   private final Map<ActionId, ActionId> homes = new ConcurrentHashMap<>();
 
+  /** By a name that a new call would have under another place of an ancestor, its own. */
+  private final Map<ActionId, Position> aliases = new ConcurrentHashMap<>();
+
   /** By home, the records at all positions, that of the home first. */
   private final Map<ActionId, List<Revised>> records = new ConcurrentHashMap<>();
 
@@ -43,6 +46,10 @@ final class Moves {
     archive.forEachRevised(
         revised -> {
           Action action = revised.action();
+          action
+              .aliases()
+              .forEach(
+                  alias -> aliases.put(new ActionId(partition, alias), action.home().position()));
           Revised first = action.hasMoved() ? at(action.home().position(), archive) : null;
           if (first != null) {
             var home = new ActionId(partition, first.action().position());
@@ -81,8 +88,9 @@ final class Moves {
     if (action.position().isLive()) {
       return action;
     }
-    ActionId home = homeOf(new ActionId(action.partition(), action.position().name()));
-    return new ActionId(action.partition(), home.position().name());
+    var name = new ActionId(action.partition(), action.position().name());
+    return new ActionId(
+        action.partition(), aliases.getOrDefault(name, homeOf(name).position()).name());
   }
 
   /** The call as it first ran, or null if it has never moved. */

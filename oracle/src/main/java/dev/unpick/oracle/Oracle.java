@@ -1,5 +1,4 @@
 package dev.unpick.oracle;
-import dev.unpick.model.history.Revised;
 
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Position;
@@ -7,6 +6,7 @@ import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Call;
 import dev.unpick.model.history.Origin;
+import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.store.Store;
 import java.util.ArrayList;
@@ -79,7 +79,7 @@ public final class Oracle {
   private Consumer<List<String>> firstErrors = _ -> {};
   private @Nullable Consumer<String> everyError;
   private BiConsumer<Revised, Run> keptRuns = (_, _) -> {};
- private boolean thorough;
+  private boolean thorough;
   private @Nullable BiConsumer<Position, Call> callsInFlight;
   private long fromClock;
   private List<Store> baseline;
@@ -289,7 +289,9 @@ public final class Oracle {
             subject -> {
               Judgement right = player.play(orphaned(subject));
               closure.addIfAffected(subject, right);
- if (right.basis() != null) { keptRuns.accept(subject.recorded(), right.basis()); }
+              if (right.basis() != null) {
+                keptRuns.accept(subject.recorded(), right.basis());
+              }
               return right;
             });
     calls.checkAllRan(callsInFlight);

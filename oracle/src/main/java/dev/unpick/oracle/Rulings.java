@@ -40,6 +40,7 @@ final class Rulings {
 
   /** The repairs whose relapses an operator has accepted. */
   private final Set<Long> accepted = new HashSet<>();
+
   private final List<RepairView> repairs;
   private final long lastOfEarlierRelease;
 
@@ -98,7 +99,7 @@ final class Rulings {
         case Ruling.TakeBack _ when isOfEarlierRelease(repair.id()) ->
             earlierTakeBacks.add(repair.id());
         case Ruling.Relapses held when held.accepted() -> accepted.add(held.repair());
- case Ruling.OnHandler patch -> patches.add(repair, patch);
+        case Ruling.OnHandler patch -> patches.add(repair, patch);
         case Ruling.Unblock unblock -> unblock(unblock);
         case Ruling.Reinstate(String principal) -> end(principal, _ -> true, horizon);
         case Ruling.Retract(String principal, long made) ->

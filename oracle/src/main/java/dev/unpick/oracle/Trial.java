@@ -265,7 +265,9 @@ final class Trial {
    */
   private @Nullable Judgement held(Cause cause) {
     Revision latest = subject.recorded().latest();
-    if (latest == null || !latest.isHeld() || (latest.relapses() && !rulings.mayHold(latest.repair()))) {
+    if (latest == null
+        || !latest.isHeld()
+        || (latest.relapses() && !rulings.mayHold(latest.repair()))) {
       return null;
     }
     for (Revision before : subject.earlier().revisions().reversed()) {

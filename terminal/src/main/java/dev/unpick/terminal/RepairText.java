@@ -200,8 +200,10 @@ public final class RepairText {
       case Ruling.Restore stop -> "take back repair " + stop.repair();
       case Ruling.TakeBack back ->
           (back.stopped() ? "take back repair " : "reopen repair ") + back.repair();
-      case Ruling.Relapses held -> (held.accepted() ? "accept the relapses of repair " : "take back repair ") + held.repair();
- case Ruling.Decide _, Ruling.Recall _ -> "decisions";
+      case Ruling.Relapses held ->
+          (held.accepted() ? "accept the relapses of repair " : "take back repair ")
+              + held.repair();
+      case Ruling.Decide _, Ruling.Recall _ -> "decisions";
       case Ruling.Verdict verdict -> "decide " + verdict.action();
     };
   }
@@ -328,8 +330,8 @@ public final class RepairText {
     }
     if (summary.relapses() > 0) {
       lines.add(
-          ("It would return %s in doubt to values that had been put right. That, and its outside effects, need"
-                  + " a second approval.")
+          ("It would return %s in doubt to values that had been put right. That, and its outside"
+               + " effects, need a second approval.")
               .formatted(Words.count(summary.relapses(), "action")));
     }
     summary.services().stream()

@@ -444,46 +444,77 @@ final class CallOrderTest {
     assertThat(unpick.get(claims, "vase")).isEqualTo("abb");
   }
 
-  @Test
-  void anOrderThatMissesANewCallWhoseParentMovesHoldsItsRepair() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOrderOnAPlanFollowsANewCallWhoseParentMoves(boolean back) {
     clerk.insert(desk, "vase", Map.of("claims", "", "barred", ""));
     unpick.as("strict").set(barred, "vase", "ab");
     clerk.insert(lot, "vase/0", Map.of("bidders", "ab"));
     unpick.as("bot").set(bidders, "vase/0", "ba");
     clerk.call(close, new Item("vase", ""));
+    if (back) {
+      unpick.revoke("bot");
+    }
     RepairView plan = unpick.plan("strict");
-    Inspection operator = unpick.cluster().inspector(Viewer.operator("operator"));
-    var all = new EffectFilter(null, null, null, null, false);
-    List<Amendment> undos =
-        Page.all(paging -> operator.effects(plan.id(), all, paging)).stream()
-            .map(AffectedAction::action)
-            .filter(each -> each.handler().equals("invoice"))
-            .map(each -> Amendment.undo(each.id()))
-            .toList();
-    operator.amend(unpick.author(), new AmendmentOrder(undos, "a test", plan.id(), null));
+    undoTheInvoicesOf(plan);
 
+    var _ = back ? unpick.reinstate("bot") : unpick.revoke("bot");
+    unpick.order(new Control.Apply(unpick.author(), plan.id(), null));
+    unpick.cluster().groups().forEach(Group::restart);
+    unpick.advance(Duration.ofSeconds(2));
+
+    assertThat(unpick.get(claims, "vase")).isEqualTo(back ? "ba" : "ab");
+    assertThat(stamps("ab")).containsOnly("null");
+    assertThat(unpick.finish(plan).questions()).isEmpty();
+
+    unpick.finish(unpick.order(new Control.Reopen(unpick.author(), plan.id())));
+    assertThat(stamps("ab")).doesNotContain("null");
+  }
+
+  @Test
+  void anOrderWhoseNewCallIsNoLongerMadeHoldsItsRepair() {
+    closeWith("a", "");
+    RepairView plan = unpick.plan("bot0");
+    List<ActionId> named = undoTheInvoicesOf(plan);
     assertThat(unpick.await(plan, RepairView.State.PLANNED).questions()).isEmpty();
 
-    unpick.revoke("bot");
+    unpick.revoke("clerk");
     unpick.order(new Control.Apply(unpick.author(), plan.id(), null));
     unpick.cluster().groups().forEach(Group::restart);
     unpick.advance(Duration.ofSeconds(2));
 
     Question missed =
         unpick.await(plan, RepairView.State.NEEDS_APPROVAL).openQuestions().getFirst();
-    assertThat(unpick.get(claims, "vase")).isEqualTo("ab");
     assertThat(unpick.listed(missed))
-        .hasSameSizeAs(stamps("ab").stream().filter(stamp -> !stamp.equals("null")).toList())
         .extracting(QuestionItem::action)
-        .isSubsetOf(undos.stream().map(Amendment::action).toList());
+        .isNotEmpty()
+        .isEqualTo(named);
     assertThatThrownBy(() -> unpick.apply(plan)).hasMessageContaining("Close that first");
-    unpick.amend(
+    assertThat(unpick.close(missed).state()).isEqualTo(RepairView.State.DONE);
+  }
+
+  private List<ActionId> undoTheInvoicesOf(RepairView plan) {
+    Inspection operator = unpick.cluster().inspector(Viewer.operator("operator"));
+    var all = new EffectFilter(null, null, null, null, false);
+    List<ActionId> invoices =
         Page.all(paging -> operator.effects(plan.id(), all, paging)).stream()
             .map(AffectedAction::action)
             .filter(each -> each.handler().equals("invoice"))
-            .map(each -> Amendment.undo(each.id()))
-            .toArray(Amendment[]::new));
-    assertThat(unpick.close(missed).state()).isEqualTo(RepairView.State.DONE);
-    assertThat(stamps("ab")).containsOnly("null");
+            .map(ActionLabel::id)
+            .toList();
+    List<Amendment> undos = invoices.stream().map(Amendment::undo).toList();
+    operator.amend(unpick.author(), new AmendmentOrder(undos, "a test", plan.id(), null));
+    return invoices;
+  }
+
+  @Test
+  void aNewCallsIdsDoNotDependOnThePlaceOfItsParent() {
+    assertThat(new CallOrderTest().idAfter("bot0", "bot1")).isEqualTo(idAfter("bot1", "bot0"));
+  }
+
+  private String idAfter(String... revoked) {
+    closeWith("a", "", "b", "");
+    List.of(revoked).forEach(unpick::revoke);
+    return stamps("b").getFirst().substring(0, 36);
   }
 }

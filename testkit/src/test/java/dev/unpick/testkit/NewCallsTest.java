@@ -72,7 +72,7 @@ final class NewCallsTest {
     return unpick.get(VALUE, "b");
   }
 
-  /** A call's name decides between two that have the same place. */
+  /** Nor on their names, whose hashes order two calls that have the same place. */
   @Test
   void theirOrderAcrossKeysDoesNotDependOnTheSequenceOfOrders() {
     var names = List.of("p", "q", "r", "s");
@@ -80,7 +80,7 @@ final class NewCallsTest {
     List<Long> other = names.stream().map(it -> copiedAfter(it, "second", "first")).toList();
 
     assertThat(one).containsOnly(7L);
-    KnownBug.stillBreaks(() -> assertThat(other).isEqualTo(one));
+    assertThat(other).isEqualTo(one);
   }
 
   @Test

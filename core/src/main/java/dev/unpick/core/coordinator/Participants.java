@@ -44,7 +44,7 @@ final class Participants {
       return Set.of();
     }
     repair.rulingsOf(Ruling.Relapses.class).forEach(it -> named.addAll(it.partitions()));
- // An overtaker of release 0.5.0 leaves it work wherever that has published.
+    // An overtaker of release 0.5.0 leaves it work wherever that has published.
     named.addAll(repair.overtakenIn.keySet());
     var rest = new HashSet<>(reports.partitions());
     for (var reached = new ArrayDeque<>(named); !reached.isEmpty(); ) {

@@ -192,7 +192,10 @@ final class Redos {
     for (Repair repair : repairStore.active(each -> each.phase() == Phase.WITHHELD)) {
       if (repair.redo != null
           && repair.isAutomatic()
-          && !redoesWithheld(repair) && !Relapses.areHeld(repair, repair.shares) && !repair.awaitsRelapses && !repairStore.questions().hold(repair)) {
+          && !redoesWithheld(repair)
+          && !Relapses.areHeld(repair, repair.shares)
+          && !repair.awaitsRelapses
+          && !repairStore.questions().hold(repair)) {
 
         repairStore.release(repair);
       }

@@ -2,7 +2,6 @@ package dev.unpick.core.coordinator;
 
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Problem;
-
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Tally;
 import dev.unpick.model.history.Ruling;

@@ -35,7 +35,7 @@ final class Reversals {
       }
     }
     repairStore.finish(repair, shares, now);
- new Relapses(repairStore).announce(repair, now);
+    new Relapses(repairStore).announce(repair, now);
     if (repair.kind == Repair.Kind.TAKE_BACK) {
       repairStore.release(repairStore.findOrThrow(Objects.requireNonNull(repair.follows)));
     } else if (repair.phase().isStopped()) {

@@ -112,7 +112,8 @@ final class RulingSender {
         .filter(
             ruling ->
                 (ruling instanceof Ruling.TakeBack back && back.stopped())
-                    || (ruling instanceof Ruling.Relapses held && held.partitions().contains(partition)))
+                    || (ruling instanceof Ruling.Relapses held
+                        && held.partitions().contains(partition)))
         .toList();
   }
 

@@ -1,5 +1,4 @@
 package dev.unpick.core.history;
-import dev.unpick.model.history.Revision;
 
 import dev.unpick.model.Cells;
 import dev.unpick.model.Position;
@@ -7,6 +6,7 @@ import dev.unpick.model.Value;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Reads;
+import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Write;
 import java.util.Arrays;
@@ -131,7 +131,8 @@ public final class Postings {
    *
    * @param counter the value that a guard of the replay was checked against
    */
-  public static long[] added(Action action, Revision revision, Function<Reads.Guard, Value> counter) {
+  public static long[] added(
+      Action action, Revision revision, Function<Reads.Guard, Value> counter) {
     Run first = action.run();
     Run replay = revision.run();
     if (action.position().isLive() && !revision.relapses() && covers(first, replay)) {
@@ -156,7 +157,7 @@ public final class Postings {
       added.add(Terms.moved(action.home().position()), Terms.PRESENT);
     }
     if (!action.position().isLive()) {
-      added.add(Terms.moved(action.position().name()), Terms.PRESENT);
+      action.names().forEach(name -> added.add(Terms.moved(name), Terms.PRESENT));
       added.addKey(action, replay);
     }
     return added.toPairs();

@@ -122,8 +122,12 @@ final class Tracing {
                     case Ruling.TakeBack back ->
                         sink.accept(
                             (back.stopped() ? "stopped" : "reopened") + " repair " + back.repair());
-                    case Ruling.Relapses held -> sink.accept((held.accepted() ? "published the relapses of" : "stopped") + " repair " + held.repair());
- case Ruling.Unblock _,
+                    case Ruling.Relapses held ->
+                        sink.accept(
+                            (held.accepted() ? "published the relapses of" : "stopped")
+                                + " repair "
+                                + held.repair());
+                    case Ruling.Unblock _,
                         Ruling.Amend _,
                         Ruling.Verdict _,
                         Ruling.Decide _,

@@ -229,6 +229,7 @@ final class Amendments {
             amendment.wallMicros(),
             amendment.depth(),
             amendment.posted(),
+            amendment.ancestry(),
             predecessor);
     Action former = call.former() == null ? namesake(created) : former(kept.lane(), call);
     offer(
@@ -241,8 +242,8 @@ final class Amendments {
     History history = parts.history();
     return history.get(call.position()) != null
         ? null
-        : history.placesOf(call.position().name()).stream()
-            .skip(1)
+        : call.names()
+            .flatMap(name -> history.placesOf(name).stream().skip(1))
             .map(history::get)
             .filter(Objects::nonNull)
             .map(Revised::action)

@@ -101,7 +101,7 @@ final class Guesses {
     Signal.Prediction prediction = predicted.get(position);
     if (prediction == null) {
       queue(action, offer);
-    } else if (action.hasMoved()) {
+    } else if (action.isKnownElsewhere()) {
       predicted.remove(position);
       set(position, null);
       queue(action, offer);

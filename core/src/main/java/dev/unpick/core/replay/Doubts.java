@@ -89,7 +89,10 @@ final class Doubts {
 
   /** Null unless somebody has kept these results. Otherwise, what else they were shown. */
   private @Nullable Reads answered(Doubt.Cause cause, Run results) {
-    return replayContext.ruled.keeps(Doubt.seenOf(results)) ? Reads.NONE : new EarlierAnswers(replayContext.stored, replayContext.ruled, source).find(cause, results, replayContext.citations().size());
+    return replayContext.ruled.keeps(Doubt.seenOf(results))
+        ? Reads.NONE
+        : new EarlierAnswers(replayContext.stored, replayContext.ruled, source)
+            .find(cause, results, replayContext.citations().size());
   }
 
   /**

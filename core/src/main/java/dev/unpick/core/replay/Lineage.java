@@ -14,6 +14,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,7 +54,14 @@ final class Lineage {
 
   /** An action by itself, whether or not it has been elsewhere. */
   static Lineage alone(Revised own) {
-    return new Lineage(own, own.action(), null, List.of(own.action().position()));
+    Action action = own.action();
+    return new Lineage(
+        own,
+        action,
+        null,
+        action.aliases().isEmpty()
+            ? List.of(action.position())
+            : Stream.concat(Stream.of(action.position()), action.aliases().stream()).toList());
   }
 
   static Lineage of(KeyView view, Revised own) {
@@ -68,6 +76,7 @@ final class Lineage {
     }
     Action first = action;
     var known = new TreeSet<>(List.of(action.position()));
+    known.addAll(action.aliases());
     var byEpoch = new TreeMap<Long, List<Stay>>();
     for (Position position : positions) {
       StoredAction stored = view.stored(position, null);
@@ -77,6 +86,7 @@ final class Lineage {
             position); // Only a draft has had it there, and an order on that plan may name it.
       } else if (other.action().home().equals(home)) {
         known.add(position);
+        known.addAll(other.action().aliases());
         first = position.equals(home.position()) ? other.action() : first;
         for (int index = 0; index < other.revisions().size(); index++) {
           Revision revision = other.revisions().get(index);
@@ -117,7 +127,7 @@ final class Lineage {
     return own;
   }
 
-  /** Every position that it has had. An order may name any of them. */
+  /** Every position that it has had, and its aliases. An order may name any of them. */
   List<Position> positions() {
     return positions;
   }

@@ -9,8 +9,10 @@ import dev.unpick.model.Value;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Decoder;
 import dev.unpick.model.codec.Encoder;
+import dev.unpick.model.codec.HistoryCodec;
 import dev.unpick.model.codec.RunCodec;
 import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Ancestry;
 import dev.unpick.model.history.Call;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Ruling;
@@ -39,7 +41,8 @@ public sealed interface Message {
       boolean withdrawn,
       int depth,
       long callPackets,
-      boolean posted)
+      boolean posted,
+      @Nullable Ancestry ancestry)
       implements Message {
     /** Null if the call is withdrawn. */
     public @Nullable String input() {
@@ -120,8 +123,12 @@ public sealed interface Message {
     out.position(message.position());
     switch (message) {
       case CallChange m -> {
-        RunCodec.writeCall(out.number(m.posted ? 10 : 0).number(m.wallMicros), m.call);
+        RunCodec.writeCall(
+            out.number(m.ancestry != null ? 11 : m.posted ? 10 : 0).number(m.wallMicros), m.call);
         out.flag(m.withdrawn).number(m.depth).number(m.callPackets);
+        if (m.ancestry != null) {
+          HistoryCodec.ANCESTRY.writer().accept(out.flag(m.posted), m.ancestry);
+        }
       }
       case Notice m ->
           out.number(1)
@@ -149,7 +156,7 @@ public sealed interface Message {
     Position position = in.position();
     int tag = in.count();
     return switch (tag) {
-      case 0, 10 ->
+      case 0, 10, 11 ->
           new CallChange(
               position,
               in.number(),
@@ -157,7 +164,8 @@ public sealed interface Message {
               in.flag(),
               in.count(),
               in.number(),
-              tag == 10);
+              tag == 11 ? in.flag() : tag == 10,
+              tag == 11 ? HistoryCodec.ANCESTRY.reader().apply(in) : null);
       case 1 ->
           new Notice(position, in.row(), in.count(), in.position(), in.optional(Decoder::value));
       case 2 -> new Ask(position, in.row(), in.mask(), in.position());

@@ -21,7 +21,8 @@ final class Relapse {
             // A keep creates missing rows, and may since have been reopened.
             .filter(it -> !it.isHeld() || it.relapses())
             .toList();
-    if (past.isEmpty() || !results.isDone()) {
+    // A transaction has no results but those that its database has recorded.
+    if (past.isEmpty() || !results.isDone() || replayContext.action.isReported()) {
       return null;
     }
     Revision before = SideQuestions.plain(past.getLast());
@@ -45,7 +46,10 @@ final class Relapse {
 
   /** An answer that fails, or is reopened, accepts no relapse. */
   private static boolean wasLastDoubtHeld(List<Revision> past) {
-    return past.reversed().stream().filter(it -> SideQuestions.plain(it).doubt() != null).limit(1).anyMatch(Revision::isHeld);
+    return past.reversed().stream()
+        .filter(it -> SideQuestions.plain(it).doubt() != null)
+        .limit(1)
+        .anyMatch(Revision::isHeld);
   }
 
   /** Whether it has these results, or had them when it was revoked or undone. */

@@ -12,6 +12,7 @@ import dev.unpick.model.Limits;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Ancestry;
 import dev.unpick.model.history.Call;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Run;
@@ -304,6 +305,7 @@ public final class Scout {
                 action.wallMicros(),
                 action.depthOfCalls(),
                 action.isPosted(),
+                Ancestry.of(call, action, List.of()),
                 scoutState.predecessor(step.partition(), action.position(), target, call));
         scoutState.add(
             new Signal.Step(

@@ -86,14 +86,23 @@ final class ReportsAreExact implements Checker {
   private boolean isRuled(Why why) {
     ActionLabel last = why.steps().getLast().affected().action();
     return why.repair() != 0
-        && repairs.of(why.repair()).view.rulings().stream()
-            .anyMatch(
-                ruling ->
-                    ruling instanceof Ruling.Verdict verdict
-                        ? homeOf(verdict.action()).equals(homeOf(last.id()))
-                        : ruling instanceof Ruling.OnHandler on
-                            ? on.patch().handler().equals(last.handler())
-                            : last.principal() != null && !last.principal().equals(Clients.STAFF));
+        && repairs.of(why.repair()).view.rulings().stream().anyMatch(ruling -> names(ruling, last));
+  }
+
+  private boolean names(Ruling ruling, ActionLabel action) {
+    Revised revised = revised(action.id());
+    return switch (ruling) {
+      case Ruling.Verdict verdict ->
+          homeOf(verdict.action()).equals(homeOf(action.id()))
+              || (revised != null
+                  && revised.action().aliases().contains(verdict.action().position().name()));
+      case Ruling.OnHandler on -> on.patch().handler().equals(action.handler());
+      case Ruling.Relapses held ->
+          revised != null
+              && revised.revisions().stream()
+                  .anyMatch(it -> it.relapses() && it.repair() == held.repair());
+      default -> action.principal() != null && !action.principal().equals(Clients.STAFF);
+    };
   }
 
   private @Nullable Revised revised(ActionId action) {

@@ -74,7 +74,9 @@ final class StateEqualsSerialReplay implements Checker {
         adopted != null && losses.any()
             ? Oracle.of(catalog, replicas.stores(), adopted.views()).withOrders(adopted::verdicts)
             : Oracle.of(catalog, replicas.stores(), repairs.views()).withOrders(orders::of);
-    return (losses.any() ? oracle.afterLosing(losses) : oracle.onKeptRun(new RelapsesAreCounted(replicas, repairs)::checkKept))
+    return (losses.any()
+            ? oracle.afterLosing(losses)
+            : oracle.onKeptRun(new RelapsesAreCounted(replicas, repairs)::checkKept))
         .withDeployments(this::presence)
         .onEffect(effects)
         .thoroughly();

@@ -63,7 +63,8 @@ final class EarlierDoubtTest {
     unpick.revoke("second");
     assertThat(unpick.get(SHARE, "a")).isEqualTo(4);
 
-    RepairView repair = unpick.await(unpick.startRevoking("first"), RepairView.State.NEEDS_APPROVAL);
+    RepairView repair =
+        unpick.await(unpick.startRevoking("first"), RepairView.State.NEEDS_APPROVAL);
     unpick.settle();
     assertThat(unpick.get(SHARE, "a")).isEqualTo(4);
 

@@ -3,6 +3,7 @@ package dev.unpick.model.codec;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Position;
 import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Ancestry;
 import dev.unpick.model.history.Doubt;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Revised;
@@ -35,6 +36,11 @@ public final class HistoryCodec {
 
   /** Release 0.5.0 marked a relapse that it had published with 2. */
   private static final int HELD = 4;
+
+  public static final Codec<Ancestry> ANCESTRY =
+      new Codec<>(
+          (out, it) -> out.fixed(it.parentSeed()).list(it.aliases(), Encoder::position),
+          in -> new Ancestry(in.fixed(), in.list(Decoder::position)));
 
   private static final List<Doubt.Cause> CAUSES = List.of(Doubt.Cause.values());
   private static final List<Ruling.Choice> CHOICES = List.of(Ruling.Choice.values());
@@ -111,15 +117,20 @@ public final class HistoryCodec {
           out.text(r.digest());
         }
       }
-      case Origin.Called c ->
-          out.number(c.posted() ? 6 : 3)
-              .number(c.source())
-              .position(c.parent())
-              .text(c.name())
-              .number(c.index())
-              .number(c.depth())
-              .number(c.target())
-              .optional(c.home(), (o, home) -> o.position(home.position()).fixed(home.seed()));
+      case Origin.Called c -> {
+        Ancestry ancestry = c.ancestry();
+        out.number(ancestry != null ? 7 : c.posted() ? 6 : 3)
+            .number(c.source())
+            .position(c.parent())
+            .text(c.name())
+            .number(c.index())
+            .number(c.depth())
+            .number(c.target())
+            .optional(c.home(), (o, home) -> o.position(home.position()).fixed(home.seed()));
+        if (ancestry != null) {
+          ANCESTRY.writer().accept(out.flag(c.posted()), ancestry);
+        }
+      }
       case Origin.Result r -> out.number(2).position(r.action()).text(r.effect());
     }
   }
@@ -139,7 +150,7 @@ public final class HistoryCodec {
               (int) in.signed(),
               tag == 4 ? in.text() : "",
               tag == 5 ? new ActionId(in.count(), in.position()) : null);
-      case 1, 3, 6 ->
+      case 1, 3, 6, 7 ->
           new Origin.Called(
               in.count(),
               in.position(),
@@ -148,7 +159,8 @@ public final class HistoryCodec {
               in.count(),
               tag == 1 ? 0 : in.count(),
               tag == 1 ? null : in.optional(i -> new Origin.Home(i.position(), i.fixed())),
-              tag == 6);
+              tag == 7 ? in.flag() : tag == 6,
+              tag == 7 ? ANCESTRY.reader().apply(in) : null);
       case 2 -> new Origin.Result(in.position(), in.text());
       default -> throw Decoder.unknown("origin", tag);
     };

@@ -3,8 +3,10 @@ package dev.unpick.model.history;
 import dev.unpick.model.Hashes;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
+import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /**
  * One atomic step in one partition.
@@ -57,6 +59,23 @@ public record Action(
     return origin instanceof Origin.Called call && call.home() != null;
   }
 
+  /** See {@link Ancestry#aliases}. */
+  public List<Position> aliases() {
+    return origin instanceof Origin.Called call && call.ancestry() != null
+        ? call.ancestry().aliases()
+        : List.of();
+  }
+
+  /** All by which an order on a plan may know it. */
+  public Stream<Position> names() {
+    return Stream.concat(Stream.of(position.name()), aliases().stream());
+  }
+
+  /** Whether it or an ancestor has had another place, which a scout's guess at it cannot know. */
+  public boolean isKnownElsewhere() {
+    return hasMoved() || !aliases().isEmpty();
+  }
+
   /** The clock value whose release it runs. A call that has moved keeps its own. */
   public long codeClock() {
     return origin instanceof Origin.Called call && call.home() != null
@@ -72,7 +91,8 @@ public record Action(
     if (call.home() != null) {
       return call.home();
     }
-    long seed = Hashes.of(Hashes.of(Hashes.of(call.parent().hash(), call.name()), handler), key);
+    long parent = call.ancestry() == null ? call.parent().hash() : call.ancestry().parentSeed();
+    long seed = Hashes.of(Hashes.of(Hashes.of(parent, call.name()), handler), key);
     return new Origin.Home(position, call.target() == 0 ? seed : Hashes.of(seed, call.target()));
   }
 
@@ -91,7 +111,8 @@ public record Action(
             call.depth(),
             call.target(),
             former.home(),
-            call.posted() || former.isPosted());
+            call.posted() || former.isPosted(),
+            call.ancestry());
     return new Action(position, former.wallMicros, moved, key, handler, former.version, run);
   }
 

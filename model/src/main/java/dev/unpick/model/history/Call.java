@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * A message from a run to a handler. Its name and target identify it within its parent.
  *
  * @param index its place among the calls of the run that sent it live. For any other, a number that
- *     orders it among those to the same key with the same {@code after}
+ *     orders it among those others
  * @param after {@link #LIVE} if the parent's first run sent it; otherwise the index of the call to
  *     the same key, sent by that run, that it follows, or {@link #FIRST}
  * @param former where it was before it moved to this place, or null if it has not moved
@@ -67,11 +67,12 @@ public record Call(
       long wallMicros,
       int depth,
       boolean posted,
+      @Nullable Ancestry ancestry,
       @Nullable Position predecessor) {
     return new Action(
         parent.child(index, identity(), predecessor),
         wallMicros,
-        new Origin.Called(source, parent, name, index, depth, target, null, posted),
+        new Origin.Called(source, parent, name, index, depth, target, null, posted, ancestry),
         key,
         handler,
         0,

@@ -66,8 +66,6 @@ public record Doubt(
     }
   }
 
-  
-
   public Doubt onceKept() {
     return new Doubt(cause, subject, detail, seen, true, held);
   }

@@ -73,8 +73,21 @@ public sealed interface Origin {
       int depth,
       int target,
       @Nullable Home home,
-      boolean posted)
+      boolean posted,
+      @Nullable Ancestry ancestry)
       implements Origin {
+    public Called(
+        int source,
+        Position parent,
+        String name,
+        int index,
+        int depth,
+        int target,
+        @Nullable Home home,
+        boolean posted) {
+      this(source, parent, name, index, depth, target, home, posted, null);
+    }
+
     public Called(
         int source,
         Position parent,

@@ -64,14 +64,7 @@ public record Revision(
 
   /** The same, as what a repair makes of a call that it moves. */
   public Revision movedBy(long other) {
-    return new Revision(
-        other,
-        offered,
-        verdicts,
-        run,
-        doubt,
-        wouldSucceed,
-        new Trigger.Amended());
+    return new Revision(other, offered, verdicts, run, doubt, wouldSucceed, new Trigger.Amended());
   }
 
   /** Whether its results are those of a replay on the right values, and not of a kept run. */

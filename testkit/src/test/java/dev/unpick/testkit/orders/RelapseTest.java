@@ -1,17 +1,14 @@
 package dev.unpick.testkit.orders;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.unpick.model.ActionId;
+import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
-import dev.unpick.sdk.Handler;
-import dev.unpick.sdk.Row;
 import dev.unpick.testkit.Group;
 import dev.unpick.testkit.TestCluster;
-import dev.unpick.testsupport.KnownBug;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -81,7 +78,7 @@ final class RelapseTest {
     depot.price("second", 999);
     depot.place();
     unpick.revoke("second");
- unpick.revoke("opener");
+    unpick.revoke("opener");
 
     RepairView repair = depot.approve(depot.revocation("first"));
 
@@ -136,7 +133,8 @@ final class RelapseTest {
   void norDoesTheStopOfALaterRepair() {
     ActionId cap = depot.cap("owner", 1000);
     depot.approve(planARelapseUnderItsCap());
-    RepairView raising = depot.withhold(() -> depot.plan(null, Depot.change(cap, "fields", Map.of("cap", 9000))));
+    RepairView raising =
+        depot.withhold(() -> depot.plan(null, Depot.change(cap, "fields", Map.of("cap", 9000))));
     assertThat(depot.owed()).isEqualTo(5000);
 
     unpick.stop(raising);
@@ -150,7 +148,11 @@ final class RelapseTest {
     RepairView plan = planARelapse();
     depot.approve(plan);
 
-    assertThatThrownBy(() -> depot.operator.apply(plan.id(), ApplyOrder.asShown(plan, "a test")))
+    assertThatThrownBy(
+            () ->
+                unpick.order(
+                    new Control.Apply(
+                        unpick.author(), plan.id(), null, plan.orders().size(), null)))
         .hasMessageContaining("Read it again");
     assertThat(depot.owed()).isEqualTo(300);
   }
