@@ -271,7 +271,10 @@ final class EditedHandlerTest {
     unpick.revoke("pricer");
     upgradeTo(this::withFee);
 
-    unpick.revoke("other");
+    RepairView relapse = unpick.startRevoking("other");
+    unpick.settle();
+    assertThat(unpick.show(relapse).state()).isEqualTo(RepairView.State.NEEDS_APPROVAL);
+    unpick.apply(relapse);
 
     assertAsked();
   }

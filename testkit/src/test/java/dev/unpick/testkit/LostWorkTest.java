@@ -1,4 +1,6 @@
 package dev.unpick.testkit;
+import dev.unpick.model.api.Control;
+import dev.unpick.model.api.RepairView;
 
 import static dev.unpick.testkit.BillingServices.ACCOUNTS;
 import static dev.unpick.testkit.BillingServices.BALANCE;
@@ -221,7 +223,10 @@ final class LostWorkTest {
     unpick.revoke("bot");
     resume(shop, point);
 
-    unpick.reinstate("bot");
+    RepairView relapse = unpick.order(new Control.Reinstate(unpick.author(), "bot", true));
+    unpick.settle();
+    assertThat(balance()).isEqualTo(100);
+    unpick.apply(relapse);
 
     assertThat(balance()).isEqualTo(107);
     assertThat(causes()).singleElement().asString().startsWith("read-lost");
