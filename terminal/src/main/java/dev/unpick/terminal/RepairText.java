@@ -99,9 +99,8 @@ public final class RepairText {
   public static String subject(RepairView repair) {
     List<String> rulings =
         RepairView.withoutDecisions(repair.rulings()).stream()
-            .map(
-                each ->
-                    each instanceof Ruling.Amend ? new Ruling.Amend(repair.amendedActions()) : each)
+            .map(each ->
+                each instanceof Ruling.Amend ? new Ruling.Amend(repair.amendedActions()) : each)
             .map(RepairText::ruling)
             .distinct()
             .toList();
@@ -265,10 +264,9 @@ public final class RepairText {
     return table
         + kinds.stream()
             .filter(it -> it.leftWrong() > 0)
-            .map(
-                it ->
-                    "\n  Of %s.%s, a person has left %s wrong."
-                        .formatted(it.service(), it.kind(), Words.number(it.leftWrong())))
+            .map(it ->
+                "\n  Of %s.%s, a person has left %s wrong."
+                    .formatted(it.service(), it.kind(), Words.number(it.leftWrong())))
             .collect(Collectors.joining());
   }
 
@@ -279,14 +277,13 @@ public final class RepairText {
     for (RepairSummary.Impact impact : summary.services()) {
       impact
           .outside()
-          .forEach(
-              (kind, counts) ->
-                  table.add(
-                      impact.service() + "." + kind,
-                      counts.dropped(),
-                      counts.sent(),
-                      counts.compensated(),
-                      counts.awaitingDecision()));
+          .forEach((kind, counts) ->
+              table.add(
+                  impact.service() + "." + kind,
+                  counts.dropped(),
+                  counts.sent(),
+                  counts.compensated(),
+                  counts.awaitingDecision()));
     }
     if (table.isEmpty()) {
       return "  Nothing goes to the outside world.";
@@ -331,7 +328,7 @@ public final class RepairText {
     if (summary.relapses() > 0) {
       lines.add(
           ("It would return %s in doubt to values that had been put right. That, and its outside"
-               + " effects, need a second approval.")
+                  + " effects, need a second approval.")
               .formatted(Words.count(summary.relapses(), "action")));
     }
     summary.services().stream()

@@ -1,6 +1,4 @@
 package dev.unpick.testkit;
-import dev.unpick.model.api.Control;
-import dev.unpick.model.api.RepairView;
 
 import static dev.unpick.testkit.BillingServices.ACCOUNTS;
 import static dev.unpick.testkit.BillingServices.BALANCE;
@@ -19,8 +17,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.unpick.core.inspect.Viewer;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.ActionId;
+import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Outcome;
 import dev.unpick.model.api.Question;
+import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.view.DecisionFilter;
