@@ -43,20 +43,22 @@ final class Moves {
 
   private void find(int partition, Store store) {
     var archive = new Archive(store);
-    archive.forEachRevised(revised -> {
-      Action action = revised.action();
-      action
-          .aliases()
-          .forEach(alias -> aliases.put(new ActionId(partition, alias), action.home().position()));
-      Revised first = action.hasMoved() ? at(action.home().position(), archive) : null;
-      if (first != null) {
-        var home = new ActionId(partition, first.action().position());
-        homes.put(home, home);
-        homes.put(new ActionId(partition, action.position()), home);
-        homes.put(new ActionId(partition, action.position().name()), home);
-        records.computeIfAbsent(home, _ -> new ArrayList<>(List.of(first))).add(revised);
-      }
-    });
+    archive.forEachRevised(
+        revised -> {
+          Action action = revised.action();
+          action
+              .aliases()
+              .forEach(
+                  alias -> aliases.put(new ActionId(partition, alias), action.home().position()));
+          Revised first = action.hasMoved() ? at(action.home().position(), archive) : null;
+          if (first != null) {
+            var home = new ActionId(partition, first.action().position());
+            homes.put(home, home);
+            homes.put(new ActionId(partition, action.position()), home);
+            homes.put(new ActionId(partition, action.position().name()), home);
+            records.computeIfAbsent(home, _ -> new ArrayList<>(List.of(first))).add(revised);
+          }
+        });
   }
 
   /** A call that was withdrawn before it could run has no revision. */
@@ -134,14 +136,15 @@ final class Moves {
     Reads reads = run.reads();
     List<Reads.Remote> lookUps =
         reads.remotes().stream()
-            .map(it ->
-                new Reads.Remote(
-                    it.partition(),
-                    it.row(),
-                    here.readPoint(it.partition(), it.row()),
-                    it.mask(),
-                    it.values(),
-                    it.cited()))
+            .map(
+                it ->
+                    new Reads.Remote(
+                        it.partition(),
+                        it.row(),
+                        here.readPoint(it.partition(), it.row()),
+                        it.mask(),
+                        it.values(),
+                        it.cited()))
             .toList();
     return run.withReads(
         run.input(), new Reads(reads.rows(), reads.guards(), reads.scans(), lookUps));

@@ -73,11 +73,12 @@ final class Rulings {
     repairs.stream()
         .filter(repair -> repair.doneMicros() != 0)
         .sorted(Comparator.comparingLong(RepairView::order))
-        .forEach(repair -> {
-          orders.put(repair.id(), repair.order());
+        .forEach(
+            repair -> {
+              orders.put(repair.id(), repair.order());
 
-          add(repair);
-        });
+              add(repair);
+            });
   }
 
   private void add(RepairView repair) {
@@ -109,24 +110,26 @@ final class Rulings {
   }
 
   private void unblock(Ruling.Unblock order) {
-    revocations.replaceAll(old ->
-        order.lastClock() != 0 && old.revoke.principal().equals(order.principal())
-            ? new Revocation(
-                old.repair,
-                old.revoke,
-                old.fromClock,
-                old.untilClock,
-                Math.min(old.unblockedAfter, order.lastClock()))
-            : old);
+    revocations.replaceAll(
+        old ->
+            order.lastClock() != 0 && old.revoke.principal().equals(order.principal())
+                ? new Revocation(
+                    old.repair,
+                    old.revoke,
+                    old.fromClock,
+                    old.untilClock,
+                    Math.min(old.unblockedAfter, order.lastClock()))
+                : old);
   }
 
   private void end(String principal, LongPredicate madeBy, long horizon) {
-    revocations.replaceAll(old ->
-        old.untilClock == Long.MAX_VALUE
-                && old.revoke.principal().equals(principal)
-                && madeBy.test(old.repair)
-            ? new Revocation(old.repair, old.revoke, old.fromClock, horizon, old.unblockedAfter)
-            : old);
+    revocations.replaceAll(
+        old ->
+            old.untilClock == Long.MAX_VALUE
+                    && old.revoke.principal().equals(principal)
+                    && madeBy.test(old.repair)
+                ? new Revocation(old.repair, old.revoke, old.fromClock, horizon, old.unblockedAfter)
+                : old);
   }
 
   boolean isRevoked(Action action) {

@@ -99,8 +99,9 @@ public final class RepairText {
   public static String subject(RepairView repair) {
     List<String> rulings =
         RepairView.withoutDecisions(repair.rulings()).stream()
-            .map(each ->
-                each instanceof Ruling.Amend ? new Ruling.Amend(repair.amendedActions()) : each)
+            .map(
+                each ->
+                    each instanceof Ruling.Amend ? new Ruling.Amend(repair.amendedActions()) : each)
             .map(RepairText::ruling)
             .distinct()
             .toList();
@@ -264,9 +265,10 @@ public final class RepairText {
     return table
         + kinds.stream()
             .filter(it -> it.leftWrong() > 0)
-            .map(it ->
-                "\n  Of %s.%s, a person has left %s wrong."
-                    .formatted(it.service(), it.kind(), Words.number(it.leftWrong())))
+            .map(
+                it ->
+                    "\n  Of %s.%s, a person has left %s wrong."
+                        .formatted(it.service(), it.kind(), Words.number(it.leftWrong())))
             .collect(Collectors.joining());
   }
 
@@ -277,13 +279,14 @@ public final class RepairText {
     for (RepairSummary.Impact impact : summary.services()) {
       impact
           .outside()
-          .forEach((kind, counts) ->
-              table.add(
-                  impact.service() + "." + kind,
-                  counts.dropped(),
-                  counts.sent(),
-                  counts.compensated(),
-                  counts.awaitingDecision()));
+          .forEach(
+              (kind, counts) ->
+                  table.add(
+                      impact.service() + "." + kind,
+                      counts.dropped(),
+                      counts.sent(),
+                      counts.compensated(),
+                      counts.awaitingDecision()));
     }
     if (table.isEmpty()) {
       return "  Nothing goes to the outside world.";

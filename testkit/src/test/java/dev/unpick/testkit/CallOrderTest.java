@@ -269,9 +269,10 @@ final class CallOrderTest {
     RepairView plan = unpick.plan("bot0");
     Inspection operator = unpick.cluster().inspector(Viewer.operator("operator"));
     List<ActionLabel> listed =
-        Page.all(paging ->
-                operator.effects(
-                    plan.id(), new EffectFilter(null, null, null, null, false), paging))
+        Page.all(
+                paging ->
+                    operator.effects(
+                        plan.id(), new EffectFilter(null, null, null, null, false), paging))
             .stream()
             .map(AffectedAction::action)
             .toList();
@@ -283,9 +284,10 @@ final class CallOrderTest {
             .id();
     ActionId slot =
         Page.all(paging -> operator.requests("clerk", TimeRange.ALL, paging)).stream()
-            .filter(each ->
-                each.action().handler().equals(Action.EDIT)
-                    && each.action().service().equals("hall"))
+            .filter(
+                each ->
+                    each.action().handler().equals(Action.EDIT)
+                        && each.action().service().equals("hall"))
             .findFirst()
             .orElseThrow()
             .action()
@@ -429,8 +431,11 @@ final class CallOrderTest {
         unpick
             .cluster()
             .network()
-            .hold((from, to) ->
-                from == office.number() && to == hall.number() && answers.getAndIncrement() > 0);
+            .hold(
+                (from, to) ->
+                    from == office.number()
+                        && to == hall.number()
+                        && answers.getAndIncrement() > 0);
     office.start();
     unpick.cluster().timeline().runFor(Duration.ofSeconds(2));
     allButTheFirst.release();

@@ -160,62 +160,72 @@ final class EditedHandlerTest {
   /** The first handler passes the bounds that 0.3.0 made of a prefix. */
   private void repairAfterAPrefixScan(BiConsumer<Context, Order> edited) {
     unpick.deploy(
-        shop((context, in) -> {
-          context.scan(line, "17/", "17/" + Character.MAX_VALUE, 10);
-          plain(context, in);
-        }));
-    repairWith((context, in) -> {
-      context.scan(line, "17/", 10);
-      edited.accept(context, in);
-    });
+        shop(
+            (context, in) -> {
+              context.scan(line, "17/", "17/" + Character.MAX_VALUE, 10);
+              plain(context, in);
+            }));
+    repairWith(
+        (context, in) -> {
+          context.scan(line, "17/", 10);
+          edited.accept(context, in);
+        });
   }
 
   @Test
   void soDoesAnotherCall() {
-    repairWith((context, in) -> {
-      plain(context, in);
-      context.call("charge", charge, new Charge("ann", 5));
-    });
+    repairWith(
+        (context, in) -> {
+          plain(context, in);
+          context.call("charge", charge, new Charge("ann", 5));
+        });
 
     assertAsked();
   }
 
   @Test
   void soDoesAnotherEffect() {
-    repairWith((context, in) -> {
-      plain(context, in);
-      context.effect("mail", mail, "ann@example.com", new Mail("Order", "Thanks"));
-    });
+    repairWith(
+        (context, in) -> {
+          plain(context, in);
+          context.effect("mail", mail, "ann@example.com", new Mail("Order", "Thanks"));
+        });
 
     assertAsked();
   }
 
   @Test
   void soDoesANewRejection() {
-    repairWith((context, in) -> {
-      if (cost(context, in) < 10) {
-        throw new Rejection("Too cheap");
-      }
-      plain(context, in);
-    });
+    repairWith(
+        (context, in) -> {
+          if (cost(context, in) < 10) {
+            throw new Rejection("Too cheap");
+          }
+          plain(context, in);
+        });
 
     assertAsked();
   }
 
   @Test
   void soDoesANewReadThatCounts() {
-    repairWith((context, in) ->
-        save(context, in, cost(context, in) + context.lookUp(product, in.product()).get(deposit)));
+    repairWith(
+        (context, in) ->
+            save(
+                context,
+                in,
+                cost(context, in) + context.lookUp(product, in.product()).get(deposit)));
 
     assertAsked();
   }
 
   @Test
   void aNewReadThatChangesNothingIsNoEdit() {
-    repairWith((context, in) -> {
-      long extra = context.lookUp(product, in.product()).get(deposit);
-      save(context, in, cost(context, in) + (in.product().equals("beer") ? extra : 0));
-    });
+    repairWith(
+        (context, in) -> {
+          long extra = context.lookUp(product, in.product()).get(deposit);
+          save(context, in, cost(context, in) + (in.product().equals("beer") ? extra : 0));
+        });
 
     assertRepairedOnceVouchedFor(400);
   }
@@ -223,19 +233,21 @@ final class EditedHandlerTest {
   @Test
   void anotherOrderOfStepsIsNoEdit() {
     unpick.deploy(
-        shop((context, in) -> {
-          plain(context, in);
-          context.row(order, in.id() + "/copy").insert();
-          context.call("ann", charge, new Charge("ann", cost(context, in)));
-          context.call("bob", charge, new Charge("bob", 5));
-        }));
+        shop(
+            (context, in) -> {
+              plain(context, in);
+              context.row(order, in.id() + "/copy").insert();
+              context.call("ann", charge, new Charge("ann", cost(context, in)));
+              context.call("bob", charge, new Charge("bob", 5));
+            }));
 
-    repairWith((context, in) -> {
-      context.call("bob", charge, new Charge("bob", 5));
-      context.call("ann", charge, new Charge("ann", cost(context, in)));
-      context.row(order, in.id() + "/copy").insert();
-      plain(context, in);
-    });
+    repairWith(
+        (context, in) -> {
+          context.call("bob", charge, new Charge("bob", 5));
+          context.call("ann", charge, new Charge("ann", cost(context, in)));
+          context.row(order, in.id() + "/copy").insert();
+          plain(context, in);
+        });
 
     assertRepairedOnceVouchedFor(400);
     assertThat(unpick.get(owed, "ann")).isEqualTo(400);

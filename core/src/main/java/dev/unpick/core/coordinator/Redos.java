@@ -178,10 +178,11 @@ final class Redos {
   private boolean redoesWithheld(Repair repair) {
     long from = Objects.requireNonNull(repair.redo).fromEpoch;
     return repairStore.active(other -> other.isWithheld() && other.id != repair.id).stream()
-        .anyMatch(other ->
-            other.attempt == null
-                || (other.epoch() >= from
-                    && (!repair.phase().isPublished() || other.epoch() < repair.epoch())));
+        .anyMatch(
+            other ->
+                other.attempt == null
+                    || (other.epoch() >= from
+                        && (!repair.phase().isPublished() || other.epoch() < repair.epoch())));
   }
 
   /**

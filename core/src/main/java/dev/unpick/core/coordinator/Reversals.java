@@ -49,18 +49,19 @@ final class Reversals {
       return Stream.ofNullable(repair.follows);
     }
     return repair.rulings.stream()
-        .flatMap(ruling ->
-            switch (ruling) {
-              case Ruling.Recall recall when recall.choice() == Ruling.Choice.RESTORE ->
-                  Stream.concat(
-                      Stream.of(recall.repair()),
-                      Stream.ofNullable(repairStore.findOrThrow(recall.repair()).reopenedBy));
-              case Ruling.Recall recall -> Stream.of(recall.repair());
-              case Ruling.Reinstate(String principal) ->
-                  repairStore.stateOf(principal).inForce().stream()
-                      .map(PrincipalState.InForce::repair);
-              default -> Stream.empty();
-            });
+        .flatMap(
+            ruling ->
+                switch (ruling) {
+                  case Ruling.Recall recall when recall.choice() == Ruling.Choice.RESTORE ->
+                      Stream.concat(
+                          Stream.of(recall.repair()),
+                          Stream.ofNullable(repairStore.findOrThrow(recall.repair()).reopenedBy));
+                  case Ruling.Recall recall -> Stream.of(recall.repair());
+                  case Ruling.Reinstate(String principal) ->
+                      repairStore.stateOf(principal).inForce().stream()
+                          .map(PrincipalState.InForce::repair);
+                  default -> Stream.empty();
+                });
   }
 
   /** What later repairs have done to one's rulings, but for those that were taken back in turn. */

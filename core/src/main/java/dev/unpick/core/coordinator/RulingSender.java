@@ -109,10 +109,11 @@ final class RulingSender {
   private List<Ruling> onRepairs(int partition) {
     return withRedone()
         .flatMap(each -> each.rulings.stream())
-        .filter(ruling ->
-            (ruling instanceof Ruling.TakeBack back && back.stopped())
-                || (ruling instanceof Ruling.Relapses held
-                    && held.partitions().contains(partition)))
+        .filter(
+            ruling ->
+                (ruling instanceof Ruling.TakeBack back && back.stopped())
+                    || (ruling instanceof Ruling.Relapses held
+                        && held.partitions().contains(partition)))
         .toList();
   }
 

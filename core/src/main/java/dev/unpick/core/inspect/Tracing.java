@@ -107,32 +107,33 @@ final class Tracing {
     }
     List<String> deeds =
         view.rulings().stream()
-            .<String>mapMulti((ruling, sink) -> {
-              switch (ruling) {
-                case Ruling.Revoke revoke -> sink.accept("revoked " + revoke.principal());
-                case Ruling.Reinstate back -> sink.accept("reinstated " + back.principal());
-                case Ruling.Patch patch ->
-                    sink.accept(
-                        "patched version %d of %s.%s"
-                            .formatted(patch.from(), patch.service(), patch.handler()));
-                case Ruling.Unpatch stop -> sink.accept("stopped repair " + stop.repair());
-                case Ruling.Retract stop -> sink.accept("stopped repair " + stop.repair());
-                case Ruling.Restore stop -> sink.accept("stopped repair " + stop.repair());
-                case Ruling.TakeBack back ->
-                    sink.accept(
-                        (back.stopped() ? "stopped" : "reopened") + " repair " + back.repair());
-                case Ruling.Relapses held ->
-                    sink.accept(
-                        (held.accepted() ? "published the relapses of" : "stopped")
-                            + " repair "
-                            + held.repair());
-                case Ruling.Unblock _,
-                    Ruling.Amend _,
-                    Ruling.Verdict _,
-                    Ruling.Decide _,
-                    Ruling.Recall _ -> {}
-              }
-            })
+            .<String>mapMulti(
+                (ruling, sink) -> {
+                  switch (ruling) {
+                    case Ruling.Revoke revoke -> sink.accept("revoked " + revoke.principal());
+                    case Ruling.Reinstate back -> sink.accept("reinstated " + back.principal());
+                    case Ruling.Patch patch ->
+                        sink.accept(
+                            "patched version %d of %s.%s"
+                                .formatted(patch.from(), patch.service(), patch.handler()));
+                    case Ruling.Unpatch stop -> sink.accept("stopped repair " + stop.repair());
+                    case Ruling.Retract stop -> sink.accept("stopped repair " + stop.repair());
+                    case Ruling.Restore stop -> sink.accept("stopped repair " + stop.repair());
+                    case Ruling.TakeBack back ->
+                        sink.accept(
+                            (back.stopped() ? "stopped" : "reopened") + " repair " + back.repair());
+                    case Ruling.Relapses held ->
+                        sink.accept(
+                            (held.accepted() ? "published the relapses of" : "stopped")
+                                + " repair "
+                                + held.repair());
+                    case Ruling.Unblock _,
+                        Ruling.Amend _,
+                        Ruling.Verdict _,
+                        Ruling.Decide _,
+                        Ruling.Recall _ -> {}
+                  }
+                })
             .distinct()
             .toList();
     return sentence(view.orders().getFirst(), String.join(" and ", deeds));

@@ -253,10 +253,11 @@ final class OpenDecisions {
             && Stream.concat(
                     Stream.of(Revised.never(touch.action()).standing()),
                     touch.revised().revisions().stream())
-                .allMatch(revision ->
-                    revision.doubt() == null
-                        || revision.isDormant()
-                        || revision.doubt().seen() == seen);
+                .allMatch(
+                    revision ->
+                        revision.doubt() == null
+                            || revision.isDormant()
+                            || revision.doubt().seen() == seen);
     long asker = touch.revision().repair() == 0 ? Query.Open.ASKED_LIVE : touch.revision().repair();
     return new Query.Open(
         id.toString(),

@@ -173,10 +173,11 @@ final class Amendments {
     }
     return kept.stream()
         .takeWhile(each -> !call.parent().isBefore(each.amendment.position()))
-        .filter(each ->
-            each.amendment.position().equals(call.parent())
-                && each.amendment.call().wasSentLive()
-                && each.awaitedIndex() == call.index())
+        .filter(
+            each ->
+                each.amendment.position().equals(call.parent())
+                    && each.amendment.call().wasSentLive()
+                    && each.awaitedIndex() == call.index())
         .toList();
   }
 

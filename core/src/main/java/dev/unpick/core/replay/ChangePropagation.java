@@ -85,14 +85,15 @@ final class ChangePropagation {
     old.forEach(step -> changedRows.add(view.draft.row(step.row())));
     steps.forEach(step -> changedRows.add(view.draft.row(step.row())));
     addRanges(moved);
-    moved.forEach((row, cells) -> {
-      follow(new Cursor(Terms.row(row), row, cells, Cursor.OPEN), position);
-      for (long rest = cells & setting.schema().counters(row.table());
-          rest != 0;
-          rest &= rest - 1) {
-        counterMoved(row, Cells.first(rest), position);
-      }
-    });
+    moved.forEach(
+        (row, cells) -> {
+          follow(new Cursor(Terms.row(row), row, cells, Cursor.OPEN), position);
+          for (long rest = cells & setting.schema().counters(row.table());
+              rest != 0;
+              rest &= rest - 1) {
+            counterMoved(row, Cells.first(rest), position);
+          }
+        });
   }
 
   /** Another epoch has revised an action, so any cell that it has ever written may have moved. */
@@ -112,11 +113,12 @@ final class ChangePropagation {
 
   private void addRanges(Map<RowRef, Long> moved) {
     var ranges = new ArrayList<RowRef>(0);
-    moved.forEach((row, cells) -> {
-      if (Cells.has(cells, 0) && setting.schema().isScannable(row.table())) {
-        ranges.add(Terms.range(row.table(), row.key()));
-      }
-    });
+    moved.forEach(
+        (row, cells) -> {
+          if (Cells.has(cells, 0) && setting.schema().isScannable(row.table())) {
+            ranges.add(Terms.range(row.table(), row.key()));
+          }
+        });
     ranges.forEach(range -> moved.putIfAbsent(range, Cells.EXISTENCE));
   }
 
@@ -173,18 +175,19 @@ final class ChangePropagation {
     }
     var notices = new ArrayList<Finding>(0);
     Map<Cell, Step> after = new HashMap<>(4);
-    moved.forEach((row, cells) -> {
-      long told = setting.readTables().get(row.table()) ? cells : 0;
-      for (long rest = told & ~setting.schema().counters(row.table());
-          rest != 0;
-          rest &= rest - 1) {
-        if (after.isEmpty()) {
-          steps.forEach(step -> after.put(new Cell(step.row(), step.cell()), step));
-        }
-        var cell = new Cell(row, Cells.first(rest));
-        notices.add(notice(position, cell, after.get(cell), source));
-      }
-    });
+    moved.forEach(
+        (row, cells) -> {
+          long told = setting.readTables().get(row.table()) ? cells : 0;
+          for (long rest = told & ~setting.schema().counters(row.table());
+              rest != 0;
+              rest &= rest - 1) {
+            if (after.isEmpty()) {
+              steps.forEach(step -> after.put(new Cell(step.row(), step.cell()), step));
+            }
+            var cell = new Cell(row, Cells.first(rest));
+            notices.add(notice(position, cell, after.get(cell), source));
+          }
+        });
     return notices;
   }
 
@@ -249,10 +252,11 @@ final class ChangePropagation {
   }
 
   void flush() {
-    counters.forEach((cell, from) ->
-        findings.add(
-            new Finding.Changed(
-                new Message.Notice(from, cell.row(), cell.number(), Position.END, null))));
+    counters.forEach(
+        (cell, from) ->
+            findings.add(
+                new Finding.Changed(
+                    new Message.Notice(from, cell.row(), cell.number(), Position.END, null))));
     counters.clear();
   }
 }

@@ -173,14 +173,15 @@ final class Lineage {
     Reads reads = run.reads();
     List<Reads.Remote> remotes =
         reads.remotes().stream()
-            .map(read ->
-                new Reads.Remote(
-                    read.partition(),
-                    read.row(),
-                    action.readPoint(read.partition(), read.row()),
-                    read.mask(),
-                    read.values(),
-                    false))
+            .map(
+                read ->
+                    new Reads.Remote(
+                        read.partition(),
+                        read.row(),
+                        action.readPoint(read.partition(), read.row()),
+                        read.mask(),
+                        read.values(),
+                        false))
             .toList();
     return place(run)
         .withReads(run.input(), new Reads(reads.rows(), reads.guards(), reads.scans(), remotes));

@@ -49,13 +49,14 @@ final class ReportsAreExact implements Checker {
     for (int index = 0; index < replicas.stores().size(); index++) {
       int partition = index + 1;
       new Archive(replicas.stores().get(index))
-          .forEachRevised(action -> {
-            Revision latest = action.latest();
-            if (latest != null && latest.repair() == repair.id()) {
-              ids.add(new ActionId(partition, action.action().position()));
-              awaiting.addAll(latest.awaitsDecision() ? List.of(ids.getLast()) : List.of());
-            }
-          });
+          .forEachRevised(
+              action -> {
+                Revision latest = action.latest();
+                if (latest != null && latest.repair() == repair.id()) {
+                  ids.add(new ActionId(partition, action.action().position()));
+                  awaiting.addAll(latest.awaitsDecision() ? List.of(ids.getLast()) : List.of());
+                }
+              });
     }
     List<Tally> tallies = repair.partitions().stream().map(RepairView.Share::tally).toList();
     long counted = tallies.stream().mapToLong(Tally::actionCount).sum();

@@ -182,12 +182,13 @@ final class Simulation {
     operator =
         new Operator(new Dice(seed, "operator"), features, cluster, repairs, desk, this::ordered);
     cluster.setConditions(weather);
-    cluster.setReceiver(attempt -> {
-      if (!recovering) {
-        waits.attempted(attempt);
-      }
-      return receivers.attempt(attempt);
-    });
+    cluster.setReceiver(
+        attempt -> {
+          if (!recovering) {
+            waits.attempted(attempt);
+          }
+          return receivers.attempt(attempt);
+        });
     cluster.onCommit(this::committed);
     cluster.onDispatch(waits::dispatched);
     cluster.network().setTap(this::sent);

@@ -275,9 +275,10 @@ public final class HistoryCodec {
   private static VerdictLog readLog(Decoder in, int head) {
     return new VerdictLog(
         head == LOG
-            ? in.list(i ->
-                new VerdictLog.Entry(
-                    i.number(), (int) i.signed(), readVerdict(i), i.flag(), i.flag()))
+            ? in.list(
+                i ->
+                    new VerdictLog.Entry(
+                        i.number(), (int) i.signed(), readVerdict(i), i.flag(), i.flag()))
             : List.of(new VerdictLog.Entry(0, VerdictLog.Entry.WHOLE, readVerdict(in, head))));
   }
 

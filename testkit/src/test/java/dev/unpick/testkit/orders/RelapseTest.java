@@ -148,9 +148,11 @@ final class RelapseTest {
     RepairView plan = planARelapse();
     depot.approve(plan);
 
-    assertThatThrownBy(() ->
-            unpick.order(
-                new Control.Apply(unpick.author(), plan.id(), null, plan.orders().size(), null)))
+    assertThatThrownBy(
+            () ->
+                unpick.order(
+                    new Control.Apply(
+                        unpick.author(), plan.id(), null, plan.orders().size(), null)))
         .hasMessageContaining("Read it again");
     assertThat(depot.owed()).isEqualTo(300);
   }
