@@ -74,7 +74,7 @@ final class DraftSource implements Source {
 
   private RemoteValues.Steady remotes() {
     if (remotes == null) {
-      remotes = setting.remote().steady();
+      remotes = setting.remote().steady(view.bench.store);
     }
     return remotes;
   }
@@ -295,6 +295,7 @@ final class DraftSource implements Source {
               return Objects.requireNonNullElse(
                   setting
                       .remote()
+                      .steady(view.bench.store)
                       .at(
                           read.partition(),
                           read.row(),

@@ -8,6 +8,7 @@ import java.nio.channels.CancelledKeyException;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -39,6 +40,8 @@ final class Connection implements Cork.Flushable {
   private int maxBodyBytes = MAX_HANDSHAKE_BYTES;
   private byte @Nullable [] body;
   private int filled;
+  private int unwanted;
+  private Door door = (_, _) -> true;
   private boolean heard;
 
   // These belong to the thread that is writing.
@@ -57,6 +60,11 @@ final class Connection implements Cork.Flushable {
 
   private boolean awaitsRoom;
   private volatile boolean closed;
+
+  interface Door {
+    /** A frame that it turns away is skipped. */
+    boolean admits(long id, int bytes);
+  }
 
   /** Closes the channel if it throws. */
   Connection(
@@ -87,11 +95,15 @@ final class Connection implements Cork.Flushable {
     receiver = step;
   }
 
+  void guard(Door other) {
+    door = other;
+  }
+
   synchronized void trust(Consumer<Frame> traffic) {
     receiver =
         frame -> {
           if (frame.id() == Frame.CLOCK) {
-            commitClock.observe(ByteBuffer.wrap(frame.body()).getLong());
+            commitClock.observe(frame.number());
           } else {
             traffic.accept(frame);
           }
@@ -114,6 +126,10 @@ final class Connection implements Cork.Flushable {
 
   /** Any thread may. It never blocks, and calls nobody back. */
   void write(ByteBuffer frame) {
+    write(List.of(frame));
+  }
+
+  void write(List<ByteBuffer> frame) {
     synchronized (this) {
       if (closed) {
         return;
@@ -121,10 +137,9 @@ final class Connection implements Cork.Flushable {
       long time = commitClock.latest();
       if (time > sentClock) {
         sentClock = time;
-        queue(
-            new Frame(Frame.CLOCK, ByteBuffer.allocate(Long.BYTES).putLong(time).array()).encode());
+        queue(Frame.of(Frame.CLOCK, time).encode());
       }
-      queue(frame);
+      frame.forEach(this::queue);
       if (awaitsRoom || writing) {
         return;
       }
@@ -261,6 +276,9 @@ final class Connection implements Cork.Flushable {
 
   private void receive(ByteBuffer bytes) {
     while (!closed) {
+      int skipped = Math.min(unwanted, bytes.remaining());
+      bytes.position(bytes.position() + skipped);
+      unwanted -= skipped;
       byte[] target = body == null ? header : body;
       int count = Math.min(target.length - filled, bytes.remaining());
       bytes.get(target, filled, count);
@@ -282,6 +300,8 @@ final class Connection implements Cork.Flushable {
     int length = fields.getInt(0);
     if (length < 0 || length > maxBodyBytes) {
       close("a frame of " + length + " bytes is over the limit of " + maxBodyBytes);
+    } else if (!door.admits(fields.getLong(Frame.ID_OFFSET), length)) {
+      unwanted = length;
     } else {
       try {
         body = new byte[length];
