@@ -12,7 +12,6 @@ import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
-import dev.unpick.testsupport.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
