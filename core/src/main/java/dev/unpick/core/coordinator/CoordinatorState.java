@@ -38,6 +38,12 @@ final class CoordinatorState {
   /** When a partition last showed that the coordinator had lost some of its history, or 0. */
   long wentBackMicros;
 
+  /** That of the last resume which is among the {@link #losses}. */
+  long lineage;
+
+  /** It rises whenever any group turns out to have lost some of its history. */
+  long losses;
+
   /** An index of the {@linkplain Repair#isActive active} repairs, which a new leader loads. */
   TreeSet<Long> active = new TreeSet<>();
 

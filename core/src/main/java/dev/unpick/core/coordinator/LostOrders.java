@@ -27,8 +27,6 @@ final class LostOrders {
               + " it had ended, and whom it had blocked stays blocked. Give its order again",
           "");
 
-  private static final int MOST_UNSETTLED = 1000;
-
   private final RepairStore repairStore;
   private final Report report;
   private final Lineage.Footing footing;
@@ -102,31 +100,8 @@ final class LostOrders {
     coordinatorState.released = Math.max(coordinatorState.released, theirs.released());
     coordinatorState.horizon = Math.max(coordinatorState.horizon, theirs.horizon());
 
-    long known = coordinatorState.lastRepair;
     recordUpTo(footing.obeyed().mark());
-    if (recorded) {
-      distrustAccounts(known);
-    }
     return published || !publishing.isEmpty();
-  }
-
-  /**
-   * The lost repairs may have been follow-ups of those that had not settled, and spent their
-   * limits.
-   */
-  private void distrustAccounts(long lastKnown) {
-    long settled = repairStore.coordinatorState().settled;
-    for (long id = lastKnown; id > Math.max(0, lastKnown - MOST_UNSETTLED); id--) {
-      Repair repair = repairStore.findOrThrow(id);
-      if (repair.phase() == Phase.DONE
-          && repair.attempt != null
-          && repair.epoch() > settled
-          && repair.moneyLimit != null
-          && !repair.moneyLimit.isEmpty()) {
-        repair.outsideLimit = 0L;
-        repairStore.save(repair);
-      }
-    }
   }
 
   /** One that is open here has ended in the lost history, and later ones may have followed it. */

@@ -137,6 +137,7 @@ final class ReportValidator {
     if (due.isEmpty()) {
       return;
     }
+    repairStore.amend().losses++;
     var losses = new TreeMap<Integer, HistoryLost>();
     long lastDone = Long.MAX_VALUE;
     for (LossReports.Loss loss : due) {
@@ -219,6 +220,7 @@ final class ReportValidator {
     boolean published = false;
     boolean wasAhead = isAhead(survey.footing);
     if (wasAhead) {
+      repairStore.amend().losses++;
       published = lost.takeOverNumbers(tenures.shared(survey.footing.obeyed()));
       tenures.adopt(survey.footing.obeyed());
       catalog.services().forEach(service -> abandonNetting(service.firstPartition()));
