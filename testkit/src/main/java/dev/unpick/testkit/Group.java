@@ -2,6 +2,7 @@ package dev.unpick.testkit;
 
 import dev.unpick.core.Machine;
 import dev.unpick.core.Ready;
+import dev.unpick.core.coordinator.OrdersAfterCut;
 import dev.unpick.core.machine.Machines;
 import dev.unpick.core.recovery.LastRestore;
 import dev.unpick.core.recovery.LaterOrders;
@@ -218,6 +219,16 @@ public final class Group {
     term = point.term;
     store = new MemoryStore();
     log.forEach(store::apply);
+  }
+
+  /** The same as {@link #goBackTo}, with what a restore saves of later repairs' outside effects. */
+  public void restoreTo(long cutMicros) {
+    stop(0);
+    Store later = store;
+    goBackTo(pointAt(cutMicros));
+    if (number == Catalog.COORDINATOR) {
+      new OrdersAfterCut(store).saveMoves(later, store, this::commit);
+    }
   }
 
   /** The same as {@link #goBackTo}, but its next leader is told, as after a resume. */

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.core.inspect.Viewer;
 import dev.unpick.model.api.Outcome;
-import dev.unpick.model.api.RepairView;
 import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.DecisionOrder;
 import dev.unpick.sdk.EffectKind;
@@ -68,20 +67,5 @@ final class OpenEffectBugsTest {
     unpick.cluster().timeline().runFor(Duration.ofSeconds(30));
     assertThat(unpick.receivers().sent(payment)).hasSize(1);
     return unpick;
-  }
-
-  @Test
-  void whatWaitsForARaisedLimitIsListed() {
-    var shop = new Purchases();
-    shop.item("tea", "EUR", 100);
-    shop.unpick.as("bot").set(shop.price, "tea", 200L);
-    shop.buy("ann", "tea", "posting");
-    RepairView repair = shop.unpick.startRevoking("bot");
-    shop.runFor(10);
-    assertThat(shop.unpick.show(repair).needed().money()).containsKey("EUR");
-
-    var kinds = shop.operator("ann").outsideCounts(repair.id());
-
-    KnownBug.stillBreaks(() -> assertThat(kinds).anyMatch(it -> it.kind().equals("transfer")));
   }
 }

@@ -11,6 +11,9 @@ import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Outcome;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Ruling;
+import dev.unpick.model.history.Status;
+import dev.unpick.model.view.EffectFilter;
+import dev.unpick.model.view.Page;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -204,5 +207,28 @@ final class PermitsTest {
     shop.runFor(20);
 
     assertThat(shop.cents(shop.charge)).containsExactly(900L, -800L);
+  }
+
+  @Test
+  void whatWaitsForARaisedLimitIsListed() {
+    var other = new Purchases();
+    other.item("tea", "EUR", 100);
+    other.unpick.as("bot").set(other.price, "tea", 200L);
+    other.buy("ann", "tea", "posting");
+    RepairView repair = other.unpick.startRevoking("bot");
+    other.runFor(10);
+    var ann = other.operator("ann");
+    assertThat(other.unpick.show(repair).needed().money()).containsKey("EUR");
+
+    assertThat(ann.outsideCounts(repair.id()))
+        .anyMatch(it -> it.kind().equals("transfer") && it.count(Status.PENDING) == 2);
+    assertThat(Page.all(paging -> ann.outside(repair.id(), EffectFilter.ALL, paging)))
+        .filteredOn(it -> it.status() == Status.PENDING)
+        .map(it -> it.right().path("cents").asLong())
+        .containsExactly(-200L, 100L);
+
+    other.apply("ann", other.unpick.show(repair), 10L, euros(3));
+    assertThat(other.cents(other.transfer)).containsExactlyInAnyOrder(200L, -200L, 100L);
+    assertThat(ann.outsideCounts(repair.id())).allMatch(it -> it.count(Status.PENDING) == 0);
   }
 }

@@ -109,7 +109,7 @@ abstract class RestoredBank {
     LaterOrders lost = then.compare(unpick.cluster().coordinator().store()).result(cut);
     unpick.cluster().network().dropAll();
     for (Group group : unpick.cluster().groups()) {
-      group.goBackTo(group.pointAt(cut));
+      group.restoreTo(cut);
       group.markRestored(cut, lost);
     }
     return lost;
@@ -131,7 +131,7 @@ abstract class RestoredBank {
     unpick.cluster().network().dropAll();
     for (Group group : unpick.cluster().groups()) {
       long cut = group.equals(straggler) ? end : unpick.cluster().timeline().now();
-      group.goBackTo(group.pointAt(cut));
+      group.restoreTo(cut);
       group.markRestored(cut, false, LaterOrders.NONE);
     }
     unpick.cluster().groups().forEach(Group::start);
@@ -162,7 +162,7 @@ abstract class RestoredBank {
   static void markRestored(MemoryCluster cluster, long cut) {
     cluster.network().dropAll();
     for (Group group : cluster.groups()) {
-      group.goBackTo(group.pointAt(cut));
+      group.restoreTo(cut);
       group.markRestored(cut);
     }
   }

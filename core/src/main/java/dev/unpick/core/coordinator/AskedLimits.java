@@ -4,7 +4,6 @@ import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
 import java.math.BigDecimal;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +14,9 @@ import org.jspecify.annotations.Nullable;
 record AskedLimits(Control.Apply command, RepairView view, Repair limited) {
   /** Only somebody who has seen a limit raises it. */
   ApprovalLimits limits() {
-    var asked = new ApprovalLimits(outside(), money());
+    RepairView.Total basis = basisOfDefaults();
+    var kept = new ApprovalLimits(outside(basis), money(basis));
+    ApprovalLimits asked = basis == null || isUnlimited() ? kept : kept.orDefaults(basis);
     return hasMissedAnApproval() ? asked.lowerOf(ApprovalLimits.of(limited)) : asked;
   }
 
@@ -25,17 +26,10 @@ record AskedLimits(Control.Apply command, RepairView view, Repair limited) {
       return;
     }
     repair.awaitsDefaults = false;
-    if (repair.outsideLimit == null) {
-      repair.outsideLimit = drafted.outsideWithRoom();
-    }
-    if (repair.moneyLimit == null) {
-      repair.moneyLimit = defaultMoney(drafted, repair.outsideLimit);
-      repair.moneyIsDefault = true;
-    }
-  }
-
-  private static Map<String, BigDecimal> defaultMoney(RepairView.Total basis, long outsideLimit) {
-    return basis.scaledTo(Math.max(basis.outsideWithRoom(), outsideLimit));
+    ApprovalLimits limits = ApprovalLimits.of(repair).orDefaults(drafted);
+    repair.moneyIsDefault |= repair.moneyLimit == null;
+    repair.outsideLimit = limits.outside();
+    repair.moneyLimit = limits.money();
   }
 
   boolean wantsDefaults() {
@@ -46,18 +40,17 @@ record AskedLimits(Control.Apply command, RepairView view, Repair limited) {
     return command.moneyLimit() == null && (limited.moneyLimit == null || limited.moneyIsDefault);
   }
 
-  private @Nullable Long outside() {
+  private @Nullable Long outside(RepairView.@Nullable Total basis) {
     if (command.outsideLimit() != null) {
       return isUnlimited() ? null : command.outsideLimit();
     }
-    RepairView.Total basis = basisOfDefaults();
-    if (basis != null && (waits() || limited.outsideLimit == null)) {
-      return view.defaultLimit(basis);
+    if (!waits()) {
+      return limited.outsideLimit;
     }
-    return waits() ? null : limited.outsideLimit;
+    return basis == null ? null : view.defaultLimit(basis);
   }
 
-  private @Nullable Map<String, BigDecimal> money() {
+  private @Nullable Map<String, BigDecimal> money(RepairView.@Nullable Total basis) {
     Map<String, BigDecimal> standing = limited.moneyLimit;
     if (!isMoneyDefault()) {
       return command.moneyLimit() == null ? standing : command.moneyLimit();
@@ -65,11 +58,7 @@ record AskedLimits(Control.Apply command, RepairView view, Repair limited) {
     if (isUnlimited()) {
       return null;
     }
-    RepairView.Total basis = basisOfDefaults();
-    if (basis == null || (standing != null && basis.past(standing).isEmpty())) {
-      return standing;
-    }
-    return defaultMoney(basis, Objects.requireNonNull(outside()));
+    return basis == null || basis.past(standing).isEmpty() ? standing : null;
   }
 
   /** Null if there are to be none, or nothing has been drafted that its author could have read. */

@@ -90,6 +90,7 @@ final class Expiry {
   private void moveTo(long horizon) {
     repairStore.amend().horizon = horizon;
     repairStore.amend().listsFrom = repairStore.questions().expireBefore(horizon);
+    repairStore.moves().expireBefore(horizon);
     repairStore.open().forEach(repairStore::redraft);
   }
 }

@@ -32,11 +32,13 @@ record LossQuestions(RepairStore repairStore, Catalog catalog) {
     if (lost.predatesCopies()) {
       list.accept(" went back to before release 0.4.0, whose postings are not sent to it again");
     }
+    repairStore.moves().list(redo.id, redo.id, partition);
     for (long id : Objects.requireNonNull(redo.redo).repairs()) {
       Repair repair = repairStore.findOrThrow(id);
       if (repair.epoch() <= left.lastDone()) {
         continue;
       }
+      repairStore.moves().list(redo.id, id, partition);
       long horizon = repairStore.coordinatorState().horizon;
       if (horizon > left.horizon()) {
         list.accept(

@@ -6,6 +6,7 @@ import dev.unpick.model.api.AuditEntry;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.VerdictLog;
+import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.Store;
 import dev.unpick.model.view.RestoreStatus;
 import java.time.Instant;
@@ -15,10 +16,12 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -30,6 +33,7 @@ import java.util.stream.Stream;
 public final class OrdersAfterCut {
   private static final int MOST_LISTED = 1000;
   private static final int MOST_NAMED = 10;
+  private static final int MOVES_PER_BATCH = 4096;
 
   /** Entries of the audit trail about what a restore takes back. */
   private static final Set<String> LOSABLE =
@@ -73,6 +77,41 @@ public final class OrdersAfterCut {
     }
     new AuditTrail(staging).forEach(this::listEntry);
     return this;
+  }
+
+  /**
+   * Saves in the restored store what repairs that had not ended at the cut may have sent since.
+   *
+   * @param commit applies a batch to that store
+   */
+  public void saveMoves(Store later, Store restored, Consumer<Batch> commit) {
+    var repairs = new RepairStore(new Staging(later, 0, 1));
+    var page = new ArrayList<String>();
+    Runnable flush =
+        () -> {
+          var staging = new Staging(restored, 0, 1);
+          page.forEach(new RepairStore(staging).moves()::keepRestored);
+          commit.accept(Objects.requireNonNull(staging.seal()));
+          page.clear();
+        };
+    for (long id = 1; id <= repairs.coordinatorState().lastRepair; id++) {
+      if (active.containsKey(id)
+          || !isAmong(repairTimes, id, repairs.findOrThrow(id).createdMicros)) {
+        repairs
+            .moves()
+            .forEach(
+                id,
+                text -> {
+                  page.add(text);
+                  if (page.size() == MOVES_PER_BATCH) {
+                    flush.run();
+                  }
+                });
+      }
+    }
+    if (!page.isEmpty()) {
+      flush.run();
+    }
   }
 
   /** Takes the time of the restore. */

@@ -47,7 +47,7 @@ final class RestoredOrders {
 
   static void takeOver(LastRestore restore, RepairStore repairStore, long now) {
     LaterOrders lost = restore.takeLaterOrders();
-    if (lost.equals(LaterOrders.NONE)) {
+    if (lost.equals(LaterOrders.NONE) && !repairStore.moves().hasRestored()) {
       return;
     }
     Repair record = repairStore.create(Repair.Kind.LOST, List.of(), AUTHOR, now);
@@ -64,7 +64,7 @@ final class RestoredOrders {
     }
     repairStore.revocations().append(blocked);
     repairStore.discard(record);
-
+    repairStore.moves().listRestored(record.id);
     lost.others()
         .forEach(it -> repairStore.questions().add(LossQuestions.of(record.id), null, it, now));
   }

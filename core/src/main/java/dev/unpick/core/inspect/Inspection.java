@@ -125,8 +125,11 @@ public final class Inspection implements Inspector {
 
   @Override
   public List<OutsideCount> outsideCounts(long repair) {
+    RepairView view = partitions.repair(repair);
     List<Integer> senders =
-        partitions.concerned(partitions.repair(repair), tally -> !tally.outside().isEmpty());
+        view.needed() != null
+            ? partitions.all()
+            : partitions.concerned(view, tally -> !tally.outside().isEmpty());
     var totals = new LinkedHashMap<String, OutsideCount>();
     var gathering = new Gathering(partitions);
     var query = new Query.CountOutside(repair);

@@ -43,6 +43,10 @@ final class Entry {
       @Nullable Long takenBackRelease,
       String takenBackAnswer,
       String compensation) {
+    static Listing pending(long repair, Run.Effect subject, Run.@Nullable Effect right) {
+      return new Listing(repair, Status.PENDING, subject, right, null, 0, null, "", "");
+    }
+
     boolean isOpen() {
       return status == Status.PENDING || status == Status.AWAITING_DECISION;
     }

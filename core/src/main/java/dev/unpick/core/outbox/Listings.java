@@ -71,8 +71,7 @@ final class Listings {
   /** Lists an entry as pending in a repair, unless that repair already lists it. */
   void open(Entry entry, long repair, Run.Effect subject) {
     if (entry.listing(repair) == null) {
-      var listing =
-          new Entry.Listing(repair, Status.PENDING, subject, entry.wanted, null, 0, null, "", "");
+      var listing = Entry.Listing.pending(repair, subject, entry.wanted);
       entry.listings = Entry.plus(entry.listings, listing);
       members.add(repair, entry.id);
       count(listing, 1);

@@ -37,7 +37,7 @@ final class OutboxStore {
   static final int OFFERS = Spaces.OUTBOX + 4;
   static final int HOLDS = Spaces.OUTBOX + 5;
 
-  private static final Comparator<EffectId> ORDER =
+  static final Comparator<EffectId> ORDER =
       Comparator.comparing((EffectId id) -> id.action().position()).thenComparing(EffectId::name);
 
   private record Queue(Stage stage, int lane) {

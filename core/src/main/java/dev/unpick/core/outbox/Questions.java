@@ -145,7 +145,7 @@ final class Questions {
     return effect == null ? null : effect.payload();
   }
 
-  private static String name(Run.Effect effect) {
+  static String name(Run.Effect effect) {
     return "the %s for %s".formatted(effect.kind(), effect.reference());
   }
 

@@ -141,14 +141,9 @@ final class Affected {
     if (cursor != null && cursor.startsWith(DRAFTS)) {
       return drafted(query, Budget.position(cursor.substring(DRAFTS.length()), Position.START));
     }
-    List<EffectView> page =
-        evidence
-            .outbox
-            .views()
-            .listed(
-                query.repair().id(),
-                cursor == null ? null : EffectId.parse(cursor),
-                OUTSIDE_AT_ONCE);
+    long repair = query.repair().id();
+    EffectId after = cursor == null ? null : EffectId.parse(cursor);
+    List<EffectView> page = evidence.outbox.views().listedOrCaused(repair, after, OUTSIDE_AT_ONCE);
     var items = new ArrayList<OutsideEffect>();
     for (EffectView view : page) {
       if (matches(query.filter(), view.kind(), view.status())) {

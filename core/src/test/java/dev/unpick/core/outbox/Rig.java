@@ -219,8 +219,10 @@ final class Rig implements Outbox.Host {
   /** Does as a coordinator with no limits would. Returns whether anything was asked of it. */
   private boolean grantAll() {
     Map<Long, Claimed> asked = outbox.permits().asked();
-    asked.forEach((payer, all) -> outbox.permits().grant(Map.of(payer, all.number())));
-    return !asked.isEmpty();
+    boolean hasMoves = !outbox.permits().moves().areCopied();
+    outbox.permits().grant(Map.of(), Long.MAX_VALUE);
+    asked.forEach((payer, all) -> outbox.permits().grant(Map.of(payer, all.number()), 0));
+    return hasMoves || !asked.isEmpty();
   }
 
   List<Attempt> soon() {

@@ -69,7 +69,7 @@ final class EffectsHappenOnce implements Checker, Consumer<Oracle.Effect> {
 
     losses
         .revisions
-        .told(cluster, replicas, repairs.views(), losses.include(Catalog.COORDINATOR))
+        .told(cluster, replicas, repairs.views(), losses.includeOrders())
         .forEach(change -> audit.lost(change.id(), change.before(), change.after()));
     var wanted = new HashSet<List<Object>>();
     losses

@@ -92,6 +92,11 @@ final class Losses implements Checker, LostHistory {
     return restored;
   }
 
+  /** Whether the coordinator has lost something that no backup could tell it of. */
+  boolean includeOrders() {
+    return include(Catalog.COORDINATOR) && !restored;
+  }
+
   boolean any() {
     return !resumed.isEmpty();
   }
@@ -121,8 +126,7 @@ final class Losses implements Checker, LostHistory {
 
   @Override
   public boolean mayRepeatWork(long repair) {
-    return (include(Catalog.COORDINATOR) && !restored)
-        || new CoordinatorArchive(coordinator.get()).mayRepeatWork(repair);
+    return includeOrders() || new CoordinatorArchive(coordinator.get()).mayRepeatWork(repair);
   }
 
   boolean hasActions() {

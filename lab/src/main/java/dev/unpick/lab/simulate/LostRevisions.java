@@ -17,13 +17,14 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the changes to effects that only a lost repair had made. If no redo changes such an effect,
- * no record says what left for it. The question about the loss must then name that repair.
+ * no outbox says what left for it. The question about the loss must then name that effect.
  */
 final class LostRevisions {
   record Change(
@@ -65,13 +66,13 @@ final class LostRevisions {
   /**
    * Those that an operator has been told to look for.
    *
-   * @param coordinatorWentBack it may then know nothing of the repair, and can name only the time
+   * @param coordinatorWasResumed it may then know nothing of the repair, and can name only the time
    */
   List<Change> told(
       MemoryCluster cluster,
       Replicas replicas,
       List<RepairView> repairs,
-      boolean coordinatorWentBack) {
+      boolean coordinatorWasResumed) {
     var inspector = cluster.inspector(Viewer.operator(Desk.OPERATOR));
     List<Question> asked =
         repairs.stream()
@@ -88,10 +89,12 @@ final class LostRevisions {
     for (Change change : everMade) {
       ActionId action = change.id.action();
       String group = cluster.catalog().groupName(action.partition());
-      List<String> warnings =
-          coordinatorWentBack
-              ? List.of(group + " may have lost what", group + " has lost all")
-              : List.of(group + " has lost repair " + change.repair + ",");
+      Predicate<String> warns =
+          note ->
+              note.endsWith(", as " + change.id)
+                  || (coordinatorWasResumed
+                      && (note.startsWith(group + " may have lost what")
+                          || note.startsWith(group + " has lost all")));
       Revised left =
           new Archive(replicas.stores().get(action.partition() - 1)).revised(action.position());
       boolean hasTrace =
@@ -101,7 +104,7 @@ final class LostRevisions {
                       it ->
                           it.equals(change)
                               || (it.id.equals(change.id) && redos.contains(it.repair)));
-      if (!hasTrace && notes.stream().anyMatch(it -> warnings.stream().anyMatch(it::startsWith))) {
+      if (!hasTrace && notes.stream().anyMatch(warns)) {
         told.add(change);
       }
     }

@@ -71,7 +71,7 @@ final class Setbacks {
   private void restore() {
     long cut = Math.max(floorCommitTime, latestCommitTime() - lag());
     cluster.network().dropAll();
-    cluster.groups().forEach(group -> takeBack(group, () -> group.goBackTo(group.pointAt(cut))));
+    cluster.groups().forEach(group -> takeBack(group, () -> group.restoreTo(cut)));
     cluster.groups().forEach(group -> group.markRestored(cut));
     floorCommitTime = latestCommitTime();
     later(

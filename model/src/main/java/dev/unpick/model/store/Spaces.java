@@ -65,6 +65,9 @@ public final class Spaces {
   /** Ordered. The lists of repairs' questions, and at the coordinator the questions themselves. */
   public static final int QUESTIONS = 24;
 
+  /** Ordered. The coordinator's copies of the moves that repairs have claimed. */
+  public static final int MOVES = 25;
+
   private static final int FIRST_DRAFT = 32;
 
   private static final int FIRST_REVISIONS = 1 << 30;
