@@ -1,0 +1,104 @@
+package dev.unpick.testkit;
+
+import static dev.unpick.model.api.RepairView.State.NEEDS_APPROVAL;
+import static dev.unpick.model.api.RepairView.State.STOPPED;
+import static dev.unpick.testkit.Purchases.euros;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.unpick.model.api.ApprovalPolicy;
+import dev.unpick.model.api.Control;
+import dev.unpick.model.api.Outcome;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.history.Ruling;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Nothing leaves on an approval that no longer stands. Over EUR 500 it takes two. */
+final class EndedApprovalsTest {
+  private final Purchases shop = new Purchases(new ApprovalPolicy(null, null, euros(500)));
+  private final TestCluster unpick = shop.unpick;
+  private final Group customs = unpick.cluster().partitionOf("customs", "any");
+
+  EndedApprovalsTest() {
+    chargeFeesOf(1);
+    shop.item("tea", "EUR", 100);
+    unpick.as("bot").set(shop.price, "tea", 200L);
+  }
+
+  private void chargeFeesOf(long cents) {
+    unpick.receivers().behave(shop.label, _ -> Outcome.done("{\"fee\":" + cents + "}"));
+  }
+
+  private RepairView revoke(String operator, String principal, boolean applies) {
+    var all = List.of(new Ruling.Revoke(principal, 0, Long.MAX_VALUE));
+    RepairView repair = unpick.order(new Control.Revoke(by(operator), all, applies));
+    shop.runFor(10);
+    return unpick.show(repair);
+  }
+
+  private static Control.Author by(String operator) {
+    return new Control.Author(operator, "A test", "");
+  }
+
+  @Test
+  void aStoppedRepairsPaymentsWait_thoughAnotherOrderWantsThemToo() {
+    shop.buy("cy", "tea", "charge");
+    RepairView plan = unpick.plan("bot");
+    customs.stop(0);
+    shop.apply("ann", plan, 5L, euros(5));
+    shop.apply("bob", unpick.show(plan), 5L, null);
+    unpick.order(new Control.Stop(by("ann"), plan.id()));
+    unpick.order(new Control.Stop(by("bob"), plan.id()));
+    revoke("ann", "bot", true);
+    customs.start();
+    shop.runFor(20);
+
+    assertThat(unpick.show(plan).state()).isEqualTo(STOPPED);
+    assertThat(shop.cents(shop.charge)).containsExactly(200L);
+
+    RepairView waiting =
+        unpick.repairs().stream()
+            .filter(it -> it.state() == NEEDS_APPROVAL)
+            .findAny()
+            .orElseThrow();
+    shop.apply("ann", waiting, 5L, null);
+    assertThat(shop.cents(shop.charge)).containsExactly(200L, -100L);
+  }
+
+  @Test
+  void anApproverWhoWasRevokedAfterTheEndDoesNotCountOnceUnblocked() {
+    unpick.as("bot").set(shop.price, "tea", 90_000L);
+    shop.buy("cy", "tea", "label");
+    shop.runFor(1);
+    unpick.receivers().behave(shop.label, _ -> Outcome.notSent("Busy", 0));
+    RepairView plan = unpick.plan("bot");
+    shop.apply("ann", plan, null, null);
+    shop.apply("bob", unpick.show(plan), null, null);
+    unpick.order(new Control.Discard(by("ann"), revoke("ann", "bob", false).id(), null));
+    unpick.order(new Control.Unblock(by("ann"), "bob"));
+    shop.runFor(5);
+
+    chargeFeesOf(90_000);
+    shop.runFor(30);
+
+    assertThat(shop.cents(shop.transfer)).containsExactly(1L);
+    assertThat(unpick.show(plan).state()).isEqualTo(NEEDS_APPROVAL);
+  }
+
+  @Test
+  void oneOfTwoApproversCannotLiftTheDefaultsThatAreYetToBeSet() {
+    shop.buy("cy", "tea", "label");
+    shop.runFor(1);
+    chargeFeesOf(90_000);
+    customs.stop(0);
+    revoke("ann", "bot", true);
+    RepairView repair = revoke("bob", "bot", true);
+
+    shop.apply("ann", repair, Control.Apply.NO_LIMIT, null);
+    customs.start();
+    shop.runFor(20);
+
+    assertThat(shop.cents(shop.transfer)).containsExactly(1L);
+    assertThat(unpick.show(repair).state()).isEqualTo(NEEDS_APPROVAL);
+  }
+}
