@@ -749,7 +749,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [K188: `PlantedFaultTest` takes ports that it has not reserved](K188-test-takes-an-unreserved-port.md)
 - [K106: one group's outage kept all later writes out of a restore](K106-one-outage-stops-the-backup.md)
 - [K112: a lost action's id, key and receipt came again](K112-ids-issued-again.md)
-- [K120: after `replica choose`, an order of the losing side stands](K120-losers-orders-stand.md)
+- [K120: after `replica choose`, an order of the losing side stood](K120-losers-orders-stand.md)
 - [K128: a payment or void that only a lost repair had sent is named by no decision](K128-lost-repairs-payment.md)
 - [K166: after a resume of the coordinator, verify called no repair wrong](K166-verify-refuses-after-a-resume.md)
 - [K218: verify ran the audited party's code beside the signing key](K218-verify-runs-jars-beside-the-key.md)
@@ -760,7 +760,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2243: a restore to different times forgot an answer, and hid a revocation](N2243-uneven-restore-loses-orders.md)
 - [N2244: a node that restarted while the coordinator was down uploaded nothing](N2244-no-upload-without-coordinator.md)
 - [N2245: a restore passed over the newest incarnation in silence](N2245-restore-skips-newest-incarnation.md)
-- [N2246: a listed time lacks a part of a log](N2246-listed-time-lacks-a-log.md)
+- [N2246: a listed time lacked a part of a log](N2246-listed-time-lacks-a-log.md)
 - [N2235: Six more ways past what an operator had seen](N2235-approvals-at-their-edges.md)
 - [N2130: A call that had stuck one leader could stick the next](N2130-stuck-leader-hands-over-too-soon.md)
 - [K158: Long values could stop the adapter](K158-report-too-large.md)
@@ -775,3 +775,10 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2286: A stale save passed unasked after `{"as": "adds"}`](N2286-stale-save-after-recast.md)
 - [N2287: A parent with no key was missed under another spelling, and a reused value led to its former row](N2287-parents-by-value.md)
 - [N2131: A repair needs many more turns while services take turns to be down](N2131-sealing-needs-more-turns.md)
+- [K133: A webhook missed new decisions about outside effects](K133-webhook-misses-decisions.md)
+- [K149, K151, K154, K155, K162 and K165: What only costs time](K149-costs-of-time.md)
+- [K172: Known issues had no tests, and closed bugs read as open](K172-known-issues-without-tests.md)
+- [N2132: Attaching made a delete from a foreign table hit other rows](N2132-foreign-delete-hits-other-rows.md)
+- [N2133: A node that was down during a rollback never started again](N2133-node-away-in-a-rollback.md)
+- [N2134: After a restore, an emptied node paid the provider that a deployment had replaced](N2134-restore-forgets-the-deployment.md)
+- [N2135: A rolled-back service broke `verify --from`, a second rollback, and a copied file](N2135-rolled-back-service-leaves-traps.md)

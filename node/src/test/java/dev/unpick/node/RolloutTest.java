@@ -28,6 +28,7 @@ import dev.unpick.node.config.Fingerprint;
 import dev.unpick.node.config.LayoutRecord;
 import dev.unpick.node.config.NodeSpec;
 import dev.unpick.node.config.TopologyCache;
+import dev.unpick.node.deploy.AcceptedRollout;
 import dev.unpick.node.deploy.LocalRollout;
 import dev.unpick.node.deploy.Uploader;
 import dev.unpick.node.services.KeptCode;
@@ -138,6 +139,16 @@ class RolloutTest {
       nodes.addAll(List.of(run(file, "n2"), run(file, "n3")));
       awaitRelease(shop, shop.cluster);
       deploy(shop, shop.cluster);
+      nodes.removeLast().close();
+      try (var _ = Node.startFromJars(shop.cluster, "n3", () -> {})) {
+        deploy(shop, next);
+        Path data = shop.cluster.nodeOrThrow("n3").data();
+        long release = Fingerprint.of(next.jars());
+        StoredCluster.await(
+            "the second try", () -> TopologyCache.read(data).rollout().release() == release);
+        deploy(shop, shop.cluster);
+      }
+      nodes.add(run(file, "n3"));
       deploy(shop, next);
       awaitRelease(shop, next);
       quote(shop, "new");
@@ -148,7 +159,8 @@ class RolloutTest {
   }
 
   @Test
-  void aRestoreRefusesTheConnectorThatADeploymentHadReplaced() throws Exception {
+  void aRestoreRefusesTheConnectorThatADeploymentHadReplaced_alsoOnAnEmptiedNode()
+      throws Exception {
     Files.createDirectory(folder.resolve("backup"));
     String settings =
         """
@@ -173,6 +185,18 @@ class RolloutTest {
 
       assertThatThrownBy(() -> restore(shop.cluster)).hasMessageContaining("other connectors");
       restore(next);
+
+      try (var _ = run(Files.writeString(file, next.source()), "n1")) {
+        Path data = next.nodes().getFirst().data();
+        StoredCluster.await("the nodes", () -> TopologyCache.read(data).version() > 0);
+        ClusterTopology restored = TopologyCache.read(data);
+        Cluster stale =
+            ClusterFile.parse(
+                folder.resolve("emptied/cluster.yaml"),
+                shop.cluster.source().replace("classes", "../classes").getBytes(UTF_8));
+
+        assertThat(new LocalRollout(stale, stale.nodeOrThrow("n1")).bars(1, restored)).isTrue();
+      }
     }
   }
 
@@ -240,8 +264,7 @@ class RolloutTest {
           "\nconnectors: {post: {type: smtp, host: localhost, port: 1, from: a@example.com}}\n";
       Cluster halfEdited =
           ClusterFile.parse(own.file(), (Files.readString(own.file()) + mail).getBytes(UTF_8));
-      assertThatThrownBy(() -> new LocalRollout(halfEdited, node))
-          .hasMessageContaining("jars from before");
+      assertThat(whyPassedOver(halfEdited, node)).contains("jars from before");
 
       Cluster edited = withFee(own, 70);
       var later = new LocalRollout(edited, node);
@@ -279,10 +302,8 @@ class RolloutTest {
               .replace("jars: [", "jars: [{path: new.jar, settings: {a: b}}, ");
       Cluster shifted = ClusterFile.parse(shop.cluster.file(), longer.getBytes(UTF_8));
 
-      assertThatThrownBy(() -> new LocalRollout(shifted, node))
-          .hasMessageContaining("still has the jar with");
-      assertThatThrownBy(() -> new LocalRollout(copied, node))
-          .hasMessageContaining("still has the jar with");
+      assertThat(whyPassedOver(shifted, node)).contains("still has the jar with");
+      assertThat(whyPassedOver(copied, node)).contains("still has the jar with");
     }
   }
 
@@ -351,8 +372,25 @@ class RolloutTest {
       local.takeUp(withFee(shop.cluster, 50));
       local.keepUp(ClusterTopology.NONE.withRollout(rolloutOfAFee(shop.cluster, node)), () -> {});
 
-      assertThatThrownBy(() -> new LocalRollout(shop.cluster, node))
-          .hasMessageContaining("from before the last deployment");
+      assertThat(whyPassedOver(shop.cluster, node)).contains("from before the last deployment");
+    }
+  }
+
+  @Test
+  void aNodeThatWasAwayInARollbackStarts_andCatchesUp() throws Exception {
+    try (var shop = new ShopCluster(folder, 1, "jars: [{path: classes, settings: {fee: '0'}}]")) {
+      NodeSpec node = shop.cluster.nodeOrThrow("n1");
+      var local = new LocalRollout(shop.cluster, node);
+      local.takeUp(withFee(shop.cluster, 50));
+      local.keepUp(ClusterTopology.NONE.withRollout(rolloutOfAFee(shop.cluster, node)), () -> {});
+      var rollback = ClusterTopology.NONE.withRollout(rolloutOf(2, shop.cluster, node));
+
+      new LocalRollout(shop.cluster, node).keepUp(rollback, () -> {});
+
+      var restarted = new LocalRollout(shop.cluster, node);
+      assertThat(Fingerprint.of(restarted.started().jars()))
+          .isEqualTo(Fingerprint.of(shop.cluster.jars()));
+      assertThat(restarted.trouble()).isEmpty();
     }
   }
 
@@ -365,9 +403,8 @@ class RolloutTest {
       Path file = shop.cluster.file();
       String edited = Files.readString(file).replace("fee: '0'", "fee: '0', other: x");
 
-      assertThatThrownBy(
-              () -> new LocalRollout(ClusterFile.parse(file, edited.getBytes(UTF_8)), node))
-          .hasMessageContaining("setting fee");
+      assertThat(whyPassedOver(ClusterFile.parse(file, edited.getBytes(UTF_8)), node))
+          .contains("setting fee");
     }
   }
 
@@ -385,8 +422,8 @@ class RolloutTest {
       Cluster last = with.apply(settings.contains("50") ? "fee: '60'" : "fee: '60', added: x");
       local.keepUp(ClusterTopology.NONE.withRollout(rolloutOf(2, last, node)), () -> {});
 
-      assertThatThrownBy(() -> new LocalRollout(with.apply(settings), node))
-          .hasMessageContaining("from before the last deployment");
+      assertThat(whyPassedOver(with.apply(settings), node))
+          .contains("from before the last deployment");
     }
   }
 
@@ -402,7 +439,8 @@ class RolloutTest {
             String given =
                 ClusterFile.parse(file, first.replace(sales, other).getBytes(UTF_8)).source();
             return ClusterFile.parse(
-                file, DerivedFiles.withRolledBack(given, shop.cluster, _ -> false).getBytes(UTF_8));
+                file,
+                DerivedFiles.withRolledBack(given, shop.cluster, (_, _) -> false).getBytes(UTF_8));
           };
 
       Cluster back = deployedWith.apply("");
@@ -412,6 +450,26 @@ class RolloutTest {
       assertThat(deployedWith.apply("{name: returns}").services())
           .extracting(Cluster.ServiceSpec::name)
           .containsExactly("shop", "returns");
+    }
+  }
+
+  @Test
+  void aMachineMayBeGivenTheDeployedFile_thoughThatLacksIt() throws Exception {
+    String jars = "jars: [{path: classes, settings: {fee: '0'}}]";
+    try (var shop = new ShopCluster(folder, 1, jars, "replicas: 1\nservices: [{name: shop}]")) {
+      NodeSpec node = shop.cluster.nodeOrThrow("n1");
+      String extended =
+          Files.readString(shop.cluster.file())
+              .replace("{name: shop}", "{name: shop}, {name: sales, rolledBack: true}");
+      Cluster deployed =
+          withFee(ClusterFile.parse(shop.cluster.file(), extended.getBytes(UTF_8)), 50);
+      new LocalRollout(shop.cluster, node)
+          .keepUp(ClusterTopology.NONE.withRollout(rolloutOf(1, deployed, node)), () -> {});
+
+      var restarted = new LocalRollout(withFee(shop.cluster, 50), node);
+
+      assertThat(restarted.started().services()).isEqualTo(deployed.services());
+      assertThat(restarted.trouble()).isEmpty();
     }
   }
 
@@ -462,6 +520,21 @@ class RolloutTest {
       assertThat(local.bars(0, topology)).isFalse();
       assertThat(local.bars(1, topology)).isTrue();
     }
+  }
+
+  /** The node must run the deployment, and say why, also after another restart. */
+  private static String whyPassedOver(Cluster own, NodeSpec node) throws IOException {
+    String note = Files.readString(node.data().resolve("deployed.json"));
+    Rollout deployed = Json.read(note, AcceptedRollout.class).rollout();
+    var first = new LocalRollout(own, node);
+    first.keepUp(ClusterTopology.NONE.withRollout(deployed), () -> {});
+    var second = new LocalRollout(own, node);
+
+    assertThat(List.of(first, second))
+        .allMatch(it -> Fingerprint.of(it.started().jars()) == deployed.release())
+        .allMatch(it -> it.started().connectors().isEmpty());
+    assertThat(second.trouble()).isEqualTo(first.trouble());
+    return first.trouble().orElseThrow();
   }
 
   private static Cluster withFee(Cluster own, int fee) {
