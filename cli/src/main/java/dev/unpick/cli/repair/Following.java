@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Takes an operator through a repair: its progress, its summary, and what to type next. */
 public record Following(Terminal terminal, Connection connection, long id) {
@@ -37,6 +38,17 @@ public record Following(Terminal terminal, Connection connection, long id) {
 
   static long limitFor(RepairView repair) {
     return repair.defaultLimit(repair.total());
+  }
+
+  /**
+   * One that was set before stays. It is named unless the repair is a plan, since an approval that
+   * arrives at {@code needs-approval} without one raises it.
+   */
+  static @Nullable Long limitOfPlainApproval(RepairView repair) {
+    if (repair.outsideLimit() == null) {
+      return limitFor(repair);
+    }
+    return repair.state() == RepairView.State.PLANNED ? null : repair.outsideLimit();
   }
 
   /** It also returns if an outage keeps a plan from being finished, and notes who is missing. */

@@ -192,7 +192,11 @@ public final class RepairCommand {
       var shown = ShownPlans.of(connection.token());
       RepairView plan = connection.repair(id);
       if (!unlimited && limit == null && plan.state() != RepairView.State.NEEDS_APPROVAL) {
-        limit = Following.limitFor(following.awaitDraft());
+        RepairView drafted = following.awaitDraft();
+        if (drafted.state() == RepairView.State.NEEDS_APPROVAL) {
+          return following.report(); // Nobody has been shown what it now waits for.
+        }
+        limit = Following.limitOfPlainApproval(drafted);
         warnIfDraftIsPartial(terminal, connection.missing());
       }
       if (unlimited) {

@@ -8,6 +8,7 @@ import dev.unpick.node.auth.Tokens;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -17,13 +18,18 @@ class ShownPlansTest {
   }
 
   private static RepairView annsRepair(RepairView.State state, int amendments) {
+    return annsRepair(state, amendments, null, null);
+  }
+
+  private static RepairView annsRepair(
+      RepairView.State state, int amendments, Long limit, RepairView.Total total) {
     return new RepairView(
         1,
         state,
         List.of(new Ruling.Amend(amendments)),
         List.of(new RepairView.Order("amend", "ann", "a file", 1)),
         0,
-        null,
+        limit,
         null,
         1,
         0,
@@ -40,7 +46,7 @@ class ShownPlansTest {
         List.of(),
         null,
         null,
-        null,
+        total,
         List.of(),
         null);
   }
@@ -66,5 +72,15 @@ class ShownPlansTest {
 
     assertThat(ann.draftSeen(annsRepair(RepairView.State.NEEDS_APPROVAL, 1)))
         .isEqualTo(RepairView.Draft.of(done.total()));
+  }
+
+  @Test
+  void aPlainApprovalRaisesNoLimitToATotalThatWasNotShown() {
+    var unseen = new RepairView.Total(30, Map.of());
+
+    assertThat(Following.limitOfPlainApproval(annsRepair(RepairView.State.APPLYING, 1, 5L, unseen)))
+        .isEqualTo(5);
+    assertThat(Following.limitOfPlainApproval(annsRepair(RepairView.State.PLANNED, 1, 5L, unseen)))
+        .isNull();
   }
 }

@@ -44,6 +44,11 @@ public record Claimed(long number, long count, Map<String, Sum> money) {
     return new Claimed(number, -count, less);
   }
 
+  /** Whether nothing has been claimed since an earlier sum. A retraction takes a number too. */
+  public boolean onlyRetracts(Claimed earlier) {
+    return number - earlier.number == earlier.count - count;
+  }
+
   /** What it has more than another. What it has less of is left out. */
   public Claimed beyond(Claimed other) {
     Claimed difference = plus(other.retracted());
