@@ -96,6 +96,11 @@ final class ReportValidator {
 
   void resumed(long lineage) {
     lostRevocations.resumed(lineage);
+    // The partitions that could show what is lost may be down.
+    if (lineage > repairStore.coordinatorState().lineage) {
+      repairStore.amend().lineage = lineage;
+      repairStore.amend().losses++;
+    }
   }
 
   Lineage.Mandate mandateFor(int partition) {
