@@ -17,8 +17,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.unpick.core.inspect.Viewer;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.ActionId;
+import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Outcome;
 import dev.unpick.model.api.Question;
+import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.view.DecisionFilter;
@@ -221,7 +223,10 @@ final class LostWorkTest {
     unpick.revoke("bot");
     resume(shop, point);
 
-    unpick.reinstate("bot");
+    RepairView relapse = unpick.order(new Control.Reinstate(unpick.author(), "bot", true));
+    unpick.settle();
+    assertThat(balance()).isEqualTo(100);
+    unpick.apply(relapse);
 
     assertThat(balance()).isEqualTo(107);
     assertThat(causes()).singleElement().asString().startsWith("read-lost");
