@@ -789,3 +789,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2133: A node that was down during a rollback never started again](N2133-node-away-in-a-rollback.md)
 - [N2134: After a restore, an emptied node paid the provider that a deployment had replaced](N2134-restore-forgets-the-deployment.md)
 - [N2135: A rolled-back service broke `verify --from`, a second rollback, and a copied file](N2135-rolled-back-service-leaves-traps.md)
+- [N2340: A stopped repair's payments left on its old approval](N2340-stopped-approval-still-pays.md)
+- [N2341: A plain `repair apply` lifted a limit to a total that nobody had seen](N2341-plain-apply-lifts-a-limit.md)
+- [N2342: A revoked approver counted again after `unblock`, once the repair was done](N2342-revoked-approver-after-done.md)
+- [N2343: One of two approvers lifted their default limits alone](N2343-one-lifts-awaited-defaults.md)

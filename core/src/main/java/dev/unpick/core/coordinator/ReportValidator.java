@@ -96,6 +96,11 @@ final class ReportValidator {
 
   void resumed(long lineage) {
     lostRevocations.resumed(lineage);
+    // The partitions that could show what is lost may be down.
+    if (lineage > repairStore.coordinatorState().lineage) {
+      repairStore.amend().lineage = lineage;
+      repairStore.amend().losses++;
+    }
   }
 
   Lineage.Mandate mandateFor(int partition) {
@@ -142,6 +147,7 @@ final class ReportValidator {
     if (due.isEmpty()) {
       return;
     }
+    repairStore.amend().losses++;
     var losses = new TreeMap<Integer, HistoryLost>();
     long lastDone = Long.MAX_VALUE;
     for (LossReports.Loss loss : due) {
@@ -224,6 +230,7 @@ final class ReportValidator {
     boolean published = false;
     boolean wasAhead = isAhead(survey.footing);
     if (wasAhead) {
+      repairStore.amend().losses++;
       published = lost.takeOverNumbers(tenures.shared(survey.footing.obeyed()));
       tenures.adopt(survey.footing.obeyed());
       catalog.services().forEach(service -> abandonNetting(service.firstPartition()));
