@@ -193,6 +193,8 @@ final class Redos {
       if (repair.redo != null
           && repair.isAutomatic()
           && !redoesWithheld(repair)
+          && !Relapses.areHeld(repair, repair.shares)
+          && !repair.awaitsRelapses
           && !repairStore.questions().hold(repair)) {
 
         repairStore.release(repair);

@@ -6,6 +6,7 @@ import dev.unpick.model.Value;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Reads;
+import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Write;
 import java.util.Arrays;
@@ -130,9 +131,11 @@ public final class Postings {
    *
    * @param counter the value that a guard of the replay was checked against
    */
-  public static long[] added(Action action, Run replay, Function<Reads.Guard, Value> counter) {
+  public static long[] added(
+      Action action, Revision revision, Function<Reads.Guard, Value> counter) {
     Run first = action.run();
-    if (action.position().isLive() && covers(first, replay)) {
+    Run replay = revision.run();
+    if (action.position().isLive() && !revision.relapses() && covers(first, replay)) {
       return NONE;
     }
     Postings all = of(replay, action.position());
@@ -147,11 +150,14 @@ public final class Postings {
     for (int i = 0; i < all.size; i += 2) {
       added.add(all.pairs[i], all.pairs[i + 1] & ~recorded.maskOf(all.pairs[i]));
     }
+    if (revision.relapses()) {
+      added.add(Terms.heldBy(revision.repair()), Terms.PRESENT);
+    }
     if (action.hasMoved()) {
       added.add(Terms.moved(action.home().position()), Terms.PRESENT);
     }
     if (!action.position().isLive()) {
-      added.add(Terms.moved(action.position().name()), Terms.PRESENT);
+      action.names().forEach(name -> added.add(Terms.moved(name), Terms.PRESENT));
       added.addKey(action, replay);
     }
     return added.toPairs();

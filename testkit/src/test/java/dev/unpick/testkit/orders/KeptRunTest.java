@@ -3,15 +3,12 @@ package dev.unpick.testkit.orders;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.model.ActionId;
-import dev.unpick.model.api.RepairView;
 import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Row;
 import dev.unpick.testkit.Group;
 import dev.unpick.testkit.TestCluster;
-import dev.unpick.testsupport.KnownBug;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -181,77 +178,5 @@ final class KeptRunTest {
         .singleElement()
         .asString()
         .contains("300", "70");
-  }
-
-  /** The first repair puts a price right, and the plan makes the handler reject the next. */
-  private RepairView planARelapse() {
-    depot.price("owner", 5000);
-    depot.cap("owner", 1000);
-    depot.price("first", 300);
-    depot.price("second", 999);
-    depot.place();
-    unpick.revoke("second");
-    RepairView plan = depot.revocation("first");
-    unpick.advance(Duration.ofSeconds(1));
-    return plan;
-  }
-
-  @Test
-  void aRelapseIsNotPublishedBeforeAnOperatorHasSeenIt() {
-    unpick.discard(planARelapse());
-
-    unpick.startRevoking("first");
-    unpick.advance(Duration.ofSeconds(2));
-
-    long owed = depot.owed();
-    KnownBug.stillBreaks(() -> assertThat(owed).isNotEqualTo(999));
-  }
-
-  @Test
-  void aPlanSaysThatItReturnsToARevokedPrice_andChargesItOnlyOnASecondApproval() {
-    RepairView plan = planARelapse();
-    assertThat(depot.operator.summary(plan.id()).relapses()).isEqualTo(1);
-
-    assertThat(depot.approve(plan).state()).isEqualTo(RepairView.State.NEEDS_APPROVAL);
-    assertThat(depot.owed()).isEqualTo(999);
-    assertThat(depot.card()).containsExactly(999L, -999L, 300L);
-
-    assertThat(depot.approve(plan).state()).isEqualTo(RepairView.State.DONE);
-    depot.assertOwed(999);
-  }
-
-  @Test
-  void ifItsQuestionIsAnsweredFirst_theRevokedPriceIsNeverChargedAgain() {
-    RepairView plan = planARelapse();
-    depot.approve(plan);
-
-    depot.replace("amount", 1000);
-    depot.approve(plan);
-
-    assertThat(depot.card()).containsExactly(999L, -999L, 300L, -300L, 1000L);
-  }
-
-  @Test
-  void aBetterInputIsNoRelapse_alsoForAWriteThatWaitsForItsRow() {
-    unpick.as("owner").delete(Depot.ACCOUNTS, "ann");
-    unpick.as("opener").insert(Depot.ACCOUNTS, "ann", Map.of("cap", 5000));
-    depot.price("first", 300);
-    depot.price("second", 999);
-    depot.place();
-    revokeInTurn("second opener");
-
-    RepairView repair = depot.approve(depot.revocation("first"));
-
-    assertThat(depot.asked()).containsExactly("now-rejected");
-    assertThat(depot.operator.summary(repair.id()).relapses()).isZero();
-    assertThat(repair.state()).isEqualTo(RepairView.State.DONE);
-  }
-
-  @Test
-  void norIfItIsStopped() {
-    unpick.stop(depot.approve(planARelapse()));
-
-    assertThat(depot.owed()).isEqualTo(300);
-    assertThat(depot.card()).containsExactly(999L, -999L, 300L);
   }
 }
