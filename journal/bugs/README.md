@@ -773,6 +773,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2362: the Java client refused an earlier release's feed](N2362-new-client-refuses-an-older-feed.md)
 - [N2363: verify failed a right repair after a lost unblocking](N2363-verify-fails-after-a-lost-unblocking.md)
 - [N2364: a restore left a whole service empty](N2364-restore-drops-a-service.md)
+- [K233: verify ran out of heap](K233-verify-runs-out-of-heap.md)
 - [K134: orders of earlier releases end or stand unasked (also K311)](K134-orders-of-earlier-releases.md)
 - [K320: the oracle asked the engine where an amended item had gone](K320-oracle-borrows-the-list-rule.md)
 - [N2235: Six more ways past what an operator had seen](N2235-approvals-at-their-edges.md)

@@ -2,6 +2,10 @@ package dev.unpick.oracle;
 
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Position;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Decoder;
+import dev.unpick.model.codec.Encoder;
+import dev.unpick.model.codec.HistoryCodec;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Revised;
@@ -11,9 +15,7 @@ import dev.unpick.model.store.Archive;
 import dev.unpick.model.store.Store;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,17 +26,21 @@ import org.jspecify.annotations.Nullable;
 final class Moves {
   private record Stay(Position position, Revision revision) {}
 
-  private final Map<ActionId, ActionId> homes = new ConcurrentHashMap<>();
+  private final ActionTable<Position> homes;
 
   /** By a name that a new call would have under another place of an ancestor, its own. */
-  private final Map<ActionId, Position> aliases = new ConcurrentHashMap<>();
+  private final ActionTable<Position> aliases;
 
   /** By home, the records at all positions, that of the home first. */
-  private final Map<ActionId, List<Revised>> records = new ConcurrentHashMap<>();
+  private final ActionTable<List<Revised>> records;
 
   private final List<Store> stores;
 
-  Moves(List<Store> stores) {
+  Moves(List<Store> stores, Scratch scratch) {
+    var position = new Codec<Position>(Encoder::position, Decoder::position);
+    homes = new ActionTable<>(scratch, position);
+    aliases = new ActionTable<>(scratch, position);
+    records = ActionTable.ofLists(scratch, HistoryCodec.REVISED);
     this.stores = stores;
     IntStream.range(0, stores.size())
         .parallel()
@@ -46,19 +52,25 @@ final class Moves {
     archive.forEachRevised(
         revised -> {
           Action action = revised.action();
-          action
-              .aliases()
-              .forEach(
-                  alias -> aliases.put(new ActionId(partition, alias), action.home().position()));
           Revised first = action.hasMoved() ? at(action.home().position(), archive) : null;
-          if (first != null) {
-            var home = new ActionId(partition, first.action().position());
-            homes.put(home, home);
-            homes.put(new ActionId(partition, action.position()), home);
-            homes.put(new ActionId(partition, action.position().name()), home);
-            records.computeIfAbsent(home, _ -> new ArrayList<>(List.of(first))).add(revised);
+          if (first != null || !action.aliases().isEmpty()) {
+            note(partition, revised, first);
           }
         });
+  }
+
+  private synchronized void note(int partition, Revised revised, @Nullable Revised first) {
+    Action action = revised.action();
+    var home = new ActionId(partition, action.home().position());
+    action.aliases().forEach(it -> aliases.put(new ActionId(partition, it), home.position()));
+    if (first != null) {
+      for (Position place : List.of(home.position(), action.position(), action.position().name())) {
+        homes.put(new ActionId(partition, place), home.position());
+      }
+      var all = new ArrayList<>(records.get(home).orElse(List.of(first)));
+      all.add(revised);
+      records.put(home, all);
+    }
   }
 
   /** A call that was withdrawn before it could run has no revision. */
@@ -80,7 +92,7 @@ final class Moves {
 
   /** Where a call first ran. Any other action is its own home. */
   ActionId homeOf(ActionId action) {
-    return homes.isEmpty() ? action : homes.getOrDefault(action, action);
+    return homes.get(action).map(home -> new ActionId(action.partition(), home)).orElse(action);
   }
 
   /** The same for a place that only a draft had given it, where an order may have named it. */
@@ -90,13 +102,12 @@ final class Moves {
     }
     var name = new ActionId(action.partition(), action.position().name());
     return new ActionId(
-        action.partition(), aliases.getOrDefault(name, homeOf(name).position()).name());
+        action.partition(), aliases.get(name).orElse(homeOf(name).position()).name());
   }
 
   /** The call as it first ran, or null if it has never moved. */
   @Nullable Action original(ActionId action) {
-    List<Revised> all = records.isEmpty() ? null : records.get(homeOf(action));
-    return all == null ? null : all.getFirst().action();
+    return records.get(homeOf(action)).map(all -> all.getFirst().action()).orElse(null);
   }
 
   /** The subject, as if it had always been where it is. */
@@ -106,7 +117,7 @@ final class Moves {
       return subject;
     }
     var byRepair = new TreeMap<Long, List<Stay>>();
-    for (Revised place : records.getOrDefault(homeOf(subject.id()), List.of())) {
+    for (Revised place : records.get(homeOf(subject.id())).orElseThrow()) {
       for (Revision revision : place.revisions()) {
         byRepair
             .computeIfAbsent(rulings.order(revision.repair()), _ -> new ArrayList<>())

@@ -70,8 +70,8 @@ public final class Oracle {
   private final Catalog catalog;
   private final List<Store> stores;
   private final List<RepairView> repairs;
-  private final Moves moves;
-  private Function<RepairView, List<GivenOrder>> ordersOf = Orders::recordedIn;
+  private @Nullable Moves moves;
+  private Function<RepairView, Iterable<GivenOrder>> ordersOf = Orders::recordedIn;
   private long lastOfEarlierRelease;
   private @Nullable LostHistory lost;
   private @Nullable Consumer<Effect> effects;
@@ -94,7 +94,6 @@ public final class Oracle {
     this.stores = stores;
     this.repairs = repairs;
     baseline = stores;
-    moves = new Moves(stores);
   }
 
   /**
@@ -127,7 +126,7 @@ public final class Oracle {
   /**
    * Takes each repair's decisions and amendments from those who gave them, and not from its record.
    */
-  public Oracle withOrders(Function<RepairView, List<GivenOrder>> orders) {
+  public Oracle withOrders(Function<RepairView, Iterable<GivenOrder>> orders) {
     ordersOf = orders;
     return this;
   }
@@ -333,7 +332,10 @@ public final class Oracle {
   }
 
   private Rulings rulings() {
-    return new Rulings(catalog, repairs, moves, ordersOf, lastOfEarlierRelease, lost);
+    if (moves == null) {
+      moves = new Moves(stores, scratch);
+    }
+    return new Rulings(catalog, repairs, moves, ordersOf, lastOfEarlierRelease, lost, scratch);
   }
 
   private Player player(Survey survey, World world, Rulings rulings, Findings findings) {

@@ -1,12 +1,13 @@
 package dev.unpick.oracle;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.RepairView;
-import dev.unpick.model.history.Changes;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Decoder;
+import dev.unpick.model.codec.Encoder;
+import dev.unpick.model.codec.HistoryCodec;
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.history.Ruling.Choice;
@@ -23,7 +24,6 @@ import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,8 +37,8 @@ final class Orders {
     final Ruling.Verdict verdict;
     final boolean amendment;
 
-    /** The answers that were given to its action while it was revoked or reopened. */
-    final List<Order> overruledBy = new ArrayList<>(0);
+    /** By their places among its action's, the answers given while it was revoked or reopened. */
+    final List<Integer> overruledBy = new ArrayList<>(0);
 
     /** The reopenings of it whose authors are revoked. */
     final Set<Long> revokedTakers = new HashSet<>();
@@ -50,6 +50,31 @@ final class Orders {
       this.given = given;
       verdict = given.verdict();
       amendment = given.amendment();
+    }
+
+    static void write(Encoder out, Order order) {
+      GivenOrder given = order.given;
+      HistoryCodec.VERDICT.writer().accept(out.number(order.repair), order.verdict);
+      out.flag(order.amendment).list(given.names(), Encoder::text);
+      out.signed(given.atMicros()).signed(given.lastRepair()).flag(order.revoked);
+      out.list(order.overruledBy, Encoder::count)
+          .list(List.copyOf(order.revokedTakers), Encoder::number);
+    }
+
+    static Order read(Decoder in) {
+      var order =
+          new Order(
+              in.number(),
+              new GivenOrder(
+                  HistoryCodec.VERDICT.reader().apply(in),
+                  in.flag(),
+                  in.list(Decoder::text),
+                  in.signed(),
+                  in.signed()));
+      order.revoked = in.flag();
+      order.overruledBy.addAll(in.list(Decoder::count));
+      order.revokedTakers.addAll(in.list(Decoder::number));
+      return order;
     }
 
     boolean answers() {
@@ -150,7 +175,7 @@ final class Orders {
       for (Order order : orders.subList(answer + 1, orders.size())) {
         if (order.is(Choice.EDIT)) {
           JsonNode changes = Json.read(order.verdict.input(), JsonNode.class);
-          input = Json.write(changed(Json.read(input, JsonNode.class), changes));
+          input = Json.write(AmendedInput.changed(Json.read(input, JsonNode.class), changes));
         } else if (order.is(Choice.REPLACE) && order.givesInput()) {
           input = order.verdict.input();
         }
@@ -197,7 +222,8 @@ final class Orders {
 
   private static final Standing NONE = new Standing(List.of());
 
-  private final Map<ActionId, List<Order>> given = new HashMap<>();
+  private final Scratch scratch;
+  private ActionTable<List<Order>> given;
 
   /** By repair, those that are taking its decisions back. */
   private final Map<Long, Set<Long>> takers = new HashMap<>();
@@ -218,16 +244,23 @@ final class Orders {
   /** By reopened repair. */
   private final Map<Long, List<RepairView>> reopenings = new HashMap<>();
 
-  /** The orders whose authors are known. */
-  private final List<Order> signed = new ArrayList<>();
+  /** The names behind all orders and reopenings. */
+  private final Set<String> signers = new HashSet<>();
 
   Orders(
       Moves moves,
       BiPredicate<@Nullable Selector, ActionId> selects,
-      LongPredicate isOfEarlierRelease) {
+      LongPredicate isOfEarlierRelease,
+      Scratch scratch) {
+    this.scratch = scratch;
+    given = newTable(scratch);
     this.isOfEarlierRelease = isOfEarlierRelease;
     this.moves = moves;
     this.selects = selects;
+  }
+
+  private static ActionTable<List<Order>> newTable(Scratch scratch) {
+    return ActionTable.ofLists(scratch, new Codec<>(Order::write, Order::read));
   }
 
   /** Those that a repair has on its own record, which does not say who gave each. */
@@ -245,7 +278,7 @@ final class Orders {
   }
 
   /** Call it for each repair that is done, in the order of publishing. */
-  void add(RepairView repair, List<GivenOrder> orders) {
+  void add(RepairView repair, Iterable<GivenOrder> orders) {
     horizon = Math.max(horizon, repair.expiredBeforeMicros());
     var named = new HashSet<String>();
     for (Ruling ruling : repair.rulings()) {
@@ -261,21 +294,31 @@ final class Orders {
         default -> {}
       }
     }
-    for (Order order : signed) {
-      if (!Collections.disjoint(named, order.given.names())
-          && order.verdict.action().position().clock() >= horizon) {
-        order.revoked = isRevoked(order);
+    if (!Collections.disjoint(named, signers)) {
+      review(named);
+    }
+    for (GivenOrder each : orders) {
+      if (each.verdict().action().position().clock() >= repair.expiredBeforeMicros()) {
+        add(new Order(repair.id(), each));
       }
     }
-    if (!named.isEmpty() && !reopenings.isEmpty()) {
-      given.values().stream()
-          .flatMap(List::stream)
-          .filter(order -> order.verdict.action().position().clock() >= horizon)
-          .forEach(order -> reviewReopenings(order, named));
-    }
-    orders.stream()
-        .filter(each -> each.verdict().action().position().clock() >= repair.expiredBeforeMicros())
-        .forEach(each -> add(new Order(repair.id(), each)));
+  }
+
+  private void review(Set<String> named) {
+    ActionTable<List<Order>> before = given;
+    given = newTable(scratch);
+    before.forEach(
+        (action, all) -> {
+          for (Order order : all) {
+            if (order.verdict.action().position().clock() >= horizon) {
+              if (!Collections.disjoint(named, order.given.names())) {
+                order.revoked = isRevoked(order);
+              }
+              reviewReopenings(order, named);
+            }
+          }
+          given.put(action, all);
+        });
   }
 
   private void reviewReopenings(Order order, Set<String> named) {
@@ -298,20 +341,21 @@ final class Orders {
         .contains(order.verdict.choice())) {
       return;
     }
-    List<Order> all =
-        given.computeIfAbsent(moves.nameOf(order.verdict.action()), _ -> new ArrayList<>());
+    ActionId action = moves.nameOf(order.verdict.action());
+    var all = new ArrayList<>(given.get(action).orElse(List.of()));
     for (Order earlier : all) {
       if ((earlier.revoked || (isTakenBack(earlier) && !isOfEarlierRelease.test(order.repair)))
           && earlier.answers()
           && order.answers()) {
-        earlier.overruledBy.add(order);
+        earlier.overruledBy.add(all.size());
       }
     }
     all.add(order);
     if (!order.given.names().isEmpty()) {
       order.revoked = isRevoked(order);
-      signed.add(order);
+      signers.addAll(order.given.names());
     }
+    given.put(action, all);
   }
 
   private boolean isRevoked(Order order) {
@@ -324,15 +368,16 @@ final class Orders {
 
     if (!back.stopped() && !isOfEarlierRelease.test(repair.id())) {
       reopenings.computeIfAbsent(back.repair(), _ -> new ArrayList<>()).add(repair);
+      repair.orders().forEach(order -> signers.add(order.principal()));
     }
     horizons.put(repair.id(), repair.expiredBeforeMicros());
     takers.computeIfAbsent(back.repair(), _ -> new HashSet<>()).add(repair.id());
   }
 
-  private boolean stands(Order order) {
+  private boolean stands(Order order, List<Order> all) {
     return !order.revoked
         && !isTakenBack(order)
-        && order.overruledBy.stream().noneMatch(this::stands);
+        && order.overruledBy.stream().noneMatch(place -> stands(all.get(place), all));
   }
 
   private boolean isTakenBack(Order order) {
@@ -349,7 +394,7 @@ final class Orders {
   }
 
   Standing about(Subject subject) {
-    List<Order> all = given.isEmpty() ? null : given.get(moves.nameOf(subject.id()));
+    List<Order> all = given.get(moves.nameOf(subject.id())).orElse(null);
     if (all == null) {
       return NONE;
     }
@@ -366,7 +411,7 @@ final class Orders {
                         order.is(Choice.REPLACE)
                             && !order.givesInput()
                             && isWhole(order, subject)));
-    return new Standing(all.stream().skip(ended).filter(this::stands).toList());
+    return new Standing(all.stream().skip(ended).filter(order -> stands(order, all)).toList());
   }
 
   /** That release stored no revision for an order which repeated the one before. */
@@ -380,58 +425,6 @@ final class Orders {
   }
 
   boolean names(ActionId action) {
-    return !given.isEmpty() && given.containsKey(moves.nameOf(action));
-  }
-
-  /** The changes by their items' present places. Null unless each is unique, and as it was. */
-  private static @Nullable JsonNode following(JsonNode changes, JsonNode is) {
-    List<JsonNode> before = changes.get("was").valueStream().toList();
-    List<JsonNode> now = is.valueStream().toList();
-    ObjectNode moved = ((ObjectNode) changes).objectNode();
-    for (int place = 0; place < before.size(); place++) {
-      JsonNode change = changes.get(Integer.toString(place));
-      JsonNode item = before.get(place);
-      if (change != null
-          && Collections.frequency(before, item) == 1
-          && Collections.frequency(now, item) == 1) {
-        moved.set(Integer.toString(now.indexOf(item)), change);
-      }
-    }
-    return !moved.isEmpty() && moved.size() == changes.size() - 1 ? moved : null;
-  }
-
-  private static boolean mayHaveMoved(JsonNode was, JsonNode is) {
-    return was.size() != is.size()
-        || IntStream.range(0, was.size())
-            .anyMatch(
-                place ->
-                    !was.get(place).equals(is.get(place))
-                        && is.valueStream().anyMatch(was.get(place)::equals));
-  }
-
-  private static JsonNode changed(JsonNode old, JsonNode changes) {
-    if (!changes.isObject() || !old.isContainerNode() || (old.isArray() && changes.isEmpty())) {
-      return changes;
-    }
-    if (old.isArray() && changes.has("was")) {
-      if (mayHaveMoved(changes.get("was"), old)) {
-        // Only the model's own rule says where an item is that has also changed.
-        JsonNode moved = following(changes, old);
-        return moved == null ? Changes.merge(old, changes) : changed(old, moved);
-      }
-      return changed(old, ((ObjectNode) changes.deepCopy()).without("was"));
-    }
-    for (var change : changes.properties()) {
-      if (old instanceof ObjectNode members) {
-        members.set(change.getKey(), changed(old.path(change.getKey()), change.getValue()));
-      } else if (change.getKey().matches("[0-9]{1,9}")
-          && old.has(Integer.parseInt(change.getKey()))) {
-        int place = Integer.parseInt(change.getKey());
-        ((ArrayNode) old).set(place, changed(old.get(place), change.getValue()));
-      } else {
-        return changes;
-      }
-    }
-    return old;
+    return given.get(moves.nameOf(action)).isPresent();
   }
 }

@@ -45,22 +45,25 @@ final class Rulings {
   private final long lastOfEarlierRelease;
 
   private final Catalog catalog;
+  private final Scratch scratch;
 
-  private final Function<RepairView, List<GivenOrder>> ordersOf;
+  private final Function<RepairView, Iterable<GivenOrder>> ordersOf;
 
   Rulings(
       Catalog catalog,
       List<RepairView> repairs,
       Moves moves,
-      Function<RepairView, List<GivenOrder>> ordersOf,
+      Function<RepairView, Iterable<GivenOrder>> ordersOf,
       long lastOfEarlierRelease,
-      @Nullable LostHistory lost) {
+      @Nullable LostHistory lost,
+      Scratch scratch) {
+    this.scratch = scratch;
     this.lost = lost;
     this.repairs = repairs;
     this.lastOfEarlierRelease = lastOfEarlierRelease;
     this.ordersOf = ordersOf;
     this.moves = moves;
-    verdicts = new Orders(moves, this::selects, this::isOfEarlierRelease);
+    verdicts = new Orders(moves, this::selects, this::isOfEarlierRelease, scratch);
     this.catalog = catalog;
     for (RepairView repair : repairs) {
       if (repair.doneMicros() != 0
@@ -232,7 +235,8 @@ final class Rulings {
         moves,
         ordersOf,
         lastOfEarlierRelease,
-        lost);
+        lost,
+        scratch);
   }
 
   /** A repair's place among those that are done, from 1, or 0 if it is not done. */

@@ -134,18 +134,20 @@ public final class ClusterCopy {
         .collect(Collectors.toCollection(TreeSet::new));
   }
 
-  List<GivenOrder> orders(RepairView repair) {
-    return archive.verdicts(repair.id()).stream()
-        .map(
-            it ->
-                new GivenOrder(
-                    it.verdict(),
-                    it.amendment()
-                        || it.verdict().equals(Ruling.Verdict.cancel(it.verdict().action())),
-                    it.names(),
-                    it.atMicros(),
-                    it.lastRepair()))
-        .toList();
+  Iterable<GivenOrder> orders(RepairView repair) {
+    return () ->
+        archive
+            .verdicts(repair.id())
+            .map(
+                it ->
+                    new GivenOrder(
+                        it.verdict(),
+                        it.amendment()
+                            || it.verdict().equals(Ruling.Verdict.cancel(it.verdict().action())),
+                        it.names(),
+                        it.atMicros(),
+                        it.lastRepair()))
+            .iterator();
   }
 
   /** Those that have run retained history, and of which the cluster has no copy. */

@@ -7,7 +7,6 @@ import dev.unpick.model.history.Ruling;
 import dev.unpick.oracle.GivenOrder;
 import dev.unpick.oracle.Scratch;
 import dev.unpick.storage.DiskStore;
-import dev.unpick.testsupport.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,7 +20,6 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(300)
 final class ManyOrdersTest {
   private static final int ORDERS = 2_000_000;
-  private static final int OUT_OF_MEMORY = 3;
 
   @Test
   void millionsOfDecisionsFitInASmallHeap(@TempDir Path folder) throws Exception {
@@ -40,8 +38,7 @@ final class ManyOrdersTest {
             .waitFor();
 
     assertThat(folder.resolve("checked-1")).exists();
-    assertThat(exit).isIn(0, OUT_OF_MEMORY);
-    KnownBug.stillBreaks(() -> assertThat(exit).isZero());
+    assertThat(exit).isZero();
   }
 
   /** Replays under one order, and then under all. */

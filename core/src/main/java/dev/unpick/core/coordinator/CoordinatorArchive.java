@@ -3,13 +3,12 @@ package dev.unpick.core.coordinator;
 import dev.unpick.core.revocation.PrincipalState;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.history.Ruling;
-import dev.unpick.model.history.VerdictLog;
 import dev.unpick.model.store.Store;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -110,25 +109,22 @@ public final class CoordinatorArchive {
   }
 
   /** Those that a repair's own orders gave, without any that only recall earlier ones. */
-  public List<SignedVerdict> verdicts(long id) {
+  public Stream<SignedVerdict> verdicts(long id) {
     Repair repair = repairs.findOrThrow(id);
-    var all = new ArrayList<SignedVerdict>();
-    for (int index = 0; index < repair.rulings.size(); index++) {
-      Ruling ruling = repair.rulings.get(index);
-      if (ruling.verdicts() > 0) {
-        Authority by =
-            Objects.requireNonNullElse(repair.authorityOf(index), new Authority(List.of(), 0, 0));
-        for (VerdictLog.Entry entry : repairs.verdicts().at(repair, index, _ -> "")) {
-          all.add(
-              new SignedVerdict(
-                  entry.verdict(),
-                  ruling instanceof Ruling.Amend,
-                  by.names(),
-                  by.atMicros(),
-                  by.lastRepair()));
-        }
-      }
-    }
-    return all;
+    return IntStream.range(0, repair.rulings.size())
+        .filter(index -> repair.rulings.get(index).verdicts() > 0)
+        .boxed()
+        .flatMap(index -> page(repair, index));
+  }
+
+  private Stream<SignedVerdict> page(Repair repair, int index) {
+    boolean amends = repair.rulings.get(index) instanceof Ruling.Amend;
+    Authority by =
+        Objects.requireNonNullElse(repair.authorityOf(index), new Authority(List.of(), 0, 0));
+    return repairs.verdicts().at(repair, index, _ -> "").stream()
+        .map(
+            it ->
+                new SignedVerdict(
+                    it.verdict(), amends, by.names(), by.atMicros(), by.lastRepair()));
   }
 }

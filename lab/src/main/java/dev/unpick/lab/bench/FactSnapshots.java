@@ -38,7 +38,7 @@ final class FactSnapshots {
 
   private static RepairView addTo(RepairView repair, CoordinatorArchive archive) {
     var stored = new HashMap<ActionId, Queue<Verdict>>();
-    for (var order : archive.verdicts(repair.id())) {
+    for (var order : archive.verdicts(repair.id()).toList()) {
       stored
           .computeIfAbsent(order.verdict().action(), _ -> new ArrayDeque<>())
           .add(order.verdict());

@@ -1,0 +1,67 @@
+package dev.unpick.oracle;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.unpick.model.history.Changes;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** What an amendment makes of an input. */
+final class AmendedInput {
+  private AmendedInput() {}
+
+  /** The changes by their items' present places. Null unless each is unique, and as it was. */
+  private static @Nullable JsonNode following(JsonNode changes, JsonNode is) {
+    List<JsonNode> before = changes.get("was").valueStream().toList();
+    List<JsonNode> now = is.valueStream().toList();
+    ObjectNode moved = ((ObjectNode) changes).objectNode();
+    for (int place = 0; place < before.size(); place++) {
+      JsonNode change = changes.get(Integer.toString(place));
+      JsonNode item = before.get(place);
+      if (change != null
+          && Collections.frequency(before, item) == 1
+          && Collections.frequency(now, item) == 1) {
+        moved.set(Integer.toString(now.indexOf(item)), change);
+      }
+    }
+    return !moved.isEmpty() && moved.size() == changes.size() - 1 ? moved : null;
+  }
+
+  private static boolean mayHaveMoved(JsonNode was, JsonNode is) {
+    return was.size() != is.size()
+        || IntStream.range(0, was.size())
+            .anyMatch(
+                place ->
+                    !was.get(place).equals(is.get(place))
+                        && is.valueStream().anyMatch(was.get(place)::equals));
+  }
+
+  static JsonNode changed(JsonNode old, JsonNode changes) {
+    if (!changes.isObject() || !old.isContainerNode() || (old.isArray() && changes.isEmpty())) {
+      return changes;
+    }
+    if (old.isArray() && changes.has("was")) {
+      if (mayHaveMoved(changes.get("was"), old)) {
+        // Only the model's own rule says where an item is that has also changed.
+        JsonNode moved = following(changes, old);
+        return moved == null ? Changes.merge(old, changes) : changed(old, moved);
+      }
+      return changed(old, ((ObjectNode) changes.deepCopy()).without("was"));
+    }
+    for (var change : changes.properties()) {
+      if (old instanceof ObjectNode members) {
+        members.set(change.getKey(), changed(old.path(change.getKey()), change.getValue()));
+      } else if (change.getKey().matches("[0-9]{1,9}")
+          && old.has(Integer.parseInt(change.getKey()))) {
+        int place = Integer.parseInt(change.getKey());
+        ((ArrayNode) old).set(place, changed(old.get(place), change.getValue()));
+      } else {
+        return changes;
+      }
+    }
+    return old;
+  }
+}
