@@ -782,3 +782,8 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2133: A node that was down during a rollback never started again](N2133-node-away-in-a-rollback.md)
 - [N2134: After a restore, an emptied node paid the provider that a deployment had replaced](N2134-restore-forgets-the-deployment.md)
 - [N2135: A rolled-back service broke `verify --from`, a second rollback, and a copied file](N2135-rolled-back-service-leaves-traps.md)
+- [N2136: A refused undo in a database broke `repair show`](N2136-refused-undo-breaks-the-summary.md)
+- [N2137: An application's trigger that wrote to its own table made undos fail](N2137-triggers-misorder-changes.md)
+- [N2138: A deferrable key put two transactions in the wrong order](N2138-deferrable-key-misorders-transactions.md)
+- [N2139: The mirror left its triggers off](N2139-mirror-leaves-triggers-off.md)
+- [N2140: The manual's step overwrote a joined node's file](N2140-manual-overwrites-a-joined-file.md)

@@ -143,7 +143,7 @@ export function diff(difference, ifSame = h("small", {}, "It comes out the same.
 
 /** What a repair made of an action. One that awaits a decision may have changed values too. */
 export const outcomeOf = ({ note, diff: difference }) =>
-  note ? [h("p.note", {}, note), diff(difference, null)] : diff(difference);
+  note ? [h("p.note", {}, note), difference ? diff(difference, null) : null] : diff(difference);
 
 export const handlerName = (handler) => (handler === "$edit" ? "direct edit" : handler);
 

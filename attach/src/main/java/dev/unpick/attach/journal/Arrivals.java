@@ -10,15 +10,14 @@ import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Under a deferrable primary key, a row can arrive at a key before the one that has it leaves, and
- * can go on from there. This holds each arrival of a transaction back, and applies that row's later
- * changes to it, so that the journal has one row to a key at a time.
+ * Under a deferrable primary key, or from a trigger, a row can arrive at a key before the one that
+ * has it is seen to leave, and can go on from there. This holds each such arrival of a transaction
+ * back, and applies that row's later changes to it, so that the journal has one row to a key at a
+ * time.
  */
 final class Arrivals {
   /** Past this the oldest goes on. If its key was taken, an undo of that row may be refused. */
-  private static final long MOST_BYTES = Runtime.getRuntime().maxMemory() / 8;
-
-  private static final int BYTES_PER_CELL = 256;
+  static final long MOST_BYTES = Runtime.getRuntime().maxMemory() / 8;
 
   interface Sink {
     void accept(Edit edit) throws SQLException;
@@ -39,7 +38,8 @@ final class Arrivals {
         held.isEmpty() || edit.before() == null
             ? null
             : remove(new Place(edit.row(), entry.oldTuple()));
-    if (arrival == null && (edit.before() != null || entry.newTuple().isEmpty())) {
+    if (arrival == null
+        && (edit.before() != null || !entry.sharesKey() || !edit.layout().hasKey())) {
       sink.accept(edit);
       return;
     }
@@ -56,7 +56,7 @@ final class Arrivals {
     var place = new Place(insert.row(), entry.newTuple());
     release(place); // A rewrite of the table uses tuples again.
     held.put(place, insert);
-    bytes += bytesOf(insert);
+    bytes += insert.heapBytes();
     releaseDownTo(MOST_BYTES);
   }
 
@@ -88,11 +88,7 @@ final class Arrivals {
 
   private @Nullable Edit remove(Place place) {
     Edit arrival = held.remove(place);
-    bytes -= arrival == null ? 0 : bytesOf(arrival);
+    bytes -= arrival == null ? 0 : arrival.heapBytes();
     return arrival;
-  }
-
-  private static long bytesOf(Edit edit) {
-    return 2 * edit.chars() + (long) BYTES_PER_CELL * edit.layout().width();
   }
 }

@@ -6,8 +6,8 @@ import java.util.HashMap;
 import java.util.List;
 
 /**
- * Puts one transaction's changes of a row in the order in which they were made. Triggers fire when
- * a statement ends, so a change by an application's trigger can be captured before the statement's.
+ * Orders one part's changes of a row by their values. Entries of earlier formats have no tuples for
+ * {@link EarlyChanges} to go by.
  */
 final class Chains {
   private static final int MOST_REORDERED = 64;

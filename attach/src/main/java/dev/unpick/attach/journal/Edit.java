@@ -69,6 +69,11 @@ public record Edit(Layout layout, @Nullable Image before, @Nullable Image after,
     return images().stream().mapToLong(Image::chars).sum();
   }
 
+  /** A generous guess. */
+  long heapBytes() {
+    return 2 * chars() + 256L * layout.width();
+  }
+
   /** Marks the digests in an update's images. Format 1 did not list their slots. */
   Edit markDigests(@Nullable List<String> slots) {
     if (before == null || after == null || (slots != null && slots.isEmpty())) {

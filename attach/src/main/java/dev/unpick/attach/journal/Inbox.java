@@ -7,7 +7,9 @@ import dev.unpick.postgres.Sql;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,8 @@ public final class Inbox {
   /** An entry is copied several times on its way into the journal. */
   private static final long MOST_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 16, 400 << 20);
 
+  private static final long MOST_LATE = Runtime.getRuntime().maxMemory() / 2048;
+
   private static final String LABEL = "left(label, 1024)";
 
   /**
@@ -30,7 +34,8 @@ public final class Inbox {
    *
    * @param role empty for a mark
    * @param abridged the slots that have digests, or null in an entry of format 1
-   * @param oldTuple where the row was stored, if its table's key is deferrable. Otherwise empty
+   * @param oldTuple where the row was stored. Empty in an entry of an earlier format
+   * @param sharesKey the row that had its key may have yet to leave
    */
   record Entry(
       String place,
@@ -44,6 +49,7 @@ public final class Inbox {
       @Nullable List<String> abridged,
       String oldTuple,
       String newTuple,
+      boolean sharesKey,
       Texts texts) {}
 
   /** An image is empty if there is none. Unless they are readable, neither is to be used. */
@@ -81,7 +87,7 @@ public final class Inbox {
         """
         select %s, ctid, size, xid::text::bigint, (extract(epoch from boot) * 1e6)::bigint,
           (extract(epoch from max(at) over whole) * 1e6)::bigint, (extract(epoch from began) * 1e6)::bigint,
-          rel::oid, %s, %s, abridged, old_tuple, new_tuple
+          rel::oid, %s, %s, abridged, old_tuple, new_tuple, shares_key
         from unpick.inbox, lateral (select coalesce(octet_length(old), 0)::bigint + octet_length(new)
           + coalesce(octet_length(statement), 0) + coalesce(octet_length(receipts), 0)) sized (size)
         where xid >= ?::xid8 window era as (partition by boot), whole as (partition by boot, xid)
@@ -90,6 +96,24 @@ public final class Inbox {
             .formatted(texts(small, small), legible.formatted("role"), legible.formatted(LABEL)),
         row -> taker.take(entry(row)),
         floor);
+  }
+
+  /** By its place, where the change is that made an entry's old row, if that was captured later. */
+  Map<String, String> latePredecessors(String floor) throws SQLException {
+    var places = new HashMap<String, String>();
+    sql.forEach(
+        """
+        select place, next from (
+          select i.ctid, was_old, lead(i.ctid) over same, lead(was_old) over same
+          from unpick.inbox i, lateral (values (old_tuple, true), (new_tuple, false)) side (tuple, was_old)
+          where xid >= ?::xid8 and tuple is not null
+          window same as (partition by boot, xid, rel, tuple order by turn, at)) uses (place, was_old, next, next_was_old)
+        where was_old and not next_was_old limit ?
+        """,
+        row -> places.put(row.getString(1), row.getString(2)),
+        floor,
+        MOST_LATE);
+    return places;
   }
 
   private Entry entry(ResultSet row) throws SQLException {
@@ -108,6 +132,7 @@ public final class Inbox {
         slots == null ? null : slots.isEmpty() ? List.of() : List.of(slots.split(" ")),
         text(row, 16),
         text(row, 17),
+        row.getBoolean(18),
         size <= PAGED_BYTES ? Texts.of(row) : fetch(place, size));
   }
 

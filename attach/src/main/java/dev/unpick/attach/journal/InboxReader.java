@@ -57,8 +57,10 @@ public final class InboxReader {
   private @Nullable Statement statement;
   private final Map<Long, List<String>> views = new HashMap<>();
   private final Arrivals arrivals = new Arrivals(this::keep);
+  private final EarlyChanges early;
 
-  private InboxReader(Sql sql, Layouts layouts, long after, Sink sink) {
+  private InboxReader(Sql sql, Layouts layouts, long after, Map<String, String> late, Sink sink) {
+    early = new EarlyChanges(late, arrivals);
     this.sql = sql;
     this.layouts = layouts;
     this.sink = sink;
@@ -67,17 +69,22 @@ public final class InboxReader {
 
   /** Shows what waits, as it would be numbered. */
   public static void peek(Sql sql, Layouts layouts, long after, Sink sink) throws SQLException {
-    var reader = new InboxReader(sql, layouts, after, sink);
-    new Inbox(sql).read("0", reader::take);
+    var _ = read(sql, new Inbox(sql), layouts, after, "0", sink);
+  }
+
+  private static InboxReader read(
+      Sql sql, Inbox inbox, Layouts layouts, long after, String floor, Sink sink)
+      throws SQLException {
+    var reader = new InboxReader(sql, layouts, after, inbox.latePredecessors(floor), sink);
+    inbox.read(floor, reader::take);
     reader.end(true);
+    return reader;
   }
 
   /** Takes out what waits. No transaction in it has an xid below the floor. */
   static void drain(Sql sql, Inbox inbox, Layouts layouts, long after, String floor, Sink sink)
       throws SQLException {
-    var reader = new InboxReader(sql, layouts, after, sink);
-    inbox.read(floor, reader::take);
-    reader.end(true);
+    InboxReader reader = read(sql, inbox, layouts, after, floor, sink);
     if (reader.xid != 0) {
       inbox.clear(floor, reader.unread);
     }
@@ -100,7 +107,8 @@ public final class InboxReader {
       long marked = Long.parseLong(texts.now());
       if (said.equals("undo")) {
         reaches = marked;
-      } else {
+      } else if (said.equals("layout")) {
+        early.releaseAll();
         layouts.reach(sql, marked);
         arrivals.releaseOf(layouts.byId(marked).rel());
         layoutsReached.add(marked);
@@ -143,7 +151,7 @@ public final class InboxReader {
       return false;
     }
     if (before == null || after == null) {
-      arrivals.take(new Edit(layout, before, after, Intent.NONE), entry);
+      early.take(new Edit(layout, before, after, Intent.NONE), entry);
     } else if (layout.hasKey() && layout.nameOf(before).equals(layout.nameOf(after))) {
       if (statement == null || !statement.is(said, layout)) {
         statement =
@@ -153,13 +161,13 @@ public final class InboxReader {
                 name -> viewsOf(layout).contains(name),
                 layouts.circularKeysOf(layout));
       }
-      arrivals.take(
+      early.take(
           new Edit(layout, before, after, statement.intentFor(before, after))
               .markDigests(entry.abridged()),
           entry);
     } else {
-      arrivals.take(new Edit(layout, before, null, Intent.NONE), entry);
-      arrivals.take(new Edit(layout, null, after, Intent.NONE), entry);
+      early.take(new Edit(layout, before, null, Intent.NONE), entry);
+      early.take(new Edit(layout, null, after, Intent.NONE), entry);
     }
     return true;
   }
@@ -197,6 +205,7 @@ public final class InboxReader {
 
   private void end(boolean last) throws SQLException {
     if (last) {
+      early.releaseAll();
       arrivals.releaseAll();
     }
     if (!edits.isEmpty() || reaches != 0 || !unreadable.isEmpty()) {

@@ -16,6 +16,13 @@ begin
     message = format('Unpick could not undo a TRUNCATE of %I', tg_table_name), hint = 'Use DELETE.';
 end $$;
 
+-- The check of a deferrable key can wait for another transaction, after the row has been captured.
+create or replace function unpick.take_turn() returns trigger language plpgsql security definer set search_path = pg_catalog, pg_temp as $$
+begin
+  perform unpick.mark('turn', 0);
+  return null;
+end $$;
+
 -- For the tables that are not recorded.
 create or replace function unpick.guard() returns trigger language plpgsql security definer as $$
 declare
@@ -97,13 +104,13 @@ end $$;
 do $do$
 declare
   entry constant text := $$
-    insert into unpick.inbox (turn, xid, at, rel, role, label, receipts, statement, old, new, abridged, boot, began, old_tuple, new_tuple)
+    insert into unpick.inbox (turn, xid, at, rel, role, label, receipts, statement, old, new, abridged, boot, began, old_tuple, new_tuple, shares_key)
     values (
       pg_catalog.pg_wal_lsn_diff(pg_catalog.pg_current_wal_insert_lsn(), '0/0'),
       pg_catalog.pg_current_xact_id(), pg_catalog.clock_timestamp(), tg_relid, unpick.admitted(),
       pg_catalog.current_setting('unpick.principal', true), pg_catalog.current_setting('unpick.receipts', true),
       said, %s, pg_catalog.pg_postmaster_start_time(), pg_catalog.now(),
-      case when tg_nargs::boolean then old.ctid end, case when tg_nargs::boolean then new.ctid end);$$;
+      old.ctid, new.ctid, tg_nargs::boolean or pg_catalog.pg_trigger_depth() operator(pg_catalog.>) 1);$$;
   body constant text := format($$
     declare
       said pg_catalog.text;

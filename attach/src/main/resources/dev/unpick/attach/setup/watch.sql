@@ -45,7 +45,7 @@ create or replace function unpick.describe(rel oid) returns jsonb language sql s
       where f.conrelid = rel and f.contype = 'f'
         and (select relkind from pg_class where oid = f.confrelid) = 'r' order by f.conname),
     'reacts', exists (select from pg_rewrite where ev_class = rel) or exists (
-      select from pg_trigger where tgrelid = rel and not tgisinternal and tgtype & 16 <> 0 and tgname !~ '^!unpick'))
+      select from pg_trigger where tgrelid = rel and not tgisinternal and tgtype & 16 <> 0 and tgname !~ '^[!~]unpick'))
 $$;
 
 -- PostgreSQL checks deferrable unique and exclusion constraints by triggers that are off for a
@@ -94,7 +94,12 @@ begin
   if not converted then
     if kind = 'r' then
       perform unpick.keep_trigger(target, '!unpick', 'after insert or update or delete on %s for each row', on_write,
-        case when deferring then 'tuples' end);
+        case when deferring then 'deferrable_key' end);
+      if deferring then
+        perform unpick.keep_trigger(target, '~unpick', 'after insert or update on %s for each row', 'unpick.take_turn');
+      elsif exists (select from pg_trigger where (tgrelid, tgname) = (target, '~unpick')) then
+        execute format('drop trigger "~unpick" on %s', target);
+      end if;
     else
       -- With a trigger for each row, postgres_fdw goes by addresses, which remote partitions share.
       perform unpick.keep_trigger(rel, case when rel = target then '!unpick' else '!unpick below' end,

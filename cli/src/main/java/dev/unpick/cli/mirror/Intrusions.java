@@ -2,6 +2,7 @@ package dev.unpick.cli.mirror;
 
 import dev.unpick.postgres.Sql;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -63,15 +64,21 @@ record Intrusions(Sql sql, String service) {
           """
               .formatted(function, CLEAR + Sql.literal(service) + condition));
     }
-    String present = "select 1 from pg_trigger where tgrelid = to_regclass(?) and tgname = ?";
-    if (sql.texts(present, table, name).isEmpty()) {
+    List<String> state =
+        sql.texts(
+            "select tgenabled from pg_trigger where tgrelid = to_regclass(?) and tgname = ?",
+            table,
+            name);
+    if (state.isEmpty()) {
       sql.run(
           """
-          create trigger %3$s after %4$s
-          when (current_setting('unpick.mirror', true) is distinct from 'on') execute function %2$s();
-          alter table %1$s enable always trigger %3$s
+          create trigger %s after %s
+          when (current_setting('unpick.mirror', true) is distinct from 'on') execute function %s()
           """
-              .formatted(table, function, name, events));
+              .formatted(name, events, function));
+    }
+    if (!state.contains("A")) {
+      sql.run("alter table %s enable always trigger %s".formatted(table, name));
     }
   }
 }

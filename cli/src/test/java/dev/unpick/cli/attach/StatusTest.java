@@ -107,4 +107,17 @@ class StatusTest extends OnPostgres {
     assertThatThrownBy(shop::restartAdapter).hasMessageContaining("has lost transactions");
     KnownBug.stillBreaks(() -> assertThat(shop.asked("failed-later")).hasSize(1));
   }
+
+  @Test
+  void aRefusedUndoIsShownBesideAWriteThatIsAskedAbout() throws Exception {
+    attach(
+        "create table people (id int primary key); create table orders (who int references"
+            + " people)");
+    shop.as("bot", "insert into people values (1)");
+    shop.as("clerk", "insert into orders values (1)");
+
+    String summary = RepairText.summary(shop.inspect().summary(shop.revoke("bot").id()));
+
+    assertThat(summary).contains("The database still has");
+  }
 }

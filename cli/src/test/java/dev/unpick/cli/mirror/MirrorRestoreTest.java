@@ -45,6 +45,19 @@ class MirrorRestoreTest extends MirrorFixture {
     assertThat(keys("secret")).containsExactly("kept");
   }
 
+  @Test
+  void triggersThatAreLeftOffAreTurnedOnAgain() throws Exception {
+    test.as("ann").insert(SECRET, "kept", Map.of());
+    mirror();
+    sql("alter table \"Shop\".secret disable trigger all");
+    mirror();
+
+    sql("delete from \"Shop\".secret");
+    mirror();
+
+    assertThat(keys("secret")).containsExactly("kept");
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {

@@ -14,7 +14,6 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -158,11 +157,10 @@ final class Summaries {
   }
 
   private static boolean showsNothing(AffectedAction example) {
-    Diff diff = Objects.requireNonNull(example.diff());
+    Diff diff = example.diff();
     return example.note().isEmpty()
-        && diff.cells().isEmpty()
-        && diff.calls().isEmpty()
-        && diff.outside().isEmpty();
+        && (diff == null
+            || (diff.cells().isEmpty() && diff.calls().isEmpty() && diff.outside().isEmpty()));
   }
 
   private static Tally.Actions plus(Tally.Actions one, Tally.Actions other) {

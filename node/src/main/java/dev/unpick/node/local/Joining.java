@@ -53,7 +53,8 @@ public record Joining(
       NodeSpec joined = ClusterFile.read(file).joiner().orElse(null);
       if (joined == null || !joined.name().equals(name)) {
         throw new LocalFailure(
-            file + " is not that of " + name + ". Give the node a folder of its own");
+            "%s is not that of %s. Give the node a folder of its own. If that file has replaced the one which it got when it joined, put that back, and edit it instead"
+                .formatted(file, name));
       }
       requireSameOptions(joined);
       return file;

@@ -1,0 +1,8 @@
+# N2138: A deferrable key put two transactions in the wrong order
+
+- **Found by** an outside check of attached databases, by a model. An insert had waited for another transaction's delete of its key, and its undo was refused. Release 0.5.0 does that too.
+- **Cause.** Transactions go by their last turn. Under such a key the wait comes after the row is captured.
+- **Fix.** Such tables have a second trigger, which takes a turn after the key's check.
+- **Test.** `OrderOfChangesTest.thoughAnInsertWaitsForItsDeferrableKey`, which failed before the fix.
+- **Still open** if the check is deferred to the commit (`OrderOfChangesTest.orWaitsAtItsCommit`). Only a deferred trigger runs later, and while one is pending PostgreSQL refuses the application's `ALTER TABLE`. The undo is refused and named.
+- **Cost.** One more entry for each insert or update of such a table.
