@@ -4,6 +4,8 @@
 
 **Cause.** The fix of N2263 bundles those reads in the partition that was read, which the write must then ask.
 
-**Fix.** None was tried. N2263 lost a read, which is worse.
+**Fix.** A partition that has checked one receipt of a source also hears of that source's changed answers from then on. So it takes a bundle without asking wherever it would have taken the reads.
 
-**Test.** `McpCitingTest.aWriteDoesNotNeedAServiceThatItsTaskHasPolled` is expected to fail. Its first version failed with few reads too, since its task also cited a read from before the two partitions had met.
+**Test.** `McpCitingTest.aWriteDoesNotNeedAServiceThatItsTaskHasPolled`, which was an expected failure. It now also sees that write asked about after a repair.
+
+**Cost.** A repair sends such a partition a notice for each changed answer.

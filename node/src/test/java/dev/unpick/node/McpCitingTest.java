@@ -359,12 +359,13 @@ class McpCitingTest {
 
   @Test
   void aWriteDoesNotNeedAServiceThatItsTaskHasPolled() throws Exception {
+    spoil("feed");
     new Model("owner")
         .write(
             "shop-edit",
-            "'table':'items','key':'feed','op':'insert','fields':{'note':'%s'}"
+            "'table':'items','key':'feed','op':'set','fields':{'note':'%s'}"
                 .formatted("x".repeat(50_000)));
-    // After this, sales takes receipts of the shop's items without asking, but not of its bundles.
+    // After this, sales takes receipts of the shop's items without asking.
     shop.restart("n1", Shop.SERVICES);
     var earlier = new Model("n");
     for (String quote : List.of("n1", "n2")) {
@@ -380,10 +381,12 @@ class McpCitingTest {
     try {
       String edit = "'op':'insert','table':'quotes','key':'o1','idempotencyKey':'o1'";
       String write = agent.callOnce(0, "sales-edit", edit).toString();
-      KnownBug.stillBreaks(() -> assertThat(write).doesNotContain("unavailable"));
+      assertThat(write).doesNotContain("unavailable");
     } finally {
       shop.start("n2");
     }
+    repair("feed");
+    assertThat(agent.decisions()).hasSize(1);
   }
 
   @Test

@@ -142,6 +142,8 @@ public final class Reading {
       parts.readers().add(row, fetch.watched(), reader);
     } else {
       parts.readers().addToTable(row.table(), reader);
+      // Later reads of that table may come to it in a bundle.
+      parts.readers().addToTable(RowRef.ANSWERS, reader);
     }
     Position point = Position.after(fetch.readClock() == 0 ? clock : fetch.readClock());
     Cells values;

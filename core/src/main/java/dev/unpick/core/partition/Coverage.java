@@ -85,10 +85,15 @@ public final class Coverage {
     return from == null ? null : Math.max(from, givenUp.of(table(source, row), row));
   }
 
-  /** The source has checked a receipt at a time on its clock, and owes notices from then on. */
+  /**
+   * The source has checked a receipt at a time on its clock, and owes notices from then on, of that
+   * table and of its answers.
+   */
   public void registered(int source, RowRef row, long sourceClock) {
-    since.computeIfAbsent(
-        table(source, row), table -> Math.max(sourceClock, floors.getOrDefault(table, 0L)));
+    for (RowRef each : List.of(row, RowRef.answerOf(Position.START))) {
+      since.computeIfAbsent(
+          table(source, each), table -> Math.max(sourceClock, floors.getOrDefault(table, 0L)));
+    }
   }
 
   public void heard(int source, long tenure) {
