@@ -6,9 +6,15 @@
 
 **Why the node cannot mend it.** It gets a read, a write that it refuses, the same read, and a write. From one conversation that is what the manual asks for, and the write must be saved with no question. From two, it must be refused or asked about. The bytes are the same.
 
-| Option (argued) | How it fails |
+**Tried.** Two patched builds kept the stale read cited where a task has no name.
+
+| Attempt | Result |
 |---|---|
-| Keep citing the stale read | Every reconsidered write is refused, or needlessly asked about, for 23 hours |
+| It is never dropped | The test below passed. All four other cases that were run failed, since an agent that read again never wrote again |
+| Its write is saved all the same, to be asked about | It was saved, and no question came. Only a repair asks, and that one was over |
+
+| Other options (argued) | How it fails |
+|---|---|
 | Each write repeats a code from the refusal | Sound, but a program that reads again as the manual says never writes again |
 | Refuse writes that name no task | Sound, but it stops every agent without the header, with no repair at all |
 | Tell them apart by `Mcp-Session-Id` | 2026-07-28 has none. Some clients open one for each call, and others share one |

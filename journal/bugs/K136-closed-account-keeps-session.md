@@ -4,7 +4,16 @@
 
 **Cause.** A session is the cluster's own token, so that an incident goes on while the provider is down.
 
-**Fix.** None, and none was built. The manual's client has no refresh grant and no back channel. So once its access token has expired, often after five minutes, the provider answers alike for an open account and a closed one.
+**Fix.** None. The manual's client has no refresh grant and no back channel. So once its access token has expired, often after five minutes, a node cannot learn that an account is closed.
+
+**Tried,** with a script as the client of `oidc-provider`, for one open account and one closed:
+
+| Way of asking | Result |
+|---|---|
+| UserInfo, while the access token lasts | 200 and 401 |
+| UserInfo afterwards | The same 401 for both |
+| `offline_access`, or introspection | No refresh token, and no endpoint |
+| A refresh token, with the grant added to the client | It tells them apart. But it works once: a second node's use was refused like the closed account's, and ended the first node's new token too |
 
 | Option (argued) | Against it |
 |---|---|

@@ -775,3 +775,5 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2286: A stale save passed unasked after `{"as": "adds"}`](N2286-stale-save-after-recast.md)
 - [N2287: A parent with no key was missed under another spelling, and a reused value led to its former row](N2287-parents-by-value.md)
 - [N2131: A repair needs many more turns while services take turns to be down](N2131-sealing-needs-more-turns.md)
+- [N2380: `import` took a row for a header](N2380-import-takes-a-row-for-a-header.md)
+- [N2381: A renewed bundle leads to a needless question](N2381-renewed-bundle-asks-needlessly.md)

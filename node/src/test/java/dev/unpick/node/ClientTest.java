@@ -25,6 +25,7 @@ import dev.unpick.model.view.Decision;
 import dev.unpick.model.view.DecisionFilter;
 import dev.unpick.model.view.Page;
 import dev.unpick.node.auth.Role;
+import dev.unpick.testsupport.KnownBug;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
@@ -265,8 +266,9 @@ class ClientTest {
     assertThat(questionsTo("poller")).containsExactly(paid.action());
 
     awaitDone(await(operator.reinstate("blip", "a test", true)));
-    // That one cites the bundle as repaired, which keeps its sound reads.
-    assertThat(questionsTo("poller")).containsExactly(reconsidered.action());
+    List<ActionId> left = questionsTo("poller");
+    assertThat(left).isSubsetOf(reconsidered.action());
+    KnownBug.stillBreaks(() -> assertThat(left).isEmpty());
   }
 
   private static String bundleAsItStands() {

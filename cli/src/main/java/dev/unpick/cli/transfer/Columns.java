@@ -77,6 +77,14 @@ final class Columns {
         && !keyPlaces(names).contains(-1);
   }
 
+  static boolean areSame(List<String> names, List<String> others) {
+    return spelling(names).equals(spelling(others));
+  }
+
+  private static String spelling(List<String> names) {
+    return String.join("\n", names.stream().map(Columns::plain).toList()).stripTrailing();
+  }
+
   /** The field that a column fills, if it fills one. */
   @Nullable String fieldOf(String column) {
     return fields.getOrDefault(column, fields.get(plain(column)));
