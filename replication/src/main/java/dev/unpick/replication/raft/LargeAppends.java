@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
  * so both ends would otherwise hold one for each group in which that peer is behind.
  */
 final class LargeAppends {
+  /** Each may be another entry, loaded from disk. */
+  private static final int MOST_PEERS = 4;
+
   private final Map<String, Turn> turns = new ConcurrentHashMap<>();
 
   final class Turn {
@@ -24,9 +27,9 @@ final class LargeAppends {
     }
   }
 
-  /** Null while another append has the turn. */
-  @Nullable Turn claim(String peer) {
+  /** Null while another append has the turn, or too many peers have one. */
+  synchronized @Nullable Turn claim(String peer) {
     var turn = new Turn(peer);
-    return turns.putIfAbsent(peer, turn) == null ? turn : null;
+    return turns.size() < MOST_PEERS && turns.putIfAbsent(peer, turn) == null ? turn : null;
   }
 }

@@ -16,6 +16,17 @@ final class LargeAppendsTest {
   @TempDir Path root;
 
   @Test
+  void onlyAFewPeersHaveATurnAtOnce() {
+    var appends = new LargeAppends();
+    LargeAppends.Turn first = appends.claim("a");
+    assertThat(List.of("b", "c", "d")).map(appends::claim).doesNotContainNull();
+
+    assertThat(appends.claim("e")).isNull();
+    first.end();
+    assertThat(appends.claim("e")).isNotNull();
+  }
+
+  @Test
   void aLargeEntryWaitsWhileAnotherGroupSendsOneToThatPeer() throws IOException {
     try (var cluster = new SimulatedCluster(root, 1, 1000)) {
       for (String node : NODES) {
