@@ -798,3 +798,5 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2341: A plain `repair apply` lifted a limit to a total that nobody had seen](N2341-plain-apply-lifts-a-limit.md)
 - [N2342: A revoked approver counted again after `unblock`, once the repair was done](N2342-revoked-approver-after-done.md)
 - [N2343: One of two approvers lifted their default limits alone](N2343-one-lifts-awaited-defaults.md)
+- [N2380: `import` took a row for a header](N2380-import-takes-a-row-for-a-header.md)
+- [N2381: A renewed bundle leads to a needless question](N2381-renewed-bundle-asks-needlessly.md)
