@@ -23,7 +23,7 @@ final class TillAndLedger {
 
   record Sale(String customer, String item) {}
 
-  private static final Endpoint<Sale> SELL = new Endpoint<>("till", "sell", Sale.class, "customer");
+  static final Endpoint<Sale> SELL = new Endpoint<>("till", "sell", Sale.class, "customer");
   private static final Endpoint<Sale> POST =
       new Endpoint<>("ledger", "post", Sale.class, "customer");
 

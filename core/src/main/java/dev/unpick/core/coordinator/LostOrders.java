@@ -1,5 +1,6 @@
 package dev.unpick.core.coordinator;
 
+import dev.unpick.model.api.RepairView;
 import dev.unpick.core.control.Directive;
 import dev.unpick.core.control.Lineage;
 import dev.unpick.core.control.Report;
@@ -189,6 +190,25 @@ final class LostOrders {
       repair.moveTo(Phase.STOPPED);
     }
     repairStore.save(repair);
+  }
+
+  /** A lost stop may have taken back the verdicts of a repair that has now been approved. */
+  static void restoreVerdicts(RepairStore repairStore, Repair approved) {
+    if (approved.phase() != Phase.DONE
+        || approved.kind != Repair.Kind.ORDERED
+        || approved.verdicts() == 0
+        || approved.orders.stream().noneMatch(it -> it.command().equals("lost"))) {
+      return;
+    }
+    RepairView.Order approval = approved.orders.getLast();
+    Repair restoring =
+        repairStore.create(
+            Repair.Kind.FOLLOW_UP,
+            Verdicts.recalls(approved, Ruling.Choice.RESTORE, _ -> true),
+            new Control.Author(approval.principal(), approval.reason(), ""),
+            approval.atMicros());
+    repairStore.charge(restoring, approved);
+    repairStore.approve(restoring);
   }
 
   private LongStream revokersOf(Set<String> principals) {
