@@ -44,9 +44,6 @@ final class Rulings {
   private final List<RepairView> repairs;
   private final long lastOfEarlierRelease;
 
-  /** The place of the first repair to be done that was ordered after the upgrade. */
-  private long firstLaterOrder = Long.MAX_VALUE;
-
   private final Catalog catalog;
   private final Scratch scratch;
 
@@ -88,9 +85,6 @@ final class Rulings {
   }
 
   private void add(RepairView repair) {
-    if (!isOfEarlierRelease(repair.id()) && !repair.overtakes()) {
-      firstLaterOrder = Math.min(firstLaterOrder, repair.order());
-    }
     verdicts.add(repair, ordersOf.apply(repair));
     long horizon = repair.expiredBeforeMicros();
     for (Ruling ruling : repair.rulings()) {
@@ -226,11 +220,6 @@ final class Rulings {
 
   boolean isOfEarlierRelease(long repair) {
     return repair <= lastOfEarlierRelease;
-  }
-
-  /** A plan is drafted anew once another repair has been published. A redo upsets that order. */
-  boolean mayBeDraftedByEarlierRelease(long repair) {
-    return isOfEarlierRelease(repair) && (lost != null || order(repair) < firstLaterOrder);
   }
 
   /** Those of release 0.4.0 also revised the actions that no longer had an order to take back. */

@@ -78,7 +78,7 @@ final class Trial {
       return stayRefused();
     }
     Revision latest = subject.recorded().latest();
-    if (latest != null && rulings.mayBeDraftedByEarlierRelease(latest.repair())) {
+    if (latest != null && rulings.isOfEarlierRelease(latest.repair())) {
       return byValues(latest);
     }
     Judgement unreplayed = keptWithoutCode();
