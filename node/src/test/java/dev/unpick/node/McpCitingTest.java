@@ -245,18 +245,25 @@ class McpCitingTest {
     var agent = new Model("i");
     String edit = "'op':'set','table':'items','key':'ale','fields':{'note':'%s'}";
     agent.readItem("ale");
+    new Model("rogue-hop").write("shop-edit", "'op':'insert','table':'items','key':'hop'");
+    agent.readItem("hop");
     String early = agent.write("shop-edit", edit.formatted("early"));
     for (int item = 0; item < 60; item++) {
       agent.readItem("other" + item);
     }
     String late = agent.write("shop-edit", edit.formatted("late"));
+    String wider = agent.write("shop-edit", edit.formatted("wider") + ",'clear':['sold']");
+    String upsert = agent.write("shop-edit", edit.formatted("upsert").replace("'set'", "'upsert'"));
 
     repair("ale");
     List<String> asked = agent.decisions();
+    repair("hop");
+    List<String> askedLater = agent.decisions();
     deploy(Shop.SERVICES);
 
-    assertThat(asked).doesNotContain(early);
-    KnownBug.stillBreaks(() -> assertThat(asked).doesNotContain(late));
+    assertThat(asked).doesNotContain(early, late).contains(wider);
+    assertThat(askedLater).contains(early, late);
+    KnownBug.stillBreaks(() -> assertThat(asked).doesNotContain(upsert));
   }
 
   @Test

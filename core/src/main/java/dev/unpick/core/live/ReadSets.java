@@ -19,7 +19,9 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -45,13 +47,27 @@ public final class ReadSets {
                   .number(read.micros())
                   .count(read.level())
                   .fixed(read.source())
-                  .flag(read.ofWrite()),
+                  .flag(read.ofWrite())
+                  .list(
+                      List.copyOf(new TreeMap<>(read.without()).entrySet()),
+                      (o, it) -> o.text(it.getKey()).bytes(it.getValue().toBytes())),
           in -> {
             var read = new Read(Receipt.fromBytes(in.bytes()), in.number(), in.count());
             return in.hasMore()
-                ? new Read(read.receipt(), read.micros(), read.level(), in.fixed(), in.flag())
+                ? new Read(
+                    read.receipt(),
+                    read.micros(),
+                    read.level(),
+                    in.fixed(),
+                    in.flag(),
+                    narrower(in))
                 : read;
           });
+
+  private static Map<String, Receipt> narrower(Decoder in) {
+    return in.list(i -> Map.entry(i.text(), Receipt.fromBytes(i.bytes()))).stream()
+        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+  }
 
   private record Task(String name, long usedMicros, int reads, long bytes, List<Long> stale) {
     static final Codec<Task> CODEC =

@@ -4,6 +4,7 @@ import dev.unpick.model.Hashes;
 import dev.unpick.model.RowRef;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 
@@ -19,12 +20,23 @@ public sealed interface ReadSetCommand extends Command {
    * @param level 0 for a read, and for a bundle one more than its members have
    * @param source the same for all reads of one row, and for all answers to one request
    * @param ofWrite it is what a write was told
+   * @param without by the names of some fields, a bundle of the same reads that leaves those out
    */
-  record Read(Receipt receipt, long micros, int level, long source, boolean ofWrite) {
+  record Read(
+      Receipt receipt,
+      long micros,
+      int level,
+      long source,
+      boolean ofWrite,
+      Map<String, Receipt> without) {
     /** Stands for reads that were not kept. No write that cites it is saved. */
     public static final Read GAP = new Read(Receipt.UNVERIFIED, 0, 0);
 
     public static final Comparator<Read> OLDEST_FIRST = Comparator.comparingLong(Read::micros);
+
+    public Read(Receipt receipt, long micros, int level, long source, boolean ofWrite) {
+      this(receipt, micros, level, source, ofWrite, Map.of());
+    }
 
     public Read(Receipt receipt, long micros, int level) {
       this(
@@ -51,12 +63,16 @@ public sealed interface ReadSetCommand extends Command {
       return reads.subList(0, end);
     }
 
+    public Read beside(Map<String, Receipt> narrower) {
+      return new Read(receipt, micros, level, source, ofWrite, narrower);
+    }
+
     public long id() {
       return UUID.nameUUIDFromBytes(receipt.toBytes()).getLeastSignificantBits();
     }
 
     public int bytes() {
-      return receipt.toBytes().length;
+      return receipt.toBytes().length * (1 + without.size());
     }
   }
 

@@ -61,6 +61,12 @@ public record Receipt(
     this(partition, row, clock, mask, values, repaired, suspect, 0);
   }
 
+  /** The same read without some cells. */
+  public Receipt without(long cells) {
+    return new Receipt(
+        partition, row, clock, mask & ~cells, values.only(~cells), repaired, suspect, leader);
+  }
+
   public Reads.Remote citation() {
     return new Reads.Remote(partition, row, Position.after(clock), mask, values, true);
   }

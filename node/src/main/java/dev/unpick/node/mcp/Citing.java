@@ -1,7 +1,6 @@
 package dev.unpick.node.mcp;
 
 import static dev.unpick.node.http.ReceiptChecks.isStale;
-import static java.util.Objects.requireNonNull;
 
 import dev.unpick.client.RefusedException;
 import dev.unpick.model.ActionId;
@@ -10,7 +9,6 @@ import dev.unpick.model.Cells;
 import dev.unpick.model.Deployment;
 import dev.unpick.model.Hashes;
 import dev.unpick.model.HeapShare;
-import dev.unpick.model.Json;
 import dev.unpick.model.Limits;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
@@ -21,8 +19,6 @@ import dev.unpick.model.api.ReadSetCommand;
 import dev.unpick.model.api.ReadSetCommand.Read;
 import dev.unpick.model.api.Receipt;
 import dev.unpick.model.api.Reply;
-import dev.unpick.model.history.Action;
-import dev.unpick.model.history.Bundle;
 import dev.unpick.node.auth.Identity;
 import dev.unpick.node.auth.Permission;
 import dev.unpick.node.http.ReceiptChecks;
@@ -35,13 +31,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Notes each read before its agent sees it, and cites all of a task's reads with each write. None
@@ -49,11 +42,6 @@ import org.jspecify.annotations.Nullable;
  * journal/citing-for-agents.md.
  */
 final class Citing {
-  /** Of each level, the latest stay out of bundles. Twice as many have the rest bundled. */
-  private static final int LOOSE_READS = 24;
-
-  private static final int LOOSE_BYTES = 128 << 10;
-
   private static final long LIFETIME_MICROS =
       TimeUnit.MICROSECONDS.convert(Limits.RECEIPT_LIFETIME.minusHours(1));
 
@@ -64,6 +52,7 @@ final class Citing {
   private final Groups groups;
   private final ReadSetQuorum readSets;
   private final ReceiptChecks checks;
+  private final Bundler bundler;
   private final ReadsInMemory memory =
       new ReadsInMemory(HeapShare.CITED_READS.of(Runtime.getRuntime().maxMemory()));
 
@@ -74,6 +63,7 @@ final class Citing {
     this.catalog = catalog;
     this.groups = groups;
     readSets = new ReadSetQuorum(catalog, groups);
+    bundler = new Bundler(catalog, groups, readSets);
     checks = new ReceiptChecks(catalog, groups);
   }
 
@@ -153,7 +143,9 @@ final class Citing {
           memory.using(
               identity.principal(),
               () -> readSets.list(task),
-              reads -> bundleOlder(task, new ArrayList<>(reads), group, identity.caller()) == null);
+              reads ->
+                  bundler.bundleOlder(task, new ArrayList<>(reads), group, identity.caller())
+                      == null);
     } catch (RefusedException _) {
       // Its read is noted all the same.
     } finally {
@@ -254,11 +246,14 @@ final class Citing {
       Identity identity, String task, List<Read> reads, int group, Command.Write write) {
     Reply.Refused obstacle =
         uncitable(reads).isEmpty()
-            ? bundleOlder(task, reads, group, write.caller())
+            ? bundler.bundleOlder(task, reads, group, write.caller())
             : Reply.refuse(Problem.STALE_RECEIPT, "");
     // Even a write that cannot be saved goes to its partition, which may have its first answer.
     Reply reply =
-        send(group, write.citing(obstacle == null ? receipts(reads) : List.of(Receipt.UNVERIFIED)));
+        send(
+            group,
+            write.citing(
+                obstacle == null ? cited(reads, group, write) : List.of(Receipt.UNVERIFIED)));
     if (!isStale(reply)) {
       return reply;
     }
@@ -271,7 +266,7 @@ final class Citing {
     }
     if (obstacle == null && asksAgain(task, group, write, stale)) {
       reads.removeAll(stale);
-      Reply again = send(group, write.citing(receipts(reads)));
+      Reply again = send(group, write.citing(cited(reads, group, write)));
       if (again instanceof Reply.Done done && done.receipt() == null) {
         readSets.change(
             new ReadSetCommand.DropStale(task, Set.of(stale.getFirst().source()), Cells.ALL));
@@ -284,60 +279,16 @@ final class Citing {
     return Reply.refuse(Problem.STALE_RECEIPT, explain(identity, stale));
   }
 
+  private List<Receipt> cited(List<Read> reads, int group, Command.Write write) {
+    return reads.stream().map(LeftOut.by(catalog.ofPartition(group), write)::choose).toList();
+  }
+
   /** Whether those are all its own earlier answers, which a refusal has named. */
   private boolean asksAgain(String task, int group, Command.Write write, List<Read> stale) {
     return write instanceof Command.Invoke
         && !stale.isEmpty()
         && stale.stream().allMatch(it -> it.source() == sourceOf(group, write, it.receipt()))
         && readSets.listStale(task).containsAll(stale);
-  }
-
-  /**
-   * Replaces reads with bundles, in the list and in the groups. Returns what stopped it, if
-   * anything did.
-   */
-  private Reply.@Nullable Refused bundleOlder(
-      String task, List<Read> reads, int group, Caller caller) {
-    for (List<Read> members = nextBundle(reads); !members.isEmpty(); members = nextBundle(reads)) {
-      String input = Json.write(new Bundle(keyIn(group, caller)));
-      Reply reply =
-          send(group, new Command.Invoke(caller, "", Action.CITE, input, receipts(members)));
-      if (reply instanceof Reply.Refused refusal) {
-        return refusal;
-      }
-      Read latest = members.getLast();
-      var bundle =
-          new Read(
-              requireNonNull(((Reply.Done) reply).receipt()), latest.micros(), latest.level() + 1);
-      readSets.change(new ReadSetCommand.AddRead(task, bundle, ids(members)));
-      reads.set(reads.indexOf(latest), bundle);
-      reads.removeAll(new HashSet<>(members));
-    }
-    return null;
-  }
-
-  private static List<Read> nextBundle(List<Read> reads) {
-    for (List<Read> level :
-        reads.stream()
-            .collect(Collectors.groupingBy(Read::level, TreeMap::new, Collectors.toList()))
-            .values()) {
-      if (!Read.beforeLatest(level, 2 * LOOSE_READS, 2 * LOOSE_BYTES).isEmpty()) {
-        return Read.beforeLatest(level, LOOSE_READS, LOOSE_BYTES).stream()
-            .limit(Limits.RECEIPTS)
-            .toList();
-      }
-    }
-    return List.of();
-  }
-
-  /** A bundle goes to the partition of the write, which needs that one anyway. */
-  private String keyIn(int group, Caller caller) {
-    Deployment service = catalog.ofPartition(group);
-    return LongStream.iterate(0, attempt -> attempt + 1)
-        .mapToObj(attempt -> "reads-" + Long.toHexString(Hashes.of(attempt, caller.principal())))
-        .filter(key -> service.partitionOf(key) == group)
-        .findFirst()
-        .orElseThrow();
   }
 
   /**
