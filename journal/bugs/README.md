@@ -791,3 +791,4 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2343: One of two approvers lifted their default limits alone](N2343-one-lifts-awaited-defaults.md)
 - [N2380: `import` took a row for a header](N2380-import-takes-a-row-for-a-header.md)
 - [N2381: A renewed bundle leads to a needless question](N2381-renewed-bundle-asks-needlessly.md)
+- [N2382: A person's first sign-on can take an agent's name](N2382-person-takes-an-agents-name.md)
