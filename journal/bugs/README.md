@@ -457,6 +457,10 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [K167: An order on a plan misses a new call whose parent moves](K167-order-misses-a-new-call.md)
 - [K144: A lost epoch stays open in a partition](K144-stray-epoch.md)
 - [K222: `repair stop` first publishes the rest of the mistake](K222-stop-publishes-the-rest.md)
+- [K152: In an outage, a second revocation publishes nothing](K152-second-revocation-waits.md)
+- [N2300: A plan that was read in an outage was applied though another repair had changed it](N2300-plan-read-in-an-outage.md)
+- [N2301: A plan that was read before an outage held up all repairs once it was applied](N2301-applied-plan-holds-all-in-an-outage.md)
+- [N2302: Nothing overtook an applied plan while it was drafted again](N2302-nothing-passes-a-redrafted-plan.md)
 - [K153: In an outage, an insert waits for one under another key](K153-insert-under-another-key.md)
 - [N2200: The simulator judged a repair before the one that overtook it](N2200-repairs-judged-out-of-order.md)
 - [N1001: Drained nodes with new disks founded a second cluster](N1001-drained-nodes-found-a-cluster.md)
@@ -785,6 +789,11 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2133: A node that was down during a rollback never started again](N2133-node-away-in-a-rollback.md)
 - [N2134: After a restore, an emptied node paid the provider that a deployment had replaced](N2134-restore-forgets-the-deployment.md)
 - [N2135: A rolled-back service broke `verify --from`, a second rollback, and a copied file](N2135-rolled-back-service-leaves-traps.md)
+- [N2136: A refused undo in a database broke `repair show`](N2136-refused-undo-breaks-the-summary.md)
+- [N2137: An application's trigger that wrote to its own table made undos fail](N2137-triggers-misorder-changes.md)
+- [N2138: A deferrable key put two transactions in the wrong order](N2138-deferrable-key-misorders-transactions.md)
+- [N2139: The mirror left its triggers off](N2139-mirror-leaves-triggers-off.md)
+- [N2140: The manual's step overwrote a joined node's file](N2140-manual-overwrites-a-joined-file.md)
 - [N2340: A stopped repair's payments left on its old approval](N2340-stopped-approval-still-pays.md)
 - [N2341: A plain `repair apply` lifted a limit to a total that nobody had seen](N2341-plain-apply-lifts-a-limit.md)
 - [N2342: A revoked approver counted again after `unblock`, once the repair was done](N2342-revoked-approver-after-done.md)
