@@ -66,7 +66,15 @@ public record Receipt(
   /** The same read without some cells. */
   public Receipt without(long cells) {
     return new Receipt(
-        partition, row, clock, mask & ~cells, values.only(~cells), repaired, suspect, leader, batch);
+        partition,
+        row,
+        clock,
+        mask & ~cells,
+        values.only(~cells),
+        repaired,
+        suspect,
+        leader,
+        batch);
   }
 
   public Reads.Remote citation() {
