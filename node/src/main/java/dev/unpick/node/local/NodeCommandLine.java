@@ -27,6 +27,9 @@ public final class NodeCommandLine {
   /** With more nodes than this for each core, optimising costs more time than it wins back. */
   private static final int CROWDED_NODES_PER_CORE = 2;
 
+  /** Up to this heap, G1 would choose regions of 1 MB. */
+  private static final int SMALL_REGIONS_MEGABYTES = 2048;
+
   private NodeCommandLine() {}
 
   public static List<String> of(Cluster cluster, NodeSpec node) {
@@ -149,6 +152,10 @@ public final class NodeCommandLine {
     } else {
       // A lower goal is not met in a repair, and only makes pauses three times as frequent.
       flags.addAll(List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=50"));
+      if (heapMegabytes <= SMALL_REGIONS_MEGABYTES) {
+        // Otherwise each of the longest texts takes a region of its own, and splits the free room.
+        flags.add("-XX:G1HeapRegionSize=2m");
+      }
     }
     return flags;
   }
