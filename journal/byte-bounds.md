@@ -118,7 +118,7 @@ Each run has 48 calls and then their repair, on three default nodes, with two su
 | 12 MB, 16 | All but the last | 1 of 2, before the repair | 490 | 20 |
 | | All | 0 of 2 | 202 | 39, 41 |
 
-**Still open:** live calls of 21 MB can stop a node. In those last cases the JVM threw no error. [The watch](full-heap.md) stopped it, with 150 MB or more free, probably since G1
+**Open until [K141](bugs/K141-largest-actions-stop-nodes.md):** live calls of 21 MB can stop a node. In those last cases the JVM threw no error. [The watch](full-heap.md) stopped it, with 150 MB or more free, probably since G1
 takes two full collections to find room for an entry in one piece. Regions of 2 and 4 MB did not help: 2 of 6 runs stopped. A first attempt at an action, and appends on their way to a
 follower's disk, are still bounded only for each partition.
 

@@ -10,4 +10,6 @@
 
 **Test.** In `WhoIsWhoTest`: `anAccountKeepsItsNameWhenItsProviderMoves`, `aRenamedAccountKeepsItsNameWhenItsProviderMoves` and `oneSubjectUnderAnotherIssuerAndKeyIsRefusedUntilTheFileSaysWhoItIs`. The last two failed before this fix.
 
+A later reading found that `differsFrom` knew only an account's first issuer. `differsFromMayNameAnyIssuerThatAnAccountHasHad` failed before that was mended.
+
 **Limit.** Where everybody is named by `sub`, no account is recorded, so that a sign-on needs no coordinator. A subject is then one principal at any issuer. That frees nobody from a revocation, and gives nobody two approvals.

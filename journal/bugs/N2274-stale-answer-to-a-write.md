@@ -10,4 +10,6 @@
 
 **Test.** `NoReadIsLostTest.whatAWriteWasToldIsARead_andMakingThatWriteAgainEndsItsRefusal`, which failed before.
 
-**Limit.** Whoever cannot make that call again, or has stale answers of several, may need a new session, `--forget-reads` or `decisions_list`.
+**A later check** found that two stale calls kept each other from being made again on the command line. As in a session, a repeat now leaves out the answers whose own repeat has been refused. Over MCP, a read of some fields did not drop the rejection of an edit. `NoReadIsLostTest.twoStaleRejectionsDoNotKeepEachOtherFromBeingMadeAgain` and `McpCitingTest.anyReadOfItsRowEndsARefusalForAnEditsRejection` failed before.
+
+**Limit.** Whoever cannot make that call again needs a new session, `--forget-reads` or `decisions_list`. So does an MCP task with several such calls.

@@ -41,9 +41,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 @SuppressWarnings("NullAway.Init")
 @Timeout(600)
 class LimitsTest {
-  /**
-   * With 48 on a busy machine, nodes can stop. See journal/bugs/K141-largest-actions-stop-nodes.md.
-   */
+  /** 48 take over a minute. See journal/bugs/K141-largest-actions-stop-nodes.md. */
   private static final int LARGE_ACTIONS = Integer.getInteger("largeActions", 1);
 
   private static LocalCluster nodes;

@@ -294,6 +294,20 @@ class NoReadIsLostTest {
   }
 
   @Test
+  void twoStaleRejectionsDoNotKeepEachOtherFromBeingMadeAgain() throws Exception {
+    assumeTrue(!(worker instanceof Worker.OverMcp), "There, listing decisions ends it");
+    look("buyIfCheap", tea);
+    look("buyIfCheap", jam);
+    revoke("spoiler-of-" + tea);
+    revoke("spoiler-of-" + jam);
+
+    assertThat(worker.call("buyIfCheap", tea)).isEqualTo(STALE);
+    look("buyIfCheap", jam);
+    look("buyIfCheap", tea);
+    credit();
+  }
+
+  @Test
   void theRejectionOfAnEditIsAReadOfItsRow() throws Exception {
     put("inserter-for-" + agent, agent, 5);
     assertThat(worker.insert(agent)).isEqualTo("rejected");

@@ -298,6 +298,21 @@ class McpCitingTest {
   }
 
   @Test
+  void anyReadOfItsRowEndsARefusalForAnEditsRejection() throws Exception {
+    String insert = "'table':'items','key':'oat','op':'insert'";
+    new Model("rogue-oat").write("shop-edit", insert);
+    var agent = new Model("x");
+    assertThat(agent.write("shop-edit", insert)).contains("rejected");
+    repair("oat");
+    assertThat(agent.quote("x1")).contains("stale-receipt");
+    new Model("owner").write("shop-edit", insert);
+
+    agent.call(1, "shop-get", "'table':'items','key':'oat','select':['note']");
+
+    assertThat(agent.quote("x1")).matches("[\\d-]+");
+  }
+
+  @Test
   void listingDecisionsDoesNotDropAStaleAnswer() throws Exception {
     spoil("cod");
     var agent = new Model("l");

@@ -38,6 +38,9 @@ final class ReadLog {
 
   private static final String REFUSED = "_refused";
 
+  /** A stale answer whose write has been refused too, perhaps for another such answer. */
+  private static final String RETRIED = "_retried" + REFUSED;
+
   private final Path folder;
   private final String prefix;
   private final Reader reader;
@@ -58,6 +61,10 @@ final class ReadLog {
 
     boolean isRefused() {
       return name().endsWith(REFUSED);
+    }
+
+    boolean isRetried() {
+      return name().endsWith(RETRIED);
     }
 
     boolean isReplacedBy(String ofSource) {
@@ -116,7 +123,7 @@ final class ReadLog {
     var entries = new ArrayList<Entry>();
     for (Entry entry : current()) {
       try {
-        if (stale.contains(Files.readString(entry.file()))) {
+        if (!entry.isRefused() && stale.contains(Files.readString(entry.file()))) {
           entries.add(entry);
         }
       } catch (NoSuchFileException _) {
@@ -124,6 +131,11 @@ final class ReadLog {
       }
     }
     mark(entries, REFUSED);
+  }
+
+  void cannotRepeat(Object write) throws IOException {
+    String ofWrite = prefix + StateFolder.name(write);
+    mark(current().stream().filter(it -> it.isReplacedBy(ofWrite)).toList(), RETRIED);
   }
 
   /** A write has been saved with all that {@link #recall} gave it. */
@@ -134,12 +146,12 @@ final class ReadLog {
         Files.deleteIfExists(entry.file());
       }
     }
-    mark(current(), "");
+    mark(current().stream().filter(it -> !it.isRetried()).toList(), "");
   }
 
   private void mark(List<Entry> entries, String suffix) throws IOException {
     for (Entry entry : entries) {
-      String name = entry.name().replace(REFUSED, "") + suffix;
+      String name = entry.name().replace(RETRIED, "").replace(REFUSED, "") + suffix;
       if (!name.equals(entry.name())) {
         try {
           Files.move(entry.file(), folder.resolve(name), StandardCopyOption.ATOMIC_MOVE);
@@ -159,7 +171,9 @@ final class ReadLog {
     String ofWrite = prefix + StateFolder.name(write);
     while (true) {
       List<Entry> entries = current();
-      entries.removeIf(it -> it.isReplacedBy(ofWrite));
+      if (entries.removeIf(it -> it.isReplacedBy(ofWrite))) {
+        entries.removeIf(Entry::isRetried);
+      }
       var receipts = new ArrayList<String>();
       long bytes = 0;
       try {

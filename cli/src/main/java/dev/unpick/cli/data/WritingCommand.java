@@ -128,6 +128,7 @@ abstract class WritingCommand extends SessionCommand {
       return cite(connection, request, reads);
     } catch (RefusedException refused) {
       if (refused.problem() == Problem.STALE_RECEIPT) {
+        reads.cannotRepeat(request.content());
         throw new CommandFailure(
             "%s (stale-receipt)\nNothing was saved. Repeat each read that this write is based on, and reconsider it. To drop all your earlier reads, give that command --forget-reads."
                 .formatted(refused.getMessage()),

@@ -66,9 +66,9 @@ record AccountNames(AuditTrail trail, StateTable<Long, Long> numbers) {
     return entry;
   }
 
-  private static boolean isAnothers(AuditEntry entry, NameAccount naming) {
+  private boolean isAnothers(AuditEntry entry, NameAccount naming) {
     return naming.differsFrom().stream()
-        .anyMatch(issuer -> entry.detail().equals(accountAt(issuer, naming)));
+        .anyMatch(issuer -> entry.equals(find(ACCOUNT, accountAt(issuer, naming))));
   }
 
   private static String accountAt(String issuer, NameAccount naming) {

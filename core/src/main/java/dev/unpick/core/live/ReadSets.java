@@ -151,7 +151,7 @@ public final class ReadSets {
     List<Long> ids =
         marked(task)
             .filter(read -> drop.sources().contains(read.source()))
-            .filter(read -> (read.receipt().mask() & ~drop.mask()) == 0)
+            .filter(read -> read.ofWrite() || (read.receipt().mask() & ~drop.mask()) == 0)
             .map(Read::id)
             .toList();
     return without(task, ids).marking(task.stale.stream().filter(id -> !ids.contains(id)).toList());
