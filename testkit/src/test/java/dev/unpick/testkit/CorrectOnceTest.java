@@ -2,6 +2,7 @@ package dev.unpick.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Question;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Status;
@@ -305,5 +306,19 @@ final class CorrectOnceTest {
     unpick.settle();
 
     assertThat(shop.payments("ann")).containsExactly(20_007L);
+  }
+
+  @Test
+  void aLowerLimitHoldsForWhatWaitsForADecision() {
+    shop.overpay("ann");
+    RepairView done = unpick.revoke("bot");
+
+    unpick.order(
+        new Control.Apply(unpick.author(), done.id(), null, null, null, Purchases.euros(5)));
+    shop.operator.release(done.id(), new ReleaseOrder("Now", null, false));
+    unpick.cluster().timeline().runFor(Duration.ofSeconds(10));
+
+    assertThat(shop.payments("ann")).containsExactly(20_000L);
+    assertThat(unpick.show(done).state()).isEqualTo(RepairView.State.NEEDS_APPROVAL);
   }
 }

@@ -101,4 +101,28 @@ final class EndedApprovalsTest {
     assertThat(shop.cents(shop.transfer)).containsExactly(1L);
     assertThat(unpick.show(repair).state()).isEqualTo(NEEDS_APPROVAL);
   }
+
+  @Test
+  void oneOperatorCannotStopASmallRepairThatHasHiddenAnothersSize() {
+    var other = new Purchases(new ApprovalPolicy(6L, null, null));
+    other.item("tea", "EUR", 100);
+    other.item("jam", "EUR", 100);
+    other.unpick.as("bot").set(other.price, "jam", 200L);
+    List.of("bot", "echo").forEach(it -> other.unpick.as(it).set(other.price, "tea", 200L));
+    other.unpick.revoke("bot");
+    other.buy("cy", "jam", "charge");
+    List.of("a", "b", "c", "d", "e").forEach(it -> other.buy(it, "tea", "charge"));
+    RepairView small = other.unpick.order(new Control.Reinstate(by("ann"), "bot", false));
+    other.apply("ann", small, 0L, null);
+    other.unpick.startRevoking("echo");
+    other.runFor(10);
+
+    other.unpick.order(new Control.Stop(by("ann"), small.id()));
+    other.runFor(10);
+    assertThat(other.unpick.get(other.price, "tea")).isEqualTo(200L);
+
+    other.unpick.order(new Control.Stop(by("bob"), small.id()));
+    other.runFor(10);
+    assertThat(other.unpick.get(other.price, "tea")).isEqualTo(100L);
+  }
 }
