@@ -12,3 +12,6 @@
 Two other rules were argued. Allowing such an order only twenty effects would stop nearly every one. Setting the limits when the frontier passes the approval would leave out the backlog of live work, and so ask by chance.
 
 An approval that names no draft now counts for the draft that there is when it arrives. It is not refused: like `--apply`, it says that its author takes the plan unread.
+
+**Why no default bounds such an order's own plan.** A limit that comes from that plan admits it, whatever its size. One that does not is a constant in somebody's currency, which Unpick cannot know. A cluster names it in `secondApproval`, and that does bound these orders.
+The one constant that needs no knowledge is 0. With it `--apply` would approve no payment, and every program that follows the released manual would wait for good. That was argued, and not built.

@@ -793,3 +793,5 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2341: A plain `repair apply` lifted a limit to a total that nobody had seen](N2341-plain-apply-lifts-a-limit.md)
 - [N2342: A revoked approver counted again after `unblock`, once the repair was done](N2342-revoked-approver-after-done.md)
 - [N2343: One of two approvers lifted their default limits alone](N2343-one-lifts-awaited-defaults.md)
+- [N2344: A lower limit after `done` was refused, though nothing had left](N2344-lower-limit-refused.md)
+- [N2345: A lone stop could change too much, or be lifted with no approval](N2345-lone-stops.md)

@@ -188,8 +188,11 @@ final class CorrectOnceTest {
     unpick.advance(Duration.ofSeconds(5));
 
     shop.operator.release(1, new ReleaseOrder("urgent", null, null));
-    unpick.settle();
+    unpick.advance(Duration.ofSeconds(5));
+    assertThat(shop.payments("ann")).containsExactly(20_000L);
 
+    unpick.order(new Control.Apply(unpick.author(), 1, Control.Apply.NO_LIMIT));
+    unpick.settle();
     assertThat(shop.payments("ann")).containsExactly(20_000L, -20_000L, 11_000L);
   }
 
