@@ -789,9 +789,16 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2133: A node that was down during a rollback never started again](N2133-node-away-in-a-rollback.md)
 - [N2134: After a restore, an emptied node paid the provider that a deployment had replaced](N2134-restore-forgets-the-deployment.md)
 - [N2135: A rolled-back service broke `verify --from`, a second rollback, and a copied file](N2135-rolled-back-service-leaves-traps.md)
+- [N2136: A refused undo in a database broke `repair show`](N2136-refused-undo-breaks-the-summary.md)
+- [N2137: An application's trigger that wrote to its own table made undos fail](N2137-triggers-misorder-changes.md)
+- [N2138: A deferrable key put two transactions in the wrong order](N2138-deferrable-key-misorders-transactions.md)
+- [N2139: The mirror left its triggers off](N2139-mirror-leaves-triggers-off.md)
+- [N2140: The manual's step overwrote a joined node's file](N2140-manual-overwrites-a-joined-file.md)
 - [N2340: A stopped repair's payments left on its old approval](N2340-stopped-approval-still-pays.md)
 - [N2341: A plain `repair apply` lifted a limit to a total that nobody had seen](N2341-plain-apply-lifts-a-limit.md)
 - [N2342: A revoked approver counted again after `unblock`, once the repair was done](N2342-revoked-approver-after-done.md)
 - [N2343: One of two approvers lifted their default limits alone](N2343-one-lifts-awaited-defaults.md)
 - [N2344: A lower limit after `done` was refused, though nothing had left](N2344-lower-limit-refused.md)
 - [N2345: A lone stop could change too much, or be lifted with no approval](N2345-lone-stops.md)
+- [N2380: `import` took a row for a header](N2380-import-takes-a-row-for-a-header.md)
+- [N2381: A renewed bundle leads to a needless question](N2381-renewed-bundle-asks-needlessly.md)
