@@ -6,11 +6,15 @@ import dev.unpick.model.history.Status;
 import dev.unpick.model.store.Batch;
 import dev.unpick.testkit.Group;
 import dev.unpick.testkit.MemoryCluster;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** A repair compensates no more outside effects than the limit that it was approved with. */
 final class LimitsHold implements Checker {
   private final MemoryCluster cluster;
   private final Repairs repairs;
+  private final Map<Long, @Nullable Long> approved = new HashMap<>();
 
   LimitsHold(MemoryCluster cluster, Repairs repairs) {
     this.cluster = cluster;
@@ -20,7 +24,11 @@ final class LimitsHold implements Checker {
   @Override
   public void committed(int partition, Batch batch) {
     for (RepairView repair : repairs.views()) {
-      Long limit = repair.outsideLimit();
+      // A loss or a stop ends an approval, and the limit that is then shown is for further effects.
+      if (!repair.hasLapsed() || repair.needed() == null) {
+        approved.put(repair.id(), repair.outsideLimit());
+      }
+      Long limit = approved.get(repair.id());
       // A limit that came with a second approval may be lower than what had gone out by then.
       if (limit != null
           && repair.state() == RepairView.State.NEEDS_APPROVAL
