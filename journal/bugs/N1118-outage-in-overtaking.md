@@ -10,4 +10,4 @@ Found on real nodes in an outside check of repairs, by a model.
 
 **Cost.** The repair's count of published actions lacks those that the late partition publishes.
 
-**Tests.** `OvertakingTest.aPartitionThatGoesDownAfterItsVoteHoldsUpNoOtherRepair`, and `norCanItsWrongValuesBeCitedMeanwhile`.
+**Tests.** `OvertakingVoteTest.aPartitionThatGoesDownAfterItsVoteHoldsUpNoOtherRepair`, and `norCanItsWrongValuesBeCitedMeanwhile`.

@@ -6,4 +6,4 @@
 
 **Fix.** Such a plan is drafted again when it is applied, with the usual room.
 
-**Test.** `OvertakingTest.aPlanThatStayedOpenThroughManyRepairsLetsManyPassOnceItIsApplied`.
+**Test.** `PlansBesideRepairsTest.aPlanThatStayedOpenThroughManyRepairsLetsManyPassOnceItIsApplied`.

@@ -6,4 +6,4 @@
 
 **Fix.** A stop withholds it, and takes it back. A reinstatement has let its agents in by then, so its stop is still refused, and says why.
 
-**Test.** `OvertakingTest.itCanBeStoppedMeanwhile`.
+**Test.** `OvertakingVoteTest.itCanBeStoppedMeanwhile`.

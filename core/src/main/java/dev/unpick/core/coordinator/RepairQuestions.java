@@ -152,9 +152,14 @@ final class RepairQuestions {
   void review(long id) {
     Repair repair = retained.containsKey(id) ? repairStore.find(id) : null;
     List<Question> own =
-        repair == null ? List.of() : of(repair).stream().filter(Question::open).toList();
+        repair == null ? List.of() : of(repair).stream().filter(it -> it.open() && !isPreview(it, repair)).toList();
     open.compute(id, (_, _) -> own.isEmpty() ? null : own);
     pinClock = -1;
+  }
+
+  /** Nothing counts twice yet, so only those who read the plan are told. */
+  private static boolean isPreview(Question question, Repair repair) {
+    return question.kind() == Question.Kind.FIXED_BY_HAND && !repair.phase().mayHavePublished();
   }
 
   /** By repair. */

@@ -88,8 +88,9 @@ final class QuestionItems {
   }
 
   private void show(MovedCounter moved, Position position) {
+    var repair = new Query.Repair(query.question().repair(), lists.isPlanned(query.question()));
     Revised stored =
-        moved.matches().contains(position) == query.likely() ? history.get(position) : null;
+        moved.matches().contains(position) == query.likely() ? evidence.action(repair, position) : null;
     if (stored != null
         && evidence.isRepairable(position)
         && moved.standsFor(stored, query.question().repair())) {
@@ -102,9 +103,9 @@ final class QuestionItems {
       String note =
           String.format(
               Locale.ROOT,
-              "It added %s to %s, which the repair has moved by %s in all%s",
+              "It added %s to %s, which the repair %s by %s in all%s",
               amounts.before(),
-              amounts.key(),
+              amounts.key(), repair.drafts() ? "would move" : "has moved",
               amounts.after(),
               query.likely() ? ". The amount matches a correction exactly" : "");
       items.add(item(stored, note));

@@ -1,4 +1,5 @@
 package dev.unpick.core.question;
+import java.util.HashMap;
 
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
@@ -27,7 +28,8 @@ public final class QuestionLists {
   private final Staging staging;
   private final LongSupplier clock;
   private final StateTable<Place, ListEntry> entries;
-  private final StateTable<Long, Head> stored;
+  private final Map<Long, StateTable<Place, ListEntry>> entriesByPlan = new HashMap<>();
+ private final StateTable<Long, Head> stored;
   private final Register<Long> lastNumber;
 
   private final Map<Question.Key, Head> heads =
@@ -44,15 +46,20 @@ public final class QuestionLists {
    *
    * @param lastClock when it last changed
    * @param sealed whether the epoch that made it has closed
+   * @param plan the epoch that has its entries, if they hold only until that is applied, or else 0
    */
-  private record Head(long number, ListSize size, long lastClock, boolean sealed) {
+  private record Head(long number, ListSize size, long lastClock, boolean sealed, long plan) {
     static final Codec<Head> CODEC =
         new Codec<>(
             (out, it) -> {
               ListSize.CODEC.writer().accept(out.number(it.number), it.size);
-              out.number(it.lastClock).flag(it.sealed);
+              out.number(it.lastClock).flag(it.sealed).number(it.plan);
             },
-            in -> new Head(in.number(), ListSize.CODEC.reader().apply(in), in.number(), in.flag()));
+            in -> new Head(in.number(), ListSize.CODEC.reader().apply(in), in.number(), in.flag(), in.hasMore() ? in.number() : 0));
+
+    char tag() {
+      return plan == 0 ? Tables.Questions.LIST_ENTRIES : Tables.Epoch.LIST_ENTRIES;
+    }
   }
 
   /** An entry is stored in each that it belongs to, so that a page needs no search. */
@@ -116,9 +123,31 @@ public final class QuestionLists {
     replace(question, entry.name(), entry);
   }
 
+  /** Puts an entry that holds only while an epoch is a plan. */
+  public void putPlanned(long epoch, Question.Key question, ListEntry entry) {
+ Head head = heads.computeIfAbsent(question, this::begin);
+ // After a resume, a repair that has published here can be a plan again.
+    if (!head.sealed) {
+      if (head.plan != epoch) {
+        save(new Head(head.number, head.size, head.lastClock, false, epoch));
+      }
+ put(question, entry);
+ }
+  }
+
+  private StateTable<Place, ListEntry> entriesOf(Head head) {
+    return head.plan == 0 ? entries : entriesByPlan.computeIfAbsent(head.plan, epoch -> staging.table(Spaces.ofEpoch(epoch), head.tag(), Place::key, ListEntry.CODEC));
+  }
+
+  /** Whether a list is that of a plan's draft. */
+  public boolean isPlanned(Question.Key question) {
+    Head head = heads.get(question);
+    return head != null && head.plan != 0;
+  }
+
   public @Nullable ListEntry get(Question.Key question, String name) {
     Head head = heads.get(question);
-    return head == null ? null : entries.read(new Place(head.number, Section.ALL, name));
+    return head == null ? null : entriesOf(head).read(new Place(head.number, Section.ALL, name));
   }
 
   /** By repair, how the counter of a field and a key has been moved. Any thread may ask. */
@@ -127,7 +156,7 @@ public final class QuestionLists {
     heads.forEach(
         (question, head) -> {
           byte[] bytes =
-              question.kind() == Question.Kind.FIXED_BY_HAND && question.subject().equals(subject)
+              question.kind() == Question.Kind.FIXED_BY_HAND && question.subject().equals(subject) && head.plan == 0
                   ? store.get(
                       Spaces.QUESTIONS,
                       Staging.tagged(
@@ -159,10 +188,10 @@ public final class QuestionLists {
             : size.plus(1, entry.likely(), entry.firstClock());
     for (Section section : Section.values()) {
       if (section.has(old) || section.has(entry)) {
-        entries.put(new Place(head.number, section, name), section.has(entry) ? entry : null);
+        entriesOf(head).put(new Place(head.number, section, name), section.has(entry) ? entry : null);
       }
     }
-    save(new Head(head.number, size, clock.getAsLong(), head.sealed));
+    save(new Head(head.number, size, clock.getAsLong(), head.sealed, head.plan));
     if (!size.equals(head.size)) {
       unreported.put(question, size);
     }
@@ -174,9 +203,8 @@ public final class QuestionLists {
     return new Head(
         lastNumber.get(),
         new ListSize(question, 0, 0, now, lastNumber.get() << Integer.SIZE),
-        now,
-        false);
-  }
+        now, false, 0);
+ }
 
   private void save(Head head) {
     heads.put(head.size.question(), head);
@@ -191,16 +219,14 @@ public final class QuestionLists {
     }
     var start = new Place(head.number, likely ? Section.LIKELY : Section.LISTED, name);
     var found =
-        entries.scan(
-            Staging.tagged(Tables.Questions.LIST_ENTRIES, start.key()),
-            startOf(start.prefix() + 1),
+        entriesOf(head).scan(
+            Staging.tagged(head.tag(), start.key()), startOf(head.tag(), start.prefix() + 1),
             1);
     return found.isEmpty() ? null : found.getFirst().value();
   }
 
-  private static byte[] startOf(long prefix) {
-    return Staging.tagged(
-        Tables.Questions.LIST_ENTRIES, ByteBuffer.allocate(Long.BYTES).putLong(prefix).array());
+  private static byte[] startOf(char tag, long prefix) {
+ return Staging.tagged(tag, ByteBuffer.allocate(Long.BYTES).putLong(prefix).array());
   }
 
   /** The clock value at which a question's repair ended here, or the greatest long. */
@@ -211,19 +237,31 @@ public final class QuestionLists {
 
   /** An epoch of a repair has closed. What it listed as a plan goes with it. */
   public void epochClosed(long repair, boolean applied) {
-    for (Head head :
-        heads.values().stream().filter(it -> it.size.question().repair() == repair).toList()) {
-      Question.Key question = head.size.question();
+    for (Head head : headsOf(repair)) {
       if (applied) {
-        save(new Head(head.number, head.size, clock.getAsLong(), true));
+        save(new Head(head.number, head.size, clock.getAsLong(), true, 0));
       } else if (!head.sealed) {
-        // The empty list is stored, so that a new leader reports it too.
-        forget(head);
-        Head empty = begin(question);
-        save(empty);
-        unreported.put(question, empty.size);
+        clear(head);
       }
     }
+  }
+
+  /** A repair's plan is being applied. */
+  public void dropPlanned(long repair) {
+    headsOf(repair).stream().filter(head -> head.plan != 0).forEach(this::clear);
+  }
+
+  private List<Head> headsOf(long repair) {
+    return heads.values().stream().filter(it -> it.size.question().repair() == repair).toList();
+  }
+
+  /** The empty list is stored, so that a new leader reports it too. */
+  private void clear(Head head) {
+    forget(head);
+    entriesByPlan.remove(head.plan);
+    Head empty = begin(head.size.question());
+    save(empty);
+    unreported.put(head.size.question(), empty.size);
   }
 
   private void forget(Head head) {
@@ -234,12 +272,12 @@ public final class QuestionLists {
 
   /** An open question keeps the horizon below its list. */
   public void expireBefore(long horizon) {
-    List<Head> expired = heads.values().stream().filter(head -> head.lastClock < horizon).toList();
+    List<Head> expired = heads.values().stream().filter(head -> head.lastClock < horizon && head.plan == 0).toList();
     if (!expired.isEmpty()) {
       expired.forEach(this::forget);
       long first =
           heads.values().stream().mapToLong(Head::number).min().orElse(lastNumber.get() + 1);
-      staging.clearBelow(Spaces.QUESTIONS, startOf(new Place(first, Section.LIKELY, "").prefix()));
+      staging.clearBelow(Spaces.QUESTIONS, startOf(Tables.Questions.LIST_ENTRIES, new Place(first, Section.LIKELY, "").prefix()));
     }
   }
 

@@ -32,6 +32,9 @@ final class ChangePropagation {
   private final NavigableMap<Position, Visit> queue;
   private final Set<DraftRow> changedRows = new LinkedHashSet<>(2);
 
+  /** Those of actions that have come into doubt or left it, which decides whether they are listed. */
+  private final Set<DraftRow> doubtedRows = new LinkedHashSet<>(0);
+
   /** The counters that have changed, and from where. One notice covers all of one's changes. */
   private final Map<Cell, Position> counters = new LinkedHashMap<>(0);
 
@@ -244,6 +247,13 @@ final class ChangePropagation {
         : draft.run().answerCells(stored.action().run(), draft.wouldSucceed());
   }
 
+  /** An action with some writes has another doubt, or none. */
+  void doubted(List<Write> writes) {
+    if (!setting.applying()) {
+      writes.stream().map(write -> view.draft.find(write.row())).filter(Objects::nonNull).forEach(doubtedRows::add);
+    }
+  }
+
   /** Tells a call's caller that a draft is under a new order. */
   void orders(Revised stored, @Nullable Revision draft) {
     if (draft != null && stored.action().origin() instanceof Origin.Called call) {
@@ -259,5 +269,9 @@ final class ChangePropagation {
                 new Finding.Changed(
                     new Message.Notice(from, cell.row(), cell.number(), Position.END, null))));
     counters.clear();
+    if (!setting.applying()) {
+      doubtedRows.addAll(changedRows);
+      CounterMoves.preview(view, doubtedRows);
+    }
   }
 }

@@ -1,4 +1,7 @@
 package dev.unpick.core.replay;
+import org.jspecify.annotations.Nullable;
+import dev.unpick.model.RowRef;
+import dev.unpick.core.question.MovedCounter;
 
 import dev.unpick.core.history.Listings;
 import dev.unpick.model.Position;
@@ -30,6 +33,9 @@ public sealed interface Finding {
       List<Run.Effect> drafted,
       boolean hadEffects)
       implements Finding {}
+
+  /** A plan would move a counter in this way. */
+ record WouldMove(long epoch, MovedCounter counter) implements Finding {}
 
   /** An action, which has had some places, makes a call differently, newly, or no more. */
   record Amended(Action parent, List<Position> places, Call call, boolean withdrawn)

@@ -33,45 +33,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /**
  * No fix by hand counts twice unless the repair lists it, and no action's status rests on a guess.
  */
-final class FixByHandTest {
-  private final Depot depot = new Depot();
-  private final TestCluster unpick = depot.unpick;
-
-  @AfterEach
-  void nothingIsGuessed() {
-    assertThat(depot.asked()).doesNotContain("fixed-by-hand");
-  }
-
-  private ActionId spoilAndFix() {
-    depot.charge("owner", 100);
-    depot.charge("bot", -30);
-    return depot.charge("clerk", 30);
-  }
-
-  private List<QuestionItem> items(RepairView repair) {
-    return unpick.show(repair).questions().stream()
-        .flatMap(each -> unpick.listed(each).stream())
-        .toList();
-  }
-
-  private void assertLists(RepairView repair, ActionId... actions) {
-    assertThat(unpick.show(repair).openQuestions()).hasSize(actions.length == 0 ? 0 : 1);
-    assertThat(items(repair))
-        .filteredOn(item -> !item.undone())
-        .extracting(QuestionItem::action)
-        .containsExactly(actions);
-  }
-
-  private void assertMatches(RepairView repair, ActionId... actions) {
-    assertThat(items(repair).stream().takeWhile(QuestionItem::likely))
-        .extracting(QuestionItem::action)
-        .containsExactly(actions);
-  }
-
-  private RepairView undo(ActionId... actions) {
-    return unpick.amend(Stream.of(actions).map(Amendment::undo).toArray(Amendment[]::new));
-  }
-
+final class FixByHandTest extends FixLists {
   @Test
   void theExactMatchComesFirst_andUndoingItLeavesTheRightValue() {
     depot.charge("supplier", 30);
@@ -402,46 +364,6 @@ final class FixByHandTest {
   }
 
   @Test
-  void aFixThatIsMadeWhileThePlanIsOpenIsListed() {
-    depot.charge("bot", -30);
-    RepairView plan = unpick.plan("bot");
-    ActionId fix = depot.charge("clerk", 20);
-    unpick.cluster().partitionOf("bill", "ann").restart();
-
-    assertLists(unpick.apply(plan), fix);
-  }
-
-  @Test
-  void soIsOneThatIsMadeAfterItsCounterHasSwitched_whileTheRepairIsOpen() {
-    depot.charge("bot", -30);
-    unpick.settleAfterEachWrite(false);
-    RepairView plan = unpick.plan("bot");
-    Group bill = unpick.cluster().partitionOf("bill", "ann");
-    Network.Hold unheard =
-        unpick
-            .cluster()
-            .network()
-            .hold(
-                (from, to) ->
-                    from == bill.number() && to == Catalog.COORDINATOR && isRepaired(bill));
-    unpick.order(new Control.Apply(unpick.author(), plan.id(), null));
-    unpick.cluster().timeline().runUntil(() -> isRepaired(bill), Duration.ofMinutes(1));
-    ActionId fix = depot.charge("clerk", 30);
-    assertThat(unpick.show(plan).state()).isEqualTo(RepairView.State.APPLYING);
-    bill.restart();
-    unheard.release();
-
-    assertMatches(unpick.finish(plan), fix);
-  }
-
-  private static boolean isRepaired(Group bill) {
-    var owed = new AtomicLong();
-    new Archive(bill.store())
-        .forEachRow((_, cells) -> owed.set(cells.get(Depot.OWED.number()).count()));
-    return owed.get() != -30;
-  }
-
-  @Test
   void anAddThatWasEnteredAgainIsListedWhenTheFirstComesBack() {
     depot.charge("agent", 30);
     depot.charge("supplier", 30);
@@ -503,14 +425,5 @@ final class FixByHandTest {
     ActionId all = fee("clerk", 8 - 2 * FixSearch.MOST_CHANGES);
 
     assertLists(unpick.revoke("bot"), all, last);
-  }
-
-  @Test
-  void aPlanListsThemToo() {
-    spoilAndFix();
-
-    RepairView plan = unpick.plan("bot");
-
-    KnownBug.stillBreaks(() -> assertThat(plan.questions()).hasSize(1));
   }
 }
