@@ -6,4 +6,4 @@ Found on real nodes in an outside check of repairs, by a model.
 
 **Fix.** `Rulings.snapshot` now follows the revocation log.
 
-**Test.** There is no test of its own.
+**Test.** `OvertakingTest.theRepairAheadLeavesTheNewWorkOfAnAgentThatWasReinstatedMeanwhile`. With the fix taken out, 3 of 24 seeds of `lab simulate --mistakes` fail.

@@ -6,4 +6,4 @@ Found on real nodes in an outside check of repairs, by a model.
 
 **Fix.** Directives now name the last epoch that may have patched.
 
-**Test.** There is no test of its own.
+**Test.** With the fix taken out (`discarded-patch-stays`), 1 of 24 seeds of `lab simulate --mistakes` fails.

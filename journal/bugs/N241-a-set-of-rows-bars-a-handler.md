@@ -17,13 +17,15 @@ Rows now also hash by their keys, so a set of them has one order, and the check 
 0.2% of such attempts. It was then barred until its node restarted. Now such a bar names the cells that the later runs left out, and lets that one input run on. If it reads them all, twice, the bar is lifted.
 A cache cannot, and it does not matter that the finishing attempt has another time and other values.
 
-**Still open.** Until then the handler's other inputs fail, and they go on failing if that action never comes to those cells. Up to its look-up, a cache and a rare order make the very same reads. Letting others run would let a cache's actions go unrecorded.
+**Meanwhile** (K161). The handler's other requests failed until then. They are now refused as `unavailable`, and its calls wait, for at most 30 s. A replay in that moment still fails, and awaits a decision.
+
+**A limit.** They all fail if that action never comes to those cells. Up to its look-up, a cache and a rare order make the very same reads. Letting others run would let a cache's actions go unrecorded.
 
 | Also considered | Why not |
 |---|---|
 | Finish the suspended run on made-up values | A cache of look-ups would keep them |
 | Give the service's objects hashes from a counter for each run | An object that the first run makes once, and keeps, shifts all the others. A first order that never comes again would become common |
 
-**Tests.** `UnorderedReadsTest`. `norIsItWhileThatActionAwaitsItsLookUp` is expected to fail.
+**Tests.** `UnorderedReadsTest`. `norIsItWhileThatActionAwaitsItsLookUp` was seen to fail, and `norIfThatActionNeverComesToThoseCells` is expected to.
 
 **Cost.** A few more partial runs of such a handler for each look-up that it waits for.

@@ -259,8 +259,8 @@ public final class Oracle {
               repairs,
               deployed(),
               rulings(),
-              new Findings(everyError))
-          .check(lastPositions, threadFactory, readers);
+              new Findings(everyError), thorough)
+.check(lastPositions, threadFactory, readers);
     }
   }
 

@@ -111,7 +111,21 @@ final class UnorderedReadsTest {
 
     Reply meanwhile = cluster.call(till, totalOf("other"));
 
-    KnownBug.stillBreaks(() -> assertThat(meanwhile).isInstanceOf(Reply.Done.class));
+    assertThat(meanwhile).isInstanceOfSatisfying(Reply.Refused.class, it -> assertThat(it.problem().retryable()).isTrue());
+    cluster.settle();
+    assertThat(cluster.call(till, totalOf("other"))).isInstanceOf(Reply.Done.class);
+  }
+
+  @Test
+  void norIfThatActionNeverComesToThoseCells() {
+    TestCluster unpick = withTwoLines(new Sum(run -> run == 0));
+    unpick.as("ann").delete(menu, "tea");
+    Group till = unpick.cluster().partitionOf("till", "t");
+    unpick.cluster().call(till, totalOf("t"));
+
+    Reply afterwards = unpick.cluster().call(till, totalOf("other"));
+
+    KnownBug.stillBreaks(() -> assertThat(afterwards).isInstanceOf(Reply.Done.class));
   }
 
   private static Command totalOf(String key) {

@@ -100,14 +100,14 @@ public final class Executor {
       }
       throw e;
     }
-    if (run.status() != Run.Status.FAILED && watched != null && watched.mayKeepState()) {
-      Run again = run(program, input, execution.again());
-      String difference = Repeats.difference(run, again, watched.bar(), charge);
-      if (difference != null) {
-        return execution.finish(Run.Status.FAILED, input, difference);
-      }
+    if (watched == null || !watched.mayKeepState()) {
+      return run;
     }
-    return run;
+    String difference = run.status() == Run.Status.FAILED ? null : Repeats.difference(run, run(program, input, execution.again()), watched.bar(), charge);
+    if (charge != null) {
+      watched.bar().answered(charge);
+    }
+    return difference == null ? run : execution.finish(Run.Status.FAILED, input, difference);
   }
 
   /** What a suspended attempt has read is recorded only if the next one reads it too. */

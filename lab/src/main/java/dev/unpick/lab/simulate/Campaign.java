@@ -22,6 +22,7 @@ final class Campaign {
   private static final int PERCENT_WITH_LABELS = 20;
   private static final int PERCENT_WITH_OVERTAKING = 15;
   private static final int PERCENT_WITH_PAYMENTS = 20;
+ private static final int PERCENT_WITH_MISTAKES = 8;
 
   /**
    * A seed that failed.
@@ -53,6 +54,7 @@ final class Campaign {
   private boolean onlyOvertaking;
   private boolean onlyLosses;
   private boolean onlyPayments;
+ private boolean onlyMistakes;
   private long finished;
   private long failures;
 
@@ -104,11 +106,20 @@ final class Campaign {
     return this;
   }
 
+  /** Gives every seed its run in which orders are taken back at once, and no other. */
+  Campaign onlyMistakes() {
+    onlyMistakes = true;
+    return this;
+  }
+
   List<Set<Feature>> runsOf(long seed) {
     if (onlyPayments) {
       return List.of(Set.of(Feature.PAYMENTS));
     }
     var runs = new ArrayList<>(Simulation.runsOf(seed));
+    if (onlyMistakes) {
+      return List.of(Feature.withMistakes(runs.getFirst()));
+    }
     var outages = new Dice(seed, "long outages");
     Set<Feature> withOutages = Feature.withLongOutages(runs.getFirst(), outages);
     if (onlyOutages) {
@@ -143,6 +154,9 @@ final class Campaign {
     }
     if (new Dice(seed, "with payments").percent(PERCENT_WITH_PAYMENTS)) {
       runs.add(Set.of(Feature.PAYMENTS));
+    }
+    if (new Dice(seed, "mistakes").percent(PERCENT_WITH_MISTAKES)) {
+      runs.add(Feature.withMistakes(runs.getFirst()));
     }
     return runs;
   }

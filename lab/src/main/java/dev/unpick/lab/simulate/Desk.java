@@ -195,7 +195,7 @@ final class Desk {
   @Nullable RepairView amend(@Nullable Long plan, boolean more) {
     var page = new ArrayList<Amendment>();
     for (Group partition : cluster.partitions()) {
-      if (features.contains(Feature.LONG_OUTAGES) && !partition.isUp()) {
+      if ((features.contains(Feature.LONG_OUTAGES) || features.contains(Feature.MISTAKES)) && !partition.isUp()) {
         continue;
       }
       var archive = new Archive(partition.store());

@@ -87,6 +87,8 @@ enum Feature {
   LABELS(0),
   /** Repairs are slow for a few seconds, and further orders keep coming, so that some overtake. */
   OVERTAKING(0),
+  /** Orders are taken back at once, amid a slow repair or while partitions are down. */
+  MISTAKES(0),
   /** The run is a {@link PaymentStory}, which draws its own faults. */
   PAYMENTS(0);
 
@@ -174,6 +176,13 @@ enum Feature {
       case 1 -> withLosses(more, dice);
       default -> more;
     };
+  }
+
+  /** The features of one more run, in which orders are taken back at once. */
+  static Set<Feature> withMistakes(Set<Feature> drawn) {
+    Set<Feature> more = EnumSet.of(MISTAKES, OVERTAKING, PATCHES, DEPLOYMENTS, STOPS);
+    more.addAll(drawn);
+    return more;
   }
 
   /** The features of one more run, in which tokens have labels. */

@@ -41,12 +41,7 @@ final class FixesByHandAreListed implements Checker {
     long before;
     long after;
 
-    /** By their direction, the adds since it was last set. */
-    final Map<Integer, List<ActionId>> suspects = new HashMap<>();
-
-    List<ActionId> sameWay() {
-      return suspects.computeIfAbsent(Long.signum(after - before), _ -> new ArrayList<>());
-    }
+    final List<ActionId> suspects = new ArrayList<>();
   }
 
   private final Application application;
@@ -107,7 +102,7 @@ final class FixesByHandAreListed implements Checker {
           due.computeIfAbsent(
                   new Question.Key(repair, Question.Kind.FIXED_BY_HAND, field),
                   _ -> new LinkedHashSet<>())
-              .addAll(counter.sameWay());
+              .addAll(counter.suspects);
         });
   }
 
@@ -121,11 +116,7 @@ final class FixesByHandAreListed implements Checker {
     Write first = before == null ? null : action.action().run().write(before.row());
     // It had created the row, and now adds to one that is there.
     boolean joins = before != null && before.isWholeRow() && after != null && !after.dormant();
-    if ((before != null && before.sets(cell) && !joins) || (after != null && after.sets(cell))) {
-      counter.suspects.clear();
-    } else if (first != null
-        && before != null
-        && after != null
+    if (first != null && before != null && after != null && (joins || !before.sets(cell)) && !after.sets(cell)
         && (first.isWholeRow() || !first.sets(cell))
         // One that had wiped a count, and no longer does, has been mended itself.
         && !(joins && counter.before != 0)) {
@@ -139,7 +130,7 @@ final class FixesByHandAreListed implements Checker {
           && !(doubt != null
               && doubt.cause() == Doubt.Cause.CITED_READ_CHANGED
               && cites(action.action(), partition, after.row()))) {
-        counter.sameWay().add(new ActionId(partition, action.action().position()));
+        counter.suspects.add(new ActionId(partition, action.action().position()));
       }
     }
     counter.before = applied(before, counter.before);
@@ -170,14 +161,20 @@ final class FixesByHandAreListed implements Checker {
     long oldest =
         cluster.timeline().now() - TimeUnit.MICROSECONDS.convert(cluster.settings().retention());
     var listed = new HashMap<String, Set<ActionId>>();
+    var read = new HashSet<Question.Key>();
     due.forEach(
         (key, adds) -> {
           RepairView repair = repairs.of(key.repair()).view;
           Set<ActionId> shown = listed.computeIfAbsent(key.subject(), _ -> new HashSet<>());
-          if (repair.questions().stream().anyMatch(question -> question.key().equals(key))) {
-            Page.forEach(
-                paging -> inspector.questionItems(key.toString(), paging),
-                item -> shown.add(Objects.requireNonNull(item.action())));
+          // After a loss it begins to watch anew, and has not seen the earlier repairs end.
+          for (RepairView each : repairs.views()) {
+            var own = new Question.Key(each.id(), key.kind(), key.subject());
+            if (each.doneMicros() != 0 && each.order() <= repair.order() && read.add(own)
+                && each.questions().stream().anyMatch(question -> question.key().equals(own))) {
+              Page.forEach(
+                  paging -> inspector.questionItems(own.toString(), paging),
+                  item -> shown.add(Objects.requireNonNull(item.action())));
+            }
           }
           adds.removeIf(add -> shown.contains(add) || add.position().clock() < oldest);
           require(

@@ -159,6 +159,31 @@ final class Operator {
     order(new Control.Revoke(author(), List.of(latest), true), this::perhapsStop);
   }
 
+  void revokeSince(String principal, long sinceMicros) {
+    revoked.add(principal);
+    var range = new Ruling.Revoke(principal, sinceMicros, Long.MAX_VALUE);
+    order(new Control.Revoke(author(), List.of(range), true), _ -> {});
+  }
+
+  void reinstate(String principal) {
+    order(new Control.Reinstate(author(), principal, true), _ -> {});
+  }
+
+  void applyAPatch() {
+    for (Ruling.Patch patch : dice.shuffled(random.patches()).stream().limit(1).toList()) {
+      order(new Control.Patch(author(), patch), this::apply);
+    }
+  }
+
+  void stopAllAndAmend() {
+    repairs.all().stream().filter(Repairs.Life::isOpen).forEach(it -> order(new Control.Stop(author(), it.view.id()), _ -> {}));
+    amend(null, 0, this::apply);
+  }
+
+  private void apply(RepairView plan) {
+    order(new Control.Apply(author(), plan.id(), null), _ -> {});
+  }
+
   /** Applies a revocation under a limit of no outside effects, and does no more about it. */
   void revokeAndLeave() {
     String principal = dice.pick(Clients.SUSPECTS);

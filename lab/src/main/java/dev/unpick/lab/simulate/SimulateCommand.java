@@ -41,21 +41,29 @@ public final class SimulateCommand extends TerminalCommand {
   @Option(names = "--payments", description = "Play only runs about money and its approvals.")
   private boolean payments;
 
+  @Option(names = "--mistakes", description = "Play only runs that take orders back at once.")
+  private boolean mistakes;
+
+  private Campaign campaign() {
+    var all = new Campaign(firstSeed, seeds, maxFailures);
+    if (outages) {
+      return all.onlyOutages();
+    } else if (overtaking) {
+      return all.onlyOvertaking();
+    } else if (losses) {
+      return all.onlyLosses();
+    } else if (payments) {
+      return all.onlyPayments();
+    }
+    return mistakes ? all.onlyMistakes() : all;
+  }
+
   @Override
   protected Object run(Terminal terminal) {
     if (seeds < 1 || threads < 1 || maxFailures < 1) {
       throw new CommandFailure("--seeds, --threads and --max-failures must be 1 or more");
     }
-    var campaign = new Campaign(firstSeed, seeds, maxFailures);
-    Campaign.Result result =
-        (outages
-                ? campaign.onlyOutages()
-                : overtaking
-                    ? campaign.onlyOvertaking()
-                    : losses
-                        ? campaign.onlyLosses()
-                        : payments ? campaign.onlyPayments() : campaign)
-            .run(threads, terminal::progress);
+    Campaign.Result result = campaign().run(threads, terminal::progress);
     int shown = 0;
     for (Campaign.Failure failure : result.failed()) {
       String detail = failure.detail();

@@ -30,18 +30,6 @@ import java.util.stream.Stream;
 
 /** One seed: traffic, orders and faults for a while, then healing, and then it must all end. */
 final class Simulation {
-  /** How long after healing every repair must be done and every client answered. */
-  private static final Duration PATIENCE = Duration.ofSeconds(60);
-
-  private static final Duration POLL = Duration.ofMillis(100);
-
-  /** Longer than an outbox ever waits before it tries again. */
-  private static final Duration RETRY_PAUSE = Duration.ofMinutes(61);
-
-  /** Long enough for a small repair, or for the horizon to move. */
-  private static final Duration A_WHILE = Duration.ofSeconds(3);
-
-  private static final int OVERTAKING_MICROS = 2_000_000;
   private static final int RETRY_ROUNDS = 50;
 
   /** A usual run enters handlers a thousand times. */
@@ -63,7 +51,7 @@ final class Simulation {
   private final Dice dice;
   private final Set<Feature> features;
   private final MemoryCluster cluster;
-  private final Weather weather;
+  private final Plot plot;
   private final FlakyReceivers receivers;
   private final Faults faults;
   private final StrayHints strayHints;
@@ -83,7 +71,6 @@ final class Simulation {
   private final Losses losses;
   private final Setbacks setbacks;
   private final Outages outages;
-  private final OutagesHoldUpLittle promptness;
   private final Set<String> everNamed = new HashSet<>();
   private final List<Checker> afterLoss;
   private final Supplier<List<Checker>> watchers;
@@ -101,7 +88,7 @@ final class Simulation {
     this.features = features;
     var application = new Application(new Dice(seed, "application"), features);
     cluster = MemoryCluster.start(application.releases().getFirst(), settings());
-    weather = new Weather(new Dice(seed, "weather"), features, cluster);
+    var weather = new Weather(new Dice(seed, "weather"), features, cluster);
     receivers =
         new FlakyReceivers(new Dice(seed, "world"), features, application, cluster.receivers());
     faults = new Faults(new Dice(seed, "faults"), features, cluster);
@@ -114,7 +101,7 @@ final class Simulation {
     effects = new EffectsHappenOnce(application, cluster, replicas, repairs, rollout, losses);
     setbacks = new Setbacks(new Dice(seed, "setbacks"), features, cluster, this::wentBack);
     outages = new Outages(new Dice(seed, "outages"), cluster);
-    promptness = new OutagesHoldUpLittle(application, features, replicas, repairs);
+    var promptness = new OutagesHoldUpLittle(application, features, replicas, repairs);
     var inspector = cluster.inspector(Viewer.operator(Desk.OPERATOR));
     orders = new OrdersAreAsGiven(inspector, replicas, repairs);
     waits = new CompensationsWait(cluster, inspector, replicas, repairs);
@@ -158,7 +145,7 @@ final class Simulation {
                 new LimitsHold(cluster, repairs),
                 new LiveWritesContinue(repairs, application.releases().getFirst(), everNamed),
                 new PlansTakeNoNumbers(application.catalog(), repairs, cluster.timeline()::now),
-                new CausesSortFirst(),
+                new CausesSortFirst(), new OnlyPublishedPatchesHold(replicas, repairs),
                 new RelapsesAreCounted(replicas, repairs),
                 new SumsAreExact(application, replicas),
                 rollout,
@@ -181,6 +168,7 @@ final class Simulation {
     reviewer = new Reviewer(new Dice(seed, "reviewer"), inspector, repairs, orders, lapsed);
     operator =
         new Operator(new Dice(seed, "operator"), features, cluster, repairs, desk, this::ordered);
+    plot = new Plot(dice, features, cluster, weather, receivers, faults, rollout, setbacks, outages, clients, operator, repairs, promptness, this::clearInbox);
     cluster.setConditions(weather);
     cluster.setReceiver(
         attempt -> {
@@ -305,43 +293,47 @@ final class Simulation {
     clients.seed();
 
     if (features.contains(Feature.OLD_DAMAGE)) {
-      doDamageAndPause(stormMicros / 2);
+      plot.doDamageAndPause(stormMicros / 2);
     }
     if (features.contains(Feature.RETENTION)) {
-      storm(stormMicros / 2);
-      letWeeksPass();
+      plot.storm(stormMicros / 2);
+      plot.letWeeksPass();
     }
     if (features.contains(Feature.RESUMES) || features.contains(Feature.RESTORES)) {
-      goBackAmidAStorm(stormMicros);
+      plot.goBackAmidAStorm(stormMicros);
+    }
+    if (features.contains(Feature.MISTAKES)) {
+      plot.raiseAFalseAlarm(stormMicros);
+      plot.stopAPatchUnheard();
     }
     if (features.contains(Feature.LONG_OUTAGES)) {
-      liveThroughOutages(stormMicros, deploysInOutage);
+ plot.liveThroughOutages(stormMicros, deploysInOutage);
     }
-    storm(stormMicros);
+    plot.storm(stormMicros);
     if (recovering) {
       recovering = false;
       checkers = Stream.concat(afterLoss.stream(), watchers.get().stream()).distinct().toList();
-      storm(stormMicros / 2);
+      plot.storm(stormMicros / 2);
     }
     for (int i = dice.oneOf(0, 0, 1, 3) + (features.contains(Feature.REVOKED_DECIDERS) ? 3 : 0);
         i > 0;
         i--) {
       operator.giveAnyOrder();
-      comeToRest();
+      plot.comeToRest();
     }
     reviewer.undoSomeFixes();
-    comeToRest();
+    plot.comeToRest();
     reviewer.closeAll();
     if (!effectsOnTheirWay().isEmpty()) {
       receivers.requireBackOff(cluster.timeline());
     }
     for (int i = 0; i < RETRY_ROUNDS; i++) {
       if (!effectsOnTheirWay().isEmpty()) {
-        cluster.timeline().jump(RETRY_PAUSE);
+        cluster.timeline().jump(Plot.RETRY_PAUSE);
       } else if (!waits.releaseAll()) {
         break;
       }
-      comeToRest();
+      plot.comeToRest();
     }
     if (!effectsOnTheirWay().isEmpty()) {
       throw new Violation(
@@ -376,163 +368,9 @@ final class Simulation {
         .toList();
   }
 
-  /** Afterwards the groups that went back are about to return. */
-  private void goBackAmidAStorm(long micros) {
-    cluster.timeline().runFor(POLL);
-    setbacks.strikeWithin(micros);
-    rage(micros);
-    clients.stop();
-    cluster.timeline().runFor(Setbacks.HALT.minus(micros, ChronoUnit.MICROS));
-  }
-
-  /** Afterwards the last absent services have just returned. */
-  private void liveThroughOutages(long micros, boolean deploys) {
-    work(micros);
-    outages.arm();
-    rage(micros);
-    for (int turn = dice.oneOf(1, 1, 1, 2, 3); turn > 0; turn--) {
-      letOnlyTheOutageLast();
-      repairs.publishing().forEach(operator::perhapsStop);
-      if (deploys && turn == 1) {
-        rollout.start(micros);
-      }
-      if (deploys || dice.percent(40)) {
-        rage(micros);
-        letOnlyTheOutageLast();
-      }
-      if (turn > 1) {
-        outages.takeTurns();
-      }
-    }
-    outages.end();
-  }
-
-  private void letOnlyTheOutageLast() {
-    weather.heal();
-    clients.slowDown();
-    if (dice.percent(30)) {
-      clients.stop();
-    }
-    BooleanSupplier calm =
-        () ->
-            operator.waiting() == 0
-                && faults.areMended()
-                && !outages.isDue()
-                && !rollout.isUnderway();
-    await(calm);
-    operator.approveEverything();
-    await(calm);
-    Runnable stretch = () -> cluster.timeline().runFor(OutagesHoldUpLittle.PATIENCE);
-    // Nobody knows what a release declared once its copies are lost.
-    if (!rollout.hasEverLostARelease()) {
-      promptness.watch(outages.absent(), stretch);
-    } else {
-      stretch.run();
-    }
-    clients.stop();
-    cluster.timeline().runFor(POLL);
-  }
-
-  private void rage(long micros) {
-    weather.worsen();
-    clients.start();
-    faults.start();
-    if (features.contains(Feature.TURNS)) {
-      faults.takeTurns(micros);
-    }
-    operator.start(micros);
-    cluster.timeline().runFor(Duration.of(micros, ChronoUnit.MICROS));
-    if (features.contains(Feature.OVERTAKING)) {
-      clients.slowDown();
-      operator.keepOrdering(OVERTAKING_MICROS);
-      cluster.timeline().runFor(Duration.of(OVERTAKING_MICROS, ChronoUnit.MICROS));
-    }
-    faults.stop();
-  }
-
-  private void storm(long micros) {
-    rage(micros);
-    weather.heal();
-    receivers.heal();
-    if (features.contains(Feature.ENDLESS_TRAFFIC)) {
-      List<Repairs.Life> open = repairs.all();
-      await(() -> repairs.all().stream().filter(open::contains).noneMatch(Repairs.Life::isOpen));
-    }
-    clients.stop();
-    comeToRest();
-  }
-
-  private void work(long micros) {
-    clients.start();
-    cluster.timeline().runFor(Duration.of(micros, ChronoUnit.MICROS));
-    clients.stop();
-    comeToRest();
-  }
-
-  /** Afterwards the history so far is about as old as a look-up may be, or older. */
-  private void doDamageAndPause(long micros) {
-    work(micros);
-    clients.keepReceipts();
-    long pause = Limits.LOOKUP_AGE_MICROS / dice.oneOf(1, 1, 2);
-    cluster.timeline().jump(Duration.of(pause, ChronoUnit.MICROS));
-  }
-
-  /** Afterwards the history so far is only old, or past repair, or gone. */
-  private void letWeeksPass() {
-    boolean amidOrders = features.contains(Feature.EXPIRY_AMID_ORDERS);
-    if (amidOrders) {
-      for (int round = dice.between(1, 3); round > 0; round--) {
-        clearInbox();
-        cluster.timeline().jump(RETRY_PAUSE);
-        comeToRest();
-      }
-      if (dice.percent(60)) {
-        operator.revokeAndLeave();
-        cluster.timeline().runFor(A_WHILE);
-        clearInbox();
-        cluster.timeline().runFor(A_WHILE);
-      }
-    }
-    int hours = dice.oneOf(-24, 2, 48, 240);
-
-    cluster.timeline().jump(cluster.settings().retention().plusHours(hours));
-    if (amidOrders) {
-      cluster.timeline().runFor(A_WHILE);
-      operator.regretOldOrders();
-    }
-    comeToRest();
-  }
-
   private void clearInbox() {
     reviewer.closeAll();
     desk.clearInbox(effects::left);
   }
 
-  /** Waits until a whole quiet spell has passed with nothing open before or after it. */
-  private void comeToRest() {
-    BooleanSupplier nothingOpen =
-        () ->
-            clients.waiting() + operator.waiting() == 0
-                && faults.areMended()
-                && setbacks.areOver()
-                && !rollout.isUnderway()
-                && !repairs.anyOpen();
-    long deadline = cluster.timeline().now() + TimeUnit.MICROSECONDS.convert(PATIENCE);
-    long known;
-    do {
-      await(nothingOpen);
-      known = repairs.all().size();
-      cluster.settle();
-    } while (repairs.all().size() > known && cluster.timeline().now() < deadline);
-    EverythingEnds.require(repairs.all().size() == known, cluster, repairs, clients);
-  }
-
-  private void await(BooleanSupplier condition) {
-    for (long polls = PATIENCE.dividedBy(POLL); polls > 0 && !condition.getAsBoolean(); polls--) {
-      operator.closeQuestionsThatHoldEffects();
-      operator.approveEverything();
-      cluster.timeline().runFor(POLL);
-    }
-    EverythingEnds.require(condition.getAsBoolean(), cluster, repairs, clients);
-  }
 }

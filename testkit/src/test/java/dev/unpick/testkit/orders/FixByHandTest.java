@@ -426,4 +426,15 @@ final class FixByHandTest extends FixLists {
 
     assertLists(unpick.revoke("bot"), all, last);
   }
+
+  /** A purchase that is rung up only to recover the shortfall leaves the same record. */
+  @Test
+  void aPlainSaleRaisesNoQuestion() {
+    depot.charge("bot", -70);
+    depot.place();
+
+    RepairView repair = unpick.revoke("bot");
+
+    KnownBug.stillBreaks(() -> assertThat(repair.questions()).isEmpty());
+  }
 }

@@ -179,4 +179,20 @@ final class KeptRunTest {
         .asString()
         .contains("300", "70");
   }
+
+  @Test
+  void theFirstOfTwoKeepsHoldsWhenItsValuesComeBack() {
+    depot.price("first", 300);
+    depot.price("second", 999);
+    depot.citingCharge("till", 100);
+    for (String agent : List.of("second", "first")) {
+      unpick.revoke(agent);
+      depot.decide("keep");
+    }
+
+    unpick.reinstate("first");
+
+    assertThat(depot.asked()).isEmpty();
+    depot.assertOwed(100);
+  }
 }
