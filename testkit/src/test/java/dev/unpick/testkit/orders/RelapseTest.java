@@ -191,4 +191,26 @@ final class RelapseTest {
 
     assertThat(depot.owed()).isEqualTo(accepted ? 999 : 300);
   }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anInputThatWasAmendedDoesNotComeBackEither_norCodeThatWasPatched(boolean patched) {
+    depot.cap("owner", 200);
+    depot.cap("lax", 5000);
+    depot.cap("strict", 150);
+    ActionId charge = depot.charge("till", 100);
+    unpick.revoke("strict");
+    if (patched) {
+      depot.deploy(Depot.ledger(2900));
+      unpick.patch(Depot.CHARGE, 1, 2900);
+    } else {
+      unpick.amend(Depot.change(charge, "amount", 3000));
+    }
+
+    RepairView held = depot.approve(depot.revocation("lax"));
+
+    assertThat(depot.owed()).isEqualTo(3000);
+    assertThat(depot.approve(held).state()).isEqualTo(RepairView.State.DONE);
+    depot.assertOwed(100);
+  }
 }
