@@ -259,8 +259,9 @@ public final class Oracle {
               repairs,
               deployed(),
               rulings(),
-              new Findings(everyError), thorough)
-.check(lastPositions, threadFactory, readers);
+              new Findings(everyError),
+              thorough)
+          .check(lastPositions, threadFactory, readers);
     }
   }
 

@@ -1,32 +1,18 @@
 package dev.unpick.testkit;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
-import dev.unpick.core.control.Overtaking;
-import dev.unpick.core.inspect.Viewer;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
-import dev.unpick.model.Json;
 import dev.unpick.model.api.Control;
-import dev.unpick.model.api.Outcome;
 import dev.unpick.model.api.RepairView;
-import dev.unpick.model.api.Reply;
-import dev.unpick.model.api.Turn;
-import dev.unpick.model.history.Ruling;
 import dev.unpick.model.view.Amendment;
-import dev.unpick.model.view.EffectFilter;
-import dev.unpick.model.view.Paging;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What happens while the partitions vote on an overtaker, and if one goes down afterwards. */
@@ -193,5 +179,4 @@ class OvertakingVoteTest extends SlowRepair {
 
     assertThat(unpick.get(OWED, "tea")).isEqualTo(6);
   }
-
 }

@@ -1,5 +1,7 @@
 package dev.unpick.testkit;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.unpick.core.Settings;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.RepairView;
@@ -9,12 +11,10 @@ import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
-import dev.unpick.testsupport.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** A scan's result waits for a direct edit that an absent service may yet make create its row. */
 final class ScansInOutagesTest {
@@ -34,7 +34,11 @@ final class ScansInOutagesTest {
 
   @Test
   void anUpsertThatWaitsForItsRowHoldsACount() {
-    Service shop = Service.named("shop").tables(ORDERS, LINES).handler(Handler.of(COUNT, 1, ScansInOutagesTest::count).writes(SIZE)).build();
+    Service shop =
+        Service.named("shop")
+            .tables(ORDERS, LINES)
+            .handler(Handler.of(COUNT, 1, ScansInOutagesTest::count).writes(SIZE))
+            .build();
     Service bank = Service.named("bank").tables(ACCOUNTS).build();
     var unpick = TestCluster.of(new Catalog().add(shop, 1).add(bank, 1), Settings.defaults("test"));
     Actor ann = unpick.as("ann");

@@ -111,7 +111,9 @@ final class UnorderedReadsTest {
 
     Reply meanwhile = cluster.call(till, totalOf("other"));
 
-    assertThat(meanwhile).isInstanceOfSatisfying(Reply.Refused.class, it -> assertThat(it.problem().retryable()).isTrue());
+    assertThat(meanwhile)
+        .isInstanceOfSatisfying(
+            Reply.Refused.class, it -> assertThat(it.problem().retryable()).isTrue());
     cluster.settle();
     assertThat(cluster.call(till, totalOf("other"))).isInstanceOf(Reply.Done.class);
   }

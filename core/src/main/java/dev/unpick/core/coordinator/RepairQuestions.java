@@ -152,7 +152,9 @@ final class RepairQuestions {
   void review(long id) {
     Repair repair = retained.containsKey(id) ? repairStore.find(id) : null;
     List<Question> own =
-        repair == null ? List.of() : of(repair).stream().filter(it -> it.open() && !isPreview(it, repair)).toList();
+        repair == null
+            ? List.of()
+            : of(repair).stream().filter(it -> it.open() && !isPreview(it, repair)).toList();
     open.compute(id, (_, _) -> own.isEmpty() ? null : own);
     pinClock = -1;
   }

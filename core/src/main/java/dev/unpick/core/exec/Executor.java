@@ -103,7 +103,11 @@ public final class Executor {
     if (watched == null || !watched.mayKeepState()) {
       return run;
     }
-    String difference = run.status() == Run.Status.FAILED ? null : Repeats.difference(run, run(program, input, execution.again()), watched.bar(), charge);
+    String difference =
+        run.status() == Run.Status.FAILED
+            ? null
+            : Repeats.difference(
+                run, run(program, input, execution.again()), watched.bar(), charge);
     if (charge != null) {
       watched.bar().answered(charge);
     }

@@ -53,7 +53,7 @@ public final class StatefulHandlerCheck {
   }
 
   private synchronized boolean isAwaited(String input, long now) {
- if (unanswered == null || input.equals(unanswered.input)) {
+    if (unanswered == null || input.equals(unanswered.input)) {
       return false;
     }
     awaitedSince = awaitedSince == 0 ? now : awaitedSince;

@@ -1,5 +1,4 @@
 package dev.unpick.core.question;
-import java.util.HashMap;
 
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
@@ -13,6 +12,7 @@ import dev.unpick.model.store.StoreReader;
 import dev.unpick.model.store.Tables;
 import java.nio.ByteBuffer;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +29,7 @@ public final class QuestionLists {
   private final LongSupplier clock;
   private final StateTable<Place, ListEntry> entries;
   private final Map<Long, StateTable<Place, ListEntry>> entriesByPlan = new HashMap<>();
- private final StateTable<Long, Head> stored;
+  private final StateTable<Long, Head> stored;
   private final Register<Long> lastNumber;
 
   private final Map<Question.Key, Head> heads =
@@ -55,7 +55,13 @@ public final class QuestionLists {
               ListSize.CODEC.writer().accept(out.number(it.number), it.size);
               out.number(it.lastClock).flag(it.sealed).number(it.plan);
             },
-            in -> new Head(in.number(), ListSize.CODEC.reader().apply(in), in.number(), in.flag(), in.hasMore() ? in.number() : 0));
+            in ->
+                new Head(
+                    in.number(),
+                    ListSize.CODEC.reader().apply(in),
+                    in.number(),
+                    in.flag(),
+                    in.hasMore() ? in.number() : 0));
 
     char tag() {
       return plan == 0 ? Tables.Questions.LIST_ENTRIES : Tables.Epoch.LIST_ENTRIES;
@@ -125,18 +131,22 @@ public final class QuestionLists {
 
   /** Puts an entry that holds only while an epoch is a plan. */
   public void putPlanned(long epoch, Question.Key question, ListEntry entry) {
- Head head = heads.computeIfAbsent(question, this::begin);
- // After a resume, a repair that has published here can be a plan again.
+    Head head = heads.computeIfAbsent(question, this::begin);
+    // After a resume, a repair that has published here can be a plan again.
     if (!head.sealed) {
       if (head.plan != epoch) {
         save(new Head(head.number, head.size, head.lastClock, false, epoch));
       }
- put(question, entry);
- }
+      put(question, entry);
+    }
   }
 
   private StateTable<Place, ListEntry> entriesOf(Head head) {
-    return head.plan == 0 ? entries : entriesByPlan.computeIfAbsent(head.plan, epoch -> staging.table(Spaces.ofEpoch(epoch), head.tag(), Place::key, ListEntry.CODEC));
+    return head.plan == 0
+        ? entries
+        : entriesByPlan.computeIfAbsent(
+            head.plan,
+            epoch -> staging.table(Spaces.ofEpoch(epoch), head.tag(), Place::key, ListEntry.CODEC));
   }
 
   /** Whether a list is that of a plan's draft. */
@@ -156,7 +166,9 @@ public final class QuestionLists {
     heads.forEach(
         (question, head) -> {
           byte[] bytes =
-              question.kind() == Question.Kind.FIXED_BY_HAND && question.subject().equals(subject) && head.plan == 0
+              question.kind() == Question.Kind.FIXED_BY_HAND
+                      && question.subject().equals(subject)
+                      && head.plan == 0
                   ? store.get(
                       Spaces.QUESTIONS,
                       Staging.tagged(
@@ -188,7 +200,8 @@ public final class QuestionLists {
             : size.plus(1, entry.likely(), entry.firstClock());
     for (Section section : Section.values()) {
       if (section.has(old) || section.has(entry)) {
-        entriesOf(head).put(new Place(head.number, section, name), section.has(entry) ? entry : null);
+        entriesOf(head)
+            .put(new Place(head.number, section, name), section.has(entry) ? entry : null);
       }
     }
     save(new Head(head.number, size, clock.getAsLong(), head.sealed, head.plan));
@@ -203,8 +216,10 @@ public final class QuestionLists {
     return new Head(
         lastNumber.get(),
         new ListSize(question, 0, 0, now, lastNumber.get() << Integer.SIZE),
-        now, false, 0);
- }
+        now,
+        false,
+        0);
+  }
 
   private void save(Head head) {
     heads.put(head.size.question(), head);
@@ -219,14 +234,16 @@ public final class QuestionLists {
     }
     var start = new Place(head.number, likely ? Section.LIKELY : Section.LISTED, name);
     var found =
-        entriesOf(head).scan(
-            Staging.tagged(head.tag(), start.key()), startOf(head.tag(), start.prefix() + 1),
-            1);
+        entriesOf(head)
+            .scan(
+                Staging.tagged(head.tag(), start.key()),
+                startOf(head.tag(), start.prefix() + 1),
+                1);
     return found.isEmpty() ? null : found.getFirst().value();
   }
 
   private static byte[] startOf(char tag, long prefix) {
- return Staging.tagged(tag, ByteBuffer.allocate(Long.BYTES).putLong(prefix).array());
+    return Staging.tagged(tag, ByteBuffer.allocate(Long.BYTES).putLong(prefix).array());
   }
 
   /** The clock value at which a question's repair ended here, or the greatest long. */
@@ -272,12 +289,15 @@ public final class QuestionLists {
 
   /** An open question keeps the horizon below its list. */
   public void expireBefore(long horizon) {
-    List<Head> expired = heads.values().stream().filter(head -> head.lastClock < horizon && head.plan == 0).toList();
+    List<Head> expired =
+        heads.values().stream().filter(head -> head.lastClock < horizon && head.plan == 0).toList();
     if (!expired.isEmpty()) {
       expired.forEach(this::forget);
       long first =
           heads.values().stream().mapToLong(Head::number).min().orElse(lastNumber.get() + 1);
-      staging.clearBelow(Spaces.QUESTIONS, startOf(Tables.Questions.LIST_ENTRIES, new Place(first, Section.LIKELY, "").prefix()));
+      staging.clearBelow(
+          Spaces.QUESTIONS,
+          startOf(Tables.Questions.LIST_ENTRIES, new Place(first, Section.LIKELY, "").prefix()));
     }
   }
 

@@ -32,7 +32,9 @@ final class ChangePropagation {
   private final NavigableMap<Position, Visit> queue;
   private final Set<DraftRow> changedRows = new LinkedHashSet<>(2);
 
-  /** Those of actions that have come into doubt or left it, which decides whether they are listed. */
+  /**
+   * Those of actions that have come into doubt or left it, which decides whether they are listed.
+   */
   private final Set<DraftRow> doubtedRows = new LinkedHashSet<>(0);
 
   /** The counters that have changed, and from where. One notice covers all of one's changes. */
@@ -250,7 +252,10 @@ final class ChangePropagation {
   /** An action with some writes has another doubt, or none. */
   void doubted(List<Write> writes) {
     if (!setting.applying()) {
-      writes.stream().map(write -> view.draft.find(write.row())).filter(Objects::nonNull).forEach(doubtedRows::add);
+      writes.stream()
+          .map(write -> view.draft.find(write.row()))
+          .filter(Objects::nonNull)
+          .forEach(doubtedRows::add);
     }
   }
 

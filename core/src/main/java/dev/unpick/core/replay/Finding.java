@@ -1,9 +1,7 @@
 package dev.unpick.core.replay;
-import org.jspecify.annotations.Nullable;
-import dev.unpick.model.RowRef;
-import dev.unpick.core.question.MovedCounter;
 
 import dev.unpick.core.history.Listings;
+import dev.unpick.core.question.MovedCounter;
 import dev.unpick.model.Position;
 import dev.unpick.model.Value;
 import dev.unpick.model.history.Action;
@@ -35,7 +33,7 @@ public sealed interface Finding {
       implements Finding {}
 
   /** A plan would move a counter in this way. */
- record WouldMove(long epoch, MovedCounter counter) implements Finding {}
+  record WouldMove(long epoch, MovedCounter counter) implements Finding {}
 
   /** An action, which has had some places, makes a call differently, newly, or no more. */
   record Amended(Action parent, List<Position> places, Call call, boolean withdrawn)

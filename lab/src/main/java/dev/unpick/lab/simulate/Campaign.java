@@ -22,7 +22,7 @@ final class Campaign {
   private static final int PERCENT_WITH_LABELS = 20;
   private static final int PERCENT_WITH_OVERTAKING = 15;
   private static final int PERCENT_WITH_PAYMENTS = 20;
- private static final int PERCENT_WITH_MISTAKES = 8;
+  private static final int PERCENT_WITH_MISTAKES = 8;
 
   /**
    * A seed that failed.
@@ -54,7 +54,7 @@ final class Campaign {
   private boolean onlyOvertaking;
   private boolean onlyLosses;
   private boolean onlyPayments;
- private boolean onlyMistakes;
+  private boolean onlyMistakes;
   private long finished;
   private long failures;
 

@@ -116,7 +116,11 @@ final class FixesByHandAreListed implements Checker {
     Write first = before == null ? null : action.action().run().write(before.row());
     // It had created the row, and now adds to one that is there.
     boolean joins = before != null && before.isWholeRow() && after != null && !after.dormant();
-    if (first != null && before != null && after != null && (joins || !before.sets(cell)) && !after.sets(cell)
+    if (first != null
+        && before != null
+        && after != null
+        && (joins || !before.sets(cell))
+        && !after.sets(cell)
         && (first.isWholeRow() || !first.sets(cell))
         // One that had wiped a count, and no longer does, has been mended itself.
         && !(joins && counter.before != 0)) {
@@ -169,7 +173,9 @@ final class FixesByHandAreListed implements Checker {
           // After a loss it begins to watch anew, and has not seen the earlier repairs end.
           for (RepairView each : repairs.views()) {
             var own = new Question.Key(each.id(), key.kind(), key.subject());
-            if (each.doneMicros() != 0 && each.order() <= repair.order() && read.add(own)
+            if (each.doneMicros() != 0
+                && each.order() <= repair.order()
+                && read.add(own)
                 && each.questions().stream().anyMatch(question -> question.key().equals(own))) {
               Page.forEach(
                   paging -> inspector.questionItems(own.toString(), paging),

@@ -7,7 +7,9 @@ import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
 import dev.unpick.model.store.Tables;
 
-/** No partition keeps the patch of a repair that was discarded, even if no replay has used it yet. */
+/**
+ * No partition keeps the patch of a repair that was discarded, even if no replay has used it yet.
+ */
 record OnlyPublishedPatchesHold(Replicas replicas, Repairs repairs) implements Checker {
   @Override
   public void ended() {
@@ -16,7 +18,10 @@ record OnlyPublishedPatchesHold(Replicas replicas, Repairs repairs) implements C
       Patches patches = stored == null ? Patches.NONE : Codec.json(Patches.class).decode(stored);
       for (RepairView repair : repairs.views()) {
         require(
-            repair.state() != RepairView.State.DISCARDED || patches.entries().stream().noneMatch(it -> it.madeBy() == repair.id() && repair.rulings().contains(it.patch())),
+            repair.state() != RepairView.State.DISCARDED
+                || patches.entries().stream()
+                    .noneMatch(
+                        it -> it.madeBy() == repair.id() && repair.rulings().contains(it.patch())),
             () -> "The patch of repair " + repair.id() + " is in force" + repairs);
       }
     }

@@ -176,7 +176,9 @@ final class Operator {
   }
 
   void stopAllAndAmend() {
-    repairs.all().stream().filter(Repairs.Life::isOpen).forEach(it -> order(new Control.Stop(author(), it.view.id()), _ -> {}));
+    repairs.all().stream()
+        .filter(Repairs.Life::isOpen)
+        .forEach(it -> order(new Control.Stop(author(), it.view.id()), _ -> {}));
     amend(null, 0, this::apply);
   }
 

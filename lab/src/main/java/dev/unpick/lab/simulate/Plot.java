@@ -1,35 +1,31 @@
 package dev.unpick.lab.simulate;
 
-import dev.unpick.core.Settings;
-import dev.unpick.core.inspect.Viewer;
-import dev.unpick.core.link.Envelope;
-import dev.unpick.core.outbox.Outbox;
-import dev.unpick.model.Catalog;
 import dev.unpick.model.Limits;
-import dev.unpick.model.api.Command;
-import dev.unpick.model.api.Control;
-import dev.unpick.model.api.EffectId;
-import dev.unpick.model.api.Problem;
-import dev.unpick.model.api.RepairView;
-import dev.unpick.model.api.Reply;
-import dev.unpick.model.store.Batch;
-import dev.unpick.model.store.Spaces;
-import dev.unpick.oracle.Report;
 import dev.unpick.testkit.Group;
 import dev.unpick.testkit.MemoryCluster;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
-import java.util.EnumSet;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /** The stretches that a {@link Simulation} is made of: storms, outages, pauses and waits. */
-record Plot(Dice dice, Set<Feature> features, MemoryCluster cluster, Weather weather, FlakyReceivers receivers, Faults faults, Rollout rollout, Setbacks setbacks, Outages outages, Clients clients, Operator operator, Repairs repairs, OutagesHoldUpLittle promptness, Runnable inboxClearer) {
+record Plot(
+    Dice dice,
+    Set<Feature> features,
+    MemoryCluster cluster,
+    Weather weather,
+    FlakyReceivers receivers,
+    Faults faults,
+    Rollout rollout,
+    Setbacks setbacks,
+    Outages outages,
+    Clients clients,
+    Operator operator,
+    Repairs repairs,
+    OutagesHoldUpLittle promptness,
+    Runnable inboxClearer) {
   /** How long after healing every repair must be done and every client answered. */
   private static final Duration PATIENCE = Duration.ofSeconds(60);
 

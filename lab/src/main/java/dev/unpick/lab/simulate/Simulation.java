@@ -5,7 +5,6 @@ import dev.unpick.core.inspect.Viewer;
 import dev.unpick.core.link.Envelope;
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.model.Catalog;
-import dev.unpick.model.Limits;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.EffectId;
@@ -17,14 +16,10 @@ import dev.unpick.model.store.Spaces;
 import dev.unpick.oracle.Report;
 import dev.unpick.testkit.Group;
 import dev.unpick.testkit.MemoryCluster;
-import java.time.Duration;
-import java.time.temporal.ChronoUnit;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -145,7 +140,8 @@ final class Simulation {
                 new LimitsHold(cluster, repairs),
                 new LiveWritesContinue(repairs, application.releases().getFirst(), everNamed),
                 new PlansTakeNoNumbers(application.catalog(), repairs, cluster.timeline()::now),
-                new CausesSortFirst(), new OnlyPublishedPatchesHold(replicas, repairs),
+                new CausesSortFirst(),
+                new OnlyPublishedPatchesHold(replicas, repairs),
                 new RelapsesAreCounted(replicas, repairs),
                 new SumsAreExact(application, replicas),
                 rollout,
@@ -168,7 +164,22 @@ final class Simulation {
     reviewer = new Reviewer(new Dice(seed, "reviewer"), inspector, repairs, orders, lapsed);
     operator =
         new Operator(new Dice(seed, "operator"), features, cluster, repairs, desk, this::ordered);
-    plot = new Plot(dice, features, cluster, weather, receivers, faults, rollout, setbacks, outages, clients, operator, repairs, promptness, this::clearInbox);
+    plot =
+        new Plot(
+            dice,
+            features,
+            cluster,
+            weather,
+            receivers,
+            faults,
+            rollout,
+            setbacks,
+            outages,
+            clients,
+            operator,
+            repairs,
+            promptness,
+            this::clearInbox);
     cluster.setConditions(weather);
     cluster.setReceiver(
         attempt -> {
@@ -307,7 +318,7 @@ final class Simulation {
       plot.stopAPatchUnheard();
     }
     if (features.contains(Feature.LONG_OUTAGES)) {
- plot.liveThroughOutages(stormMicros, deploysInOutage);
+      plot.liveThroughOutages(stormMicros, deploysInOutage);
     }
     plot.storm(stormMicros);
     if (recovering) {
@@ -372,5 +383,4 @@ final class Simulation {
     reviewer.closeAll();
     desk.clearInbox(effects::left);
   }
-
 }
