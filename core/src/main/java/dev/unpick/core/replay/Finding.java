@@ -1,6 +1,7 @@
 package dev.unpick.core.replay;
 
 import dev.unpick.core.history.Listings;
+import dev.unpick.core.question.MovedCounter;
 import dev.unpick.model.Position;
 import dev.unpick.model.Value;
 import dev.unpick.model.history.Action;
@@ -30,6 +31,9 @@ public sealed interface Finding {
       List<Run.Effect> drafted,
       boolean hadEffects)
       implements Finding {}
+
+  /** A plan would move a counter in this way. */
+  record WouldMove(long epoch, MovedCounter counter) implements Finding {}
 
   /** An action, which has had some places, makes a call differently, newly, or no more. */
   record Amended(Action parent, List<Position> places, Call call, boolean withdrawn)
