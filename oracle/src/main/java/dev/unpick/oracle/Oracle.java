@@ -258,7 +258,8 @@ public final class Oracle {
               repairs,
               deployed(),
               rulings(),
-              new Findings(everyError))
+              new Findings(everyError),
+              thorough)
           .check(lastPositions, threadFactory, readers);
     }
   }
