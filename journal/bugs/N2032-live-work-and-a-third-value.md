@@ -18,8 +18,8 @@ A key that an action waits for goes first, which replaced `AwaitedKeys`. The fen
 Fields still switched there with no seal, so the same story showed 100 between 0 and 20 while an unrelated service was down.
 
 **Fix.** The present partitions have the same commit point. A clearance now only finds out whether anything is free. If so, a sealed round follows, and its clearance is stored (`OwedSwitches`) until each partition has switched its part.
-So neither a new coordinator nor the end of the outage lifts a seal halfway. A key is open again once it has had its turn (`PartialSeal`), and until then its partition gives no other one its wrong cells.
-A waiting call runs as amended if the absent cannot reach it. The timed fences of `PartialProgress` went.
+So neither a new coordinator nor the end of the outage lifts a seal halfway. A key is open again once it has had its turn (`PartialSeal`), and until then no other partition may use its wrong cells.
+A call that the seal has turned away runs as amended if the absent cannot reach it. The timed fences of `PartialProgress` went.
 
 We found one more way past either seal by reading: a call for which an amendment waits makes work though it reads nothing wrong. It now waits too.
 

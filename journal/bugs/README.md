@@ -464,6 +464,9 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2300: A plan that was read in an outage was applied though another repair had changed it](N2300-plan-read-in-an-outage.md)
 - [N2301: A plan that was read before an outage held up all repairs once it was applied](N2301-applied-plan-holds-all-in-an-outage.md)
 - [N2302: Nothing overtook an applied plan while it was drafted again](N2302-nothing-passes-a-redrafted-plan.md)
+- [N2303: In an outage, a repair's changed charges left before its end, and were never listed](N2303-corrected-call-pays-in-an-outage.md)
+- [N2304: Under an outage's seal, look-ups were `unavailable`](N2304-outage-seal-says-unavailable.md)
+- [K139, K177 and K179: three runs that seemed not to end](K139-repairs-that-seemed-not-to-end.md)
 - [K153: In an outage, an insert waits for one under another key](K153-insert-under-another-key.md)
 - [N2200: The simulator judged a repair before the one that overtook it](N2200-repairs-judged-out-of-order.md)
 - [N1001: Drained nodes with new disks founded a second cluster](N1001-drained-nodes-found-a-cluster.md)

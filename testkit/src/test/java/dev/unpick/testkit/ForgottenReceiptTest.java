@@ -10,6 +10,7 @@ import dev.unpick.model.api.Receipt;
 import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -53,6 +54,21 @@ final class ForgottenReceiptTest {
     Receipt forgotten = readTea();
 
     resume.run();
+
+    assertStale(forgotten);
+  }
+
+  @Test
+  void alsoIfNobodyHadHeardOfWhatItLost() {
+    Runnable resume = backUp(List.of(unpick.cluster().group(1)));
+    Network.Hold silence = unpick.cluster().network().hold((from, to) -> from == 1 && to == 2);
+    unpick.settleAfterEachWrite(false);
+    unpick.as("owner").set(PRICE, "tea", 77L);
+    Receipt forgotten = readTea();
+    silence.drop();
+
+    resume.run();
+    unpick.advance(Duration.ofSeconds(2));
 
     assertStale(forgotten);
   }

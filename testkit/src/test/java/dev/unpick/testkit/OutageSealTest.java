@@ -23,6 +23,7 @@ import dev.unpick.model.Json;
 import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Control;
+import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
 import dev.unpick.testkit.CrmAndSales.In;
@@ -72,6 +73,12 @@ final class OutageSealTest {
               replies::add);
       run(2);
     }
+    assertThat(replies)
+        .isNotEmpty()
+        .allMatch(
+            it ->
+                !(it instanceof Reply.Refused refusal)
+                    || refusal.problem() == Problem.UNDER_REPAIR);
     return replies.stream().anyMatch(Reply.Done.class::isInstance);
   }
 

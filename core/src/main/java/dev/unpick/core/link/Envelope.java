@@ -86,7 +86,8 @@ public record Envelope(int from, @Nullable Stamps stamps, List<Frame> frames) {
               .mask(f.withheld())
               .list(
                   f.suspicions(),
-                  (o, s) -> o.number(s.epoch()).mask(s.wrong()).mask(s.circulating()));
+                  (o, s) ->
+                      o.number(s.epoch()).mask(s.wrong()).mask(s.circulating()).flag(s.sealed()));
       case Frame.Control f -> out.number(4).bytes(f.bytes()).bytes(f.lineage());
       case Frame.Recall f -> out.number(13).bytes(f.bytes());
       case Frame.Gossip f -> out.number(6).bytes(f.bytes());
@@ -131,7 +132,7 @@ public record Envelope(int from, @Nullable Stamps stamps, List<Frame> frames) {
               in.number(),
               in.cells(),
               in.mask(),
-              in.list(i -> new Frame.Suspicion(i.number(), i.mask(), i.mask())));
+              in.list(i -> new Frame.Suspicion(i.number(), i.mask(), i.mask(), i.flag())));
       case 4 -> new Frame.Control(in.bytes(), in.bytes());
       case 5 -> new Frame.Hint(in.number(), in.bytes());
       case 6 -> new Frame.Gossip(in.bytes());

@@ -79,8 +79,9 @@ public sealed interface Frame {
    *
    * @param wrong the cells whose draft differs
    * @param circulating the cells that a wide fence covers
+   * @param sealed no action may use the wrong ones, even where its own partition has no seal
    */
-  record Suspicion(long epoch, long wrong, long circulating) {}
+  record Suspicion(long epoch, long wrong, long circulating, boolean sealed) {}
 
   /** A frame that asserts nothing about its sender's state, and so waits for no commit. */
   sealed interface Early extends Frame {}

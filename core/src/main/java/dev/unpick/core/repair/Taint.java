@@ -37,6 +37,7 @@ final class Taint {
   private boolean misreadHere;
   private boolean circulating;
   private boolean staleReceipt;
+  private boolean sealedAtSource;
 
   /** The function gives what the source of each remote read said against it. */
   Taint(
@@ -100,6 +101,11 @@ final class Taint {
   /** It touches a cell that is about to be given its repaired value. */
   boolean meetsSwitch() {
     return key != null && key.progress.switching();
+  }
+
+  /** It has looked up or cited a cell whose source has yet to switch it in an outage. */
+  boolean meetsSourcesSeal() {
+    return sealedAtSource;
   }
 
   /** It would keep a key from switching once again. */
@@ -179,6 +185,7 @@ final class Taint {
     circulating |= (suspicion.circulating() & read.mask()) != 0;
     if ((suspicion.wrong() & read.mask()) != 0) {
       misreadElsewhere.add(read);
+      sealedAtSource |= suspicion.sealed();
       doubted.add(read.with(suspicion.wrong() & read.mask(), read.values()));
     }
   }

@@ -27,7 +27,6 @@ public final class PartialSwitch {
   private final List<Publication.Published> entries = new ArrayList<>();
   private final List<Publication.RowPatch> rows = new ArrayList<>();
   private final Map<RowRef, Long> cells = new LinkedHashMap<>();
-  private final Map<RowRef, Long> freeCells = new LinkedHashMap<>();
   private final boolean whole;
   private final int work;
   private boolean leavesFreeParts;
@@ -52,7 +51,6 @@ public final class PartialSwitch {
         parts.areAllFree() && parts.free().stream().allMatch(it -> it.last().isBefore(frontier));
     var switched = new ArrayList<Position>();
     for (DraftParts.Part part : parts.free()) {
-      part.cells().forEach((row, mask) -> HeldCells.add(freeCells, row, mask));
       if (whole || quota.isSpent() || !part.last().isBefore(frontier)) {
         leavesFreeParts = true;
       } else if (add(view, part, staged, quota)) {
@@ -79,16 +77,6 @@ public final class PartialSwitch {
   /** Several can be for one row. */
   public List<Publication.RowPatch> rows() {
     return rows;
-  }
-
-  /** By row, the cells that switch. */
-  public Map<RowRef, Long> cells() {
-    return cells;
-  }
-
-  /** With those that only wait for the frontier, or for another job. */
-  public Map<RowRef, Long> freeCells() {
-    return freeCells;
   }
 
   public boolean leavesFreeParts() {
