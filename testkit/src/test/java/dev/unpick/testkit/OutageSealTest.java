@@ -52,6 +52,8 @@ final class OutageSealTest {
     unpick.as("ann").insert(CUSTOMERS, "c", Map.of("cash", 100));
     unpick.as("bot").call(WITHDRAW, new In("c", 100));
     unpick.as("bot").insert(TERMS, "odd", Map.of("days", 1));
+    // An idle partition would refuse wrong values anyway.
+    unpick.as("ann").call(COLLECT, new In("c", 500));
     RepairView plan = unpick.plan("bot");
     unpick.settleAfterEachWrite(false);
     cluster.group(POST).stop(0);
