@@ -1,6 +1,7 @@
 package dev.unpick.testkit;
 
 import static dev.unpick.testkit.CrmAndSales.CASH;
+import static dev.unpick.testkit.CrmAndSales.COLLECT;
 import static dev.unpick.testkit.CrmAndSales.CUSTOMERS;
 import static dev.unpick.testkit.CrmAndSales.POST;
 import static dev.unpick.testkit.CrmAndSales.SALES;
