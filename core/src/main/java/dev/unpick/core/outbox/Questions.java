@@ -51,6 +51,9 @@ final class Questions {
             || !Review.addresseeOf(sent).equals(Review.addresseeOf(subject)))) {
       sent = null; // The question is about a new message, not the one that was taken back.
     }
+    if (open && isAboutAWrongOne(entry)) {
+      sent = null; // After a loss, that need not be the first that this repair has taken back.
+    }
     if (sent == null && (open || entry.left)) {
       sent =
           carrier.operation != null
@@ -78,6 +81,13 @@ final class Questions {
         cause != null && doubtsCorrection(entry)
             ? payloadOf(Objects.requireNonNull(entry.operation).target)
             : null);
+  }
+
+  private static boolean isAboutAWrongOne(Entry entry) {
+    Operation step = entry.operation;
+    return step == null
+ ? entry.held != null && (!entry.isRight() || !entry.detours.isEmpty())
+ : entry.held != null || !Objects.equals(step.target, entry.wanted);
   }
 
   /**
@@ -132,6 +142,7 @@ final class Questions {
             ? ". That correction says: "
                 + (open.target == null ? "withdrawn" : open.target.payload())
             : "")
+        + (open != null && !isLast && open.isAdjustment() ? ". That adjustment is: " + open.payload() : "")
         + (right == null || isLast ? "" : ". The right one follows: " + name(right));
   }
 

@@ -62,11 +62,13 @@ final class EffectsHappenOnce implements Checker, Consumer<Oracle.Effect> {
   }
 
   /**
-   * Whatever was right in any history may have left. What only lost actions wanted is beyond any
+   * Each change that any history made may have left, once. What only lost actions wanted is beyond any
    * repair, unless an action that ran in their place asked for the same.
    */
   void allowForLosses() {
-
+    audit.startOver();
+    losses.effects().keySet().forEach(id -> audit.wasOnceRight(id, losses.asRecorded(id)));
+    losses.revisions.all().forEach(change -> audit.wasOnceRight(change.id(), change.after()));
     losses
         .revisions
         .told(cluster, replicas, repairs.views(), losses.include(Catalog.COORDINATOR))
@@ -76,7 +78,6 @@ final class EffectsHappenOnce implements Checker, Consumer<Oracle.Effect> {
         .effects()
         .forEach(
             (id, forms) -> {
-              forms.forEach(form -> audit.wasOnceRight(id, form));
               Position action = id.action().position();
               if (!losses.has(action)) {
                 wanted.add(List.of(losses.lineage(action), forms.iterator().next()));

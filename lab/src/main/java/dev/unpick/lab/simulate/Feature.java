@@ -127,7 +127,7 @@ enum Feature {
     more.add(dice.percent(20) ? RESTORES : RESUMES);
     if (more.contains(RESUMES) && dice.percent(35)) {
       more.add(RESUMED_COORDINATOR);
-      // AdoptedOrders cannot tell which patches are in force, or what had expired by each order.
+      // OrdersInForce cannot tell which patches are in force, or what had expired by each order.
       more.removeAll(EnumSet.of(PATCHES, RETENTION));
     }
     return more;

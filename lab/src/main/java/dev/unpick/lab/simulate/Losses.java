@@ -1,5 +1,6 @@
 package dev.unpick.lab.simulate;
 
+import org.jspecify.annotations.Nullable;
 import dev.unpick.core.coordinator.CoordinatorArchive;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
@@ -32,7 +33,12 @@ import java.util.function.Supplier;
 final class Losses implements Checker, LostHistory {
   private final Map<Position, Action> everRecorded = new HashMap<>();
   private final Set<Position> lost = new HashSet<>();
-  private final NavigableSet<Position> justLost = new TreeSet<>();
+  private final Map<Integer, NavigableSet<Position>> justLost = new HashMap<>();
+
+  /** By partition, the last action that it kept, and the first that it ran after its last loss. */
+  private final Map<Integer, Long> lastKept = new HashMap<>();
+
+  private final Map<Integer, Long> firstSince = new HashMap<>();
   private final Map<EffectId, Set<Run.Effect>> everRight = new LinkedHashMap<>();
   private final Set<Integer> resumed = new HashSet<>();
   final LostRevisions revisions = new LostRevisions();
@@ -49,6 +55,7 @@ final class Losses implements Checker, LostHistory {
       Action action = HistoryCodec.ACTION.decode(append.bytes());
       require(
           !lost.contains(action.position()), () -> "A lost action had the position of " + action);
+      firstSince.putIfAbsent(partition, action.position().clock());
       note(partition, Revised.never(action));
     }
     for (Batch.Put put : batch.puts()) {
@@ -74,13 +81,16 @@ final class Losses implements Checker, LostHistory {
   @Override
   public void wentBack(int group, long lastClock) {
     resumed.add(group);
-    justLost.clear();
+    lastKept.merge(group, lastClock, Math::min);
+    firstSince.remove(group);
+    var gone = new TreeSet<Position>();
+    justLost.put(group, gone);
     everRecorded.keySet().stream()
         .filter(at -> at.isLive() && at.partition() == group)
         .filter(at -> at.clock() > lastClock)
         .filter(at -> !lost.contains(at))
-        .forEach(justLost::add);
-    lost.addAll(justLost);
+        .forEach(gone::add);
+    lost.addAll(gone);
   }
 
   boolean include(int group) {
@@ -92,13 +102,20 @@ final class Losses implements Checker, LostHistory {
     return restored;
   }
 
+  /** Whether the coordinator has lost something that no backup could tell it of. */
+  boolean includeOrders() {
+    return include(Catalog.COORDINATOR) && !restored;
+  }
+
   boolean any() {
     return !resumed.isEmpty();
   }
 
   @Override
   public boolean mayHaveShown(Reads.Remote read) {
-    return resumed.contains(read.partition());
+    long clock = read.point().clock();
+    return clock > lastKept.getOrDefault(read.partition(), Long.MAX_VALUE)
+        && clock <= firstSince.getOrDefault(read.partition(), Long.MAX_VALUE);
   }
 
   @Override
@@ -129,15 +146,12 @@ final class Losses implements Checker, LostHistory {
     return !lost.isEmpty();
   }
 
-  /** Those of a read's cells that the actions of the last loss had written by then. */
+  /** Those of a read's cells that the actions of its source's last loss had written by then. */
   long cellsBehind(Reads.Remote read) {
     long cells = 0;
-    for (Position at : justLost.headSet(read.point())) {
+    for (Position at : justLost.getOrDefault(read.partition(), new TreeSet<>()).headSet(read.point())) {
       Write write = Objects.requireNonNull(everRecorded.get(at)).run().write(read.row());
-      cells |=
-          write == null || at.partition() != read.partition()
-              ? 0
-              : write.setMask() | write.addMask();
+      cells |= write == null ? 0 : write.setMask() | write.addMask();
     }
     return cells & read.mask();
   }
@@ -145,6 +159,12 @@ final class Losses implements Checker, LostHistory {
   /** Every form that each effect has had, in any history. */
   Map<EffectId, Set<Run.Effect>> effects() {
     return everRight;
+  }
+
+  /** An effect as its action first requested it, or null if only a replay has. */
+  Run.@Nullable Effect asRecorded(EffectId id) {
+    Action action = Objects.requireNonNull(everRecorded.get(id.action().position()));
+    return LostRevisions.named(action.run(), id.name());
   }
 
   /** What a lost action has in common with the one that ran in its place. */

@@ -1,5 +1,11 @@
 package dev.unpick.lab.simulate;
 
+import dev.unpick.core.link.Envelope;
+import dev.unpick.model.codec.HistoryCodec;
+import dev.unpick.model.store.Spaces;
+import dev.unpick.model.history.Revision;
+import java.util.TreeSet;
+import java.util.Set;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Cells;
 import dev.unpick.model.RowRef;
@@ -24,7 +30,7 @@ final class LossesAreTold implements Checker {
   private final Replicas replicas;
   private final Repairs repairs;
   private final List<LookUp> lookUps = new ArrayList<>();
-  private boolean wasRepairing;
+  private final Set<Integer> halted = new TreeSet<>();
 
   LossesAreTold(Losses losses, Replicas replicas, Repairs repairs) {
     this.losses = losses;
@@ -32,30 +38,67 @@ final class LossesAreTold implements Checker {
     this.repairs = repairs;
   }
 
+  /** Nobody knows of a loss until its partition is back, and an answer may be on its way. */
   @Override
-  public void committed(int partition, Batch batch) {
-    wasRepairing = repairs.anyOpen();
+  public void sent(int from, int to, Envelope envelope) {
+    if (halted.remove(from)) {
+      noteReadersOf(from);
+    }
   }
 
-  /** An open repair may already have found that a reader has to change, and rightly go on. */
   @Override
   public void wentBack(int group, long lastClock) {
-    lookUps.removeIf(each -> each.reader.partition() == group);
-    if (wasRepairing || repairs.anyOpen()) {
-      return;
-    }
+    lookUps.removeIf(each -> each.reader.partition() == group && !isOnRecord(each));
+    halted.add(group);
+  }
+
+  private boolean isOnRecord(LookUp was) {
+    Revised reader = Replicas.history(replicas.stores().get(was.reader.partition() - 1)).get(was.reader.position());
+    return reader != null && lookUpsOf(reader).contains(was.read);
+  }
+
+  private void noteReadersOf(int source) {
     for (int partition = 1; partition <= replicas.stores().size(); partition++) {
       for (Revised reader : Replicas.history(replicas.stores().get(partition - 1)).values()) {
-        for (Reads.Remote read : reader.current().reads().uncited().remotes()) {
-          lookUps.add(
-              new LookUp(
-                  new ActionId(partition, reader.action().position()),
-                  read,
-                  losses.cellsBehind(read) & nowDifferent(read)));
+        for (Reads.Remote read : lookUpsOf(reader)) {
+          long cells = read.partition() == source ? losses.cellsBehind(read) : 0;
+          if (cells != 0) {
+            var id = new ActionId(partition, reader.action().position());
+            lookUps.add(new LookUp(id, read, cells & nowDifferent(read)));
+          }
         }
       }
     }
-    lookUps.removeIf(each -> each.lostCells == 0);
+  }
+
+  /** A cancelled action may come back, and has those of its last run. */
+  private static List<Reads.Remote> lookUpsOf(Revised reader) {
+    return reader.revisions().stream()
+        .map(Revision::run)
+        .filter(run -> !run.isCancelled())
+        .reduce(reader.action().run(), (_, later) -> later)
+        .reads().uncited().remotes();
+  }
+
+  @Override
+  public void committed(int partition, Batch batch) {
+    for (Batch.Put put : lookUps.isEmpty() ? List.<Batch.Put>of() : batch.puts()) {
+      byte[] value = put.value();
+      if (put.space() == Spaces.REVISED && value != null) {
+        Revised reader = HistoryCodec.REVISED.decode(value);
+        var id = new ActionId(partition, reader.action().position());
+        lookUps.stream().filter(it -> it.reader.equals(id)).forEach(it -> check(reader, it));
+      }
+    }
+  }
+
+  private void check(Revised reader, LookUp was) {
+    require(
+        !reader.standing().isExecuted()
+            || reader.verdicts().inForce().stream().anyMatch(it -> it.verdict().runs() || it.verdict().edits())
+            || reader.action().run().changesNothing()
+            || stillSees(reader.current(), was),
+        () -> "Replayed without the lost write behind " + was.read + ": " + reader + repairs);
   }
 
   /** A lost write that set a cell to the value that it had has changed nothing. */
@@ -73,18 +116,6 @@ final class LossesAreTold implements Checker {
                 .flatMap(repair -> repair.questions().stream())
                 .anyMatch(question -> question.kind() == Question.Kind.HISTORY_LOST),
         () -> "Actions were lost, and no question says so" + repairs);
-    for (LookUp was : lookUps) {
-      Revised reader =
-          new Archive(replicas.stores().get(was.reader.partition() - 1))
-              .revised(was.reader.position());
-      require(
-          reader == null
-              || reader.standing().doubt() != null
-              || !reader.verdicts().entries().isEmpty()
-              || reader.action().run().changesNothing()
-              || stillSees(reader.current(), was),
-          () -> "Replayed without the lost write behind " + was.read + ": " + reader + repairs);
-    }
   }
 
   private static boolean stillSees(Run run, LookUp was) {

@@ -31,6 +31,11 @@ final class LostRevisions {
 
   private final Set<Change> everMade = new LinkedHashSet<>();
 
+  /** Those of every history, in the sequence in which they were first published. */
+  List<Change> all() {
+    return List.copyOf(everMade);
+  }
+
   void note(ActionId id, Revised action) {
     everMade.addAll(changesOf(id, action));
   }
@@ -58,7 +63,7 @@ final class LostRevisions {
     return changes;
   }
 
-  private static Run.@Nullable Effect named(Run run, String name) {
+  static Run.@Nullable Effect named(Run run, String name) {
     return run.effects().stream().filter(it -> it.name().equals(name)).findFirst().orElse(null);
   }
 

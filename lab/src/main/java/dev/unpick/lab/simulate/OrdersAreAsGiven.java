@@ -76,7 +76,8 @@ final class OrdersAreAsGiven implements Checker {
     return byRepair.computeIfAbsent(repair.id(), _ -> find(repair));
   }
 
-  private List<GivenOrder> find(RepairView repair) {
+  /** Those that it has so far. */
+  List<GivenOrder> find(RepairView repair) {
     var orders = new ArrayList<GivenOrder>();
     var reached = new HashMap<String, Set<ActionId>>();
     for (Reply.Verdicts.Given recorded : repairs.verdictsOf(repair.id())) {
@@ -106,7 +107,7 @@ final class OrdersAreAsGiven implements Checker {
       Set<ActionId> named = named(sent.get(order.reason()));
       Set<ActionId> found = reached.getOrDefault(order.reason(), Set.of());
       require(
-          named == null || named.equals(found), () -> order + " named " + named + ", not " + found);
+          named == null || named.equals(found), () -> order + " named " + named + ", not " + found + repairs);
     }
     return orders;
   }

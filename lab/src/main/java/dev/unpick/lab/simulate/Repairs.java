@@ -20,6 +20,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /** The repairs as the coordinator has committed them, with the true time of each step. */
 final class Repairs {
@@ -54,9 +55,15 @@ final class Repairs {
   private final TreeMap<Long, Life> lives = new TreeMap<>();
 
   private boolean hasGoneBack;
+  private Consumer<RepairView> publishes = _ -> {};
 
   Repairs(MemoryCluster cluster) {
     this.cluster = cluster;
+  }
+
+  /** Shows a repair when it begins to publish, and whenever its state or rulings change until it ends. */
+  void onPublishing(Consumer<RepairView> listener) {
+    publishes = listener;
   }
 
   List<Life> all() {
@@ -191,6 +198,7 @@ final class Repairs {
     }
     long now = cluster.timeline().now();
     Life life = lives.computeIfAbsent(view.id(), _ -> new Life(view, now));
+    boolean isNews = life.appliedAt == NEVER || life.view.state() != view.state() || !life.view.rulings().equals(view.rulings());
     life.view = view;
     while (life.lastRepairs.size() < view.orders().size()) {
       life.lastRepairs.add(lives.lastKey());
@@ -202,6 +210,9 @@ final class Repairs {
         life.doneAt == NEVER
             && view.doneMicros() != 0
             && new CoordinatorArchive(cluster.coordinator().store()).isDone(view.id());
+    if (completed || (isNews && view.order() > 0 && view.doneMicros() == 0)) {
+      publishes.accept(view);
+    }
     life.doneAt = completed ? now : life.doneAt;
     return completed;
   }

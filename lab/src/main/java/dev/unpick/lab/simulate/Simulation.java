@@ -73,6 +73,7 @@ final class Simulation {
   private final Replicas replicas;
   private final Clients clients;
   private final OrdersAreAsGiven orders;
+  private final OrdersInForce inForce;
   private final Desk desk;
   private final Reviewer reviewer;
   private final Operator operator;
@@ -118,6 +119,10 @@ final class Simulation {
     var inspector = cluster.inspector(Viewer.operator(Desk.OPERATOR));
     orders = new OrdersAreAsGiven(inspector, replicas, repairs);
     waits = new CompensationsWait(cluster, inspector, replicas, repairs);
+    inForce = new OrdersInForce(cluster, replicas, repairs, orders);
+    if (features.contains(Feature.RESUMED_COORDINATOR)) {
+      repairs.onPublishing(inForce::note);
+    }
     replay =
         new StateEqualsSerialReplay(
             application.catalog(),
@@ -127,9 +132,7 @@ final class Simulation {
             orders,
             effects,
             losses,
-            features.contains(Feature.RESUMED_COORDINATOR)
-                ? new AdoptedOrders(cluster, replicas, repairs)
-                : null);
+            inForce);
     var saved = new NoSavedWriteIsLost(cluster);
     lapsed = new Lapsed(cluster, losses);
     var listed = new QuestionsAreListed(inspector, replicas, rollout, lapsed);
@@ -276,6 +279,7 @@ final class Simulation {
     } else {
       replicas.wentBack(group);
     }
+    inForce.wentBack(group.number());
     checkers = afterLoss;
     recovering = true;
     long lastClock =

@@ -23,7 +23,7 @@ final class StateEqualsSerialReplay implements Checker {
   private final OrdersAreAsGiven orders;
   private final Consumer<Oracle.Effect> effects;
   private final Losses losses;
-  private final @Nullable AdoptedOrders adopted;
+  private final OrdersInForce inForce;
   private @Nullable Report last;
 
   StateEqualsSerialReplay(
@@ -34,9 +34,9 @@ final class StateEqualsSerialReplay implements Checker {
       OrdersAreAsGiven orders,
       Consumer<Oracle.Effect> effects,
       Losses losses,
-      @Nullable AdoptedOrders adopted) {
+      OrdersInForce inForce) {
     this.losses = losses;
-    this.adopted = adopted;
+    this.inForce = inForce;
     this.catalog = catalog;
     this.replicas = replicas;
     this.repairs = repairs;
@@ -51,7 +51,7 @@ final class StateEqualsSerialReplay implements Checker {
       check(oracle().withCallsInFlight());
       return;
     }
-    if (adopted != null && losses.any()) {
+    if (losses.includeOrders()) {
       return; // Adopted orders belong to no one repair. The one ahead is judged when it is done.
     }
     Set<Long> ahead = Set.of(Objects.requireNonNull(repair.turn()).ahead());
@@ -71,8 +71,8 @@ final class StateEqualsSerialReplay implements Checker {
 
   private Oracle oracle() {
     Oracle oracle =
-        adopted != null && losses.any()
-            ? Oracle.of(catalog, replicas.stores(), adopted.views()).withOrders(adopted::verdicts)
+        losses.includeOrders()
+            ? inForce.oracle(catalog)
             : Oracle.of(catalog, replicas.stores(), repairs.views()).withOrders(orders::of);
     return (losses.any() ? oracle.afterLosing(losses) : oracle)
         .withDeployments(this::presence)

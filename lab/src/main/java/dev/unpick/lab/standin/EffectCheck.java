@@ -77,7 +77,7 @@ public final class EffectCheck {
     this.history = history;
     this.questions = questions;
     accounts = new Accounts(catalog, history);
-    provider = new ProviderCheck(accounts, questions, history.hasGaps(), findings);
+    provider = new ProviderCheck(accounts, questions, findings);
   }
 
   /**
@@ -275,7 +275,7 @@ public final class EffectCheck {
               && questions.about(token).stream()
                   .noneMatch(
                       it ->
-                          OpenQuestions.warnsOf(it, standing.kind, standing.payload)
+                          OpenQuestions.shows(it, standing.kind, standing.payload)
                               || OpenQuestions.doubtsCorrectionTo(
                                   it, standing.kind, standing.payload))) {
             findings.wrong("An effect stands that should be " + right.effect(), standing);

@@ -73,11 +73,6 @@ final class OpenQuestions {
         .count();
   }
 
-  /** Whether a question warns that its receiver holds this payload, or may. */
-  static boolean warnsOf(EffectView question, EffectKind<?> kind, String payload) {
-    return question.cause() == Cause.MAYBE_SENT || shows(question, kind, payload);
-  }
-
   /** Whether a question is about a correction, and shows this as what that says. */
   static boolean doubtsCorrectionTo(EffectView question, EffectKind<?> kind, String payload) {
     return is(kind, question.maybeTold(), payload);

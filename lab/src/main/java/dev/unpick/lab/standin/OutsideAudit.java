@@ -82,11 +82,13 @@ public final class OutsideAudit implements Consumer<Oracle.Effect> {
     history.readRevisions(stores, repairs);
   }
 
-  /**
-   * After a loss, notes an effect as any history had it. Then only what stands in the end is
-   * judged.
-   */
-  public void wasOnceRight(EffectId id, Run.Effect effect) {
+  /** After a loss, forgets what the replays have shown, since they have missed the lost work. */
+  public void startOver() {
+    history.startOver();
+  }
+
+  /** Then notes an effect as first requested, and each change that any history has made to it. */
+  public void wasOnceRight(EffectId id, Run.@Nullable Effect effect) {
     history.wasOnceRight(id, effect);
   }
 

@@ -79,13 +79,17 @@ final class OutsideHistory {
     stage += orders.values().stream().reduce(0L, Math::max);
   }
 
-  /** Notes what was right at some time, in a history of which a part is lost. */
-  void wasOnceRight(EffectId id, Run.Effect effect) {
+  void startOver() {
+    byToken.clear();
     hasGaps = true;
+  }
+
+  /** Notes what was right next, in a history of which a part is lost. */
+  void wasOnceRight(EffectId id, Run.@Nullable Effect effect) {
     open(id, effect).add(new State(stage++, effect, 0));
   }
 
-  /** If so, the order of its states means nothing, and only the last counts. */
+  /** If so, an action may have taken over what a lost one had sent. */
   boolean hasGaps() {
     return hasGaps;
   }

@@ -1,5 +1,6 @@
 package dev.unpick.lab.standin;
 
+import dev.unpick.core.outbox.Cause;
 import dev.unpick.core.outbox.EffectView;
 import dev.unpick.lab.standin.Accounts.Account;
 import dev.unpick.lab.standin.Accounts.Item;
@@ -30,7 +31,6 @@ final class ProviderCheck {
   private final Accounts accounts;
   private final Findings findings;
   private final OpenQuestions questions;
-  private final boolean endsOnly;
   private final Map<String, Item> standing = new HashMap<>();
   private final Map<Account, Map<Object, Item>> opposites = new HashMap<>();
   private final Set<Account> amended = new HashSet<>();
@@ -43,8 +43,7 @@ final class ProviderCheck {
    */
   private record Early(Account account, Received request, long tooMany, long displaced) {}
 
-  ProviderCheck(Accounts accounts, OpenQuestions questions, boolean endsOnly, Findings findings) {
-    this.endsOnly = endsOnly;
+  ProviderCheck(Accounts accounts, OpenQuestions questions, Findings findings) {
     this.accounts = accounts;
     this.findings = findings;
     this.questions = questions;
@@ -59,7 +58,7 @@ final class ProviderCheck {
       send(account, item, request);
       // A recipient's messages do not replace each other.
       boolean replaces = !(account.kind.compensation() instanceof Compensation.Correction);
-      if (replaces && !endsOnly && account.room < 0 && allowance(account) == 0) {
+      if (replaces && account.room < 0 && allowance(account) == 0) {
         long displaced =
             account.displaced.stream().mapToLong(it -> Math.min(it.held, it.takeBacksLeft)).sum();
         early.add(new Early(account, request, -account.room, displaced));
@@ -122,9 +121,7 @@ final class ProviderCheck {
 
   /** A correction of several effects that waits for a person cannot pass one of them on. */
   private boolean isInDoubt(Account account) {
-    return endsOnly
-        || (account.kind.compensation() instanceof Compensation.Correction
-            && allowance(account) > 0);
+    return account.kind.compensation() instanceof Compensation.Correction && allowance(account) > 0;
   }
 
   private long allowance(Account account) {
@@ -205,7 +202,7 @@ final class ProviderCheck {
    */
   void compare() {
     early.stream()
-        .filter(it -> it.tooMany > Math.min(it.displaced, spared(it.account)))
+        .filter(it -> it.tooMany > Math.min(it.displaced, spared(it.account)) + withLostChanges(it.account).size())
         .forEach(
             it ->
                 findings.wrong("Sent before the one that it replaces was taken back", it.request));
@@ -216,7 +213,7 @@ final class ProviderCheck {
       var wishes = new ArrayList<>(warnings);
       long spareTooMany = tokens.stream().mapToLong(questions::settled).sum();
       long spareTooFew = spareTooMany;
-      List<String> lost = tokens.stream().filter(questions::hasLostChanges).toList();
+      List<String> lost = withLostChanges(account);
       var unshown = new ArrayList<Item>();
       for (Item item : account.items.values()) {
         long forgotten = questions.lost(lost, LostChange::after, account.kind, item.payload);
@@ -245,6 +242,10 @@ final class ProviderCheck {
     }
   }
 
+  private List<String> withLostChanges(Account account) {
+    return account.courses.stream().map(it -> it.id.token()).filter(questions::hasLostChanges).toList();
+  }
+
   /** How often a payload was wrong, and right again before it had been taken back. */
   private static long spared(Account account) {
     return account.items.values().stream()
@@ -253,7 +254,7 @@ final class ProviderCheck {
   }
 
   private boolean mayHide(EffectView question, Account account, Item item) {
-    return OpenQuestions.warnsOf(question, account.kind, item.payload)
+    return OpenQuestions.shows(question, account.kind, item.payload)
         || leadsTo(question, account, item)
         || OpenQuestions.doubtsCorrectionTo(question, account.kind, item.payload);
   }
@@ -262,7 +263,7 @@ final class ProviderCheck {
   private boolean leadsTo(EffectView question, Account account, Item item) {
     Course course = accounts.course(question.id().token());
     return course != null
-        && question.note().endsWith("It may have left in what a resume or a restore has lost")
+        && (question.cause() == Cause.MAYBE_SENT || question.note().endsWith("It may have left in what a resume or a restore has lost"))
         && course.from(0).stream()
             .map(State::effect)
             .anyMatch(it -> it != null && Payloads.same(account.kind, it.payload(), item.payload));

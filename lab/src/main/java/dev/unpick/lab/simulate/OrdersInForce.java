@@ -1,0 +1,235 @@
+package dev.unpick.lab.simulate;
+
+import dev.unpick.core.revocation.RevocationLog;
+import dev.unpick.core.state.Staging;
+import dev.unpick.model.ActionId;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.Position;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.history.Revised;
+import dev.unpick.model.history.Ruling;
+import dev.unpick.model.store.Archive;
+import dev.unpick.model.store.MemoryStore;
+import dev.unpick.oracle.GivenOrder;
+import dev.unpick.oracle.Oracle;
+import dev.unpick.testkit.MemoryCluster;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
+
+/**
+ * The orders that count once the coordinator has been resumed, from what the simulator saw it
+ * publish in any history. A repair that had ended stands, though its record is lost, and one that
+ * never began to publish does not.
+ *
+ * <p>Nothing is promised of a lost repair that was cut short, or of which partitions may have lost
+ * a part. So the stores say what holds for just the principals and actions that it was about.
+ */
+final class OrdersInForce {
+  /** A repair that has begun to publish. */
+  private record Published(RepairView view, List<GivenOrder> verdicts, boolean lost) {
+    boolean isDone() {
+      return view.doneMicros() != 0;
+    }
+
+    Stream<String> principals() {
+      return view.rulings().stream()
+          .flatMap(
+              it -> it instanceof Ruling.OnPrincipal on ? Stream.of(on.principal()) : Stream.of());
+    }
+
+    boolean takesBack(Published other) {
+      return view.rulings().stream()
+          .anyMatch(it -> it instanceof Ruling.TakeBack back && back.repair() == other.view.id());
+    }
+
+    List<String> authors() {
+      return Stream.concat(
+              view.orders().stream().map(RepairView.Order::principal),
+              verdicts.stream().flatMap(it -> it.names().stream()))
+          .toList();
+    }
+  }
+
+  private final MemoryCluster cluster;
+  private final Replicas replicas;
+  private final Repairs repairs;
+  private final OrdersAreAsGiven orders;
+
+  /** In the sequence in which they ended. */
+  private final List<Published> published = new ArrayList<>();
+
+  private boolean partitionsWentBack;
+
+  OrdersInForce(
+      MemoryCluster cluster, Replicas replicas, Repairs repairs, OrdersAreAsGiven orders) {
+    this.cluster = cluster;
+    this.replicas = replicas;
+    this.repairs = repairs;
+    this.orders = orders;
+  }
+
+  /** Call it when a repair begins to publish, when its rulings then change, and when it ends. */
+  void note(RepairView repair) {
+    if (repair.orders().stream().anyMatch(it -> it.command().equals("lost"))) {
+      return;
+    }
+    if (repair.state() == RepairView.State.DISCARDED) {
+      published.removeIf(it -> it.view.id() == repair.id() && !it.lost);
+      return;
+    }
+    List<GivenOrder> verdicts = orders.find(repair);
+    published.removeIf(
+        it ->
+            it.view.id() == repair.id()
+                && (!it.lost
+                    || (!it.isDone()
+                        && it.view.createdMicros() == repair.createdMicros()
+                        && verdicts.containsAll(it.verdicts))));
+    published.add(new Published(repair, verdicts, false));
+  }
+
+  void wentBack(int group) {
+    if (group != Catalog.COORDINATOR) {
+      partitionsWentBack = true;
+      return;
+    }
+    published.replaceAll(
+        it ->
+            repairs.has(it.view.id()) && repairs.of(it.view.id()).doneAt != Repairs.NEVER
+                ? it
+                : new Published(it.view, it.verdicts, true));
+  }
+
+  Oracle oracle(Catalog catalog) {
+    List<Published> cutShort = published.stream().filter(this::mayBePartial).toList();
+    var openPrincipals = new TreeSet<String>();
+    cutShort.stream().flatMap(Published::principals).forEach(openPrincipals::add);
+    var openActions = new HashSet<Position>();
+    for (Published repair : published) {
+      if (cutShort.contains(repair)
+          || !Collections.disjoint(repair.authors(), openPrincipals)
+          || isOutOfReach(repair)) {
+        addActions(repair, openActions);
+      }
+    }
+
+    var views = new LinkedHashMap<Long, RepairView>();
+    var verdicts = new HashMap<Long, List<GivenOrder>>();
+    long order = 0;
+    for (RepairView repair : repairs.views()) {
+      views.put(repair.id(), done(repair.id(), ++order, List.of(), List.of()));
+    }
+    for (Published repair : published) {
+      if (repair.isDone() && !cutShort.contains(repair)) {
+        var rulings = new ArrayList<>(repair.view.rulings());
+        rulings.removeIf(
+            it -> it instanceof Ruling.OnPrincipal on && openPrincipals.contains(on.principal()));
+        long id = repair.view.id();
+        views.put(id, done(id, ++order, rulings, repair.view.orders()));
+        verdicts.put(
+            id,
+            repair.verdicts.stream()
+                .filter(it -> !openActions.contains(homeOf(it.verdict().action())))
+                .toList());
+      }
+    }
+    long last = views.keySet().stream().reduce(0L, Math::max) + 1;
+    views.put(last, done(last, order + 1, storedRevocations(openPrincipals), List.of()));
+    verdicts.put(last, storedVerdicts(openActions));
+    return Oracle.of(catalog, replicas.stores(), List.copyOf(views.values()))
+        .withOrders(repair -> verdicts.getOrDefault(repair.id(), List.of()));
+  }
+
+  private boolean mayBePartial(Published repair) {
+    return repair.lost
+        && (!repair.isDone()
+            || partitionsWentBack
+            || published.stream().filter(it -> it.view.id() == repair.view.id()).count() > 1);
+  }
+
+  /** A later order about a lost repair, or about its author, cannot find its verdicts. */
+  private boolean isOutOfReach(Published repair) {
+    return repair.lost
+        && published.stream()
+            .skip(published.indexOf(repair) + 1L)
+            .filter(it -> !it.lost)
+            .anyMatch(
+                it -> it.takesBack(repair) || it.principals().anyMatch(repair.authors()::contains));
+  }
+
+  /** Those of its verdicts, and of the verdicts that it takes back or restores. */
+  private void addActions(Published repair, Set<Position> actions) {
+    repair.verdicts.forEach(it -> actions.add(homeOf(it.verdict().action())));
+    published.stream().filter(repair::takesBack).forEach(it -> addActions(it, actions));
+  }
+
+  private Position homeOf(ActionId id) {
+    Revised action = new Archive(replicas.stores().get(id.partition() - 1)).revised(id.position());
+    return action == null ? id.position() : action.action().home().position();
+  }
+
+  private List<Ruling> storedRevocations(Set<String> principals) {
+    var log = new RevocationLog(new Staging(cluster.coordinator().store(), 0, 1));
+    return principals.stream()
+        .<Ruling>flatMap(it -> log.current().of(it).revocations().stream())
+        .toList();
+  }
+
+  private List<GivenOrder> storedVerdicts(Set<Position> actions) {
+    // A call that has moved has left its older logs where it was.
+    Map<Position, Revised> byHome = new LinkedHashMap<>();
+    var latest =
+        Comparator.comparing((Revised it) -> it.offered() != null)
+            .thenComparingInt(it -> it.verdicts().entries().size());
+    for (MemoryStore store : replicas.stores()) {
+      new Archive(store)
+          .forEachRevised(
+              it -> byHome.merge(it.action().home().position(), it, BinaryOperator.maxBy(latest)));
+    }
+    byHome.keySet().retainAll(actions);
+    return byHome.values().stream()
+        .flatMap(action -> action.verdicts().inForce().stream())
+        .map(it -> new GivenOrder(it.verdict(), !it.verdict().answers(), List.of(), 0, 0))
+        .toList();
+  }
+
+  private static RepairView done(
+      long id, long order, List<Ruling> rulings, List<RepairView.Order> orders) {
+    return new RepairView(
+        id,
+        RepairView.State.DONE,
+        rulings,
+        orders,
+        order,
+        null,
+        null,
+        1,
+        1,
+        1,
+        0,
+        0,
+        List.of(),
+        List.of(),
+        0,
+        true,
+        List.of(),
+        List.of(),
+        null,
+        List.of(),
+        null,
+        null,
+        null,
+        List.of(),
+        null);
+  }
+}

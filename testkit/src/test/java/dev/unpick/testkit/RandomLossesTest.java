@@ -1,0 +1,384 @@
+package dev.unpick.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.unpick.testsupport.KnownBug;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.BeforeEach;
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
+import java.util.function.Predicate;
+import java.util.HashMap;
+import java.util.TreeMap;
+import java.util.SortedMap;
+import java.util.Collection;
+import dev.unpick.core.inspect.Inspection;
+import dev.unpick.core.inspect.Viewer;
+import dev.unpick.model.Hashes;
+import dev.unpick.model.Json;
+import dev.unpick.model.api.Attempt;
+import dev.unpick.model.api.Caller;
+import dev.unpick.model.api.Command;
+import dev.unpick.model.api.Control;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.api.Reply;
+import dev.unpick.model.api.RestoreCommand;
+import dev.unpick.model.view.Decision;
+import dev.unpick.model.view.DecisionFilter;
+import dev.unpick.model.view.DecisionOrder;
+import dev.unpick.model.view.OutsideEffect;
+import dev.unpick.model.view.Page;
+import dev.unpick.sdk.Context;
+import dev.unpick.sdk.EffectKind;
+import dev.unpick.sdk.Endpoint;
+import dev.unpick.sdk.Field;
+import dev.unpick.sdk.Handler;
+import dev.unpick.sdk.Service;
+import dev.unpick.sdk.Table;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Plays the runbook's steps after a resume or a restore to their end. Clients repeat their
+ * requests, lost orders are given again, and a clerk answers each decision from the provider's
+ * books alone. No question is then left to excuse a payment that is wrong, missing or doubled.
+ */
+final class RandomLossesTest {
+  record Sale(String order, int kind) {}
+
+  record Pay(String order, int kind, long cents) {}
+
+  record Payment(long cents) {
+    Payment opposite() {
+      return new Payment(-cents);
+    }
+  }
+
+  private static final List<String> BOTS = List.of("bot1", "bot2");
+  private static final Duration A_WHILE = Duration.ofSeconds(5);
+  private static final Pattern ADJUSTMENT = Pattern.compile("That adjustment is: (\\{.*?})");
+  private static final Table ITEMS = Table.of("stock", "item");
+  private static final Field<Long> PRICE = ITEMS.integer("price");
+  private static final Endpoint<Sale> SELL = new Endpoint<>("shop", "sell", Sale.class, "order");
+  private static final Endpoint<Pay> PAY = new Endpoint<>("bank", "pay", Pay.class, "order");
+  private static final List<EffectKind<Payment>> KINDS =
+      List.of(
+          kind("wire").reversedBy(Payment::opposite),
+          kind("card").reversedBy(Payment::opposite).deduplicatedFor(Duration.ofDays(1)),
+          kind("charge")
+              .reversedBy(Payment::opposite)
+              .adjustedBy((sent, right) -> new Payment(right.cents - sent.cents)),
+          kind("hold").voidable(),
+          kind("label").voidable().searchable());
+
+  private final TestCluster unpick = start();
+  private final MemoryCluster cluster = unpick.cluster();
+  private final Inspection clerk = cluster.inspector(Viewer.operator("clerk"));
+  private final List<Sale> sales = new ArrayList<>();
+  private final Set<String> revoked = new TreeSet<>();
+  private final List<String> trail = new ArrayList<>();
+  private final List<Attempt> unaccounted = new ArrayList<>();
+  private final Map<Attempt, Long> arrivals = new HashMap<>();
+  private Random random;
+  private int sold;
+
+  static LongStream seeds() {
+    return LongStream.range(0, Long.getLong("unpick.stories", 20));
+  }
+
+  @BeforeEach
+  void setPrices() {
+    cluster.setReceiver(
+        attempt -> {
+          trail.add(String.join(" ", "  " + attempt.verb(), attempt.reference(), attempt.payload(), attempt.key(), attempt.amends().toString()));
+          arrivals.put(attempt, cluster.timeline().now());
+          return unpick.receivers().attempt(attempt);
+        });
+    unpick.as("owner").insert(ITEMS, "tea", Map.of("price", 500));
+    BOTS.forEach(bot -> unpick.as(bot).set(PRICE, "tea", priceOf(bot)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void theProviderEndsWithWhatIsRight(long seed) {
+    random = new Random(Hashes.of(seed, "loss"));
+    sellAnother();
+    work(3);
+
+    loseSomeWork();
+    answerAll();
+    assertThatAllIsRight();
+
+    unpick.questions().forEach(unpick::close);
+    trail.add("closed");
+    // The next test has these.
+    sales.removeIf(sale -> wasRebookedUnseen(sale.order));
+    unaccounted.clear();
+    work(3);
+    answerAll();
+    assertThatAllIsRight();
+  }
+
+  @Test
+  void aHoldThatLostRepairsHadVoidedAndMadeAgainCanStillBeVoided() {
+    loseTwoRepairsOf("hold", "bot2", false);
+    answerAll();
+    unpick.questions().forEach(unpick::close);
+
+    repair("bot2", true);
+    answerAll();
+
+    KnownBug.stillBreaks(this::assertThatAllIsRight);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"wire", "charge", "hold"})
+  void eachLostStepIsShownAsItWas(String kind) {
+    loseTwoRepairsOf(kind, "bot1", true);
+    List<Attempt> received = unpick.receivers().log();
+    repair("bot2", true);
+    repair("bot1", true);
+
+    answerAll();
+
+    assertThat(unaccounted).as(this::story).isEmpty();
+    assertThat(unpick.receivers().log()).as(this::story).isEqualTo(received);
+  }
+
+  /** The first revokes the bot whose price a sale had. */
+  private void loseTwoRepairsOf(String kind, String secondBot, boolean revokes) {
+    sales.add(new Sale("order0", KINDS.stream().map(EffectKind::name).toList().indexOf(kind)));
+    request(sales.getFirst());
+    long cut = lastCommitTime();
+    repair("bot2", true);
+    repair(secondBot, revokes);
+    unpick.receivers().log().stream().skip(1).forEach(unaccounted::add);
+    goBack(cluster.groups(), cut, false);
+  }
+
+  private static EffectKind<Payment> kind(String name) {
+    return EffectKind.through("provider", name, Payment.class).sentEvenIfLate();
+  }
+
+  private static TestCluster start() {
+    Service.Builder bank = Service.named("bank").handler(Handler.of(PAY, 1, RandomLossesTest::pay));
+    KINDS.forEach(bank::effect);
+    return TestCluster.of(
+        Service.named("stock").tables(ITEMS).build(),
+        Service.named("shop").handler(Handler.of(SELL, 1, RandomLossesTest::sell)).build(),
+        bank.build());
+  }
+
+  private static void sell(Context on, Sale in) {
+    on.call("pay", PAY, new Pay(in.order, in.kind, on.lookUp(ITEMS, "tea").get(PRICE)));
+  }
+
+  private static void pay(Context on, Pay in) {
+    on.effect("it", KINDS.get(in.kind), in.order, new Payment(in.cents));
+  }
+
+  private static long priceOf(String bot) {
+    return 700 + 600L * BOTS.indexOf(bot);
+  }
+
+  /** Returns the orders by their time, each as a way to give it again. */
+  private SortedMap<Long, Runnable> work(int steps) {
+    var orders = new TreeMap<Long, Runnable>();
+    for (int i = 0; i < steps; i++) {
+      String bot = BOTS.get(random.nextInt(BOTS.size()));
+      boolean revokes = !revoked.contains(bot);
+      if (random.nextBoolean()) {
+        sellAnother();
+      } else {
+        orders.put(repair(bot, revokes), () -> repair(bot, revokes));
+      }
+    }
+    return orders;
+  }
+
+  private void sellAnother() {
+    sales.add(new Sale("order" + sold++, random.nextInt(KINDS.size())));
+    request(sales.getLast());
+  }
+
+  private void request(Sale sale) {
+    trail.add("sell " + sale.order + " by " + KINDS.get(sale.kind).name());
+    var command =
+        new Command.Invoke(Caller.of("web"), sale.order, SELL.name(), Json.write(sale), List.of());
+    unpick.send(SELL.service(), sale.order, command, Reply.Done.class);
+  }
+
+  /** Returns when the order was committed. */
+  private long repair(String bot, boolean revokes) {
+    trail.add((revokes ? "revoke " : "reinstate ") + bot);
+    if (revokes) {
+      revoked.add(bot);
+      unpick.startRevoking(bot);
+    } else {
+      revoked.remove(bot);
+      // It is refused if the partitions have remembered it.
+      cluster.call(cluster.coordinator(), new Control.Reinstate(unpick.author(), bot, true));
+    }
+    long ordered = cluster.coordinator().commitTime();
+    finishRepairs();
+    return ordered;
+  }
+
+  private void finishRepairs() {
+    unpick.advance(A_WHILE);
+    for (RepairView repair : unpick.repairs()) {
+      if (repair.state() == RepairView.State.NEEDS_APPROVAL) {
+        unpick.order(new Control.Apply(unpick.author(), repair.id(), Long.MAX_VALUE));
+      }
+    }
+    unpick.advance(A_WHILE);
+  }
+
+  private void loseSomeWork() {
+    Group coordinator = cluster.coordinator();
+    var times = new ArrayList<>(List.of(lastCommitTime()));
+    cluster.onCommit((group, _) -> times.add(cluster.group(group).commitTime()));
+    SortedMap<Long, Runnable> orders = work(1 + random.nextInt(3));
+    long cut = Math.max(times.getFirst(), times.get(random.nextBoolean() ? 0 : random.nextInt(times.size())));
+    boolean restores = random.nextInt(3) == 0;
+    List<Group> victims =
+        cluster.groups().stream().filter(_ -> restores || random.nextBoolean()).toList();
+    trail.add((restores ? "restore " : "resume " + victims) + " to " + times.indexOf(cut) + " of " + times.size());
+    // One that was on its way at the cut counts too.
+    unpick.receivers().log().stream().filter(it -> victims.contains(cluster.group(it.effect().action().partition()))).filter(it -> arrivals.get(it) > cut - 1_000_000).forEach(unaccounted::add);
+    Collection<Runnable> lostOrders = orders.tailMap(cut + 1).values();
+    goBack(victims, cut, restores);
+
+    if (restores) {
+      lostOrders.forEach(Runnable::run);
+      victims.forEach(group -> cluster.call(group, new RestoreCommand.ReleaseRestore()));
+    }
+    sales.forEach(this::request);
+    if (!restores && victims.contains(coordinator)) {
+      lostOrders.forEach(Runnable::run);
+    }
+  }
+
+  private long lastCommitTime() {
+    return cluster.groups().stream().mapToLong(Group::commitTime).max().orElseThrow();
+  }
+
+  private void goBack(List<Group> groups, long cut, boolean restores) {
+    cluster.network().dropAll();
+    for (Group group : groups) {
+      if (restores) {
+        group.goBackTo(group.pointAt(cut));
+        group.markRestored(cut);
+      } else {
+        group.resumeFrom(group.pointAt(cut));
+      }
+    }
+    cluster.timeline().runFor(A_WHILE);
+    groups.forEach(Group::start);
+    finishRepairs();
+  }
+
+  private boolean wasRebookedUnseen(String order) {
+    return unaccounted.stream().anyMatch(it -> it.verb() == Attempt.Verb.VOID && it.reference().equals(order));
+  }
+
+  private void answerAll() {
+    for (int round = 0; round < 40; round++) {
+      finishRepairs();
+      if (!open().isEmpty()) {
+        open().forEach(this::answer);
+      } else if (clerk.backlogs().partitions().stream().anyMatch(it -> it.outbox().count() > 0)) {
+        unpick.advance(Duration.ofMinutes(10));
+      } else {
+        return;
+      }
+    }
+    throw new AssertionError("The effects never come to rest" + story());
+  }
+
+  private List<Decision> open() {
+    return Page.all(paging -> clerk.decisions(DecisionFilter.OPEN, paging));
+  }
+
+  private void answer(Decision question) {
+    OutsideEffect asked = question.effect();
+    assertThat(asked).as(() -> question + story()).isNotNull();
+    boolean needsKey = question.group().startsWith("key-unknown");
+    String otherwise = question.group().startsWith("outcome-unknown") ? "lost" : "send";
+    String word = hasHappened(asked) ? "happened" : otherwise;
+    trail.add("%s to %s, sent %s, right %s: %s".formatted(word, question.group(), asked.sent(), asked.right(), asked.note()));
+    var order = DecisionOrder.of(word, "Looked up", List.of(question.id())).asSeen(question.seen());
+    if (needsKey && word.equals("send")) {
+      String key = standing(asked.reference()).getFirst().key();
+      order = order.withInput(Json.MAPPER.createObjectNode().put("key", key));
+    }
+    clerk.decide(order);
+  }
+
+  /** The clerk ticks each step off in the provider's books. */
+  private boolean hasHappened(OutsideEffect asked) {
+    boolean sends = asked.note().contains("This is about sending");
+    boolean isLast = sends && !asked.note().contains("The right one follows") && asked.right() != null;
+    long cents = (isLast ? asked.right() : asked.sent()).path("cents").asLong();
+    if (asked.note().contains("If that one has been taken back since")) {
+      return balance(asked.reference()) == cents;
+    }
+    Matcher adjustment = ADJUSTMENT.matcher(asked.note());
+    Predicate<Attempt> isThatStep;
+    if (adjustment.find()) {
+      isThatStep = it -> !it.amends().isEmpty() && it.payload().equals(adjustment.group(1));
+    } else if (asked.note().contains("This is about adjusting")) {
+      isThatStep = it -> centsOf(it) == asked.right().path("cents").asLong() - cents;
+    } else {
+      isThatStep = it -> it.amends().isEmpty() == sends && Math.abs(centsOf(it)) == cents;
+    }
+    return unaccounted.stream().filter(it -> it.reference().equals(asked.reference())).filter(isThatStep).findFirst().map(unaccounted::remove).orElse(false);
+  }
+
+  private static long centsOf(Attempt step) {
+    return Json.read(step.payload(), Payment.class).cents;
+  }
+
+  /** What the provider has carried out for an order, and not voided. */
+  private List<Attempt> standing(String order) {
+    var standing = new ArrayList<Attempt>();
+    for (Attempt each : unpick.receivers().log()) {
+      if (each.verb() == Attempt.Verb.VOID) {
+        standing.removeIf(it -> each.amends().contains(it.key()));
+      } else if (each.reference().equals(order)) {
+        standing.add(each);
+      }
+    }
+    return standing;
+  }
+
+  private long balance(String order) {
+    return standing(order).stream()
+        .mapToLong(RandomLossesTest::centsOf)
+        .sum();
+  }
+
+  private void assertThatAllIsRight() {
+    long price =
+        BOTS.stream()
+            .filter(bot -> !revoked.contains(bot))
+            .mapToLong(RandomLossesTest::priceOf)
+            .reduce(500, (_, later) -> later);
+    for (Sale sale : sales) {
+      assertThat(balance(sale.order)).as(() -> sale.order + story()).isEqualTo(price);
+    }
+  }
+
+  private String story() {
+    return "\n" + String.join("\n", trail);
+  }
+}
