@@ -452,6 +452,9 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2201: In an outage, a replay that waits holds the cells that it has only read](N2201-waiting-replay-holds-its-reads.md)
 - [K121: A deployment in an outage changes what was published](K121-deployment-in-an-outage.md)
 - [K117: The order of new calls depends on the sequence of orders](K117-order-of-new-calls.md)
+- [N2320: The simulator took equal results for a relapse](N2320-equal-results-taken-for-a-relapse.md)
+- [N2321: A new call's ids depend on the sequence of orders](N2321-ids-depend-on-the-sequence.md)
+- [K167: An order on a plan misses a new call whose parent moves](K167-order-misses-a-new-call.md)
 - [K144: A lost epoch stays open in a partition](K144-stray-epoch.md)
 - [K222: `repair stop` first publishes the rest of the mistake](K222-stop-publishes-the-rest.md)
 - [K153: In an outage, an insert waits for one under another key](K153-insert-under-another-key.md)
@@ -782,3 +785,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2133: A node that was down during a rollback never started again](N2133-node-away-in-a-rollback.md)
 - [N2134: After a restore, an emptied node paid the provider that a deployment had replaced](N2134-restore-forgets-the-deployment.md)
 - [N2135: A rolled-back service broke `verify --from`, a second rollback, and a copied file](N2135-rolled-back-service-leaves-traps.md)
+- [N2340: A stopped repair's payments left on its old approval](N2340-stopped-approval-still-pays.md)
+- [N2341: A plain `repair apply` lifted a limit to a total that nobody had seen](N2341-plain-apply-lifts-a-limit.md)
+- [N2342: A revoked approver counted again after `unblock`, once the repair was done](N2342-revoked-approver-after-done.md)
+- [N2343: One of two approvers lifted their default limits alone](N2343-one-lifts-awaited-defaults.md)

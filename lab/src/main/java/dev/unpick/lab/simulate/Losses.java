@@ -138,8 +138,7 @@ final class Losses implements Checker, LostHistory {
 
   @Override
   public boolean mayRepeatWork(long repair) {
-    return (include(Catalog.COORDINATOR) && !restored)
-        || new CoordinatorArchive(coordinator.get()).mayRepeatWork(repair);
+    return includeOrders() || new CoordinatorArchive(coordinator.get()).mayRepeatWork(repair);
   }
 
   boolean hasActions() {

@@ -31,8 +31,14 @@ public record Revision(
     return doubt != null && !doubt.kept();
   }
 
+  /** See {@link Doubt#held}. */
+  public boolean isHeld() {
+    return doubt != null && doubt.held();
+  }
+
+  /** Whether it goes back to a wrong value if an operator accepts that. */
   public boolean relapses() {
-    return doubt != null && doubt.relapses();
+    return isHeld() && awaitsDecision();
   }
 
   public boolean awaitsCode() {
@@ -58,14 +64,7 @@ public record Revision(
 
   /** The same, as what a repair makes of a call that it moves. */
   public Revision movedBy(long other) {
-    return new Revision(
-        other,
-        offered,
-        verdicts,
-        run,
-        doubt == null || other == repair ? doubt : doubt.standing(),
-        wouldSucceed,
-        new Trigger.Amended());
+    return new Revision(other, offered, verdicts, run, doubt, wouldSucceed, new Trigger.Amended());
   }
 
   /** Whether its results are those of a replay on the right values, and not of a kept run. */

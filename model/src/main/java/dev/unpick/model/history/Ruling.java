@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Position;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -262,6 +263,14 @@ public sealed interface Ruling {
    * @param left how many of them stand
    */
   record TakeBack(long repair, boolean stopped, long taken, long left) implements Ruling {}
+
+  /**
+   * Judges the actions again that a repair has {@linkplain Doubt#held held}.
+   *
+   * @param partitions those that have any
+   * @param accepted they get their kept runs. Otherwise that repair is being taken back
+   */
+  record Relapses(long repair, List<Integer> partitions, boolean accepted) implements Ruling {}
 
   /**
    * Stands for a verdict about each that an earlier repair's rulings in a range gave.
