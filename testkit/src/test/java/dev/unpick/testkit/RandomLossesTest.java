@@ -2,17 +2,6 @@ package dev.unpick.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.unpick.testsupport.KnownBug;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
-import java.util.function.Predicate;
-import java.util.HashMap;
-import java.util.TreeMap;
-import java.util.SortedMap;
-import java.util.Collection;
 import dev.unpick.core.inspect.Inspection;
 import dev.unpick.core.inspect.Viewer;
 import dev.unpick.model.Hashes;
@@ -36,16 +25,27 @@ import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
+import dev.unpick.testsupport.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Plays the runbook's steps after a resume or a restore to their end. Clients repeat their
@@ -99,7 +99,14 @@ final class RandomLossesTest {
   void setPrices() {
     cluster.setReceiver(
         attempt -> {
-          trail.add(String.join(" ", "  " + attempt.verb(), attempt.reference(), attempt.payload(), attempt.key(), attempt.amends().toString()));
+          trail.add(
+              String.join(
+                  " ",
+                  "  " + attempt.verb(),
+                  attempt.reference(),
+                  attempt.payload(),
+                  attempt.key(),
+                  attempt.amends().toString()));
           arrivals.put(attempt, cluster.timeline().now());
           return unpick.receivers().attempt(attempt);
         });
@@ -248,13 +255,23 @@ final class RandomLossesTest {
     var times = new ArrayList<>(List.of(lastCommitTime()));
     cluster.onCommit((group, _) -> times.add(cluster.group(group).commitTime()));
     SortedMap<Long, Runnable> orders = work(1 + random.nextInt(3));
-    long cut = Math.max(times.getFirst(), times.get(random.nextBoolean() ? 0 : random.nextInt(times.size())));
+    long cut =
+        Math.max(
+            times.getFirst(), times.get(random.nextBoolean() ? 0 : random.nextInt(times.size())));
     boolean restores = random.nextInt(3) == 0;
     List<Group> victims =
         cluster.groups().stream().filter(_ -> restores || random.nextBoolean()).toList();
-    trail.add((restores ? "restore " : "resume " + victims) + " to " + times.indexOf(cut) + " of " + times.size());
+    trail.add(
+        (restores ? "restore " : "resume " + victims)
+            + " to "
+            + times.indexOf(cut)
+            + " of "
+            + times.size());
     // One that was on its way at the cut counts too.
-    unpick.receivers().log().stream().filter(it -> victims.contains(cluster.group(it.effect().action().partition()))).filter(it -> arrivals.get(it) > cut - 1_000_000).forEach(unaccounted::add);
+    unpick.receivers().log().stream()
+        .filter(it -> victims.contains(cluster.group(it.effect().action().partition())))
+        .filter(it -> arrivals.get(it) > cut - 1_000_000)
+        .forEach(unaccounted::add);
     Collection<Runnable> lostOrders = orders.tailMap(cut + 1).values();
     goBack(victims, cut, restores);
 
@@ -276,7 +293,7 @@ final class RandomLossesTest {
     cluster.network().dropAll();
     for (Group group : groups) {
       if (restores) {
-        group.goBackTo(group.pointAt(cut));
+        group.restoreTo(cut);
         group.markRestored(cut);
       } else {
         group.resumeFrom(group.pointAt(cut));
@@ -288,7 +305,8 @@ final class RandomLossesTest {
   }
 
   private boolean wasRebookedUnseen(String order) {
-    return unaccounted.stream().anyMatch(it -> it.verb() == Attempt.Verb.VOID && it.reference().equals(order));
+    return unaccounted.stream()
+        .anyMatch(it -> it.verb() == Attempt.Verb.VOID && it.reference().equals(order));
   }
 
   private void answerAll() {
@@ -315,7 +333,9 @@ final class RandomLossesTest {
     boolean needsKey = question.group().startsWith("key-unknown");
     String otherwise = question.group().startsWith("outcome-unknown") ? "lost" : "send";
     String word = hasHappened(asked) ? "happened" : otherwise;
-    trail.add("%s to %s, sent %s, right %s: %s".formatted(word, question.group(), asked.sent(), asked.right(), asked.note()));
+    trail.add(
+        "%s to %s, sent %s, right %s: %s"
+            .formatted(word, question.group(), asked.sent(), asked.right(), asked.note()));
     var order = DecisionOrder.of(word, "Looked up", List.of(question.id())).asSeen(question.seen());
     if (needsKey && word.equals("send")) {
       String key = standing(asked.reference()).getFirst().key();
@@ -327,7 +347,8 @@ final class RandomLossesTest {
   /** The clerk ticks each step off in the provider's books. */
   private boolean hasHappened(OutsideEffect asked) {
     boolean sends = asked.note().contains("This is about sending");
-    boolean isLast = sends && !asked.note().contains("The right one follows") && asked.right() != null;
+    boolean isLast =
+        sends && !asked.note().contains("The right one follows") && asked.right() != null;
     long cents = (isLast ? asked.right() : asked.sent()).path("cents").asLong();
     if (asked.note().contains("If that one has been taken back since")) {
       return balance(asked.reference()) == cents;
@@ -341,7 +362,12 @@ final class RandomLossesTest {
     } else {
       isThatStep = it -> it.amends().isEmpty() == sends && Math.abs(centsOf(it)) == cents;
     }
-    return unaccounted.stream().filter(it -> it.reference().equals(asked.reference())).filter(isThatStep).findFirst().map(unaccounted::remove).orElse(false);
+    return unaccounted.stream()
+        .filter(it -> it.reference().equals(asked.reference()))
+        .filter(isThatStep)
+        .findFirst()
+        .map(unaccounted::remove)
+        .orElse(false);
   }
 
   private static long centsOf(Attempt step) {
@@ -362,9 +388,7 @@ final class RandomLossesTest {
   }
 
   private long balance(String order) {
-    return standing(order).stream()
-        .mapToLong(RandomLossesTest::centsOf)
-        .sum();
+    return standing(order).stream().mapToLong(RandomLossesTest::centsOf).sum();
   }
 
   private void assertThatAllIsRight() {

@@ -86,8 +86,8 @@ final class Questions {
   private static boolean isAboutAWrongOne(Entry entry) {
     Operation step = entry.operation;
     return step == null
- ? entry.held != null && (!entry.isRight() || !entry.detours.isEmpty())
- : entry.held != null || !Objects.equals(step.target, entry.wanted);
+        ? entry.held != null && (!entry.isRight() || !entry.detours.isEmpty())
+        : entry.held != null || !Objects.equals(step.target, entry.wanted);
   }
 
   /**
@@ -142,7 +142,9 @@ final class Questions {
             ? ". That correction says: "
                 + (open.target == null ? "withdrawn" : open.target.payload())
             : "")
-        + (open != null && !isLast && open.isAdjustment() ? ". That adjustment is: " + open.payload() : "")
+        + (open != null && !isLast && open.isAdjustment()
+            ? ". That adjustment is: " + open.payload()
+            : "")
         + (right == null || isLast ? "" : ". The right one follows: " + name(right));
   }
 

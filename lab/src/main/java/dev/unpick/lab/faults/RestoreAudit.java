@@ -3,11 +3,14 @@ package dev.unpick.lab.faults;
 import dev.unpick.backup.Cut;
 import dev.unpick.backup.Incarnation;
 import dev.unpick.backup.Window;
+import dev.unpick.lab.bench.Checker;
 import dev.unpick.lab.bench.Disaster;
 import dev.unpick.lab.bench.Figures;
 import dev.unpick.lab.bench.Stores;
 import dev.unpick.lab.bench.Testbed;
 import dev.unpick.lab.load.Acknowledgements;
+import dev.unpick.lab.load.Span;
+import dev.unpick.lab.standin.OutsideAudit;
 import dev.unpick.lab.standin.Received;
 import dev.unpick.lab.standin.StandIns;
 import dev.unpick.model.api.Attempt;
@@ -26,6 +29,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -50,10 +55,12 @@ final class RestoreAudit {
 
   /**
    * @param repairs all done, newest first
+   * @param lost for each restore, the time from its cut until no old node ran
    */
   static void judge(
       Testbed bed,
       List<RepairView> repairs,
+      List<Span> lost,
       Acknowledgements acknowledgements,
       Figures figures,
       Consumer<String> warn)
@@ -68,20 +75,46 @@ final class RestoreAudit {
               Instant.now(),
               bed.catalog(),
               Stream.concat(Stream.of(coordinator), stores.all().stream()).toList());
-      Report report = new RepairVerifier(copy, repairs.getFirst().id(), null).oracle().check();
+      var outside = new OutsideAudit();
+      outside.recall(stores.all(), repairs);
+      Set<String> neverRan = ConcurrentHashMap.newKeySet();
+      Report report =
+          new RepairVerifier(copy, repairs.getFirst().id(), null)
+              .oracle()
+              .withCallsInFlight((caller, call) -> neverRan.add(caller + " " + call))
+              .onEffect(outside)
+              .check();
+      neverRan.stream().limit(10).forEach(it -> warn.accept("This call never ran: " + it));
       report.examples().forEach(warn);
       List<Received> received = StandIns.received(bed.receivers());
       List<Received> twice = heldTwice(received);
       twice.stream().limit(10).forEach(it -> warn.accept("A receiver holds this twice: " + it));
+      OutsideAudit.Report effects =
+          outside.check(
+              bed.catalog(),
+              stores.all(),
+              repairs,
+              outside.leaveOutLostWork(received, it -> isWithin(lost, it)));
+      Checker.report(effects, figures, warn);
       figures
+          .error("broken_calls", neverRan.size())
           .error("lost_writes", writes.lost())
           .error("duplicate_effects", writes.doubled() + twice.size())
           .error("wrong_cells", report.wrongCells())
           .error("wrong_records", report.errors() - report.wrongCells())
           .put("acknowledged_writes", writes.acknowledged())
           .put("checked_actions", report.actions())
-          .put("outside_effects_received", received.size());
+          .put("outside_effects_received", received.size())
+          .put("outside_effects_compared", effects.receivers().received());
     }
+  }
+
+  private static boolean isWithin(List<Span> lost, Received request) {
+    return lost.stream()
+        .anyMatch(
+            it ->
+                it.fromMicros() - LATE_MICROS <= request.atMicros()
+                    && request.atMicros() <= it.toMicros() + LATE_MICROS);
   }
 
   /** The last cut has every acknowledged write, and none has a call without its caller. */

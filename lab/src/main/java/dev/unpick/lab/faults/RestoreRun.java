@@ -72,6 +72,7 @@ final class RestoreRun implements AutoCloseable {
   private final Disaster disaster;
   private final Acknowledgements acknowledgements = new Acknowledgements("none");
   private final NavigableSet<Long> amidRepairs = new ConcurrentSkipListSet<>();
+  private final List<Span> lostTimes = new ArrayList<>();
   private int restores;
   private int restoresAmidRepairs;
   private long repeats;
@@ -107,7 +108,7 @@ final class RestoreRun implements AutoCloseable {
     List<RepairView> repairs = bed.repairs();
     topology.nodes().parallelStream().forEach(machines::stop);
     terminal.progress("Checking the stores and the receivers");
-    RestoreAudit.judge(bed, repairs, acknowledgements, figures, terminal::warn);
+    RestoreAudit.judge(bed, repairs, lostTimes, acknowledgements, figures, terminal::warn);
     Replicas.compare(bed, topology.groups(), logbook);
     NodeLogs.judge(bed.folder().resolve("logs"), logbook);
     Stream.of(Violation.UNEXPECTED_EXITS, Violation.INTERNAL_ERRORS, Violation.DIVERGED_REPLICAS)
@@ -248,6 +249,7 @@ final class RestoreRun implements AutoCloseable {
     restores++;
     restoresAmidRepairs += repairing.contains(cut) ? 1 : 0;
     Span lost = Span.since(cut);
+    lostTimes.add(lost);
     startNodes();
     return lost;
   }

@@ -62,8 +62,8 @@ final class EffectsHappenOnce implements Checker, Consumer<Oracle.Effect> {
   }
 
   /**
-   * Each change that any history made may have left, once. What only lost actions wanted is beyond any
-   * repair, unless an action that ran in their place asked for the same.
+   * Each change that any history made may have left, once. What only lost actions wanted is beyond
+   * any repair, unless an action that ran in their place asked for the same.
    */
   void allowForLosses() {
     audit.startOver();

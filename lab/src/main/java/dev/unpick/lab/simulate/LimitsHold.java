@@ -6,13 +6,23 @@ import dev.unpick.model.history.Status;
 import dev.unpick.model.store.Batch;
 import dev.unpick.testkit.Group;
 import dev.unpick.testkit.MemoryCluster;
+import java.util.Map;
+import java.util.TreeMap;
 
-/** A repair compensates no more outside effects than the limit that it was approved with. */
+/**
+ * A repair compensates no more outside effects than the limit that it was approved with, and asks
+ * to be allowed no more than it has caused.
+ */
 final class LimitsHold implements Checker {
   private final MemoryCluster cluster;
   private final Repairs repairs;
+  private final Replicas replicas;
+  private final Losses losses;
+  private final Map<Long, Long> mostNeeded = new TreeMap<>();
 
-  LimitsHold(MemoryCluster cluster, Repairs repairs) {
+  LimitsHold(MemoryCluster cluster, Replicas replicas, Repairs repairs, Losses losses) {
+    this.replicas = replicas;
+    this.losses = losses;
     this.cluster = cluster;
     this.repairs = repairs;
   }
@@ -20,6 +30,9 @@ final class LimitsHold implements Checker {
   @Override
   public void committed(int partition, Batch batch) {
     for (RepairView repair : repairs.views()) {
+      if (repair.needed() != null) {
+        mostNeeded.merge(repair.id(), repair.total().outside(), Math::max);
+      }
       Long limit = repair.outsideLimit();
       // A limit that came with a second approval may be lower than what had gone out by then.
       if (limit != null
@@ -31,6 +44,22 @@ final class LimitsHold implements Checker {
         require(compensated <= limit, () -> compensated + " are compensated in " + repair);
       }
     }
+  }
+
+  /** After a loss, history lacks some of what was rightly counted. */
+  @Override
+  public void ended() {
+    if (losses.any()) {
+      return;
+    }
+    mostNeeded.forEach(
+        (id, needed) -> {
+          long caused =
+              CausedChanges.atMost(repairs.of(id).view, repairs.views(), replicas.stores());
+          require(
+              needed <= caused,
+              () -> "Repair %d counts %d effects of %d%s".formatted(id, needed, caused, repairs));
+        });
   }
 
   private long compensated(Group partition, RepairView repair) {

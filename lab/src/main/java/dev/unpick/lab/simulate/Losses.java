@@ -1,6 +1,5 @@
 package dev.unpick.lab.simulate;
 
-import org.jspecify.annotations.Nullable;
 import dev.unpick.core.coordinator.CoordinatorArchive;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
@@ -28,6 +27,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** What resumes and restores have really lost, which no machine knows. */
 final class Losses implements Checker, LostHistory {
@@ -148,7 +148,8 @@ final class Losses implements Checker, LostHistory {
   /** Those of a read's cells that the actions of its source's last loss had written by then. */
   long cellsBehind(Reads.Remote read) {
     long cells = 0;
-    for (Position at : justLost.getOrDefault(read.partition(), new TreeSet<>()).headSet(read.point())) {
+    for (Position at :
+        justLost.getOrDefault(read.partition(), new TreeSet<>()).headSet(read.point())) {
       Write write = Objects.requireNonNull(everRecorded.get(at)).run().write(read.row());
       cells |= write == null ? 0 : write.setMask() | write.addMask();
     }

@@ -1,23 +1,23 @@
 package dev.unpick.lab.simulate;
 
 import dev.unpick.core.link.Envelope;
-import dev.unpick.model.codec.HistoryCodec;
-import dev.unpick.model.store.Spaces;
-import dev.unpick.model.history.Revision;
-import java.util.TreeSet;
-import java.util.Set;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Cells;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.api.Question;
+import dev.unpick.model.codec.HistoryCodec;
 import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Revised;
+import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.store.Archive;
 import dev.unpick.model.store.Batch;
+import dev.unpick.model.store.Spaces;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * What a loss leaves unknown goes to a person. There is a question about the loss itself, and no
@@ -53,7 +53,9 @@ final class LossesAreTold implements Checker {
   }
 
   private boolean isOnRecord(LookUp was) {
-    Revised reader = Replicas.history(replicas.stores().get(was.reader.partition() - 1)).get(was.reader.position());
+    Revised reader =
+        Replicas.history(replicas.stores().get(was.reader.partition() - 1))
+            .get(was.reader.position());
     return reader != null && lookUpsOf(reader).contains(was.read);
   }
 
@@ -77,7 +79,9 @@ final class LossesAreTold implements Checker {
         .map(Revision::run)
         .filter(run -> !run.isCancelled())
         .reduce(reader.action().run(), (_, later) -> later)
-        .reads().uncited().remotes();
+        .reads()
+        .uncited()
+        .remotes();
   }
 
   @Override
@@ -95,7 +99,8 @@ final class LossesAreTold implements Checker {
   private void check(Revised reader, LookUp was) {
     require(
         !reader.standing().isExecuted()
-            || reader.verdicts().inForce().stream().anyMatch(it -> it.verdict().runs() || it.verdict().edits())
+            || reader.verdicts().inForce().stream()
+                .anyMatch(it -> it.verdict().runs() || it.verdict().edits())
             || reader.action().run().changesNothing()
             || stillSees(reader.current(), was),
         () -> "Replayed without the lost write behind " + was.read + ": " + reader + repairs);

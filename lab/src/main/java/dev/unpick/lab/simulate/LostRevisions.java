@@ -41,7 +41,7 @@ final class LostRevisions {
     everMade.addAll(changesOf(id, action));
   }
 
-  private static List<Change> changesOf(ActionId id, Revised action) {
+  static List<Change> changesOf(ActionId id, Revised action) {
     var changes = new ArrayList<Change>();
     Run before = action.action().run();
     for (Revision revision : action.revisions()) {

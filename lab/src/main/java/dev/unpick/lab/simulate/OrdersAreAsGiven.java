@@ -107,7 +107,8 @@ final class OrdersAreAsGiven implements Checker {
       Set<ActionId> named = named(sent.get(order.reason()));
       Set<ActionId> found = reached.getOrDefault(order.reason(), Set.of());
       require(
-          named == null || named.equals(found), () -> order + " named " + named + ", not " + found + repairs);
+          named == null || named.equals(found),
+          () -> order + " named " + named + ", not " + found + repairs);
     }
     return orders;
   }

@@ -61,7 +61,10 @@ final class Repairs {
     this.cluster = cluster;
   }
 
-  /** Shows a repair when it begins to publish, and whenever its state or rulings change until it ends. */
+  /**
+   * Shows a repair when it begins to publish, and whenever its state or rulings change until it
+   * ends.
+   */
   void onPublishing(Consumer<RepairView> listener) {
     publishes = listener;
   }
@@ -198,7 +201,10 @@ final class Repairs {
     }
     long now = cluster.timeline().now();
     Life life = lives.computeIfAbsent(view.id(), _ -> new Life(view, now));
-    boolean isNews = life.appliedAt == NEVER || life.view.state() != view.state() || !life.view.rulings().equals(view.rulings());
+    boolean isNews =
+        life.appliedAt == NEVER
+            || life.view.state() != view.state()
+            || !life.view.rulings().equals(view.rulings());
     life.view = view;
     while (life.lastRepairs.size() < view.orders().size()) {
       life.lastRepairs.add(lives.lastKey());

@@ -125,14 +125,7 @@ final class Simulation {
     }
     replay =
         new StateEqualsSerialReplay(
-            application.catalog(),
-            replicas,
-            repairs,
-            rollout,
-            orders,
-            effects,
-            losses,
-            inForce);
+            application.catalog(), replicas, repairs, rollout, orders, effects, losses, inForce);
     var saved = new NoSavedWriteIsLost(cluster);
     lapsed = new Lapsed(cluster, losses);
     var listed = new QuestionsAreListed(inspector, replicas, rollout, lapsed);
@@ -158,7 +151,7 @@ final class Simulation {
                 new OnlyTheClosureChanges(replicas, repairs),
                 new RevokedAgentsAreBlocked(repairs, replicas),
                 new SlipsAreToldFromEarlierWork(cluster, repairs),
-                new LimitsHold(cluster, repairs),
+                new LimitsHold(cluster, replicas, repairs, losses),
                 new LiveWritesContinue(repairs, application.releases().getFirst(), everNamed),
                 new PlansTakeNoNumbers(application.catalog(), repairs, cluster.timeline()::now),
                 new CausesSortFirst(),

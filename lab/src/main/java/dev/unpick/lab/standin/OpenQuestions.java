@@ -1,6 +1,5 @@
 package dev.unpick.lab.standin;
 
-import dev.unpick.core.outbox.Cause;
 import dev.unpick.core.outbox.EffectView;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.history.Run;

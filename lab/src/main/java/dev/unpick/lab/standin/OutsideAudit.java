@@ -25,6 +25,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -96,6 +97,28 @@ public final class OutsideAudit implements Consumer<Oracle.Effect> {
   public void lost(EffectId id, Run.@Nullable Effect before, Run.@Nullable Effect after) {
     lost.computeIfAbsent(id.token(), _ -> new ArrayList<>())
         .add(new OpenQuestions.LostChange(before, after));
+  }
+
+  /**
+   * For a run that cannot know what its restores have lost. Leaves out each reference for which a
+   * lost history has sent anything but the first request of an action that is left. Call it after
+   * the replay.
+   *
+   * @return the requests that are still to be checked
+   */
+  public List<Received> leaveOutLostWork(List<Received> all, Predicate<Received> cameInLostTime) {
+    var references = new HashSet<List<String>>();
+    for (Received request : all) {
+      if (cameInLostTime.test(request)
+          && (!request.key().endsWith(".0")
+              || history.find(EffectId.tokenOf(request.key())) == null)) {
+        references.add(List.of(request.kind(), request.reference()));
+      }
+    }
+    history.forget(references);
+    return all.stream()
+        .filter(it -> !references.contains(List.of(it.kind(), it.reference())))
+        .toList();
   }
 
   /** Notes that a person has settled an effect, so that its receiver may differ from history. */

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -109,6 +110,28 @@ final class OutsideHistory {
       }
     }
     stage++;
+  }
+
+  /**
+   * Forgets the effects that have had one of these references. Their other references are added to
+   * the set, and forgotten too.
+   */
+  void forget(Set<List<String>> kindsAndReferences) {
+    int known;
+    do {
+      known = kindsAndReferences.size();
+      for (Course course : List.copyOf(byToken.values())) {
+        List<List<String>> own =
+            course.states.stream()
+                .flatMap(it -> Stream.ofNullable(it.effect()))
+                .map(it -> List.of(it.kind(), it.reference()))
+                .toList();
+        if (own.stream().anyMatch(kindsAndReferences::contains)) {
+          kindsAndReferences.addAll(own);
+          byToken.remove(course.id.token());
+        }
+      }
+    } while (kindsAndReferences.size() > known);
   }
 
   @Nullable Course find(String token) {

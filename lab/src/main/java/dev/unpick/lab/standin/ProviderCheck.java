@@ -202,7 +202,11 @@ final class ProviderCheck {
    */
   void compare() {
     early.stream()
-        .filter(it -> it.tooMany > Math.min(it.displaced, spared(it.account)) + withLostChanges(it.account).size())
+        .filter(
+            it ->
+                it.tooMany
+                    > Math.min(it.displaced, spared(it.account))
+                        + withLostChanges(it.account).size())
         .forEach(
             it ->
                 findings.wrong("Sent before the one that it replaces was taken back", it.request));
@@ -243,7 +247,10 @@ final class ProviderCheck {
   }
 
   private List<String> withLostChanges(Account account) {
-    return account.courses.stream().map(it -> it.id.token()).filter(questions::hasLostChanges).toList();
+    return account.courses.stream()
+        .map(it -> it.id.token())
+        .filter(questions::hasLostChanges)
+        .toList();
   }
 
   /** How often a payload was wrong, and right again before it had been taken back. */
@@ -263,7 +270,8 @@ final class ProviderCheck {
   private boolean leadsTo(EffectView question, Account account, Item item) {
     Course course = accounts.course(question.id().token());
     return course != null
-        && (question.cause() == Cause.MAYBE_SENT || question.note().endsWith("It may have left in what a resume or a restore has lost"))
+        && (question.cause() == Cause.MAYBE_SENT
+            || question.note().endsWith("It may have left in what a resume or a restore has lost"))
         && course.from(0).stream()
             .map(State::effect)
             .anyMatch(it -> it != null && Payloads.same(account.kind, it.payload(), item.payload));
