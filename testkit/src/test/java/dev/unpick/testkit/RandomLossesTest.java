@@ -243,8 +243,8 @@ final class RandomLossesTest {
   private void finishRepairs() {
     unpick.advance(A_WHILE);
     for (RepairView repair : unpick.repairs()) {
-      if (repair.state() == RepairView.State.NEEDS_APPROVAL) {
-        unpick.order(new Control.Apply(unpick.author(), repair.id(), Long.MAX_VALUE));
+      if (unpick.show(repair).state() == RepairView.State.NEEDS_APPROVAL) {
+        unpick.order(new Control.Apply(unpick.author(), repair.id(), 1000L));
       }
     }
     unpick.advance(A_WHILE);
@@ -313,7 +313,9 @@ final class RandomLossesTest {
     for (int round = 0; round < 40; round++) {
       finishRepairs();
       if (!open().isEmpty()) {
-        open().forEach(this::answer);
+        // A repeated request's payment may be there only until its first run's is taken back.
+        List<Decision> first = open().stream().filter(it -> !isOfARepeat(it.effect())).toList();
+        (first.isEmpty() ? open() : first).forEach(this::answer);
       } else if (clerk.backlogs().partitions().stream().anyMatch(it -> it.outbox().count() > 0)) {
         unpick.advance(Duration.ofMinutes(10));
       } else {
@@ -329,7 +331,6 @@ final class RandomLossesTest {
 
   private void answer(Decision question) {
     OutsideEffect asked = question.effect();
-    assertThat(asked).as(() -> question + story()).isNotNull();
     boolean needsKey = question.group().startsWith("key-unknown");
     String otherwise = question.group().startsWith("outcome-unknown") ? "lost" : "send";
     String word = hasHappened(asked) ? "happened" : otherwise;
@@ -350,8 +351,11 @@ final class RandomLossesTest {
     boolean isLast =
         sends && !asked.note().contains("The right one follows") && asked.right() != null;
     long cents = (isLast ? asked.right() : asked.sent()).path("cents").asLong();
-    if (asked.note().contains("If that one has been taken back since")) {
+    if (isOfARepeat(asked)) {
       return balance(asked.reference()) == cents;
+    }
+    if (asked.note().contains("whether it was put right. This is about adjusting")) {
+      return balance(asked.reference()) == asked.right().path("cents").asLong();
     }
     Matcher adjustment = ADJUSTMENT.matcher(asked.note());
     Predicate<Attempt> isThatStep;
@@ -368,6 +372,10 @@ final class RandomLossesTest {
         .findFirst()
         .map(unaccounted::remove)
         .orElse(false);
+  }
+
+  private static boolean isOfARepeat(OutsideEffect asked) {
+    return asked.note().contains("Its action may have run before");
   }
 
   private static long centsOf(Attempt step) {

@@ -15,7 +15,7 @@ record LostSteps(Kinds kinds, Reconciler reconciler, Operations operations) {
 
   private static final String RAN_BEFORE =
       "Its action may have run before, in what a resume or a restore has lost. It would have left"
-          + " under another key. If that one has been taken back since, send this one";
+          + " under another key. If that one has been taken back, or is to be, send this one";
 
   /** Too long ago for any receiver to remember a key. */
   static final long ANY_TIME = 1;

@@ -186,6 +186,7 @@ final class RestoreRun implements AutoCloseable {
     try {
       long asked = Span.nowMicros();
       List<RepairView> repairs = UnpickClient.await(bed.operator().list(Long.MAX_VALUE, 100));
+      approveAgain(repairs);
       Optional<RepairView> last =
           repairs.stream()
               .filter(it -> it.rulings().stream().anyMatch(Ruling.OnPrincipal.class::isInstance))
@@ -202,6 +203,17 @@ final class RestoreRun implements AutoCloseable {
       }
     } catch (RefusedException e) {
       logbook.note("An order was refused: " + e.getMessage());
+    }
+  }
+
+  /** A restore may have lost what a repair had spent of its limits, so it asks again. */
+  private void approveAgain(List<RepairView> repairs) {
+    try {
+      repairs.reversed().stream()
+          .filter(it -> it.state() == RepairView.State.NEEDS_APPROVAL)
+          .forEach(it -> UnpickClient.await(bed.operator().apply(it.id(), "A fault run", null)));
+    } catch (RefusedException e) {
+      logbook.note("An approval was refused: " + e.getMessage());
     }
   }
 
@@ -281,7 +293,11 @@ final class RestoreRun implements AutoCloseable {
     for (int look = 0; look < 3; look++) {
       await(
           "The last repairs have not ended",
-          () -> bed.repairs().stream().allMatch(RepairClock::isDone) && bed.isAtRest());
+          () -> {
+            List<RepairView> repairs = bed.repairs();
+            approveAgain(repairs);
+            return repairs.stream().allMatch(RepairClock::isDone) && bed.isAtRest();
+          });
       Loops.sleep(Duration.ofSeconds(1));
     }
   }

@@ -320,6 +320,43 @@ class EffectCheckTest {
         .containsExactly(0L, 0L, 1L);
   }
 
+  private static OutsideHistory afterALoss() {
+    var history = new OutsideHistory();
+    history.startOver();
+    history.wasOnceRight(ID, effect("label", "12"));
+    history.wasOnceRight(ID, effect("label", "10"));
+    return history;
+  }
+
+  @Test
+  void aLossExcusesNoSecondSendThatIsTakenBack() {
+    assertThat(
+            errors(
+                afterALoss(),
+                sent("label", 2, "10"),
+                sent("label", 3, "10"),
+                got(Verb.VOID, "label", 4, "10", 3)))
+        .containsExactly(1L, 0L, 2L);
+  }
+
+  @Test
+  void norANewEffectThatComesBeforeTheOldHasGone() {
+    assertThat(
+            errors(
+                afterALoss(),
+                sent("label", 0, "12"),
+                sent("label", 2, "10"),
+                got(Verb.VOID, "label", 1, "12", 0)))
+        .containsExactly(0L, 0L, 1L);
+  }
+
+  @Test
+  void aQuestionWhetherItWasSentExplainsNoPayloadThatItNeverHad() {
+    assertThat(
+            errors(afterALoss(), asking(ID, Cause.MAYBE_SENT, "12", "10"), sent("label", 0, "7")))
+        .containsExactly(1L, 0L, 1L);
+  }
+
   @Test
   void aQuestionExcusesNoStepThatWasNeverRight() {
     OpenQuestions asked = asking(ID, Cause.REFUSED, "7", "10");
