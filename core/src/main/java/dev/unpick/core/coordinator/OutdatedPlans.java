@@ -13,7 +13,7 @@ record OutdatedPlans(RepairStore repairStore) {
   /** Call it for each open repair in each step. */
   void review(Repair repair, @Nullable RepairProgress course, long now) {
     if (course == null
-        || !course.hasCaughtUp()
+        || !(course.hasCaughtUp() || course.isReadable())
         || repair.epoch() < repairStore.coordinatorState().lastDone) {
       return;
     }
@@ -31,13 +31,13 @@ record OutdatedPlans(RepairStore repairStore) {
         repair.approvedDraft = course.draft();
       }
     } else if (awaitsAnother || repairStore.mayHaveOutgrown(repair)) {
-      compare(repair, course.draft(), now);
+      compare(repair, course, now);
     }
   }
 
   /** What live traffic adds to a draft is stored when that is dropped. */
   private void noteDraft(Repair plan, LastDraft draft) {
-    boolean isNew = plan.lastDraft == null || plan.lastDraft.epoch() != draft.epoch();
+    boolean isNew = !draft.continues(plan.lastDraft);
     plan.lastDraft = draft;
     if (isNew) {
       repairStore.save(plan);
@@ -106,9 +106,18 @@ record OutdatedPlans(RepairStore repairStore) {
     }
   }
 
-  private void compare(Repair repair, RepairView.Draft draft, long now) {
+  private void compare(Repair repair, RepairProgress course, long now) {
+    RepairView.Draft draft = course.draft();
     if (draft.hasOutgrown(Objects.requireNonNull(repair.approvedDraft))) {
-      String why = "Another repair has changed it. Read it, and apply it again.";
+      boolean whole = course.hasCaughtUp();
+      if (!whole && !(repair.equals(repairStore.applying()) && course.isInLongOutage(now))) {
+        return;
+      }
+      String why =
+          (whole
+                  ? "Another repair has changed it."
+                  : "Another repair may have changed it, and a service is down.")
+              + " Read it, and apply it again.";
       repair.record("lapse", because(why), now);
       repair.approvers.clear();
 
