@@ -24,7 +24,6 @@ import dev.unpick.sdk.Service;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -100,6 +99,11 @@ public final class ClusterCopy {
     return repairs;
   }
 
+  /** The same, with each revocation as far as it still holds after the orders that are lost. */
+  List<RepairView> repairsInForce() {
+    return mayHaveLostOrders() ? new LostPardons(archive, repairs).applied() : repairs;
+  }
+
   RepairView doneRepair(long id) {
     return doneAmong(repairs, id, time);
   }
@@ -130,18 +134,20 @@ public final class ClusterCopy {
         .collect(Collectors.toCollection(TreeSet::new));
   }
 
-  List<GivenOrder> orders(RepairView repair) {
-    return archive.verdicts(repair.id()).stream()
-        .map(
-            it ->
-                new GivenOrder(
-                    it.verdict(),
-                    it.amendment()
-                        || it.verdict().equals(Ruling.Verdict.cancel(it.verdict().action())),
-                    it.names(),
-                    it.atMicros(),
-                    it.lastRepair()))
-        .toList();
+  Iterable<GivenOrder> orders(RepairView repair) {
+    return () ->
+        archive
+            .verdicts(repair.id())
+            .map(
+                it ->
+                    new GivenOrder(
+                        it.verdict(),
+                        it.amendment()
+                            || it.verdict().equals(Ruling.Verdict.cancel(it.verdict().action())),
+                        it.names(),
+                        it.atMicros(),
+                        it.lastRepair()))
+            .iterator();
   }
 
   /** Those that have run retained history, and of which the cluster has no copy. */
@@ -187,12 +193,18 @@ public final class ClusterCopy {
 
   /** Whether any retained action was revised under such an order. */
   public boolean restsOnLostOrders() {
-    var revisers = new HashSet<Long>();
+    return !lostRevisers().isEmpty();
+  }
+
+  /** The repairs that have done so. */
+  Set<Long> lostRevisers() {
+    var revisers = new TreeSet<Long>();
     for (Store store : mayHaveLostOrders() ? partitions : List.<Store>of()) {
       new Archive(store)
           .forEachRevised(entry -> entry.revisions().forEach(it -> revisers.add(it.repair())));
     }
-    return !revisers.stream().allMatch(archive::hasOrdersOf);
+    revisers.removeIf(archive::hasOrdersOf);
+    return revisers;
   }
 
   /** By partition. One that is not there has lost nothing, unless the coordinator has too. */
