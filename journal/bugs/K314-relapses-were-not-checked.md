@@ -2,6 +2,7 @@
 
 - **Found by.** A reading of the checks, by a model.
 - **How it showed.** The simulator and the fault runs approved whatever the engine counted, so a needless hold passed, and so did a missed one.
-- **Fix.** The simulator has `RelapsesAreCounted`, which goes by the values in an action's record.
-- **Test.** The planted faults `relapse-is-not-counted` and `every-doubt-relapses`.
-- **What remains.** It is two bounds, not an exact count. A doubt's record has the right values and not those of its kept run, so it cannot judge a step from one doubt to another, which K186 was. That needs the oracle's kept runs. Fault runs still approve any relapse.
+- **Fix.** The simulator has `RelapsesAreCounted`, which goes by the oracle's kept runs. A fault run still approves what asks, and then fails if a held action had never been put right (`Relapses`).
+  Both fail if a repair asks to be allowed more outside effects than history shows it to have caused (`CausedChanges`).
+- **Test.** The planted faults `relapse-is-not-counted`, `every-doubt-relapses` and `move-is-charged-twice`.
+- **What remains.** These are bounds, not exact counts. No check judges a step from one doubt to another, which K186 was. Fault runs do not look for missed relapses, or recount money.

@@ -808,3 +808,8 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2343: One of two approvers lifted their default limits alone](N2343-one-lifts-awaited-defaults.md)
 - [N2380: `import` took a row for a header](N2380-import-takes-a-row-for-a-header.md)
 - [N2381: A renewed bundle leads to a needless question](N2381-renewed-bundle-asks-needlessly.md)
+- [K303: After a loss, the checks took too much on trust (also K304, K306 and K307)](K303-checks-after-a-loss.md)
+- [N2400: After a loss, a decision did not show the step that it asked about](N2400-decision-shows-another-payload.md)
+- [N2401: A void can name a booking that lost repairs had already replaced](N2401-void-names-a-voided-key.md)
+- [N2402: Following the runbook after a loss could leave an order unpaid](N2402-runbook-can-drop-a-payment.md)
+- [K321: What the simulator and the fault runs never meet (also K322 and K173)](K321-what-the-random-checks-never-meet.md)
