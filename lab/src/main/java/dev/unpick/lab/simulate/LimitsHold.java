@@ -6,8 +6,10 @@ import dev.unpick.model.history.Status;
 import dev.unpick.model.store.Batch;
 import dev.unpick.testkit.Group;
 import dev.unpick.testkit.MemoryCluster;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A repair compensates no more outside effects than the limit that it was approved with, and asks
@@ -19,6 +21,7 @@ final class LimitsHold implements Checker {
   private final Replicas replicas;
   private final Losses losses;
   private final Map<Long, Long> mostNeeded = new TreeMap<>();
+  private final Map<Long, @Nullable Long> approved = new HashMap<>();
 
   LimitsHold(MemoryCluster cluster, Replicas replicas, Repairs repairs, Losses losses) {
     this.replicas = replicas;
@@ -33,7 +36,11 @@ final class LimitsHold implements Checker {
       if (repair.needed() != null) {
         mostNeeded.merge(repair.id(), repair.total().outside(), Math::max);
       }
-      Long limit = repair.outsideLimit();
+      // A loss or a stop ends an approval, and the limit that is then shown is for further effects.
+      if (!repair.hasLapsed() || repair.needed() == null) {
+        approved.put(repair.id(), repair.outsideLimit());
+      }
+      Long limit = approved.get(repair.id());
       // A limit that came with a second approval may be lower than what had gone out by then.
       if (limit != null
           && repair.state() == RepairView.State.NEEDS_APPROVAL

@@ -4,27 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.core.question.FixSearch;
 import dev.unpick.model.ActionId;
-import dev.unpick.model.Catalog;
-import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Question;
 import dev.unpick.model.api.RepairView;
-import dev.unpick.model.store.Archive;
-import dev.unpick.model.view.Amendment;
 import dev.unpick.model.view.QuestionItem;
 import dev.unpick.testkit.Actor;
 import dev.unpick.testkit.Group;
-import dev.unpick.testkit.Network;
-import dev.unpick.testkit.TestCluster;
 import dev.unpick.testsupport.KnownBug;
-import java.time.Duration;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -33,45 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /**
  * No fix by hand counts twice unless the repair lists it, and no action's status rests on a guess.
  */
-final class FixByHandTest {
-  private final Depot depot = new Depot();
-  private final TestCluster unpick = depot.unpick;
-
-  @AfterEach
-  void nothingIsGuessed() {
-    assertThat(depot.asked()).doesNotContain("fixed-by-hand");
-  }
-
-  private ActionId spoilAndFix() {
-    depot.charge("owner", 100);
-    depot.charge("bot", -30);
-    return depot.charge("clerk", 30);
-  }
-
-  private List<QuestionItem> items(RepairView repair) {
-    return unpick.show(repair).questions().stream()
-        .flatMap(each -> unpick.listed(each).stream())
-        .toList();
-  }
-
-  private void assertLists(RepairView repair, ActionId... actions) {
-    assertThat(unpick.show(repair).openQuestions()).hasSize(actions.length == 0 ? 0 : 1);
-    assertThat(items(repair))
-        .filteredOn(item -> !item.undone())
-        .extracting(QuestionItem::action)
-        .containsExactly(actions);
-  }
-
-  private void assertMatches(RepairView repair, ActionId... actions) {
-    assertThat(items(repair).stream().takeWhile(QuestionItem::likely))
-        .extracting(QuestionItem::action)
-        .containsExactly(actions);
-  }
-
-  private RepairView undo(ActionId... actions) {
-    return unpick.amend(Stream.of(actions).map(Amendment::undo).toArray(Amendment[]::new));
-  }
-
+final class FixByHandTest extends FixLists {
   @Test
   void theExactMatchComesFirst_andUndoingItLeavesTheRightValue() {
     depot.charge("supplier", 30);
@@ -402,46 +353,6 @@ final class FixByHandTest {
   }
 
   @Test
-  void aFixThatIsMadeWhileThePlanIsOpenIsListed() {
-    depot.charge("bot", -30);
-    RepairView plan = unpick.plan("bot");
-    ActionId fix = depot.charge("clerk", 20);
-    unpick.cluster().partitionOf("bill", "ann").restart();
-
-    assertLists(unpick.apply(plan), fix);
-  }
-
-  @Test
-  void soIsOneThatIsMadeAfterItsCounterHasSwitched_whileTheRepairIsOpen() {
-    depot.charge("bot", -30);
-    unpick.settleAfterEachWrite(false);
-    RepairView plan = unpick.plan("bot");
-    Group bill = unpick.cluster().partitionOf("bill", "ann");
-    Network.Hold unheard =
-        unpick
-            .cluster()
-            .network()
-            .hold(
-                (from, to) ->
-                    from == bill.number() && to == Catalog.COORDINATOR && isRepaired(bill));
-    unpick.order(new Control.Apply(unpick.author(), plan.id(), null));
-    unpick.cluster().timeline().runUntil(() -> isRepaired(bill), Duration.ofMinutes(1));
-    ActionId fix = depot.charge("clerk", 30);
-    assertThat(unpick.show(plan).state()).isEqualTo(RepairView.State.APPLYING);
-    bill.restart();
-    unheard.release();
-
-    assertMatches(unpick.finish(plan), fix);
-  }
-
-  private static boolean isRepaired(Group bill) {
-    var owed = new AtomicLong();
-    new Archive(bill.store())
-        .forEachRow((_, cells) -> owed.set(cells.get(Depot.OWED.number()).count()));
-    return owed.get() != -30;
-  }
-
-  @Test
   void anAddThatWasEnteredAgainIsListedWhenTheFirstComesBack() {
     depot.charge("agent", 30);
     depot.charge("supplier", 30);
@@ -505,12 +416,14 @@ final class FixByHandTest {
     assertLists(unpick.revoke("bot"), all, last);
   }
 
+  /** A purchase that is rung up only to recover the shortfall leaves the same record. */
   @Test
-  void aPlanListsThemToo() {
-    spoilAndFix();
+  void aPlainSaleRaisesNoQuestion() {
+    depot.charge("bot", -70);
+    depot.place();
 
-    RepairView plan = unpick.plan("bot");
+    RepairView repair = unpick.revoke("bot");
 
-    KnownBug.stillBreaks(() -> assertThat(plan.questions()).hasSize(1));
+    KnownBug.stillBreaks(() -> assertThat(repair.questions()).isEmpty());
   }
 }
