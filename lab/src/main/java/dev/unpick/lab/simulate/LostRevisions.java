@@ -32,11 +32,16 @@ final class LostRevisions {
 
   private final Set<Change> everMade = new LinkedHashSet<>();
 
+  /** Those of every history, in the sequence in which they were first published. */
+  List<Change> all() {
+    return List.copyOf(everMade);
+  }
+
   void note(ActionId id, Revised action) {
     everMade.addAll(changesOf(id, action));
   }
 
-  private static List<Change> changesOf(ActionId id, Revised action) {
+  static List<Change> changesOf(ActionId id, Revised action) {
     var changes = new ArrayList<Change>();
     Run before = action.action().run();
     for (Revision revision : action.revisions()) {
@@ -59,7 +64,7 @@ final class LostRevisions {
     return changes;
   }
 
-  private static Run.@Nullable Effect named(Run run, String name) {
+  static Run.@Nullable Effect named(Run run, String name) {
     return run.effects().stream().filter(it -> it.name().equals(name)).findFirst().orElse(null);
   }
 

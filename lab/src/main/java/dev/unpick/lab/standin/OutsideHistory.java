@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -79,13 +80,17 @@ final class OutsideHistory {
     stage += orders.values().stream().reduce(0L, Math::max);
   }
 
-  /** Notes what was right at some time, in a history of which a part is lost. */
-  void wasOnceRight(EffectId id, Run.Effect effect) {
+  void startOver() {
+    byToken.clear();
     hasGaps = true;
+  }
+
+  /** Notes what was right next, in a history of which a part is lost. */
+  void wasOnceRight(EffectId id, Run.@Nullable Effect effect) {
     open(id, effect).add(new State(stage++, effect, 0));
   }
 
-  /** If so, the order of its states means nothing, and only the last counts. */
+  /** If so, an action may have taken over what a lost one had sent. */
   boolean hasGaps() {
     return hasGaps;
   }
@@ -105,6 +110,28 @@ final class OutsideHistory {
       }
     }
     stage++;
+  }
+
+  /**
+   * Forgets the effects that have had one of these references. Their other references are added to
+   * the set, and forgotten too.
+   */
+  void forget(Set<List<String>> kindsAndReferences) {
+    int known;
+    do {
+      known = kindsAndReferences.size();
+      for (Course course : List.copyOf(byToken.values())) {
+        List<List<String>> own =
+            course.states.stream()
+                .flatMap(it -> Stream.ofNullable(it.effect()))
+                .map(it -> List.of(it.kind(), it.reference()))
+                .toList();
+        if (own.stream().anyMatch(kindsAndReferences::contains)) {
+          kindsAndReferences.addAll(own);
+          byToken.remove(course.id.token());
+        }
+      }
+    } while (kindsAndReferences.size() > known);
   }
 
   @Nullable Course find(String token) {
