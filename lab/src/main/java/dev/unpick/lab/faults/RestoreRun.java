@@ -72,6 +72,7 @@ final class RestoreRun implements AutoCloseable {
   private final Disaster disaster;
   private final Acknowledgements acknowledgements = new Acknowledgements("none");
   private final NavigableSet<Long> amidRepairs = new ConcurrentSkipListSet<>();
+  private final List<Span> lostTimes = new ArrayList<>();
   private int restores;
   private int restoresAmidRepairs;
   private long repeats;
@@ -107,7 +108,7 @@ final class RestoreRun implements AutoCloseable {
     List<RepairView> repairs = bed.repairs();
     topology.nodes().parallelStream().forEach(machines::stop);
     terminal.progress("Checking the stores and the receivers");
-    RestoreAudit.judge(bed, repairs, acknowledgements, figures, terminal::warn);
+    RestoreAudit.judge(bed, repairs, lostTimes, acknowledgements, figures, terminal::warn);
     Replicas.compare(bed, topology.groups(), logbook);
     NodeLogs.judge(bed.folder().resolve("logs"), logbook);
     Stream.of(Violation.UNEXPECTED_EXITS, Violation.INTERNAL_ERRORS, Violation.DIVERGED_REPLICAS)
@@ -185,6 +186,7 @@ final class RestoreRun implements AutoCloseable {
     try {
       long asked = Span.nowMicros();
       List<RepairView> repairs = UnpickClient.await(bed.operator().list(Long.MAX_VALUE, 100));
+      approveAgain(repairs);
       Optional<RepairView> last =
           repairs.stream()
               .filter(it -> it.rulings().stream().anyMatch(Ruling.OnPrincipal.class::isInstance))
@@ -201,6 +203,17 @@ final class RestoreRun implements AutoCloseable {
       }
     } catch (RefusedException e) {
       logbook.note("An order was refused: " + e.getMessage());
+    }
+  }
+
+  /** A restore may have lost what a repair had spent of its limits, so it asks again. */
+  private void approveAgain(List<RepairView> repairs) {
+    try {
+      repairs.reversed().stream()
+          .filter(it -> it.state() == RepairView.State.NEEDS_APPROVAL)
+          .forEach(it -> UnpickClient.await(bed.operator().apply(it.id(), "A fault run", null)));
+    } catch (RefusedException e) {
+      logbook.note("An approval was refused: " + e.getMessage());
     }
   }
 
@@ -248,6 +261,7 @@ final class RestoreRun implements AutoCloseable {
     restores++;
     restoresAmidRepairs += repairing.contains(cut) ? 1 : 0;
     Span lost = Span.since(cut);
+    lostTimes.add(lost);
     startNodes();
     return lost;
   }
@@ -279,7 +293,11 @@ final class RestoreRun implements AutoCloseable {
     for (int look = 0; look < 3; look++) {
       await(
           "The last repairs have not ended",
-          () -> bed.repairs().stream().allMatch(RepairClock::isDone) && bed.isAtRest());
+          () -> {
+            List<RepairView> repairs = bed.repairs();
+            approveAgain(repairs);
+            return repairs.stream().allMatch(RepairClock::isDone) && bed.isAtRest();
+          });
       Loops.sleep(Duration.ofSeconds(1));
     }
   }

@@ -1,6 +1,5 @@
 package dev.unpick.lab.standin;
 
-import dev.unpick.core.outbox.Cause;
 import dev.unpick.core.outbox.EffectView;
 import dev.unpick.model.api.EffectId;
 import dev.unpick.model.history.Run;
@@ -71,11 +70,6 @@ final class OpenQuestions {
                     .map(side)
                     .anyMatch(it -> it != null && is(kind, it.payload(), payload)))
         .count();
-  }
-
-  /** Whether a question warns that its receiver holds this payload, or may. */
-  static boolean warnsOf(EffectView question, EffectKind<?> kind, String payload) {
-    return question.cause() == Cause.MAYBE_SENT || shows(question, kind, payload);
   }
 
   /** Whether a question is about a correction, and shows this as what that says. */
