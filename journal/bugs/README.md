@@ -452,6 +452,8 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2201: In an outage, a replay that waits holds the cells that it has only read](N2201-waiting-replay-holds-its-reads.md)
 - [K121: A deployment in an outage changes what was published](K121-deployment-in-an-outage.md)
 - [K117: The order of new calls depends on the sequence of orders](K117-order-of-new-calls.md)
+- [K175, K182: Failed checks that were never explained](K175-unexplained-failures.md)
+- [N2324: A stop let an accepted relapse pay, and could lose a kept one](N2324-held-relapses-and-stops.md)
 - [N2323: An input that was amended, or code that was patched, comes back unseen](N2323-amended-input-returns.md)
 - [N2322: The simulator forgot the fixes that were listed before a loss](N2322-lists-from-before-a-loss.md)
 - [K115: A repair leaves gaps in serial numbers](K115-gaps-in-serial-numbers.md)

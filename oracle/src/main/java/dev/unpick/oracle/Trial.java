@@ -257,7 +257,7 @@ final class Trial {
   }
 
   /**
-   * Null unless the action is held, and has the results that it had before. Whether it had to be
+   * Null unless the action is held, and has the results that it had before, or when it was held. Whether it had to be
    * held depends on the sequence of repairs, which one replay does not have.
    */
   private @Nullable Judgement held(Cause cause) {
@@ -267,8 +267,9 @@ final class Trial {
         || (latest.relapses() && !rulings.mayHold(latest.repair()))) {
       return null;
     }
+    boolean isLast = true;
     for (Revision before : subject.earlier().revisions().reversed()) {
-      if (before.isHeld() && !before.relapses()) {
+      if (!isLast && !before.isHeld()) {
         continue;
       }
       Run had = before.run().isDone() ? before.run().withReads(input, Reads.NONE) : Run.CANCELLED;
@@ -276,9 +277,7 @@ final class Trial {
       if (Runs.sameResults(held.run(), subject.recorded().current())) {
         return held;
       }
-      if (!rulings.mayBeTakenBack(before.repair())) {
-        break;
-      }
+      isLast &= rulings.mayBeTakenBack(before.repair());
     }
     return null;
   }

@@ -65,6 +65,17 @@ record Relapses(RepairStore repairStore) {
     repairStore.approve(followUp);
   }
 
+  /** A stop takes the acceptance back, unless its follow-up has begun to publish. */
+  void withdraw(Repair holder) {
+    holder.awaitsRelapses = false;
+    Long followUp = holder.acceptedBy;
+    if (followUp != null && repairStore.is(followUp, phase -> !phase.mayHavePublished())) {
+      repairStore.discard(repairStore.findOrThrow(followUp));
+      holder.followUps.remove(followUp);
+      holder.acceptedBy = null;
+    }
+  }
+
   /** Call it in each step. */
   void releasePublished(SecondApproval second, long now) {
     for (Repair holder : repairStore.active(it -> it.awaitsRelapses)) {

@@ -70,10 +70,9 @@ final class Doubts {
       Doubt.Cause cause, String subject, String detail, Run kept, Reads attempted) {
     Run results = results(kept, attempted);
     Reads answered = answered(cause, results);
-    Run held = answered == null ? Relapse.heldRun(replayContext, keptRun, results) : null;
+    Run held = answered == null ? heldInsteadOf(results, cause) : null;
     if (held != null) {
-      Run onRows = KeptWrites.onRows(held, source);
-      results = onRows.withReads(input, results.reads().plus(onRows.reads()));
+      results = held;
       answered = answered(cause, results);
     }
     Reads reads = answered == null ? results.reads() : results.reads().plus(answered);
@@ -85,6 +84,23 @@ final class Doubts {
         answered == null ? run : KeptWrites.kept(run),
         new Doubt(cause, subject, detail, Doubt.seenOf(results), answered != null, held != null),
         false);
+  }
+
+  /** Null if the kept run's results are to be published. */
+  private @Nullable Run heldInsteadOf(Run results, Doubt.Cause cause) {
+    for (Run kept : Relapse.keptRuns(replayContext)) {
+      Run held = instead(kept, results);
+      if (answered(cause, held) != null) {
+        return held;
+      }
+    }
+    Run before = Relapse.heldRun(replayContext, keptRun, results);
+    return before == null ? null : instead(before, results);
+  }
+
+  private Run instead(Run published, Run results) {
+    Run onRows = KeptWrites.onRows(published, source);
+    return onRows.withReads(input, results.reads().plus(onRows.reads()));
   }
 
   /** Null unless somebody has kept these results. Otherwise, what else they were shown. */

@@ -1,4 +1,6 @@
 package dev.unpick.core.replay;
+import java.util.Objects;
+import java.util.HashSet;
 
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Run;
@@ -18,14 +20,13 @@ final class Relapse {
     List<Revision> past =
         replayContext.stored.revisions().stream()
             .filter(it -> !rulings.stopped().contains(it.repair()))
-            // A keep creates missing rows, and may since have been reopened.
-            .filter(it -> !it.isHeld() || it.relapses())
             .toList();
     // A transaction has no results but those that its database has recorded.
     if (past.isEmpty() || !results.isDone() || replayContext.action.isReported()) {
       return null;
     }
-    Revision before = SideQuestions.plain(past.getLast());
+    // One that was held when it was cancelled comes back as it was.
+    Revision before = past.reversed().stream().filter(it -> !it.run().isCancelled()).findFirst().filter(Revision::isHeld).orElseGet(() -> SideQuestions.plain(past.getLast()));
     Revision published = replayContext.published;
     if ((published.relapses() && rulings.accepted().contains(published.repair()))
         || (isOrdered(replayContext, before) && !wasLastDoubtHeld(past))
@@ -33,7 +34,27 @@ final class Relapse {
         || !kept.bringsBackAWrongValue(before)) {
       return null;
     }
-    return before.run().isDone() ? before.run() : Run.CANCELLED;
+    return resultsOf(before, past);
+  }
+
+  /** The held results that somebody has kept, the latest first. Each is for the values of then. */
+  static List<Run> keptRuns(ReplayContext replayContext) {
+    List<Revision> past = replayContext.stored.revisions();
+    var seen = new HashSet<Long>();
+    return past.reversed().stream()
+        .filter(it -> it.isHeld() && replayContext.ruled.keeps(seenOf(it)) && seen.add(seenOf(it)))
+        .map(it -> resultsOf(it, past))
+        .toList();
+  }
+
+  /** Held ones are as they were first shown, since a keep creates missing rows. */
+  private static Run resultsOf(Revision revision, List<Revision> past) {
+    Run run = past.stream().filter(it -> revision.isHeld() && it.isHeld() && seenOf(it) == seenOf(revision)).findFirst().orElse(revision).run();
+    return run.isDone() ? run : Run.CANCELLED;
+  }
+
+  private static long seenOf(Revision held) {
+    return Objects.requireNonNull(held.doubt()).seen();
   }
 
   /** An order about this very action is what brings the value back. */

@@ -1,4 +1,6 @@
 package dev.unpick.testkit.orders;
+import dev.unpick.model.history.Ruling;
+import java.util.List;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -125,7 +127,7 @@ final class RelapseTest {
     depot.operator.reopen(depot.decide("undo").id(), "a test");
     unpick.advance(Duration.ofSeconds(1));
 
-    assertThat(depot.owed()).isZero();
+    assertThat(depot.owed()).isEqualTo(300);
     assertThat(depot.asked()).containsExactly("now-rejected");
   }
 
@@ -212,5 +214,47 @@ final class RelapseTest {
     assertThat(depot.owed()).isEqualTo(3000);
     assertThat(depot.approve(held).state()).isEqualTo(RepairView.State.DONE);
     depot.assertOwed(100);
+  }
+
+  /** Another order does what the stopped one did, so the take-back changes no value. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStopTakesAnAcceptanceBack(boolean published) {
+    RepairView held = depot.approve(planARelapse());
+    var again = List.of(new Ruling.Revoke("first", 1, Long.MAX_VALUE));
+    unpick.finish(unpick.order(new Control.Revoke(unpick.author(), again, true)));
+    Group ledger = unpick.cluster().group(depot.lastCall().partition());
+    ledger.holdRepair(!published);
+    unpick.order(new Control.Apply(unpick.author(), held.id(), null));
+    if (published) {
+      unpick.cluster().timeline().runUntil(() -> unpick.revised().values().stream().noneMatch(it -> it.standing().isHeld()), Duration.ofSeconds(5));
+    }
+
+    unpick.order(new Control.Stop(unpick.author(), held.id()));
+    ledger.holdRepair(false);
+    unpick.advance(Duration.ofSeconds(2));
+    depot.decide("keep");
+
+    assertThat(unpick.show(held).state()).isEqualTo(RepairView.State.STOPPED);
+    assertThat(depot.card()).containsExactly(999L, -999L, 300L);
+    assertThat(depot.owed()).isEqualTo(published ? 999 : 300);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"till", "owner"})
+  void aKeepOfHeldResultsOutlastsAnOrderThatIsTakenBack(String mistake) {
+    RepairView held = depot.approve(planARelapse());
+    depot.decide("keep");
+    depot.approve(held);
+
+    for (int time = 0; time < 2; time++) {
+      unpick.stop(depot.withhold(() -> depot.revocation(mistake)));
+      assertThat(depot.owed()).isEqualTo(300);
+    }
+    depot.approve(depot.revocation(mistake));
+    depot.approve(depot.reinstatement(mistake));
+
+    assertThat(depot.owed()).isEqualTo(300);
+    assertThat(depot.asked()).isEmpty();
   }
 }

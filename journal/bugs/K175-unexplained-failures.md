@@ -1,0 +1,14 @@
+# K175, K182: Failed checks that were never explained
+
+Found in a reading of the manual and the journal, by a model.
+
+**K175.** A record check missed four decisions, each on the values of the first of two keeps. That is the rule: a keep holds for the values that were shown. The check's model now remembers every keep, and outside checks by a model have since run it on new records.
+The old record was not judged again. `KeptRunTest.theFirstOfTwoKeepsHoldsWhenItsValuesComeBack` holds the rule, and passed at once.
+
+**K182** is a list of seeds whose failures went away. A seed repeats only on its own commit.
+
+| Seed | |
+|---|---|
+| 97933032588, 1019, 1168, 1271 | No commit is noted for the first, and the others failed on uncommitted code. They cannot be repeated |
+| 70003749 | @@ |
+| 143002230, 150002171 | Both causes are known. Neither has a test |
