@@ -10,5 +10,5 @@ The old record was not judged again. `KeptRunTest.theFirstOfTwoKeepsHoldsWhenIts
 | Seed | |
 |---|---|
 | 97933032588, 1019, 1168, 1271 | No commit is noted for the first, and the others failed on uncommitted code. They cannot be repeated |
-| 70003749 | @@ |
+| 70003749 | It exceeded a bound on work at c2d50f27. It is still not traced |
 | 143002230, 150002171 | Both causes are known. Neither has a test |

@@ -3,6 +3,7 @@ package dev.unpick.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.client.UnpickClient;
+import dev.unpick.model.api.RepairView;
 import dev.unpick.node.auth.Role;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AutoClose;
@@ -33,11 +34,16 @@ class ConsoleRelapseTest {
 
       browser.click("Apply plan…");
       browser.click("Apply");
-      browser.sees("needs approval", "Its values are published, and its effects wait");
+      browser.sees("needs approval", "Those that you leave unanswered then go back");
       Postbox.awaitTotal(shop, client, 3);
 
       browser.click("Approve the effects…");
       browser.click("Approve");
+      while (client.inspect(olga).summary(plan).repair().state() != RepairView.State.DONE) {
+        Thread.sleep(10);
+      }
+      long followUp = client.inspect(olga).summary(plan).repair().followUps().getFirst();
+      browser.run("location.hash = '#/repair?id=" + followUp + "'");
       browser.sees("Waiting for open decisions: 1 outside effect");
       browser.click("Money");
       browser.sees("It changes no outside effect that declares its worth");

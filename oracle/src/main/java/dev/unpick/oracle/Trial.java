@@ -257,8 +257,8 @@ final class Trial {
   }
 
   /**
-   * Null unless the action is held, and has the results that it had before, or when it was held. Whether it had to be
-   * held depends on the sequence of repairs, which one replay does not have.
+   * Null unless the action is held, and has the results that it had before, or when it was held.
+   * Whether it had to be held depends on the sequence of repairs, which one replay does not have.
    */
   private @Nullable Judgement held(Cause cause) {
     Revision latest = subject.recorded().latest();

@@ -1,10 +1,10 @@
 package dev.unpick.core.replay;
-import java.util.Objects;
-import java.util.HashSet;
 
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Run;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +26,12 @@ final class Relapse {
       return null;
     }
     // One that was held when it was cancelled comes back as it was.
-    Revision before = past.reversed().stream().filter(it -> !it.run().isCancelled()).findFirst().filter(Revision::isHeld).orElseGet(() -> SideQuestions.plain(past.getLast()));
+    Revision before =
+        past.reversed().stream()
+            .filter(it -> !it.run().isCancelled())
+            .findFirst()
+            .filter(Revision::isHeld)
+            .orElseGet(() -> SideQuestions.plain(past.getLast()));
     Revision published = replayContext.published;
     if ((published.relapses() && rulings.accepted().contains(published.repair()))
         || (isOrdered(replayContext, before) && !wasLastDoubtHeld(past))
@@ -49,7 +54,12 @@ final class Relapse {
 
   /** Held ones are as they were first shown, since a keep creates missing rows. */
   private static Run resultsOf(Revision revision, List<Revision> past) {
-    Run run = past.stream().filter(it -> revision.isHeld() && it.isHeld() && seenOf(it) == seenOf(revision)).findFirst().orElse(revision).run();
+    Run run =
+        past.stream()
+            .filter(it -> revision.isHeld() && it.isHeld() && seenOf(it) == seenOf(revision))
+            .findFirst()
+            .orElse(revision)
+            .run();
     return run.isDone() ? run : Run.CANCELLED;
   }
 

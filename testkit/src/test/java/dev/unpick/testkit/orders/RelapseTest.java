@@ -1,6 +1,4 @@
 package dev.unpick.testkit.orders;
-import dev.unpick.model.history.Ruling;
-import java.util.List;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -8,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
+import dev.unpick.model.history.Ruling;
 import dev.unpick.testkit.Group;
 import dev.unpick.testkit.TestCluster;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -227,7 +227,12 @@ final class RelapseTest {
     ledger.holdRepair(!published);
     unpick.order(new Control.Apply(unpick.author(), held.id(), null));
     if (published) {
-      unpick.cluster().timeline().runUntil(() -> unpick.revised().values().stream().noneMatch(it -> it.standing().isHeld()), Duration.ofSeconds(5));
+      unpick
+          .cluster()
+          .timeline()
+          .runUntil(
+              () -> unpick.revised().values().stream().noneMatch(it -> it.standing().isHeld()),
+              Duration.ofSeconds(5));
     }
 
     unpick.order(new Control.Stop(unpick.author(), held.id()));
