@@ -11,7 +11,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.unpick.backup.Backup;
 import dev.unpick.client.Operator;
 import dev.unpick.client.UnpickClient;
 import dev.unpick.client.wire.ClusterStatus;
@@ -20,7 +19,6 @@ import dev.unpick.model.Json;
 import dev.unpick.model.topology.ClusterTopology;
 import dev.unpick.model.topology.Rollout;
 import dev.unpick.node.auth.Role;
-import dev.unpick.node.backup.ClusterRestore;
 import dev.unpick.node.config.Cluster;
 import dev.unpick.node.config.ClusterFile;
 import dev.unpick.node.config.DerivedFiles;
@@ -34,7 +32,6 @@ import dev.unpick.node.deploy.Uploader;
 import dev.unpick.node.services.KeptCode;
 import dev.unpick.storage.file.Folders;
 import dev.unpick.testsupport.KnownBug;
-import dev.unpick.testsupport.Ports;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -56,8 +53,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** How nodes take up what `unpick deploy` has sent. */
 @Timeout(300)
 class RolloutTest {
-  private static final String TEA =
-      "{'service':'shop','table':'items','key':'tea','fields':{'price':400}}";
+  static final String TEA = "{'service':'shop','table':'items','key':'tea','fields':{'price':400}}";
 
   @TempDir Path folder;
 
@@ -158,56 +154,7 @@ class RolloutTest {
     }
   }
 
-  @Test
-  void aRestoreRefusesTheConnectorThatADeploymentHadReplaced_alsoOnAnEmptiedNode()
-      throws Exception {
-    Files.createDirectory(folder.resolve("backup"));
-    String settings =
-        """
-        jars: [{path: classes, settings: {fee: '0'}}]
-        backup: {url: backup}
-        connectors: {bank: {type: http, url: 'http://127.0.0.1:%d/old'}}
-        """
-            .formatted(Ports.reserve());
-    try (var shop = new ShopCluster(folder, 1, settings, "replicas: 1\nservices: [{name: shop}]")) {
-      Path file = shop.cluster.file();
-      Cluster next =
-          ClusterFile.parse(file, Files.readString(file).replace("/old", "/new").getBytes(UTF_8));
-      try (var _ = run(file, "n1");
-          UnpickClient client = shop.client()) {
-        post(shop, "ann", "insert", TEA);
-        deploy(shop, next);
-        Path data = next.nodes().getFirst().data();
-        StoredCluster.await("the rollout", () -> TopologyCache.read(data).rollout() != null);
-        RestoreTest.backedUp(client.operator(shop.token("olga", Role.OPERATOR)));
-      }
-      Folders.delete(next.nodes().getFirst().data());
-
-      assertThatThrownBy(() -> restore(shop.cluster)).hasMessageContaining("other connectors");
-      restore(next);
-
-      try (var _ = run(Files.writeString(file, next.source()), "n1")) {
-        Path data = next.nodes().getFirst().data();
-        StoredCluster.await("the nodes", () -> TopologyCache.read(data).version() > 0);
-        ClusterTopology restored = TopologyCache.read(data);
-        Cluster stale =
-            ClusterFile.parse(
-                folder.resolve("emptied/cluster.yaml"),
-                shop.cluster.source().replace("classes", "../classes").getBytes(UTF_8));
-
-        assertThat(new LocalRollout(stale, stale.nodeOrThrow("n1")).bars(1, restored)).isTrue();
-      }
-    }
-  }
-
-  private static void restore(Cluster file) throws IOException {
-    try (Backup backup = Backup.open(file.backup().url())) {
-      new ClusterRestore(file, file.nodes(), backup, backup.latestCut(), System.currentTimeMillis())
-          .run(false, _ -> {});
-    }
-  }
-
-  private static void deploy(ShopCluster shop, Cluster file) throws IOException {
+  static void deploy(ShopCluster shop, Cluster file) throws IOException {
     try (UnpickClient client = shop.client()) {
       Uploader.deploy(file, client.operator(shop.token("olga", Role.OPERATOR)), "Test");
     }
@@ -224,7 +171,7 @@ class RolloutTest {
     }
   }
 
-  private static RestartingNode run(Path file, String name) throws IOException {
+  static RestartingNode run(Path file, String name) throws IOException {
     var node = new RestartingNode(file, name, false);
     Thread.ofPlatform()
         .daemon()
@@ -450,6 +397,9 @@ class RolloutTest {
       assertThat(deployedWith.apply("{name: returns}").services())
           .extracting(Cluster.ServiceSpec::name)
           .containsExactly("shop", "returns");
+      assertThatThrownBy(
+              () -> DerivedFiles.withRolledBack(back.source(), shop.cluster, (_, _) -> true))
+          .hasMessageContaining("sales has run");
     }
   }
 

@@ -1,17 +1,13 @@
 package dev.unpick.core.topology;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.api.Reply;
 import dev.unpick.model.codec.Codec;
-import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
 import dev.unpick.model.store.Tables;
 import dev.unpick.model.topology.ClusterTopology;
-import dev.unpick.model.topology.Rollout;
 import dev.unpick.model.topology.Safeguards;
 
 /** The coordinator's copy of the topology. Of two changes to one version, the first holds. */
@@ -46,13 +42,6 @@ public final class TopologyStore {
       stored.set(offered);
     }
     return new Reply.StoredTopology(stored.get());
-  }
-
-  /** The batch that gives a restored cluster its first rollout. */
-  public static Batch deploying(Store coordinator, Rollout rollout) {
-    var staging = new Staging(coordinator, 0, 1);
-    register(staging).set(ClusterTopology.withOnly(rollout));
-    return requireNonNull(staging.seal());
   }
 
   /** A restored cluster has the nodes and the jars of its own cluster file. */

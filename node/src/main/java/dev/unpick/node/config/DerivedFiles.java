@@ -102,7 +102,12 @@ public final class DerivedFiles {
       Cluster.ServiceSpec spec = last.services().get(index);
       IntStream groups = IntStream.range(firstGroup, firstGroup + spec.partitions());
       firstGroup += spec.partitions();
-      if (index == services.size()
+      if (spec.rolledBack() == null && services.path(index).path("rolledBack").asBoolean()) {
+        ClusterFile.check(
+            groups.noneMatch(it -> hasRun.test(spec, it)),
+            "the service %s has run, so it cannot be `rolledBack`",
+            spec.name());
+      } else if (index == services.size()
           && (spec.rolledBack() != null || groups.noneMatch(it -> hasRun.test(spec, it)))) {
         services.add(
             ((ObjectNode) earlier.get(index))

@@ -8,7 +8,6 @@ import dev.unpick.model.Hashes;
 import dev.unpick.model.Json;
 import dev.unpick.model.topology.Rollout;
 import dev.unpick.node.config.Cluster;
-import dev.unpick.node.config.ClusterFile;
 import dev.unpick.node.config.Declarations;
 import dev.unpick.node.config.DerivedFiles;
 import dev.unpick.node.config.Fingerprint;
@@ -103,11 +102,14 @@ public record AcceptedRollout(
 
   /** Whether they are those that were given to `deploy`, which added rolled-back services. */
   private boolean lacksOnlyRolledBack(Cluster own, Path data) {
-    String whole =
-        DerivedFiles.withRolledBack(own.source(), over(own, rollout, data), (_, _) -> true);
-    Cluster completed = ClusterFile.parse(own.file(), whole.getBytes(UTF_8));
-    return !completed.services().equals(own.services())
-        && contentsOf(completed).equals(contentsOf(rollout, own, data));
+    Cluster deployed = over(own, rollout, data);
+    List<Cluster.ServiceSpec> all = deployed.services();
+    int listed = own.services().size();
+    return listed < all.size()
+        && all.subList(0, listed).equals(own.services())
+        && all.stream().skip(listed).allMatch(it -> it.rolledBack() != null)
+        && deployed.connectors().equals(own.connectors())
+        && Fingerprint.of(own.jars()) == rollout.release();
   }
 
   /** What an edit of the machine's own parts would bring back from before the deployment. */

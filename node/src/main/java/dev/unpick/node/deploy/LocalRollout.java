@@ -14,6 +14,7 @@ import dev.unpick.node.config.Fingerprint;
 import dev.unpick.node.config.Installation;
 import dev.unpick.node.config.LayoutRecord;
 import dev.unpick.node.config.NodeSpec;
+import dev.unpick.node.config.TopologyCache;
 import dev.unpick.node.services.KeptCode;
 import dev.unpick.node.services.ServiceJar;
 import java.io.IOException;
@@ -175,10 +176,13 @@ public final class LocalRollout {
         && !AcceptedRollout.over(own, rollout, data).connectors().equals(own.connectors());
   }
 
-  /** A machine's files as a rollout, for which no machine with the same ones has to wait. */
-  public static Rollout of(Cluster own, long serial) {
-    return new Rollout(serial, Fingerprint.of(own.jars()), own.source())
-        .replacedBy(hashOf(AcceptedRollout.contentsOf(own)));
+  /** Makes a machine's files the deployment of a restored node, which tells the others of it. */
+  public static void install(Cluster own, NodeSpec node, long serial) throws IOException {
+    var rollout = new Rollout(serial, Fingerprint.of(own.jars()), own.source());
+    new KeptCode(node.data())
+        .store(rollout.release(), KeptCode.pack(rollout.release(), own.jars()));
+    new LocalRollout(own, node).save(rollout);
+    TopologyCache.save(node.data(), ClusterTopology.withOnly(rollout));
   }
 
   private static long hashOf(List<Long> contents) {
