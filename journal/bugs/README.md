@@ -452,6 +452,9 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2201: In an outage, a replay that waits holds the cells that it has only read](N2201-waiting-replay-holds-its-reads.md)
 - [K121: A deployment in an outage changes what was published](K121-deployment-in-an-outage.md)
 - [K117: The order of new calls depends on the sequence of orders](K117-order-of-new-calls.md)
+- [N2323: An input that was amended, or code that was patched, comes back unseen](N2323-amended-input-returns.md)
+- [N2322: The simulator forgot the fixes that were listed before a loss](N2322-lists-from-before-a-loss.md)
+- [K115: A repair leaves gaps in serial numbers](K115-gaps-in-serial-numbers.md)
 - [N2320: The simulator took equal results for a relapse](N2320-equal-results-taken-for-a-relapse.md)
 - [N2321: A new call's ids depend on the sequence of orders](N2321-ids-depend-on-the-sequence.md)
 - [K167: An order on a plan misses a new call whose parent moves](K167-order-misses-a-new-call.md)
@@ -806,5 +809,8 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2341: A plain `repair apply` lifted a limit to a total that nobody had seen](N2341-plain-apply-lifts-a-limit.md)
 - [N2342: A revoked approver counted again after `unblock`, once the repair was done](N2342-revoked-approver-after-done.md)
 - [N2343: One of two approvers lifted their default limits alone](N2343-one-lifts-awaited-defaults.md)
+- [N2344: A lower limit after `done` was refused, though nothing had left](N2344-lower-limit-refused.md)
+- [N2345: A lone stop could change too much, or be lifted with no approval](N2345-lone-stops.md)
 - [N2380: `import` took a row for a header](N2380-import-takes-a-row-for-a-header.md)
 - [N2381: A renewed bundle leads to a needless question](N2381-renewed-bundle-asks-needlessly.md)
+- [N2382: A person's first sign-on can take an agent's name](N2382-person-takes-an-agents-name.md)
