@@ -1,6 +1,7 @@
 package dev.unpick.testkit;
 
 import static dev.unpick.testkit.CrmAndSales.CASH;
+import static dev.unpick.testkit.CrmAndSales.COLLECT;
 import static dev.unpick.testkit.CrmAndSales.CUSTOMERS;
 import static dev.unpick.testkit.CrmAndSales.POST;
 import static dev.unpick.testkit.CrmAndSales.SALES;
@@ -23,6 +24,7 @@ import dev.unpick.model.Json;
 import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Control;
+import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Reply;
 import dev.unpick.testkit.CrmAndSales.In;
@@ -51,6 +53,8 @@ final class OutageSealTest {
     unpick.as("ann").insert(CUSTOMERS, "c", Map.of("cash", 100));
     unpick.as("bot").call(WITHDRAW, new In("c", 100));
     unpick.as("bot").insert(TERMS, "odd", Map.of("days", 1));
+    // An idle partition would refuse wrong values anyway.
+    unpick.as("ann").call(COLLECT, new In("c", 500));
     RepairView plan = unpick.plan("bot");
     unpick.settleAfterEachWrite(false);
     cluster.group(POST).stop(0);
@@ -72,6 +76,12 @@ final class OutageSealTest {
               replies::add);
       run(2);
     }
+    assertThat(replies)
+        .isNotEmpty()
+        .allMatch(
+            it ->
+                !(it instanceof Reply.Refused refusal)
+                    || refusal.problem() == Problem.UNDER_REPAIR);
     return replies.stream().anyMatch(Reply.Done.class::isInstance);
   }
 

@@ -8,15 +8,24 @@ import dev.unpick.testkit.Group;
 import dev.unpick.testkit.MemoryCluster;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** A repair compensates no more outside effects than the limit that it was approved with. */
+/**
+ * A repair compensates no more outside effects than the limit that it was approved with, and asks
+ * to be allowed no more than it has caused.
+ */
 final class LimitsHold implements Checker {
   private final MemoryCluster cluster;
   private final Repairs repairs;
+  private final Replicas replicas;
+  private final Losses losses;
+  private final Map<Long, Long> mostNeeded = new TreeMap<>();
   private final Map<Long, @Nullable Long> approved = new HashMap<>();
 
-  LimitsHold(MemoryCluster cluster, Repairs repairs) {
+  LimitsHold(MemoryCluster cluster, Replicas replicas, Repairs repairs, Losses losses) {
+    this.replicas = replicas;
+    this.losses = losses;
     this.cluster = cluster;
     this.repairs = repairs;
   }
@@ -24,6 +33,9 @@ final class LimitsHold implements Checker {
   @Override
   public void committed(int partition, Batch batch) {
     for (RepairView repair : repairs.views()) {
+      if (repair.needed() != null) {
+        mostNeeded.merge(repair.id(), repair.total().outside(), Math::max);
+      }
       // A loss or a stop ends an approval, and the limit that is then shown is for further effects.
       if (!repair.hasLapsed() || repair.needed() == null) {
         approved.put(repair.id(), repair.outsideLimit());
@@ -39,6 +51,22 @@ final class LimitsHold implements Checker {
         require(compensated <= limit, () -> compensated + " are compensated in " + repair);
       }
     }
+  }
+
+  /** After a loss, history lacks some of what was rightly counted. */
+  @Override
+  public void ended() {
+    if (losses.any()) {
+      return;
+    }
+    mostNeeded.forEach(
+        (id, needed) -> {
+          long caused =
+              CausedChanges.atMost(repairs.of(id).view, repairs.views(), replicas.stores());
+          require(
+              needed <= caused,
+              () -> "Repair %d counts %d effects of %d%s".formatted(id, needed, caused, repairs));
+        });
   }
 
   private long compensated(Group partition, RepairView repair) {

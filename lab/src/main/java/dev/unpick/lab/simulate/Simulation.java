@@ -56,6 +56,7 @@ final class Simulation {
   private final Replicas replicas;
   private final Clients clients;
   private final OrdersAreAsGiven orders;
+  private final OrdersInForce inForce;
   private final Desk desk;
   private final Reviewer reviewer;
   private final Operator operator;
@@ -100,18 +101,13 @@ final class Simulation {
     var inspector = cluster.inspector(Viewer.operator(Desk.OPERATOR));
     orders = new OrdersAreAsGiven(inspector, replicas, repairs);
     waits = new CompensationsWait(cluster, inspector, replicas, repairs);
+    inForce = new OrdersInForce(cluster, replicas, repairs, orders);
+    if (features.contains(Feature.RESUMED_COORDINATOR)) {
+      repairs.onPublishing(inForce::note);
+    }
     replay =
         new StateEqualsSerialReplay(
-            application.catalog(),
-            replicas,
-            repairs,
-            rollout,
-            orders,
-            effects,
-            losses,
-            features.contains(Feature.RESUMED_COORDINATOR)
-                ? new AdoptedOrders(cluster, replicas, repairs)
-                : null);
+            application.catalog(), replicas, repairs, rollout, orders, effects, losses, inForce);
     var saved = new NoSavedWriteIsLost(cluster);
     lapsed = new Lapsed(cluster, losses);
     var listed = new QuestionsAreListed(inspector, replicas, rollout, lapsed);
@@ -137,7 +133,7 @@ final class Simulation {
                 new OnlyTheClosureChanges(replicas, repairs),
                 new RevokedAgentsAreBlocked(repairs, replicas),
                 new SlipsAreToldFromEarlierWork(cluster, repairs),
-                new LimitsHold(cluster, repairs),
+                new LimitsHold(cluster, replicas, repairs, losses),
                 new LiveWritesContinue(repairs, application.releases().getFirst(), everNamed),
                 new PlansTakeNoNumbers(application.catalog(), repairs, cluster.timeline()::now),
                 new CausesSortFirst(),
@@ -275,6 +271,7 @@ final class Simulation {
     } else {
       replicas.wentBack(group);
     }
+    inForce.wentBack(group.number());
     checkers = afterLoss;
     recovering = true;
     long lastClock =
