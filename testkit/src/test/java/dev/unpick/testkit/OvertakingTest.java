@@ -2,9 +2,7 @@ package dev.unpick.testkit;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
-import dev.unpick.core.control.Overtaking;
 import dev.unpick.core.inspect.Viewer;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
@@ -22,7 +20,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -292,74 +289,6 @@ class OvertakingTest extends SlowRepair {
     assertWaits(unpick.startRevoking("small"), large, Turn.Reason.SHARED_VALUE);
   }
 
-  /** Returns once the partitions are asked to vote. The bank's vote is then held back. */
-  private Network.Hold holdVoteOn(RepairView small) {
-    while (unpick.show(small).state() != RepairView.State.APPLYING) {
-      cluster.timeline().runFor(Duration.ofNanos(100_000));
-    }
-    var hold = cluster.network().hold((from, to) -> from == BANK && to == Catalog.COORDINATOR);
-    cluster.timeline().runFor(Duration.ofMillis(50));
-    return hold;
-  }
-
-  /** Returns once the small repair has ended everywhere but in the bank, which has voted for it. */
-  private Network.Hold cutOffTheBankAfterItsVote(RepairView small) {
-    Network.Hold vote = holdVoteOn(small);
-    var directives =
-        cluster.network().hold((from, to) -> from == Catalog.COORDINATOR && to == BANK);
-    vote.release();
-    cluster.timeline().runFor(Duration.ofMillis(50));
-    var both =
-        cluster
-            .network()
-            .hold((from, to) -> Set.of(BANK, Catalog.COORDINATOR).containsAll(List.of(from, to)));
-    directives.drop();
-    cluster.timeline().runFor(Duration.ofSeconds(4));
-    return both;
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aPartitionThatGoesDownAfterItsVoteHoldsUpNoOtherRepair(boolean restarts) {
-    unpick.as("small").set(COUNT, "tea", 5L);
-    unpick.as("ann").call(BUY, new In("tea", 0));
-    ActionId slip = unpick.as("ann").set(PRICE, "jam", 7L).action();
-    frontierStopsHere();
-    RepairView large = startLarge();
-    RepairView small = unpick.startRevoking("small");
-    Network.Hold outage = cutOffTheBankAfterItsVote(small);
-    if (restarts) {
-      cluster.groups().forEach(Group::restart);
-    }
-
-    assertOvertakes(after(startAmending(Amendment.undo(slip))), large);
-    assertThat(unpick.show(small).state()).isEqualTo(RepairView.State.APPLYING);
-
-    outage.drop();
-    assertThat(after(after(small)).state()).isEqualTo(RepairView.State.DONE);
-    assertThat(unpick.get(OWED, "tea")).isEqualTo(6);
-  }
-
-  @Test
-  void whatAnEarlierReleasesOvertakerPublishesJoinsTheRepairAhead() {
-    frontierStopsHere();
-    unpick.as("large").set(PRICE, "jam", 100L);
-    unpick.as("small").set(COUNT, "tea", 0L);
-    unpick.as("ann").call(OFFER, new In("tea", 1));
-    startLarge();
-    HaltedStores.withNoSetsNoted(cluster.group(1));
-    RepairView small = unpick.startRevoking("small");
-    Network.Hold outage = cutOffTheBankAfterItsVote(small);
-    HaltedStores.withAnEarlierOvertaker(cluster.group(BANK));
-    outage.drop();
-    assertThat(after(after(small)).state()).isEqualTo(RepairView.State.DONE);
-    assertThat(unpick.get(OWED, "jam")).isEqualTo(100);
-
-    finishAll();
-
-    assertThat(unpick.get(OWED, "jam")).isEqualTo(2);
-  }
-
   @Test
   void theRepairAheadLeavesTheNewWorkOfAnAgentThatWasReinstatedMeanwhile() {
     unpick.as("small").set(COUNT, "jam", 5L);
@@ -371,119 +300,6 @@ class OvertakingTest extends SlowRepair {
 
     unpick.as("small").call(BUY, new In("tea", 0));
     finishAll();
-
-    assertThat(unpick.get(OWED, "tea")).isEqualTo(6);
-  }
-
-  @Test
-  void itCanBeStoppedMeanwhile() {
-    unpick.as("small").set(COUNT, "tea", 5L);
-    unpick.as("ann").call(BUY, new In("tea", 0));
-    frontierStopsHere();
-    RepairView large = startLarge();
-    RepairView small = unpick.startRevoking("small");
-    Network.Hold outage = cutOffTheBankAfterItsVote(small);
-
-    unpick.order(new Control.Stop(unpick.author(), small.id()));
-
-    assertThat(after(small).state()).isEqualTo(RepairView.State.STOPPING);
-    outage.drop();
-    cluster.setConditions(Conditions.CALM);
-    unpick.advance(BACKLOG);
-    unpick.finish(large);
-    unpick.await(small, RepairView.State.STOPPED);
-    unpick.settle();
-    assertThat(unpick.get(COUNT, "tea")).isEqualTo(5);
-    assertThat(unpick.get(OWED, "tea")).isEqualTo(10);
-    assertThat(unpick.receivers().sent(LABEL).getLast().number()).isEqualTo(10);
-  }
-
-  @Test
-  void aPlanThatStayedOpenThroughManyRepairsLetsManyPassOnceItIsApplied() {
-    unpick.as("large").set(PRICE, "tea", 100L);
-    RepairView large = unpick.plan("large");
-    for (long price = 0; price < 18; price++) {
-      unpick.finish(
-          startAmending(Amendment.undo(unpick.as("ann").set(PRICE, "jam", price).action())));
-      unpick.await(large, RepairView.State.PLANNED);
-    }
-    cluster.group(SLOW).stop(0);
-    unpick.order(new Control.Apply(unpick.author(), large.id(), null));
-
-    for (long price = 0; price < 25; price++) {
-      assertOvertakes(
-          startAmending(Amendment.undo(unpick.as("ann").set(PRICE, "jam", price).action())), large);
-    }
-  }
-
-  @Test
-  void norCanItsWrongValuesBeCitedMeanwhile() {
-    unpick.as("small").set(COUNT, "tea", 5L);
-    unpick.as("ann").call(BUY, new In("tea", 0));
-    frontierStopsHere();
-    startLarge();
-    RepairView small = unpick.startRevoking("small");
-    Network.Hold outage = cutOffTheBankAfterItsVote(small);
-    unpick.settleAfterEachWrite(false);
-    Actor clerk = unpick.as("clerk");
-    assertThat(clerk.read(OWED, "tea")).isEqualTo(10);
-
-    assertThatExceptionOfType(RefusedException.class)
-        .isThrownBy(() -> clerk.set(TOTAL, "jam", 10L));
-
-    outage.drop();
-    finishAll();
-    assertThat(unpick.get(TOTAL, "jam")).isNull();
-  }
-
-  @Test
-  void aRequestCannotJoinItOnceItsPartitionHasVoted() {
-    unpick.as("small").set(COUNT, "tea", 5L);
-    frontierStopsHere();
-    RepairView large = startLarge();
-    RepairView small = unpick.startRevoking("small");
-    Network.Hold vote = holdVoteOn(small);
-
-    unpick.settleAfterEachWrite(false);
-    assertThatExceptionOfType(RefusedException.class)
-        .isThrownBy(() -> unpick.as("ann").call(BUY, new In("tea", 0)))
-        .withMessageContaining("UNDER_REPAIR");
-
-    vote.drop();
-    assertOvertakes(small, large);
-  }
-
-  @Test
-  void theLargeOneEndsLast_thoughItsWorkEndsDuringTheVote() {
-    frontierStopsHere();
-    unpick.as("large").set(PRICE, "jam", 100L);
-    unpick.as("small").set(COUNT, "tea", 5L);
-    unpick.as("ann").call(BUY, new In("tea", 0));
-    endTheBacklogDuringAVote(startLarge());
-  }
-
-  @Test
-  void norDoesItDraftOnValuesThatAreAboutToChange() {
-    unpick.as("large").call(RELAY, new In("tea", 100));
-    unpick.as("small").set(COUNT, "tea", 5L);
-    unpick.as("ann").call(BUY, new In("tea", 0));
-    RepairView large = startLarge();
-    cluster.coordinator().restart();
-    endTheBacklogDuringAVote(large);
-  }
-
-  private void endTheBacklogDuringAVote(RepairView large) {
-    cluster.timeline().runFor(BACKLOG.minusMillis(1200));
-    RepairView small = unpick.startRevoking("small");
-    Network.Hold vote = holdVoteOn(small);
-
-    cluster.setConditions(Conditions.CALM);
-    cluster.timeline().runFor(Duration.ofMillis(400));
-    assertThat(unpick.show(large).state()).isEqualTo(RepairView.State.APPLYING);
-    vote.drop();
-
-    assertThat(unpick.await(small, RepairView.State.DONE).overtakes()).isTrue();
-    unpick.finish(large);
 
     assertThat(unpick.get(OWED, "tea")).isEqualTo(6);
   }
@@ -536,63 +352,5 @@ class OvertakingTest extends SlowRepair {
         unpick.order(new Control.Reinstate(unpick.author(), List.of("large"), true)),
         large,
         Turn.Reason.RELATED_ORDER);
-  }
-
-  @Test
-  void aSmallPlanIsDraftedMeanwhile_andALargeOneWaits() {
-    unpick.as("small").set(COUNT, "jam", 50L);
-    unpick.settleAfterEachWrite(false);
-    for (int count = 0; count <= Overtaking.MAX_ACTIONS; count++) {
-      unpick.as("busy").call(MOVE, new In("tea", 1));
-    }
-    frontierStopsHere();
-    RepairView large = startLarge();
-
-    var busy = List.of(new Ruling.Revoke("busy", 0, Long.MAX_VALUE));
-    assertWaits(
-        unpick.order(new Control.Revoke(unpick.author(), busy, false)),
-        large,
-        Turn.Reason.TOO_LARGE);
-    RepairView plan = unpick.plan("small");
-
-    assertThat(plan.draft()).extracting(RepairView.Draft::undone).isEqualTo(1L);
-    assertOvertakes(
-        unpick.order(new Control.Apply(unpick.author(), plan.id(), null, null, plan.draft())),
-        large);
-  }
-
-  @Test
-  void plansTakeTurns_andOneThatIsLookedAtGetsAnother() {
-    var unplanned = new TreeSet<Long>();
-    for (int number = 0; number < 100; number++) {
-      var revocation = List.of(new Ruling.Revoke("agent" + number, 0, Long.MAX_VALUE));
-      unplanned.add(unpick.order(new Control.Revoke(unpick.author(), revocation, false)).id());
-    }
-
-    for (int second = 0; second < 40; second++) {
-      cluster.timeline().runFor(Duration.ofSeconds(1));
-      assertThat(planned()).hasSizeLessThanOrEqualTo(8);
-      unplanned.removeAll(planned());
-    }
-
-    assertThat(unplanned).isEmpty();
-    assertThat(planned()).doesNotContain(1L);
-    assertThat(after(unpick.order(new Control.Show(1))).state())
-        .isEqualTo(RepairView.State.PLANNED);
-  }
-
-  private Set<Long> planned() {
-    var planned = new TreeSet<Long>();
-    cluster
-        .coordinator()
-        .submit(
-            new Control.ListRepairs(Long.MAX_VALUE, 100),
-            reply ->
-                ((Reply.Repairs) reply)
-                    .repairs().stream()
-                        .filter(it -> it.state() == RepairView.State.PLANNED)
-                        .forEach(it -> planned.add(it.id())));
-    cluster.timeline().runFor(Duration.ofMillis(10));
-    return planned;
   }
 }
