@@ -1,28 +1,12 @@
 package dev.unpick.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
-import dev.unpick.core.Settings;
-import dev.unpick.model.ActionId;
-import dev.unpick.model.Catalog;
-import dev.unpick.model.Position;
 import dev.unpick.model.api.Control;
-import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Ruling;
-import dev.unpick.model.store.Archive;
-import dev.unpick.model.store.Spaces;
-import dev.unpick.model.view.Amendment;
-import dev.unpick.sdk.Endpoint;
-import dev.unpick.sdk.Handler;
-import dev.unpick.sdk.Service;
-import dev.unpick.sdk.Table;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -45,7 +29,8 @@ final class LostStopsTest {
     unpick.settle();
     Group.Point withheld = shop.coordinator.point();
     if (wasStopped) {
-      unpick.await(unpick.order(new Control.Stop(unpick.author(), repair.id())), RepairView.State.STOPPED);
+      unpick.await(
+          unpick.order(new Control.Stop(unpick.author(), repair.id())), RepairView.State.STOPPED);
     } else {
       unpick.apply(repair);
     }

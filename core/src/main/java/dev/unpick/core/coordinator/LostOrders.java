@@ -1,12 +1,12 @@
 package dev.unpick.core.coordinator;
 
-import dev.unpick.model.api.RepairView;
 import dev.unpick.core.control.Directive;
 import dev.unpick.core.control.Lineage;
 import dev.unpick.core.control.Report;
 import dev.unpick.core.recovery.LeaderTerms;
 import dev.unpick.core.revocation.PrincipalState;
 import dev.unpick.model.api.Control;
+import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Ruling;
 import java.util.ArrayList;
 import java.util.HashSet;
