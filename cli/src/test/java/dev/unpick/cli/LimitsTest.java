@@ -107,8 +107,7 @@ class LimitsTest {
             "a number's digits", 100, 413, size -> upsert("n", "'weight':" + "9".repeat(size))),
         new Limit("a decimal's places", 100, 413, size -> upsert("d", "'weight':1e-" + size)),
         new Limit("a value", 262_144, 500, size -> work("v", "text", size, 1)),
-        new Limit(
-            "an exponent's digits", 9, 413, size -> upsert("e", "'weight':0e" + "1".repeat(size))),
+        new Limit("an exponent's digits", 9, 413, LimitsTest::exponent),
         new Limit("a counter", 0, 422, size -> upsert("c", "'count':100000000000000000" + size)),
         new Limit("context operations", 100_000, 500, size -> work("o", "operate", 0, size)),
         new Limit("calls", 4096, 500, size -> work("c", "call", 0, size)),
@@ -165,6 +164,12 @@ class LimitsTest {
   private static HttpResponse<String> input(int chars) throws Exception {
     int frame = Json.write(new Warehouse.Job("i", "", 0, 0)).length();
     return work("i", "x".repeat(chars - frame), 0, 0);
+  }
+
+  /** No decimal field can hold such a number, but an input can. */
+  private static HttpResponse<String> exponent(int digits) throws Exception {
+    return post(
+        "invoke", "'handler':'weigh','input':{'key':'e','grams':1e-" + "1".repeat(digits) + "}");
   }
 
   private static HttpResponse<String> receipts(int count) throws Exception {

@@ -15,6 +15,8 @@ import java.util.stream.IntStream;
 public final class Warehouse {
   public record Job(String key, String step, int from, int times) {}
 
+  public record Weight(String key, double grams) {}
+
   private static final Table BOX = Table.scannable("warehouse", "box");
   private static final List<Field<String>> TEXTS =
       IntStream.range(0, 61).mapToObj(it -> BOX.text("t" + it)).toList();
@@ -26,7 +28,13 @@ public final class Warehouse {
   }
 
   static final Service SERVICE =
-      Service.named("warehouse").tables(BOX).handler(Handler.of(WORK, 1, Warehouse::work)).build();
+      Service.named("warehouse")
+          .tables(BOX)
+          .handler(Handler.of(WORK, 1, Warehouse::work))
+          .handler(
+              Handler.of(
+                  new Endpoint<>("warehouse", "weigh", Weight.class, "key"), 1, (_, _) -> {}))
+          .build();
 
   private Warehouse() {}
 
