@@ -30,11 +30,7 @@ We found it by trying to break the relay. A call that looks up its caller's row 
 
 **Test.** `OutagesTest.aRepairEndsThoughAnAmendedCallWaitsToLookUpItsCallersRow`, for a changed and a withdrawn call.
 
-**Still open** for a fact, and for a new call that must follow the waiting one (`alsoIfThatCallIsAFact` is expected to fail). The fact must run as it was sent and then be asked about, and the new call takes its position from where the
-waiting one runs. Until then the repair's result does not exist. Calling it done would send its outside effects, and leave that work to no repair. Other values are published meanwhile.
-
-**An attempt that failed (K145).** We withdrew the waiting fact, and left its amendment to the replay, whose look-ups are relayed. The repair then ended. But the fact never ran as it was sent, and the test's decision was gone.
-What a fact keeps is its live run, which needs a fresh look-up. So an outage would have changed the answer, where now it costs time. The repair ends as soon as the call can run, which it must anyway.
+That is [still open](K145-repair-waits-for-a-call.md) for a fact, and for a new call that must follow the waiting one.
 
 ## A service that is down and was never touched
 

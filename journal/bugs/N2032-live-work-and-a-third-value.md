@@ -10,6 +10,7 @@ A key that an action waits for goes first, which replaced `AwaitedKeys`. The fen
 **A wrong guess.** We had thought that this would refuse writes until the last key had switched.
 
 **Cost.** A repair takes two more round trips, so `ScenarioWorkTest` allows more rounds for each action: 0.014 for 0.011 in `exchange`, which took 0.0116, and 0.009 for 0.006 and 0.007 in `tpcc`, which took 0.0074. Writes that read wrong values wait for those, and for as long as the coordinator is down if it fails just then.
+By reading, a draft that a waiting call brings after the commit point stays sealed through an outage that holds its key.
 
 **Tests.** `FinalValuesTest.evenIfThatWorkCameJustBeforeTheSwitch`, and the next.
 

@@ -460,6 +460,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [K167: An order on a plan misses a new call whose parent moves](K167-order-misses-a-new-call.md)
 - [K144: A lost epoch stays open in a partition](K144-stray-epoch.md)
 - [K222: `repair stop` first publishes the rest of the mistake](K222-stop-publishes-the-rest.md)
+- [K145: A repair stays open while it needs a call that cannot run](K145-repair-waits-for-a-call.md)
 - [K152: In an outage, a second revocation publishes nothing](K152-second-revocation-waits.md)
 - [N2300: A plan that was read in an outage was applied though another repair had changed it](N2300-plan-read-in-an-outage.md)
 - [N2301: A plan that was read before an outage held up all repairs once it was applied](N2301-applied-plan-holds-all-in-an-outage.md)
