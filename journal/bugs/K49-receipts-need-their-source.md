@@ -28,6 +28,7 @@ The outside check's script kills two of the source's nodes one after the other, 
 **Cost.** A few bytes in each receipt. One from release 0.5.0 is checked with its source, as before.
 
 **Test.** `OutagesTest.alsoIfItsSourceHadGotANewLeader`, which was an expected failure. `ForgottenReceiptTest` guards the other side.
+The script still failed in one of three runs, on a busy machine. That run was not traced, and may be the case below.
 
 **Open: a new leader of the citing partition** (`alsoIfTheCitingPartitionHad`). Take a receipt from a batch later than the last that it has heard of. After an election that receipt is right. After a restore of the whole cluster it is
 [from a forgotten history](N15-receipts-from-a-forgotten-history.md). The partition's store is the same in both, so only the source can tell. Older receipts could pass if coverage were stored with each notice, which was not built.

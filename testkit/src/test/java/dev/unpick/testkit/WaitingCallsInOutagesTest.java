@@ -122,4 +122,25 @@ final class WaitingCallsInOutagesTest {
     assertThat(seen).containsExactly(0L, 1000L);
     assertIsChargedOnlyAtTheEndOf(repair);
   }
+
+  @Test
+  void butNotIfItHadBeenWaitingSinceBeforeAnEarlierSeal() {
+    unpick.as("ann").insert(RATES, "usual", Map.of());
+    unpick.as("bot").delete(RATES, "usual");
+    RepairView repair = revokeWithoutTheTax();
+    run(3);
+    cluster.group(BILLING).holdRepair(true);
+    Network.Hold lookUps = cluster.network().hold((from, to) -> from == TAX && to == BILLING);
+    cluster.group(TAX).start();
+    run(3);
+    assertThat(unpick.exists(RATES, "usual")).as("a second seal has come").isTrue();
+
+    lookUps.release();
+    run(2);
+    cluster.group(BILLING).holdRepair(false);
+    run(5);
+
+    assertIsChargedOnlyAtTheEndOf(repair);
+    assertThat(unpick.show(repair).total().outside()).isEqualTo(1);
+  }
 }

@@ -99,11 +99,12 @@ final class PartialPublisher {
     return outage != null && (outage.clearance() != null || seal.lastClearance() != null);
   }
 
-  /** Whether no absent partition can change a call again. */
+  /** Whether a call was sent between the last two seals, and no absent partition can change it. */
   boolean isFinal(Message.CallChange amendment) {
     Outage.Clearance last = seal.lastClearance();
     return last != null
         && knowsItsReads()
+        && seal.isFirstAfter(amendment.position())
         && amendment.position().isBefore(last.frontier())
         && !last.reach().isCalled(parts.service().name(), amendment.call().handler());
   }

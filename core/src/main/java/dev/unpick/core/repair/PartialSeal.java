@@ -23,6 +23,9 @@ final class PartialSeal {
 
   private Outage.@Nullable Clearance last;
 
+  /** The frontier of the seal before the last. */
+  private Position earlier = Position.START;
+
   PartialSeal(Staging staging, long epoch) {
     holds =
         staging.register(
@@ -35,6 +38,7 @@ final class PartialSeal {
       lift();
     } else if (sealed.round() != round) {
       holds.set(true);
+      earlier = last == null ? earlier : last.frontier();
     }
     round = sealed == null ? 0 : sealed.round();
     clearance = sealed == null ? null : sealed.clearance();
@@ -70,6 +74,11 @@ final class PartialSeal {
   /** That of the last seal under which this leader has switched. It stays true. */
   Outage.@Nullable Clearance lastClearance() {
     return last;
+  }
+
+  /** Whether no earlier seal than the latest has covered a position. */
+  boolean isFirstAfter(Position position) {
+    return !position.isBefore(earlier);
   }
 
   /** Whether cells may have switched since a read point. */
