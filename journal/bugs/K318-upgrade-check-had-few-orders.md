@@ -11,6 +11,6 @@
 | 54952cf | 236254703 | Right |
 | c61fad5d | 20397965 | Right, under load. The run before found [N2362](N2362-new-client-refuses-an-older-feed.md) |
 | eb0069d9 | 763228985 | Right, under load |
-| 63cfa9c3 | | No verdict. One stop came too late, so that repair now has a limit of 0. In another run that release's command timed out on overloaded cores |
+| 63cfa9c3 | | No verdict. One stop came too late, since the script had approved that repair twice, as it no longer does. In another run that release's command timed out on overloaded cores |
 
 None of those had a wrong outside effect. The nine of seed 77877735 (K180) cannot be judged again, nor can the two runs that met their time limits (K178), since their files are gone.
