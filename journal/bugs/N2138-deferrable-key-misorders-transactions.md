@@ -5,4 +5,5 @@
 - **Fix.** Such tables have a second trigger, which takes a turn after the key's check.
 - **Test.** `OrderOfChangesTest.thoughAnInsertWaitsForItsDeferrableKey`, which failed before the fix.
 - **Still open** if the check is deferred to the commit (`OrderOfChangesTest.orWaitsAtItsCommit`). Only a deferred trigger runs later, and while one is pending PostgreSQL refuses the application's `ALTER TABLE`. The undo is refused and named.
+- **What it broke.** `attach remove` left the new trigger to its last transaction, which ran out of locks with 1,200 such tables. Only the finder's script shows that.
 - **Cost.** One more entry for each insert or update of such a table.

@@ -10,7 +10,7 @@ import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Under a deferrable primary key, or from a trigger, a row can arrive at a key before the one that
+ * Under a deferrable primary key, or from a function, a row can arrive at a key before the one that
  * has it is seen to leave, and can go on from there. This holds each such arrival of a transaction
  * back, and applies that row's later changes to it, so that the journal has one row to a key at a
  * time.

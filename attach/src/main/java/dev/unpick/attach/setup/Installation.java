@@ -180,7 +180,7 @@ public record Installation(
             sql.texts(
                 """
                 select string_agg(format('drop trigger if exists %I on %s', tgname, tgrelid::regclass), ';')
-                from pg_trigger where tgname in ('!unpick', '!unpick truncate') group by tgrelid
+                from pg_trigger where tgname ~ '^[!~]unpick' group by tgrelid
                 offset current_setting('max_locks_per_transaction')::int * current_setting('max_connections')::int / 4
                 """));
     List<String> rechecks =

@@ -110,14 +110,17 @@ declare
       pg_catalog.pg_current_xact_id(), pg_catalog.clock_timestamp(), tg_relid, unpick.admitted(),
       pg_catalog.current_setting('unpick.principal', true), pg_catalog.current_setting('unpick.receipts', true),
       said, %s, pg_catalog.pg_postmaster_start_time(), pg_catalog.now(),
-      old.ctid, new.ctid, tg_nargs::boolean or pg_catalog.pg_trigger_depth() operator(pg_catalog.>) 1);$$;
+      old.ctid, new.ctid, tg_nargs::boolean or nested);$$;
   body constant text := format($$
     declare
       said pg_catalog.text;
+      nested pg_catalog.bool;
     begin
+      get diagnostics said = pg_context;
+      nested := pg_catalog.strpos(said, E'\n') operator(pg_catalog.>) 0;
+      said := null;
       if tg_op operator(pg_catalog.=) 'UPDATE' then
-        get diagnostics said = pg_context;
-        if pg_catalog.strpos(said, E'\n') operator(pg_catalog.>) 0
+        if nested
             or pg_catalog.octet_length(pg_catalog.current_query()) operator(pg_catalog.>) 4096
             or pg_catalog.texticlike(pg_catalog.current_query(), '%%execute%%') then
           said := unpick.statement();

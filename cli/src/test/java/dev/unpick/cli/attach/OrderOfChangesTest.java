@@ -34,6 +34,38 @@ class OrderOfChangesTest extends OnPostgres {
         create trigger react %s on t for each row when (pg_trigger_depth() = 0) execute function react()
         """
             .formatted(key, reaction, fires));
+    isUndoneAlone(statement);
+  }
+
+  @Test
+  void thoughATriggerFollowsTwoCascades() throws Exception {
+    attach(
+        """
+        create table people (id int primary key);
+        create table t (id int primary key, n int,
+          a int references people on delete set null, b int references people on delete set null);
+        insert into people values (1);
+        insert into t select generate_series(1, 700), 0, 1, 1;
+        create function react() returns trigger language plpgsql as $$ begin update t set n = 1; return null; end $$;
+        create trigger react after delete on people for each row execute function react()
+        """);
+
+    isUndoneAlone("delete from people");
+  }
+
+  @Test
+  void thoughAFunctionPutsADeletedRowBack() throws Exception {
+    attach(
+        """
+        create table t (id int primary key, n int);
+        insert into t select generate_series(1, 1500), 0;
+        create function renew(int) returns void language sql as 'insert into t values ($1, 1)'
+        """);
+
+    isUndoneAlone("delete from t returning renew(id)");
+  }
+
+  private void isUndoneAlone(String statement) throws Exception {
     List<String> before = shop.rows("t");
 
     shop.as("bot", statement);
