@@ -41,6 +41,7 @@ class Citations:
         self._earlier: list[_Read] = []
         self._earlier_chars = 0
         self._refused: dict[str, _Stale] = {}
+        self._retried: set[Hashable] = set()
         self._has_overflowed = False
 
     def add(self, source: Hashable, receipt: str) -> None:
@@ -86,14 +87,14 @@ class Citations:
 
     def cannot_repeat(self, source: Hashable) -> None:
         """It was refused as stale, so it is a write, and other reads may keep it from being made again."""
-        for stale in self._refused.values():
-            stale.unread.discard(source)
+        if any(source in stale.unread for stale in self._refused.values()):
+            self._retried.add(source)
 
     def accepted(self, source: Hashable) -> None:
         """A write has been saved with all that `for_write` gave it."""
-        if self._replaced_by(source):
-            self._release(source)
+        self.made_again(source)
         self._refused.clear()
+        self._retried.clear()
 
     def _mark(self, read: _Read, renewed: str | None) -> None:
         known = self._refused.get(read.receipt)
@@ -110,7 +111,7 @@ class Citations:
 
         A write that asks again for an answer which a refusal has named does not rest on that.
         """
-        aside = self._replaced_by(source)
+        aside = self._left_out_of(source)
         renewed = [receipt for read in aside if (receipt := self._refused[read.receipt].renewed)]
         self._keep([read for read in self._earlier if read not in aside])
         try:
@@ -119,12 +120,12 @@ class Citations:
         finally:
             self._keep(aside + self._earlier)
 
-    def _replaced_by(self, source: Hashable) -> list[_Read]:
-        """What its answer will release, if it is the source of something stale."""
+    def _left_out_of(self, source: Hashable) -> list[_Read]:
+        """What a repeat does not cite: its own stale answers, and those of the retried calls."""
         stale = [read for read in self._earlier if read.receipt in self._refused]
         if not any(source in read.sources for read in stale):
             return []
-        return [read for read in stale if self._refused[read.receipt].unread <= {source}]
+        return [read for read in stale if self._refused[read.receipt].unread <= self._retried | {source}]
 
     def _make_room(self, bundle: Callable[[list[str]], str], most: int) -> None:
         if self._has_overflowed:

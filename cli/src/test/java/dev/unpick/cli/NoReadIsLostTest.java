@@ -303,6 +303,7 @@ class NoReadIsLostTest {
 
     assertThat(worker.call("buyIfCheap", tea)).isEqualTo(STALE);
     look("buyIfCheap", jam);
+    assertRefused();
     look("buyIfCheap", tea);
     credit();
   }

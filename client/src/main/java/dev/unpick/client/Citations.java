@@ -40,6 +40,10 @@ final class Citations {
   private final Map<Object, Cited> latest = new LinkedHashMap<>();
   private final SequencedSet<Cited> earlier = new LinkedHashSet<>();
   private final Map<Cited, Stale> refused = new HashMap<>();
+
+  /** The calls with stale answers whose repeats have been refused, perhaps for each other's. */
+  private final Set<Object> retried = new HashSet<>();
+
   private final InstantSource clock;
   private long earlierChars;
   private boolean hasOverflowed;
@@ -112,13 +116,16 @@ final class Citations {
    * It was refused as stale, so it is a write, and other reads may keep it from being made again.
    */
   void cannotRepeat(Object source) {
-    refused.values().forEach(stale -> stale.unread.remove(source));
+    if (refused.values().stream().anyMatch(stale -> stale.unread.contains(source))) {
+      retried.add(source);
+    }
   }
 
   /** A write has been saved with all that {@link #forRequest} gave it. */
   void accepted(Object source) {
-    replacedBy(source).forEach(read -> replace(read, requireNonNull(refused.get(read))));
+    madeAgain(source);
     refused.clear();
+    retried.clear();
   }
 
   private void mark(Cited read, @Nullable String renewed) {
@@ -140,7 +147,7 @@ final class Citations {
 
   /** A write that asks again for an answer which a refusal has named does not rest on that. */
   List<Cited> forRequest(int others, Object source) {
-    List<Cited> aside = replacedBy(source);
+    List<Cited> aside = leftOutOf(source);
     List<Cited> renewed =
         aside.stream().flatMap(it -> requireNonNull(refused.get(it)).renew(it)).toList();
     aside.forEach(this::drop);
@@ -151,15 +158,17 @@ final class Citations {
     }
   }
 
-  /** What its answer will release, if it is the source of something stale. */
-  private List<Cited> replacedBy(Object source) {
+  /** What a repeat does not cite: its own stale answers, and those of the retried calls. */
+  private List<Cited> leftOutOf(Object source) {
     if (refused.keySet().stream().noneMatch(read -> read.sources.contains(source))) {
       return List.of();
     }
     return earlier.stream()
+        .filter(refused::containsKey)
         .filter(
             read ->
-                refused.containsKey(read) && Set.of(source).containsAll(refused.get(read).unread))
+                requireNonNull(refused.get(read)).unread.stream()
+                    .allMatch(it -> it.equals(source) || retried.contains(it)))
         .toList();
   }
 
@@ -208,6 +217,7 @@ final class Citations {
     latest.clear();
     earlier.clear();
     refused.clear();
+    retried.clear();
     earlierChars = 0;
     hasOverflowed = false;
   }

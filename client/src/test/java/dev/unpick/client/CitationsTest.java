@@ -118,7 +118,7 @@ class CitationsTest {
   }
 
   @Test
-  void anEarlierAnswerToAWriteGoesOnceThatWriteHasBeenRefused() {
+  void anEarlierAnswerToAWriteGoesOnlyOnceThatWriteIsMadeAgain() {
     citations.add("tick", "stale");
     citations.add("tick", "sound");
     citations.refused(write(), List.of(new Reply.Stale(0, null)));
@@ -126,7 +126,11 @@ class CitationsTest {
     assertThat(write()).contains("stale");
 
     citations.add("row", "read");
-    assertThat(write()).containsExactly("sound", "read");
+    assertThat(write()).contains("stale");
+    assertThat(citations.forRequest(0, "tick")).extracting(Cited::text).doesNotContain("stale");
+
+    citations.addAnswer("tick", "new");
+    assertThat(write()).containsExactlyInAnyOrder("sound", "read", "new");
   }
 
   @Test

@@ -47,7 +47,7 @@ public record Survey(
       union all (select format('%s has no primary key, so an update counts as a delete and an insert', names[1]) from watched w
         where not exists (select from pg_constraint where conrelid = w.oid and contype = 'p') order by 1)
       union all select format('%s has the trigger %s, which fires for replicas. An undo is refused if that changes a recorded row', names[1], tgname)
-        from watched w join pg_trigger on tgrelid = w.oid where tgenabled in ('A', 'R') and tgname !~ '^[!~]unpick'
+        from watched w join pg_trigger on tgrelid = w.oid where tgenabled in ('A', 'R') and not tgisinternal and tgname !~ '^[!~]unpick'
       union all select format('%s may be a queue. An undo would bring finished work back, and take back nothing that was sent. If so, exclude it', names[1])
         from watched where names[1] ~* '(^|[._])(outbox|jobs?|queue)($|_)'
       union all select format('The materialized view %s needs a refresh after a repair', oid::regclass) from pg_class where relkind = 'm'
