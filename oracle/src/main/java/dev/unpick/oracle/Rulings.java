@@ -41,6 +41,8 @@ final class Rulings {
   /** The repairs whose relapses an operator has accepted. */
   private final Set<Long> accepted = new HashSet<>();
 
+ private final Set<Long> completingStopped = new HashSet<>();
+
   private final List<RepairView> repairs;
   private final long lastOfEarlierRelease;
 
@@ -88,6 +90,9 @@ final class Rulings {
     verdicts.add(repair, ordersOf.apply(repair));
     long horizon = repair.expiredBeforeMicros();
     for (Ruling ruling : repair.rulings()) {
+      if ((ruling instanceof Ruling.TakeBack back && back.stopped()) || (ruling instanceof Ruling.Relapses held && stopped.contains(held.repair()))) {
+        completingStopped.add(repair.id());
+      }
       switch (ruling) {
         case Ruling.Revoke _, Ruling.Reinstate _ when stopped.contains(repair.id()) -> {}
         case Ruling.Revoke revoke ->
@@ -213,9 +218,9 @@ final class Rulings {
     return !accepted.contains(repair) && !stopped.contains(repair);
   }
 
-  /** After a loss, the record of a stop may be gone. */
+  /** So may a repair be that completes a stopped one. After a loss, a stop's record may be gone. */
   boolean mayBeTakenBack(long repair) {
-    return stopped.contains(repair) || lost != null;
+    return stopped.contains(repair) || completingStopped.contains(repair) || lost != null;
   }
 
   boolean isOfEarlierRelease(long repair) {

@@ -1,4 +1,6 @@
 package dev.unpick.core.coordinator;
+import java.util.TreeSet;
+import java.util.Set;
 
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Problem;
@@ -43,6 +45,29 @@ record Relapses(RepairStore repairStore) {
                 .noneMatch(it -> it.reason().equals(ASKER.reason())),
         Problem.CONFLICT,
         "Repair " + repair.id + " has ended with relapses since you read it. Read it again");
+  }
+
+  /** The repairs whose revisions have put nothing right, once one is taken back. */
+  static Set<Long> voidWith(Repair stopped) {
+    var all = new TreeSet<>(stopped.takenBackMeanwhile);
+    all.add(stopped.id);
+    if (stopped.acceptedBy != null) {
+      all.add(stopped.acceptedBy);
+    }
+    return all;
+  }
+
+  /** Call it when a take-back has ended. It ran under the orders of those that still wait. */
+  void noteTakenBack(Repair stopped, Repair takeBack) {
+    for (Repair waiting : repairStore.active(it -> mayYetBeTakenBack(it) && it.id != stopped.id)) {
+      waiting.takenBackMeanwhile.addAll(voidWith(stopped));
+      waiting.takenBackMeanwhile.add(takeBack.id);
+      repairStore.save(waiting);
+    }
+  }
+
+  private static boolean mayYetBeTakenBack(Repair repair) {
+    return repair.phase().isPublished() && (repair.isWithheld() || !repair.unfinishedIn.isEmpty());
   }
 
   /** Call it when a repair has ended. */

@@ -37,7 +37,9 @@ final class Reversals {
     repairStore.finish(repair, shares, now);
     new Relapses(repairStore).announce(repair, now);
     if (repair.kind == Repair.Kind.TAKE_BACK) {
-      repairStore.release(repairStore.findOrThrow(Objects.requireNonNull(repair.follows)));
+      Repair stopped = repairStore.findOrThrow(Objects.requireNonNull(repair.follows));
+      new Relapses(repairStore).noteTakenBack(stopped, repair);
+      repairStore.release(stopped);
     } else if (repair.phase().isStopped()) {
       takeBack(repair, now);
     }

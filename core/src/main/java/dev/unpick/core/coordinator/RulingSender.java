@@ -107,14 +107,15 @@ final class RulingSender {
   }
 
   private List<Ruling> onRepairs(int partition) {
-    return withRedone()
-        .flatMap(each -> each.rulings.stream())
-        .filter(
-            ruling ->
-                (ruling instanceof Ruling.TakeBack back && back.stopped())
-                    || (ruling instanceof Ruling.Relapses held
-                        && held.partitions().contains(partition)))
-        .toList();
+    var found = new ArrayList<Ruling>();
+    for (Ruling ruling : withRedone().flatMap(each -> each.rulings.stream()).toList()) {
+      if (ruling instanceof Ruling.TakeBack back && back.stopped()) {
+        Relapses.voidWith(repairStore.findOrThrow(back.repair())).forEach(id -> found.add(new Ruling.TakeBack(id, true, 0, 0)));
+      } else if (ruling instanceof Ruling.Relapses held && held.partitions().contains(partition)) {
+        found.add(held);
+      }
+    }
+    return found;
   }
 
   private Stream<Repair> withRedone() {

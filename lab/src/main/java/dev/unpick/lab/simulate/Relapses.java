@@ -1,4 +1,7 @@
 package dev.unpick.lab.simulate;
+import java.util.stream.Collectors;
+import dev.unpick.model.history.Write;
+import dev.unpick.model.history.Call;
 
 import dev.unpick.model.Cells;
 import dev.unpick.model.history.Reads;
@@ -13,7 +16,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** An action can relapse only if an earlier repair has given it other values than it first saw. */
+/** An action can relapse only if an earlier repair has given it other values, or other code. */
 public final class Relapses {
   private Relapses() {}
 
@@ -49,7 +52,7 @@ public final class Relapses {
         && (!before.isExecuted()
             || !before.run().isDone()
             || !action.verdicts().entries().isEmpty()
-            || !valuesOf(before.run()).equals(valuesOf(first)));
+            || !valuesOf(before.run()).equals(valuesOf(first)) || !outputsOf(before.run()).equals(outputsOf(first)));
   }
 
   static Map<Object, Object> valuesOf(Run run) {
@@ -68,5 +71,15 @@ public final class Relapses {
     for (long rest = mask; rest != 0; rest &= rest - 1) {
       values.put(List.of(row, Cells.first(rest)), cells.get(Cells.first(rest)));
     }
+  }
+
+  static List<Object> outputsOf(Run run) {
+    return List.of(
+        run.status(),
+        run.answer(),
+        run.effects(),
+        run.serials(),
+        run.calls().stream().map(Call::unplaced).toList(),
+        run.writes().stream().map(Write::effect).collect(Collectors.toSet()));
   }
 }

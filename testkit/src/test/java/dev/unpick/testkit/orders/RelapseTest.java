@@ -262,4 +262,18 @@ final class RelapseTest {
     assertThat(depot.owed()).isEqualTo(300);
     assertThat(depot.asked()).isEmpty();
   }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void twoRepairsThatAreBothStoppedAcceptNothing(boolean newestFirst) {
+    depot.approve(planARelapse());
+    List<RepairView> waiting =
+        List.of(
+            depot.withhold(() -> depot.reinstatement("second")),
+            depot.withhold(() -> depot.revocation("till")));
+
+    (newestFirst ? waiting.reversed() : waiting).forEach(unpick::stop);
+
+    assertThat(depot.owed()).isEqualTo(300);
+  }
 }
