@@ -41,7 +41,7 @@ final class Rulings {
   /** The repairs whose relapses an operator has accepted. */
   private final Set<Long> accepted = new HashSet<>();
 
- private final Set<Long> completingStopped = new HashSet<>();
+  private final Set<Long> completingStopped = new HashSet<>();
 
   private final List<RepairView> repairs;
   private final long lastOfEarlierRelease;
@@ -90,7 +90,8 @@ final class Rulings {
     verdicts.add(repair, ordersOf.apply(repair));
     long horizon = repair.expiredBeforeMicros();
     for (Ruling ruling : repair.rulings()) {
-      if ((ruling instanceof Ruling.TakeBack back && back.stopped()) || (ruling instanceof Ruling.Relapses held && stopped.contains(held.repair()))) {
+      if ((ruling instanceof Ruling.TakeBack back && back.stopped())
+          || (ruling instanceof Ruling.Relapses held && stopped.contains(held.repair()))) {
         completingStopped.add(repair.id());
       }
       switch (ruling) {

@@ -1,6 +1,4 @@
 package dev.unpick.core.coordinator;
-import java.util.TreeSet;
-import java.util.Set;
 
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Problem;
@@ -8,6 +6,8 @@ import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Tally;
 import dev.unpick.model.history.Ruling;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**

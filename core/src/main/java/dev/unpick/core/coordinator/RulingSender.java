@@ -110,7 +110,8 @@ final class RulingSender {
     var found = new ArrayList<Ruling>();
     for (Ruling ruling : withRedone().flatMap(each -> each.rulings.stream()).toList()) {
       if (ruling instanceof Ruling.TakeBack back && back.stopped()) {
-        Relapses.voidWith(repairStore.findOrThrow(back.repair())).forEach(id -> found.add(new Ruling.TakeBack(id, true, 0, 0)));
+        Relapses.voidWith(repairStore.findOrThrow(back.repair()))
+            .forEach(id -> found.add(new Ruling.TakeBack(id, true, 0, 0)));
       } else if (ruling instanceof Ruling.Relapses held && held.partitions().contains(partition)) {
         found.add(held);
       }

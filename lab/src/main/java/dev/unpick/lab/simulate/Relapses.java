@@ -1,19 +1,19 @@
 package dev.unpick.lab.simulate;
-import java.util.stream.Collectors;
-import dev.unpick.model.history.Write;
-import dev.unpick.model.history.Call;
 
 import dev.unpick.model.Cells;
+import dev.unpick.model.history.Call;
 import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Run;
+import dev.unpick.model.history.Write;
 import dev.unpick.model.store.Archive;
 import dev.unpick.model.store.Store;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** An action can relapse only if an earlier repair has given it other values, or other code. */
@@ -52,7 +52,8 @@ public final class Relapses {
         && (!before.isExecuted()
             || !before.run().isDone()
             || !action.verdicts().entries().isEmpty()
-            || !valuesOf(before.run()).equals(valuesOf(first)) || !outputsOf(before.run()).equals(outputsOf(first)));
+            || !valuesOf(before.run()).equals(valuesOf(first))
+            || !outputsOf(before.run()).equals(outputsOf(first)));
   }
 
   static Map<Object, Object> valuesOf(Run run) {
