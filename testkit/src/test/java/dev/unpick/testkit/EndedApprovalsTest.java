@@ -125,4 +125,22 @@ final class EndedApprovalsTest {
     other.runFor(10);
     assertThat(other.unpick.get(other.price, "tea")).isEqualTo(100L);
   }
+
+  @Test
+  void aTakeBackSendsNothingUnaskedForAnOrderThatCameBetween() {
+    unpick.as("echo").set(shop.price, "tea", 300L);
+    shop.buy("cy", "tea", "charge");
+    RepairView plan = unpick.plan("bot", "echo");
+    customs.stop(0);
+    shop.apply("ann", plan, 5L, euros(5));
+    shop.apply("bob", unpick.show(plan), 5L, null);
+    unpick.order(new Control.Stop(by("ann"), plan.id()));
+    unpick.order(new Control.Stop(by("bob"), plan.id()));
+    revoke("ann", "echo", true);
+    customs.start();
+    shop.runFor(20);
+
+    assertThat(unpick.get(shop.price, "tea")).isEqualTo(200L);
+    assertThat(shop.cents(shop.charge)).containsExactly(300L);
+  }
 }
