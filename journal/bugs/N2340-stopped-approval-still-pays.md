@@ -5,3 +5,4 @@
 - **Cause.** The second revocation came before the take-back, so neither changed anything. The effects were still the stopped repair's, and were granted under its old limits.
 - **Fix.** Nothing is granted while a repair is being stopped. Afterwards its approval covers the take-back, and a claim of its own needs a new one (`Accounts.whyLapsed`).
 - **Test.** `EndedApprovalsTest.aStoppedRepairsPaymentsWait_thoughAnotherOrderWantsThemToo`, seen to fail.
+- **What failed.** That first rule let all of the take-back's claims through. Another outside check, by a model, revoked one of two agents again, and the take-back sent what that order wanted. So any repair between the two now ends the approval (`EndedApprovalsTest.aTakeBackSendsNothingUnaskedForAnOrderThatCameBetween`, seen to fail).
