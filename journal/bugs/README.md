@@ -452,6 +452,8 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2201: In an outage, a replay that waits holds the cells that it has only read](N2201-waiting-replay-holds-its-reads.md)
 - [K121: A deployment in an outage changes what was published](K121-deployment-in-an-outage.md)
 - [K117: The order of new calls depends on the sequence of orders](K117-order-of-new-calls.md)
+- [K175, K182: Failed checks that were never explained](K175-unexplained-failures.md)
+- [N2324: A stop let an accepted relapse pay, and could lose a kept one](N2324-held-relapses-and-stops.md)
 - [N2323: An input that was amended, or code that was patched, comes back unseen](N2323-amended-input-returns.md)
 - [N2322: The simulator forgot the fixes that were listed before a loss](N2322-lists-from-before-a-loss.md)
 - [K115: A repair leaves gaps in serial numbers](K115-gaps-in-serial-numbers.md)
@@ -464,6 +466,9 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2300: A plan that was read in an outage was applied though another repair had changed it](N2300-plan-read-in-an-outage.md)
 - [N2301: A plan that was read before an outage held up all repairs once it was applied](N2301-applied-plan-holds-all-in-an-outage.md)
 - [N2302: Nothing overtook an applied plan while it was drafted again](N2302-nothing-passes-a-redrafted-plan.md)
+- [N2303: In an outage, a repair's changed charges left before its end, and were never listed](N2303-corrected-call-pays-in-an-outage.md)
+- [N2304: Under an outage's seal, look-ups were `unavailable`](N2304-outage-seal-says-unavailable.md)
+- [K139, K177 and K179: three runs that seemed not to end](K139-repairs-that-seemed-not-to-end.md)
 - [K153: In an outage, an insert waits for one under another key](K153-insert-under-another-key.md)
 - [N2200: The simulator judged a repair before the one that overtook it](N2200-repairs-judged-out-of-order.md)
 - [N1001: Drained nodes with new disks founded a second cluster](N1001-drained-nodes-found-a-cluster.md)

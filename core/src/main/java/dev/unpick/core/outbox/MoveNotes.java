@@ -1,5 +1,7 @@
 package dev.unpick.core.outbox;
 
+import dev.unpick.core.control.MovePage.Note;
+import dev.unpick.core.control.MovePage;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.StateTable;
@@ -21,28 +23,6 @@ import java.util.StringJoiner;
 public final class MoveNotes {
   private static final int NOTES_PER_REPORT = 512;
   private static final int BYTES_PER_REPORT = 64 << 10;
-
-  /** One move, in words for a person. */
-  public record Note(long repair, String text) {
-    static final Codec<Note> CODEC =
-        new Codec<>(
-            (out, it) -> out.number(it.repair).text(it.text),
-            in -> new Note(in.number(), in.text()));
-  }
-
-  /**
-   * The oldest of them.
-   *
-   * @param end how many the partition had noted up to the last of these
-   */
-  public record Page(List<Note> notes, long end, boolean hasMore) {
-    public static final Page NONE = new Page(List.of(), 0, false);
-
-    public static final Codec<Page> CODEC =
-        new Codec<>(
-            (out, it) -> out.list(it.notes, Note.CODEC.writer()).number(it.end).flag(it.hasMore),
-            in -> new Page(in.list(Note.CODEC.reader()), in.number(), in.flag()));
-  }
 
   private final Kinds kinds;
   private final StateTable<Long, Note> notes;
@@ -89,18 +69,18 @@ public final class MoveNotes {
     return noted.get() + copied.get();
   }
 
-  public Page page() {
+  public MovePage page() {
     if (areCopied()) {
-      return Page.NONE;
+      return MovePage.NONE;
     }
     var page = new ArrayList<Note>();
     var room = new Quota(NOTES_PER_REPORT, BYTES_PER_REPORT);
     long next = copied.get();
     while (next < noted.get() && !room.isSpent()) {
       page.add(Objects.requireNonNull(notes.get(next++)));
-      room.spend(page.getLast().text.length());
+      room.spend(page.getLast().text().length());
     }
-    return new Page(page, next, next < noted.get());
+    return new MovePage(page, next, next < noted.get());
   }
 
   /** Takes the end of a page that the coordinator has stored. Returns whether that was the last. */
