@@ -1,7 +1,7 @@
 package dev.unpick.core.outbox;
 
-import dev.unpick.core.control.MovePage.Note;
 import dev.unpick.core.control.MovePage;
+import dev.unpick.core.control.MovePage.Note;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.StateTable;
@@ -12,7 +12,6 @@ import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.store.Tables;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 import java.util.StringJoiner;
 

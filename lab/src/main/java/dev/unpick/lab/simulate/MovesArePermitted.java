@@ -63,8 +63,12 @@ final class MovesArePermitted implements Checker {
     }
     if (now.isEmpty()) {
       emptiedBy.put(sale, move.repair);
-    } else if (Objects.requireNonNullElse(emptiedBy.remove(sale), move.repair) != move.repair) {
-      reached.remove(sale); // Another repair has paid for taking that back.
+    } else {
+      long emptier = Objects.requireNonNullElse(emptiedBy.remove(sale), move.repair);
+      // A later move has not begun, so the reversal that seemed its own was this one's.
+      if (moves.stream().skip(index).noneMatch(it -> it.repair == emptier)) {
+        reached.remove(sale); // An earlier repair has paid for taking that back.
+      }
     }
     if (move.to.equals(now)) {
       moves.subList(0, index + 1).clear();
