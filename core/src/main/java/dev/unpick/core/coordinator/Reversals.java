@@ -34,6 +34,10 @@ final class Reversals {
         repairStore.save(earlier);
       }
     }
+    for (Repair earlier : repairStore.active(it -> mayHide(it, repair) && !it.mayHideOrders)) {
+      earlier.mayHideOrders = true;
+      repairStore.save(earlier);
+    }
     repairStore.finish(repair, shares, now);
     new Relapses(repairStore).announce(repair, now);
     if (repair.kind == Repair.Kind.TAKE_BACK) {
@@ -41,6 +45,14 @@ final class Reversals {
     } else if (repair.phase().isStopped()) {
       takeBack(repair, now);
     }
+  }
+
+  /** An overtaker shares no value with the repair that it has passed. */
+  private static boolean mayHide(Repair earlier, Repair later) {
+    return !earlier.phase().isOpen()
+        && !later.isAutomatic()
+        && !Objects.equals(later.follows, earlier.id)
+        && !Objects.equals(earlier.overtook, later.id);
   }
 
   /** The repairs whose rulings one ends or restores. Ask before its own are in force. */
