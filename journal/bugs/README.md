@@ -825,3 +825,4 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2402: Following the runbook after a loss could leave an order unpaid](N2402-runbook-can-drop-a-payment.md)
 - [K321: What the simulator and the fault runs never meet (also K322 and K173)](K321-what-the-random-checks-never-meet.md)
 - [N2382: A person's first sign-on can take an agent's name](N2382-person-takes-an-agents-name.md)
+- [N2403: `verify` called a right cluster wrong after a lost pardon and a new revocation](N2403-verify-misses-a-lost-pardon.md)

@@ -26,11 +26,13 @@ record LostPardons(CoordinatorArchive archive, List<RepairView> repairs) {
         || isEndedOnRecord(revoke.principal(), repair)) {
       return Stream.of(ruling);
     }
-    List<PrincipalState.InForce> left = archive.revocationsOf(revoke.principal());
     // Release 0.3.0 did not note which repair had made a revocation.
+    List<PrincipalState.InForce> left =
+        archive.revocationsOf(revoke.principal()).stream()
+            .filter(it -> it.repair() == repair.id() || it.repair() == 0)
+            .toList();
     long end =
         left.stream()
-            .filter(it -> it.repair() == repair.id() || it.repair() == 0)
             .mapToLong(
                 it -> Objects.requireNonNullElse(it.revocation().lastClock(), Long.MAX_VALUE))
             .max()

@@ -494,6 +494,17 @@ final class RepairVerifierTest {
   }
 
   @Test
+  void norDoesALostReinstatementOfAnAgentThatIsRevokedAgainInPart() {
+    repair();
+    unpick.revoke("idle");
+    loseOrders(() -> unpick.reinstate("idle"));
+    unpick.as("idle").set(shop.price, "salt", 3L);
+    unpick.revoke("idle", unpick.now().minusMillis(1), unpick.now());
+
+    assertThat(verify(shop.copy(), null).result()).isEqualTo(Result.VERIFIED);
+  }
+
+  @Test
   void aBackupOfRelease5IsConvertedFirst() {
     repair();
     var stores = new ArrayList<Store>();
