@@ -6,4 +6,4 @@
 
 **Fix.** Of an unbroken run of equal reads the first and the last stay, as in a session.
 
-**Test.** `ReadSetsTest.theFirstAndLastOfEqualReadsReachANewLeader`, and for N1503 `McpCitingTest.aWrongReadStaysCitedThoughItsValueComesAgain`.
+**Test.** `ReadSetsTest.allOfEqualReadsReachANewLeader`, and for N1503 `McpCitingTest.aWrongReadStaysCitedThoughItsValueComesAgain`.

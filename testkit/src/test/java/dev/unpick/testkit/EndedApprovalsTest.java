@@ -104,14 +104,7 @@ final class EndedApprovalsTest {
 
   @Test
   void oneOperatorCannotStopASmallRepairThatHasHiddenAnothersSize() {
-    var other = new Purchases(new ApprovalPolicy(6L, null, null));
-    other.item("tea", "EUR", 100);
-    other.item("jam", "EUR", 100);
-    other.unpick.as("bot").set(other.price, "jam", 200L);
-    List.of("bot", "echo").forEach(it -> other.unpick.as(it).set(other.price, "tea", 200L));
-    other.unpick.revoke("bot");
-    other.buy("cy", "jam", "charge");
-    List.of("a", "b", "c", "d", "e").forEach(it -> other.buy(it, "tea", "charge"));
+    Purchases other = withManySalesBehindTwoAgents();
     RepairView small = other.unpick.order(new Control.Reinstate(by("ann"), "bot", false));
     other.apply("ann", small, 0L, null);
     other.unpick.startRevoking("echo");
@@ -124,6 +117,40 @@ final class EndedApprovalsTest {
     other.unpick.order(new Control.Stop(by("bob"), small.id()));
     other.runFor(10);
     assertThat(other.unpick.get(other.price, "tea")).isEqualTo(100L);
+  }
+
+  @Test
+  void norApproveOneWhileSuchARepairIsStopping() {
+    Purchases other = withManySalesBehindTwoAgents();
+    Group slow = other.unpick.cluster().partitionOf("customs", "any");
+    RepairView small = other.unpick.order(new Control.Reinstate(by("ann"), "bot", false));
+    other.runFor(1);
+    slow.stop(0);
+    other.apply("ann", other.unpick.show(small), 5L, null);
+    other.unpick.order(new Control.Stop(by("ann"), small.id()));
+    RepairView hidden = other.unpick.startRevoking("echo");
+    slow.start();
+    other.runFor(20);
+
+    assertThat(other.unpick.show(small).state()).isEqualTo(STOPPED);
+    assertThat(other.unpick.get(other.price, "tea")).isEqualTo(200L);
+
+    other.apply("bob", other.unpick.show(hidden), 10L, null);
+    other.apply("cat", other.unpick.show(hidden), 10L, null);
+    assertThat(other.unpick.get(other.price, "tea")).isEqualTo(100L);
+  }
+
+  /** Over six actions it takes two. The first agent is revoked already. */
+  private static Purchases withManySalesBehindTwoAgents() {
+    var other = new Purchases(new ApprovalPolicy(6L, null, null));
+    other.item("tea", "EUR", 100);
+    other.item("jam", "EUR", 100);
+    other.unpick.as("bot").set(other.price, "jam", 200L);
+    List.of("bot", "echo").forEach(it -> other.unpick.as(it).set(other.price, "tea", 200L));
+    other.unpick.revoke("bot");
+    other.buy("cy", "jam", "charge");
+    List.of("a", "b", "c", "d", "e").forEach(it -> other.buy(it, "tea", "charge"));
+    return other;
   }
 
   @Test
