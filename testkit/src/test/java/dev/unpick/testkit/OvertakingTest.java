@@ -78,6 +78,21 @@ class OvertakingTest extends SlowRepair {
     assertThat(unpick.get(ENOUGH, "tea")).isZero();
   }
 
+  @Test
+  void alsoIfThatGuardIsAllThatTheyShare() {
+    unpick.as("large").call(MOVE, new In("tea", 5));
+    unpick.as("small").call(MOVE, new In("tea", 5));
+    unpick.as("ann").call(CHECK, new In("tea", 12));
+    frontierStopsHere();
+    RepairView large = startLarge();
+
+    RepairView small = after(unpick.startRevoking("small"));
+
+    finishAll();
+    assertThat(unpick.get(ENOUGH, "tea")).isZero();
+    assertThat(small.turn()).isEqualTo(Turn.of(large.id(), Turn.Reason.SHARED_VALUE));
+  }
+
   private void spoilOnePurchase() {
     unpick.as("large").set(PRICE, "tea", 100L);
     unpick.as("small").set(COUNT, "tea", 5L);

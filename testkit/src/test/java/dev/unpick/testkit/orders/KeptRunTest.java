@@ -2,6 +2,7 @@ package dev.unpick.testkit.orders;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.unpick.model.api.RepairView;
 import dev.unpick.model.ActionId;
 import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Row;
@@ -194,5 +195,20 @@ final class KeptRunTest {
 
     assertThat(depot.asked()).isEmpty();
     depot.assertOwed(100);
+  }
+
+  @Test
+  void aWrongValueThatChangesNoResultIsNoRelapse() {
+    depot.cap("owner", 100);
+    depot.cap("first", 500);
+    depot.cap("second", 999);
+    depot.charge("till", 300);
+    unpick.revoke("second");
+
+    RepairView repair = depot.approve(depot.revocation("first"));
+
+    assertThat(depot.asked()).containsExactly("now-rejected");
+    assertThat(repair.state()).isEqualTo(RepairView.State.DONE);
+    depot.assertOwed(300);
   }
 }
