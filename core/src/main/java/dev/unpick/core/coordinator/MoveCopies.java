@@ -1,7 +1,7 @@
 package dev.unpick.core.coordinator;
 
+import dev.unpick.core.control.MovePage;
 import dev.unpick.core.control.Report;
-import dev.unpick.core.outbox.MoveNotes;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.StateTable;
@@ -78,7 +78,7 @@ final class MoveCopies {
 
   /** Stores those of a partition's report that its last one did not have. */
   void take(int partition, @Nullable Report last, Report report) {
-    List<MoveNotes.Note> notes = report.moves().notes();
+    List<MovePage.Note> notes = report.moves().notes();
     long known =
         last != null && last.version().tenure() == report.version().tenure()
             ? last.moves().end()

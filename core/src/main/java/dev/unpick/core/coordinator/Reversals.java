@@ -34,13 +34,27 @@ final class Reversals {
         repairStore.save(earlier);
       }
     }
+    for (Repair earlier : repairStore.active(it -> mayHide(it, repair) && !it.mayHideOrders)) {
+      earlier.mayHideOrders = true;
+      repairStore.save(earlier);
+    }
     repairStore.finish(repair, shares, now);
     new Relapses(repairStore).announce(repair, now);
     if (repair.kind == Repair.Kind.TAKE_BACK) {
-      repairStore.release(repairStore.findOrThrow(Objects.requireNonNull(repair.follows)));
+      Repair stopped = repairStore.findOrThrow(Objects.requireNonNull(repair.follows));
+      new Relapses(repairStore).noteTakenBack(stopped, repair);
+      repairStore.release(stopped);
     } else if (repair.phase().isStopped()) {
       takeBack(repair, now);
     }
+  }
+
+  /** An overtaker shares no value with the repair that it has passed. */
+  private static boolean mayHide(Repair earlier, Repair later) {
+    return !earlier.phase().isOpen()
+        && !later.isAutomatic()
+        && !Objects.equals(later.follows, earlier.id)
+        && !Objects.equals(earlier.overtook, later.id);
   }
 
   /** The repairs whose rulings one ends or restores. Ask before its own are in force. */
