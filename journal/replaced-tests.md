@@ -4,7 +4,7 @@ Every test, simulator check, oracle rule and planted fault that was changed or d
 It asked whether the old one was wrong or had become impossible, and whether the new one still demands the right values and a way forward.
 It read them, and ran none. Cases that were only added, or fitted to a signature or a text, are left out.
 
-Of 20 objections, 14 were met. Those in bold are open, in whole or in part.
+Of 20 objections, 15 were met. Those in bold are open, in whole or in part.
 
 ## Repair
 
@@ -15,7 +15,7 @@ Of 20 objections, 14 were met. Those in bold are open, in whole or in part.
 | `FrontierTest`, `ReceiptTest`, `PartialRepairTest` | Nothing switches before the order | As strict. The old expectation was the bug. The frontier is now asserted exactly |
 | `WhatRepairsLeaveTest.aRequestThatItsHandlerRejects…` | It passed, and is now expected to fail | **Weaker.** Issue 47 allows the wait, but K46 is open again. A passing case should hold the new bound |
 | `KeptRunTest`, `ConsoleRelapseTest` | A relapse is not published before its second approval | Stricter |
-| `TestCluster.await` | It accepts any relapse by itself | **Open in part.** It now does so only with no outside effects, where a false relapse still passes. Tests should accept one expressly |
+| `TestCluster.await` | It accepts any relapse by itself | Was weaker. Tests now accept one expressly |
 | `FixByHandTest` | Every fact is listed. An amount that is not in the request's input is not `likely` | Stricter on the list. Issue 47 asks for the rest |
 | `CallOrderTest.alsoIfTheOrderComes…` (new since 0.5.0) | Other delays, and six times for ten | The same assertion. Reading cannot tell whether it meets the race |
 | `CellsSwitchWhole` | No cut is before the order, and reads are judged too | Stricter |
@@ -114,7 +114,7 @@ It asked the same, and ran nothing. Verdicts in bold are open.
 |---|---|---|
 | `PartialRepairTest` (two end values), the oracle's `KeptRun` and `Trial` | An action whose citation changed takes the right values, except those that it cited | As exact, for a changed promise |
 | `HiddenInsertTest` | It compares with a run that had no mistake | As strict |
-| `PartialRepairTest.callsThatPiledUp…`, planted `backlog-overtakes-switch` | The repair is sealed before the outage. The fault went with its guard | **Narrower.** A repair still publishes unsealed in an outage, and the case does not cover that |
+| `PartialRepairTest.callsThatPiledUp…`, planted `backlog-overtakes-switch` | The repair is sealed before the outage. The fault went with its guard | Was narrower. An outage now has a seal too, and `WaitingCallsInOutagesTest` |
 | `FinalValuesTest`, `NeedlessWaitsTest` | Three expected failures pass. The seal is held back, so that the late write gets in | Stricter. Outages and late stops have new expected failures |
 | `ReceiptTest.aStaleReceipt…SecondTime` | Moved to `FinalValuesTest`, with an outage | As strict. It still proves the second draft |
 | `ScenarioWorkTest` | Three bounds on rounds rise by 27 to 50% | Weaker, and right: it is no fault test, and the seal's cost is recorded (N2032) |
@@ -125,15 +125,15 @@ It asked the same, and ran nothing. Verdicts in bold are open.
 | `FixesByHandAreListed`, `RightRepairsVerify`, `OrdersAreAsGiven` | Fewer excuses, and a check of what a decider saw | Stricter |
 | Oracle: `Audit`, `Execution`, `ReplayRow` | The words of a query's rejection are checked | Stricter. An unchanged first reason is excused, for any release's records |
 | Planted `awaited-cells-not-final`, `awaited-key-waits` | Deleted | Right: their code is gone |
-| Planted `discarded-patch-stays`, `inserts-under-a-key-unseen`, `review-sees-lapsing-decision` | Added, and deleted again | **Open.** Their guards remain, and no test is known to need them |
-| Planted `switch-before-live-work`, `switch-before-the-order`, and eight others | Fitted to the seal, or to changed lines | The same faults by reading. **Most were not run again** |
+| Planted `discarded-patch-stays`, `inserts-under-a-key-unseen`, `review-sees-lapsing-decision` | Added, and deleted again | The first two are back, and `ScansInOutagesTest` catches the second. **Open:** no test needs the guard of the third |
+| Planted `switch-before-live-work`, `switch-before-the-order`, and eight others | Fitted to the seal, or to changed lines | The same faults by reading. Those two are caught. **Not all of the others were run again** |
 
 ### Effects and fault runs
 
 | Test | What changed | Verdict |
 |---|---|---|
 | `OpenEffectBugsTest`, `RepeatedOrdersTest` | Five expected failures pass, four in `UnreadChangesTest` and `FlippingGuardsTest` | Stricter |
-| The benchmarks' `Checker` | At the end of a run with several repairs, it lifts any passed limit | **Weaker.** It takes the engine's count, so a repair that overcounts and waits now passes |
+| The benchmarks' `Checker` | At the end of a run with several repairs, it lifts any passed limit | Took the engine's count. History now bounds that, **though loosely** |
 | `Commander`, `Board` | A follow-up's approval may also be on its payer's record | Weaker, and right: that approval raises the payer's limit |
 | `EffectCheck`, `ProviderCheck`, `OpenQuestions` | A question must show what a correction in doubt says | Stricter |
 | `OutageCheck` | It times the full listing, and allows two late tries | Stricter |
@@ -155,7 +155,7 @@ It asked the same, and ran nothing. Verdicts in bold are open.
 
 | Test | What changed | Verdict |
 |---|---|---|
-| `ClientTest.aSessionCitesEachOfManyValues` | One question remains after a reinstatement, where none had | **Weaker.** That question is needless. It is now an expected failure (N2381) |
+| `ClientTest.aSessionCitesEachOfManyValues` | One question remains after a reinstatement, where none had | Was weaker. That question is needless. It is now an expected failure (N2381) |
 | The rest of `ClientTest`, `CitationsTest`, `ReadSetsTest`, `EveryAnswerIsCitedTest` | Equal reads, sound reads of a stale bundle and rejections stay cited | Stricter. The old figures lost reads |
 | `McpCitingTest` | One listing no longer drops a stale answer | Stricter. A second refusal and listing still do |
 | `McpCitingTest.largeTasksThatWait…` (new) | At most 300 writes, since its load grew with the heap | As strict up to a heap of 16 GB. Above that it may miss its bug |
@@ -180,3 +180,69 @@ It asked the same, and ran nothing. Verdicts in bold are open.
 | `lab faults` | It draws a fresh seed. In long outages, which CI does not run, the full listing has been late on a busy machine |
 | `LimitsTest`, `DiskSnapshotTest` | Real nodes, with the largest actions (K141), or with ten seconds to find the backup |
 | `lab/upgrade/run` (not in CI) | The repair can end before the nodes are killed |
+
+## The last changes
+
+A third reading, by a model that wrote none of them, covered the changes from 3dd405a5 to a2680f8d.
+Moved cases were compared line by line, and some planted faults were run. Verdicts in bold are open.
+
+### Repair, the oracle and the simulator
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `OvertakingTest`, `FinalValuesTest`, `FixByHandTest`, `Simulation` | Split | No case is lost, and the moved ones are the same |
+| `KeptRunTest`'s relapses, now in `RelapseTest` | The right price stands until the second approval | Stricter. The old figure was the bug |
+| `EarlierDoubtTest`, `EditedHandlerTest`, `LostWorkTest`, `ConsoleRelapseTest` | A relapse waits for its approval | As strict. They demand the wait, and the same end |
+| `FinalValuesTest.norIsAThirdValueSeenInAnOutage`, now in `OutageSealTest` | An expected failure passes | Stricter: exactly the two values |
+| `NewCallsTest.aHandlerThatIsDeployedInAnOutage…` | It allows the value between the repair and the deployment | Weaker, and right: a healthy cluster shows that value too. It now demands one revision (K121) |
+| `UnorderedReadsTest.norIsItWhile…` | An expected failure had demanded success. A refusal that can be retried now passes | Weaker, and right: the retry must succeed. The rest is an expected failure (K161) |
+| `CallOrderTest.anOrderThatMisses…` | The order follows its call. Another case holds the repair | Stricter |
+| `OutagesTest`, `NewCallsTest`'s order of calls, `FixByHandTest.aPlanListsThemToo`, `RemoteValuesTest` | Expected failures pass | Stricter |
+| Oracle: `Trial`, `Rulings` | A held action may have the results of its last revision that stands, or of an earlier hold | Follows the changed promise. **That it is held is the engine's word**, and after a loss any earlier results pass. `verify` has no other check of that |
+| `RelapsesAreCounted`, `Relapses` | They go by the oracle's kept run, value by value | Stricter on missed relapses, **but off for them after a loss**. A hold that changes no result now passes, so `KeptRunTest` has gained that case |
+| Oracle: `EarlierRepairs`, `AmendedInput`, the words of rejections | More is checked, with less of the model's code | Stricter |
+| Oracle: `Orders`, `Moves`, `ScannableKeys` | Their tables can go to disk. An order finds a call by its recorded aliases | The same rules otherwise |
+| `FixesByHandAreListed` | Adds in both directions are due, also before a set. An earlier repair's list counts | Stricter |
+| `ReportsAreExact` | It knows aliases, and the acceptance of relapses | As strict. The action must have been held by that repair |
+| `AdoptedOrders`, now `OrdersInForce` | The stores decide only for repairs that were cut short | Stricter by reading. **It missed `lost-reinstatement-undone`, which was deleted** (K303) |
+| `Losses`, `LossesAreTold`, `LostRevisions` | Every revision is judged, and a warning must name its effect | Stricter |
+
+### Outside effects
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `CorrectOnceTest`, a release | It also needs an approval | As strict: nothing leaves before, and the same payments after |
+| `OpenEffectBugsTest.whatWaitsForARaisedLimit…`, now in `PermitsTest` | An expected failure passes | Stricter |
+| `ProviderCheck`, `EffectCheck`, `EffectsHappenOnce`, `RestoreAudit` | Steps are judged after a loss too | Stricter |
+| `LimitsHold` | A lapsed repair is held to its last approved limit. What a repair asks for is bounded | As strict for what left. **The bound is loose:** its planted fault counts twenty times, where it had counted twice |
+| `MovesArePermitted` | A reversal counts for the move that it begins | Weaker only where a later move has not begun |
+| `RestoreRun` | It approves whatever asks | **Weaker.** A restore ends approvals, but no reason is checked, so a needless one passes |
+| `Rig`, `RestoredBank`, `Setbacks` | They copy and restore the notes of moves, as nodes do | As strict |
+
+### Nodes, backup and clients
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `RolloutTest`, six refusals of an outdated file | The node starts | As strict for the promise. It must run the deployed jars, and give the same reason, also after a restart |
+| `RolloutTest.aRestoreRefuses…`, now in `RestoredRolloutTest` | Also a restore to before the deployment | Stricter |
+| `OwnershipTest.aBlockCoversAForeignPartition`, now in `ForeignTablesTest` | Three kinds of write, through four tables | Stricter. `truncate` is the same expected failure |
+| `ReusedPositionsTest` | An expected failure passes, and a narrower one follows. Another clock makes an id come twice | Stricter: it now asserts that the id does |
+| `RandomPlaceFaultsTest`, `ManyOrdersTest`, `ChosenOrdersTest`, `WhoIsWhoTest`, `McpCitingTest`, `NoReadIsLostTest` | Expected failures pass | Stricter |
+| `UntrustedPlaceTest.aLaterIncarnation…` | Its expected failure is gone. A new case restores with the note of the parent | As strict. Without that note the refusal is still demanded |
+| `RepairVerifierTest` | Lost orders give `incomplete`, where they gave an error | Stricter: a wrong value elsewhere must be found |
+| `ConfinedJvmTest` | A file that a setting names can be read | Follows the changed rule. The key is still denied |
+| `RowFileTest` | Another header stops the import | As strict. The old cases demanded a guess |
+| `CommandsInAnOutageTest`, `LaterOrdersTest`, `LostOrdersTest` | They share a fixture | The same assertions |
+| `lab/upgrade/run` | It slows the nodes, and fails if the stop is too late | Stricter |
+
+### Planted faults
+
+| Fault | What changed | Verdict |
+|---|---|---|
+| `absent-partition-cleared`, `every-doubt-relapses`, `free-cells-unfenced`, `late-held-action-holds-nothing`, `new-call-keeps-late-place`, `relapse-is-sent-unasked`, `earlier-overtaker-not-rebased`, `idle-reader-sleeps` | Rewritten for changed code | Run, and caught |
+| Sixteen others whose tests were split | Some name another test | Run. Thirteen were caught, and the other three follow |
+| `guarded-adds-commute` | Nothing | Was missed. `OvertakingTest.alsoIfThatGuardIsAllThatTheyShare` now catches it, by a wrong value |
+| `bystander-reads-unseen`, `overtaker-passes-new-call` | Nothing | **Missed** by their test, and by four related ones. A few more stories for the first did not catch it either. It is not known since when, or whether other guards cover them |
+| `repair-keeps-old-revocations` | It names the simulator | Its former test still catches it |
+| `cell-final-before-order`, `part-switches-with-visits` | Deleted | Right: their code is gone |
+| The other changed ones | Fitted to changed lines | The same faults by reading. **Not seen to be caught** |

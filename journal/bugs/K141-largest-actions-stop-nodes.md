@@ -30,6 +30,6 @@ Three more were found by reading:
 
 That is few runs, for a failure that came only now and then.
 
-**Tests.** `ReplicatedLogTest.theSizesOfEntriesAreKnownAfterARestart` failed before. `WireTest`, `LinksTest.aNodeHoldsOnlySoManyBytesOfLargeAppends_howeverManyLeadersSendThem`, `LargeAppendsTest.onlyAFewPeersHaveATurnAtOnce` and `RoomyCollectionsTest` count bytes, turns and collections. They need the new code, so none was seen to fail.
+**Tests.** `ReplicatedLogTest.theSizesOfEntriesAreKnownAfterARestart` failed before. `WireTest`, `LinksTest.aNodeHoldsOnlySoManyBytesOfLargeAppends_howeverManyLeadersSendThem`, `LargeAppendsTest.onlyAFewPeersHaveATurnAtOnce` and `RoomyCollectionsTest` count bytes, turns and collections. The first three fail with the copy put back, and the bounds taken out. The last was not seen to fail.
 
 **Cost.** A node whose heap was really full may take 5 s to stop, where it took 1.5. A skipped append crosses the network twice. What the regions do to speed was not measured.

@@ -6,4 +6,4 @@
 
 **Fix.** A principal and its grants have 16 reads under way for each group, and all principals 32. Large replies share a bound in bytes while they are noted. One that does not fit is dropped at once, as `overloaded`.
 
-**Tests.** `ReadsInMemoryTest.onePrincipalHasOnlySoManyReadsOfAGroupUnderWay` and `manyPrincipalsTogetherHoldFewLargeReplies`.
+**Tests.** `ReadsInMemoryTest.onePrincipalHasOnlySoManyReadsOfAGroupUnderWay` and `manyPrincipalsTogetherHoldFewLargeReplies`. Both fail with the bounds taken out.

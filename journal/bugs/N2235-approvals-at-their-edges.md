@@ -11,6 +11,8 @@ An outside check of the fixes to approvals, by a model, found these.
 | After `revoke --apply`, the second approver alone set the limits | The first one's defaults were still to come | They are set when the second applies | `WhatApproversSawTest.theDefaultsOfAnEarlyApprovalAreTheLowerLimits` |
 | An operator's approval still counted after their own stop | A stop that needs two only withheld | It takes that approval back, and an approval that has not seen it is refused | `WhatApproversSawTest.aStopTakesItsAuthorsApprovalBack_andIsNotLiftedUnseen` |
 
+Each of those tests fails with its fix taken out, and the last with either half.
+
 The first fix of the fourth looked only at unsettled repairs among the last thousand, and only if a whole repair was lost. A settled one still sent EUR 90 under a limit of 60, after two answers of `send`
 (`LateApprovalsTest.norIsWhatASettledRepairHasSpentSince`, seen to fail). Now the coordinator counts losses, and compares when a claim comes, so nothing is searched.
 That costs one approval for each repair that causes more after a resume or a restore.

@@ -4,5 +4,5 @@
 - **How it showed:** By reading only.
 - **Cause:** After a 501 the claim was a plain put. The conditional put also lacked the time limit of other uploads.
 - **Fix:** Each claimant first leaves its name, and puts plainly only if it finds no other.
-- **Test:** `UntrustedPlaceTest.noTwoWinAClaim_thoughTheStoreHasNoConditionalPut`.
+- **Test:** `UntrustedPlaceTest.noTwoWinAClaim_thoughTheStoreHasNoConditionalPut`. With the fix taken out, both win in one of its six sequences.
 - **Cost:** In such a race both may lose, and need an empty place.

@@ -4,4 +4,4 @@
 - **How it showed:** "origins is missing".
 - **Cause:** That new member was required. No run had met it, since [the load never began before the upgrade](K318-upgrade-check-had-few-orders.md).
 - **Fix:** It is optional.
-- **Test:** `JsonTest.readsTheFeedOfANodeThatIsNotUpgradedYet`, written after the fix.
+- **Test:** `JsonTest.readsTheFeedOfANodeThatIsNotUpgradedYet`, which fails with the fix taken out.

@@ -1,6 +1,6 @@
 # `replica move` took a handover for a misplaced group
 
-- **Found by.** CI, once: `CommandsTest.aReplicaMovesToWhereTheFileNowPlacesIt` saw a second move list a group that had never been misplaced.
+- **Found by.** CI, once: `NodeCommandsTest.aReplicaMovesToWhereTheFileNowPlacesIt` saw a second move list a group that had never been misplaced.
 - **How it showed.** The command ordered a move of that group, which changed nothing, went into the audit trail, and was reported as made.
 - **Cause.** Only a leader's word counted for where a group is. An earlier test had restarted the group's first node, and about five seconds later the lead was handed back to it.
   Surveying real nodes without a pause showed no leader for 27 to 39 ms in each of three such handovers. The first ended in term 3, as in CI.

@@ -2,8 +2,8 @@ package dev.unpick.testkit.orders;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.unpick.model.api.RepairView;
 import dev.unpick.model.ActionId;
+import dev.unpick.model.api.RepairView;
 import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Row;
 import dev.unpick.testkit.Group;
