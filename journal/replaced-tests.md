@@ -183,7 +183,7 @@ It asked the same, and ran nothing. Verdicts in bold are open.
 
 ## The last changes
 
-A third reading, by a model that wrote none of them, covered the changes from 3dd405a5 to a2680f8d.
+A third reading, by a model that wrote none of them, covered the changes from 3dd405a5 to 6b5aa8d6.
 Moved cases were compared line by line, and some planted faults were run. Verdicts in bold are open.
 
 ### Repair, the oracle and the simulator
@@ -215,7 +215,7 @@ Moved cases were compared line by line, and some planted faults were run. Verdic
 | `OpenEffectBugsTest.whatWaitsForARaisedLimit…`, now in `PermitsTest` | An expected failure passes | Stricter |
 | `ProviderCheck`, `EffectCheck`, `EffectsHappenOnce`, `RestoreAudit` | Steps are judged after a loss too | Stricter |
 | `LimitsHold` | A lapsed repair is held to its last approved limit. What a repair asks for is bounded | As strict for what left. **The bound is loose:** its planted fault counts twenty times, where it had counted twice |
-| `MovesArePermitted` | A reversal counts for the move that it begins | Weaker only where a later move has not begun |
+| `MovesArePermitted` | A reversal counts for the move that it begins | Stricter: that reversal had been charged to nobody. It charges less only if the same payment is sent again, which was already free within one move |
 | `RestoreRun` | It approves whatever asks | **Weaker.** A restore ends approvals, but no reason is checked, so a needless one passes |
 | `Rig`, `RestoredBank`, `Setbacks` | They copy and restore the notes of moves, as nodes do | As strict |
 
@@ -231,6 +231,7 @@ Moved cases were compared line by line, and some planted faults were run. Verdic
 | `UntrustedPlaceTest.aLaterIncarnation…` | Its expected failure is gone. A new case restores with the note of the parent | As strict. Without that note the refusal is still demanded |
 | `RepairVerifierTest` | Lost orders give `incomplete`, where they gave an error | Stricter: a wrong value elsewhere must be found |
 | `ConfinedJvmTest` | A file that a setting names can be read | Follows the changed rule. The key is still denied |
+| `CitationsTest.anEarlierAnswerToAWriteGoes…` | A stale answer stays until its write is made again | Stricter. The old case demanded N2141 |
 | `RowFileTest` | Another header stops the import | As strict. The old cases demanded a guess |
 | `CommandsInAnOutageTest`, `LaterOrdersTest`, `LostOrdersTest` | They share a fixture | The same assertions |
 | `lab/upgrade/run` | It slows the nodes, and fails if the stop is too late | Stricter |
@@ -243,6 +244,7 @@ Moved cases were compared line by line, and some planted faults were run. Verdic
 | Sixteen others whose tests were split | Some name another test | Run. Thirteen were caught, and the other three follow |
 | `guarded-adds-commute` | Nothing | Was missed. `OvertakingTest.alsoIfThatGuardIsAllThatTheyShare` now catches it, by a wrong value |
 | `bystander-reads-unseen`, `overtaker-passes-new-call` | Nothing | **Missed** by their test, and by four related ones. A few more stories for the first did not catch it either. It is not known since when, or whether other guards cover them |
+| `relapse-is-not-counted`, `held-cells-fenced` | Rewritten, for the simulator | Seed 18 catches the first. **The second got only 13 seeds, which missed it** |
 | `repair-keeps-old-revocations` | It names the simulator | Its former test still catches it |
 | `cell-final-before-order`, `part-switches-with-visits` | Deleted | Right: their code is gone |
 | The other changed ones | Fitted to changed lines | The same faults by reading. **Not seen to be caught** |
