@@ -215,7 +215,7 @@ Moved cases were compared line by line, and some planted faults were run. Verdic
 | `OpenEffectBugsTest.whatWaitsForARaisedLimit…`, now in `PermitsTest` | An expected failure passes | Stricter |
 | `ProviderCheck`, `EffectCheck`, `EffectsHappenOnce`, `RestoreAudit` | Steps are judged after a loss too | Stricter |
 | `LimitsHold` | A lapsed repair is held to its last approved limit. What a repair asks for is bounded | As strict for what left. **The bound is loose:** its planted fault counts twenty times, where it had counted twice |
-| `MovesArePermitted` | A reversal counts for the move that it begins | Stricter: that reversal had been charged to nobody. It charges less only if the same payment is sent again, which was already free within one move |
+| `MovesArePermitted` | A reversal counts for the move that it begins | Right. The move is charged its difference, as it already was when no later move waited (N2346). That is less for one account, and more for two |
 | `RestoreRun` | It approves whatever asks | **Weaker.** A restore ends approvals, but no reason is checked, so a needless one passes |
 | `Rig`, `RestoredBank`, `Setbacks` | They copy and restore the notes of moves, as nodes do | As strict |
 
