@@ -828,3 +828,6 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2141: Repeating one stale call dropped another's answer too](N2141-repeat-drops-another-answer.md)
 - [N2403: `verify` called a right cluster wrong after a lost pardon and a new revocation](N2403-verify-misses-a-lost-pardon.md)
 - [N2346: The simulator charged a repair too much](N2346-check-charged-a-reversal-to-a-later-repair.md)
+- [N2142: `verify` failed a right repair whose jar reads a folder](N2142-verify-cannot-list-a-folder.md)
+- [N2143: A stop brings a held relapse back, if another repair touched its action meanwhile](N2143-stop-after-another-repair-relapses.md)
+- [N2144: `lab faults --restores` could wait for ever](N2144-restore-run-waits-for-ever.md)

@@ -55,6 +55,7 @@ public final class Cafe implements ServiceProvider {
     if (settings.containsKey("rates")) {
       try {
         Files.readString(Path.of(settings.get("rates")));
+        Files.list(Path.of(settings.get("menus"))).close();
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }

@@ -46,7 +46,7 @@ class VerifyCommandTest {
         name: cafe
         replicas: 1
         tls: true
-        jars: [{path: '%s', settings: {rates: '%s'}}]
+        jars: [{path: '%s', settings: {rates: '%s', menus: '%s'}}]
         backup: {url: '%s'}
         services: [{name: cafe, partitions: 2, placement: [[n1], [n2]]}]
         nodes:
@@ -56,6 +56,7 @@ class VerifyCommandTest {
             .formatted(
                 classes,
                 Files.writeString(folder.resolve("rates"), "7"),
+                Files.createDirectory(folder.resolve("menus")),
                 Files.createDirectory(folder.resolve("backup")),
                 Ports.reserve(),
                 Ports.reserve(),
@@ -107,7 +108,7 @@ class VerifyCommandTest {
     }
 
     JsonNode found =
-        verify(0, "backup.json", "1", "--from=" + folder.resolve("backup"))
+        verify(0, "backup.json", "1", "--unconfined", "--from=" + folder.resolve("backup"))
             .at("/report/verification");
 
     assertThat(found.get("replayedActions").asInt()).isEqualTo(6);
@@ -155,8 +156,7 @@ class VerifyCommandTest {
     return exits(
         code,
         Stream.concat(
-                Stream.of(
-                    "verify", "--unconfined", "--out=" + folder.resolve(out), "--folder=" + folder),
+                Stream.of("verify", "--out=" + folder.resolve(out), "--folder=" + folder),
                 Stream.of(arguments))
             .toArray(String[]::new));
   }

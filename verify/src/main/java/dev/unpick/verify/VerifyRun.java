@@ -15,6 +15,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One verification, in a private folder that it deletes afterwards. */
@@ -74,9 +75,19 @@ public final class VerifyRun implements AutoCloseable {
     List<String> namedFiles =
         cluster.jars().stream()
             .flatMap(jar -> jar.settings().values().stream())
-            .filter(value -> new File(value).isFile())
+            .filter(value -> mayBeRead(value, cluster))
             .toList();
     return judge(cut, before, namedFiles, "a cut of the running cluster");
+  }
+
+  /** A setting such as "." or "/" must not open the folders in which keys lie. */
+  private static boolean mayBeRead(String setting, Cluster cluster) {
+    if (!new File(setting).exists()) {
+      return false;
+    }
+    Path named = Path.of(setting).toAbsolutePath().normalize();
+    return Stream.of(cluster.secrets(), Path.of(""), Path.of(System.getProperty("user.home")))
+        .noneMatch(it -> it.toAbsolutePath().normalize().startsWith(named));
   }
 
   /** Needs no running node. A null incarnation or time is chosen to suit the repair. */

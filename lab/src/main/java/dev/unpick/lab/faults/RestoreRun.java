@@ -296,7 +296,10 @@ final class RestoreRun implements AutoCloseable {
           () -> {
             List<RepairView> repairs = bed.repairs();
             approveAgain(repairs);
-            return repairs.stream().allMatch(RepairClock::isDone) && bed.isAtRest();
+            return repairs.stream()
+                    .allMatch(
+                        it -> RepairClock.isDone(it) || it.state() == RepairView.State.DISCARDED)
+                && bed.isAtRest();
           });
       Loops.sleep(Duration.ofSeconds(1));
     }

@@ -9,6 +9,7 @@ import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.testkit.Group;
 import dev.unpick.testkit.TestCluster;
+import dev.unpick.testsupport.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -275,5 +276,18 @@ final class RelapseTest {
     (newestFirst ? waiting.reversed() : waiting).forEach(unpick::stop);
 
     assertThat(depot.owed()).isEqualTo(300);
+  }
+
+  @Test
+  void norDoesAStopAfterAnotherRepairHasTouchedTheAction() {
+    depot.cap("owner", 1000);
+    depot.cap("third", 1100);
+    depot.approve(planARelapseUnderItsCap());
+    RepairView waiting = depot.withhold(() -> depot.reinstatement("second"));
+    depot.approve(depot.revocation("third"));
+
+    unpick.stop(waiting);
+
+    KnownBug.stillBreaks(() -> assertThat(depot.owed()).isEqualTo(300));
   }
 }
