@@ -46,6 +46,17 @@ class FoundersTest {
   }
 
   @Test
+  void aNewDiskGetsNone_thoughAnotherNodesPermitLiesUnused() throws IOException {
+    String second = ", {name: b, data: two, port: 7102}";
+    createSecrets(second);
+    Folders.delete(folder.resolve("two"));
+
+    createSecrets(second);
+
+    assertThat(Founders.mayFound(folder.resolve("two"))).isFalse();
+  }
+
+  @Test
   void aClusterOnSeveralMachinesGetsNone() throws IOException {
     createSecrets(", {name: b, host: 192.0.2.1, port: 7100}");
 
