@@ -53,9 +53,8 @@ public final class Cafe implements ServiceProvider {
   @Override
   public List<Service> services(Map<String, String> settings) {
     if (settings.containsKey("rates")) {
-      try {
+      try (var _ = Files.list(Path.of(settings.get("menus")))) {
         Files.readString(Path.of(settings.get("rates")));
-        Files.list(Path.of(settings.get("menus"))).close();
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
