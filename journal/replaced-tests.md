@@ -243,7 +243,7 @@ Moved cases were compared line by line, and some planted faults were run. Verdic
 | `absent-partition-cleared`, `every-doubt-relapses`, `free-cells-unfenced`, `late-held-action-holds-nothing`, `new-call-keeps-late-place`, `relapse-is-sent-unasked`, `earlier-overtaker-not-rebased`, `idle-reader-sleeps` | Rewritten for changed code | Run, and caught |
 | Sixteen others whose tests were split | Some name another test | Run. Thirteen were caught, and the other three follow |
 | `guarded-adds-commute` | Nothing | Was missed. `OvertakingTest.alsoIfThatGuardIsAllThatTheyShare` now catches it, by a wrong value |
-| `bystander-reads-unseen`, `overtaker-passes-new-call` | Nothing | **Missed** by their test, and by four related ones. A few more stories for the first did not catch it either. It is not known since when, or whether other guards cover them |
+| `bystander-reads-unseen`, `overtaker-passes-new-call` | Nothing | Were missed. [Each now has a story](bugs/N2520-two-planted-faults-went-uncaught.md) that catches it by a wrong value |
 | `relapse-is-not-counted`, `held-cells-fenced` | Rewritten, for the simulator | Seed 18 catches the first. **The second got only 13 seeds, which missed it** |
 | `repair-keeps-old-revocations` | It names the simulator | Its former test still catches it |
 | `cell-final-before-order`, `part-switches-with-visits` | Deleted | Right: their code is gone |

@@ -189,6 +189,21 @@ class OvertakingTest extends SlowRepair {
   }
 
   @Test
+  void alsoIfThatCallReadsTheValueInItsOwnKey() {
+    frontierStopsHere();
+    unpick.as("small").set(PRICE, "jam", 50L);
+    unpick.as("large").set(COUNT, "tea", 0L);
+    unpick.as("ann").call(ADD_JAM, new In("tea", 0));
+    RepairView large = startLarge();
+
+    RepairView small = after(unpick.startRevoking("small"));
+
+    finishAll();
+    assertThat(unpick.get(OWED, "jam")).isEqualTo(6);
+    assertThat(small.turn()).isEqualTo(Turn.of(large.id(), Turn.Reason.SHARED_VALUE));
+  }
+
+  @Test
   void orAnAnswerThatOnlyTheLargeOneCites() {
     frontierStopsHere();
     Reply.Done quote = unpick.as("small").call(QUOTE, new In("tea", 0));
@@ -351,6 +366,22 @@ class OvertakingTest extends SlowRepair {
     directives.drop();
     unpick.finish(repair);
     assertThat(unpick.get(OWED, "jam")).isEqualTo(2);
+  }
+
+  @Test
+  void alsoIfThatPartitionReadItUnderThePlan_andHasYetToAskForTheRightOne() {
+    long plan = planAmending(Amendment.undo(unpick.as("ann").set(PRICE, "jam", 7L).action()));
+    cluster.timeline().runFor(Duration.ofSeconds(1));
+    unpick.settleAfterEachWrite(false);
+    cluster.group(BANK).holdRepair(true);
+    unpick.as("ann").call(COPY, new In("jam", 1));
+
+    RepairView repair = after(unpick.order(new Control.Apply(unpick.author(), plan, null)));
+
+    cluster.group(BANK).holdRepair(false);
+    unpick.finish(repair);
+    assertThat(unpick.get(OWED, "jam")).isEqualTo(2);
+    assertThat(repair.state()).isEqualTo(RepairView.State.APPLYING);
   }
 
   @Test

@@ -48,6 +48,7 @@ abstract class SlowRepair {
   static final Endpoint<In> BILL = new Endpoint<>("bank", "bill", In.class, "key");
   static final Endpoint<In> COPY = new Endpoint<>("bank", "copy", In.class, "key");
   static final Endpoint<In> OFFER = new Endpoint<>("shop", "offer", In.class, "key");
+  static final Endpoint<In> ADD_JAM = new Endpoint<>("shop", "addJam", In.class, "key");
   static final Endpoint<Labelled> LABELLED =
       new Endpoint<>("shop", "labelled", Labelled.class, "key");
   static final Endpoint<In> RELAY = new Endpoint<>("slow", "relay", In.class, "key");
@@ -73,6 +74,7 @@ abstract class SlowRepair {
                       .handler(Handler.of(MOVE, 1, (it, in) -> item(it).add(STOCK, in.number)))
                       .handler(Handler.of(CHECK, 1, SlowRepair::check))
                       .handler(Handler.of(OFFER, 1, SlowRepair::offer))
+                      .handler(Handler.of(ADD_JAM, 1, SlowRepair::addJam))
                       .handler(Handler.answering(QUOTE, 1, (it, _) -> item(it).get(PRICE)))
                       .build(),
                   1)
@@ -117,6 +119,12 @@ abstract class SlowRepair {
     }
   }
 
+  private static void addJam(Context context, In in) {
+    if (item(context).get(COUNT) > 0) {
+      context.call("jam", BUY, new In("jam", 0));
+    }
+  }
+
   private static void copy(Context context, In in) {
     bill(context).set(OWED, in.number == 0 ? 0L : context.lookUp(ITEMS, in.key).get(PRICE));
   }
@@ -153,10 +161,13 @@ abstract class SlowRepair {
     return unpick.show(repair);
   }
 
-  RepairView startAmending(Amendment amendment) {
+  long planAmending(Amendment amendment) {
     var order = new AmendmentOrder(List.of(amendment), "a test", null, null);
-    long plan = cluster.inspector(Viewer.operator("operator")).amend(unpick.author(), order).id();
-    return unpick.order(new Control.Apply(unpick.author(), plan, null));
+    return cluster.inspector(Viewer.operator("operator")).amend(unpick.author(), order).id();
+  }
+
+  RepairView startAmending(Amendment amendment) {
+    return unpick.order(new Control.Apply(unpick.author(), planAmending(amendment), null));
   }
 
   void assertOvertakes(RepairView small, RepairView large) {
