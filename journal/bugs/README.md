@@ -832,3 +832,4 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2143: A stop brings a held relapse back, if another repair touched its action meanwhile](N2143-stop-after-another-repair-relapses.md)
 - [N2144: `lab faults --restores` could wait for ever](N2144-restore-run-waits-for-ever.md)
 - [N2520: No test caught two planted faults](N2520-two-planted-faults-went-uncaught.md)
+- [N2521: A late draft stays sealed through an outage](N2521-late-draft-stays-sealed.md)
