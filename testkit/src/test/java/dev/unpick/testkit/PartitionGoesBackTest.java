@@ -23,6 +23,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -67,6 +68,34 @@ final class PartitionGoesBackTest {
     shop.ledger.start();
 
     assertBothHold("abefgh");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneThatHasLostARevocationServesNobodyUntilItHearsOfItAgain(boolean secondLeader) {
+    MemoryCluster cluster = unpick.cluster();
+    Group.Point point = shop.till.point();
+    unpick.revoke("bot");
+    int till = shop.till.number();
+    Network.Hold cut = cluster.network().hold((from, to) -> from == till || to == till);
+    shop.till.resumeFrom(point);
+    shop.till.start();
+    cluster.timeline().runFor(Duration.ofSeconds(1));
+    if (secondLeader) {
+      shop.till.restart();
+    }
+
+    var replies = new ArrayList<Reply>();
+    String sale = Json.write(new TillAndLedger.Sale("ann", "X"));
+    shop.till.submit(
+        new Command.Invoke(Caller.of("bot"), "", "sell", sale, List.of()), replies::add);
+    cluster.timeline().runFor(Duration.ofSeconds(1));
+    cut.drop();
+    cluster.timeline().runFor(Duration.ofSeconds(3));
+
+    assertThat(replies).singleElement().isInstanceOf(Reply.Refused.class);
+    shop.sell("clerk", "c");
+    assertBothHold("abc");
   }
 
   @Test

@@ -9,7 +9,7 @@ import java.util.function.BiConsumer;
 
 /**
  * Where commands wait while a new leader finds out who is revoked. That takes a moment, unless its
- * partition is new too and the coordinator is out of reach. Then they are refused.
+ * partition is new or has lost history, and the coordinator is out of reach. Then they are refused.
  */
 final class StartupQueue {
   private static final int MAX_WAITING = 50_000;
@@ -55,8 +55,8 @@ final class StartupQueue {
         ticket,
         Reply.refuse(
             Problem.UNAVAILABLE,
-            "This partition is new, and has not heard from the coordinator who is revoked. If its"
-                + " service was just added, restart the coordinator's nodes with the new cluster"
-                + " file. Nothing was done"));
+            "This partition is new or has lost history, and has not heard from the coordinator who"
+                + " is revoked. If its service was just added, restart the coordinator's nodes with"
+                + " the new cluster file. Nothing was done"));
   }
 }

@@ -77,6 +77,10 @@ final class Repairs {
     return repair.orders().getFirst().principal().startsWith("$");
   }
 
+  boolean hasGoneBack() {
+    return hasGoneBack;
+  }
+
   /** Whether the coordinator has lost orders that partitions had obeyed. */
   boolean anyIsLost() {
     return hasGoneBack

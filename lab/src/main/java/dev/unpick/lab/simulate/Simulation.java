@@ -45,6 +45,7 @@ final class Simulation {
 
   private final Dice dice;
   private final Set<Feature> features;
+  private final Application application;
   private final MemoryCluster cluster;
   private final Plot plot;
   private final FlakyReceivers receivers;
@@ -82,7 +83,7 @@ final class Simulation {
   Simulation(long seed, Set<Feature> features) {
     dice = new Dice(seed, "run");
     this.features = features;
-    var application = new Application(new Dice(seed, "application"), features);
+    application = new Application(new Dice(seed, "application"), features);
     cluster = MemoryCluster.start(application.releases().getFirst(), settings());
     var weather = new Weather(new Dice(seed, "weather"), features, cluster);
     receivers =
@@ -134,7 +135,7 @@ final class Simulation {
                 new RevokedAgentsAreBlocked(repairs, replicas),
                 new SlipsAreToldFromEarlierWork(cluster, repairs),
                 new LimitsHold(cluster, replicas, repairs, losses),
-                new LiveWritesContinue(repairs, application.releases().getFirst(), everNamed),
+                liveWrites(),
                 new PlansTakeNoNumbers(application.catalog(), repairs, cluster.timeline()::now),
                 new CausesSortFirst(),
                 new OnlyPublishedPatchesHold(replicas, repairs),
@@ -244,9 +245,9 @@ final class Simulation {
           EverythingEnds.class, "The work has no bound, at " + cluster.timeline().now() + repairs);
     }
     if (group == Catalog.COORDINATOR) {
-      repairs.committed(batch).stream()
-          .filter(_ -> !recovering)
-          .forEach(done -> checkers.forEach(checker -> checker.repairDone(done)));
+      // A step of a repair that ends during a recovery may leave after that, and is then judged.
+      List<Checker> told = recovering ? List.of(waits) : checkers;
+      repairs.committed(batch).forEach(done -> told.forEach(checker -> checker.repairDone(done)));
     } else {
       Batch whole = replicas.committed(group, batch);
       long revisions = whole.puts().stream().filter(put -> put.space() == Spaces.REVISED).count();
@@ -262,7 +263,7 @@ final class Simulation {
   }
 
   /**
-   * Until all is at rest again little is judged, since a repair can be done before a loss is
+   * Until all is at rest again no repair's result is judged, since one can be done before a loss is
    * noticed.
    */
   private void wentBack(Group group) {
@@ -272,7 +273,7 @@ final class Simulation {
       replicas.wentBack(group);
     }
     inForce.wentBack(group.number());
-    checkers = afterLoss;
+    checkers = Stream.concat(afterLoss.stream(), watchersOfRecovery()).toList();
     recovering = true;
     long lastClock =
         group.log().stream()
@@ -282,6 +283,24 @@ final class Simulation {
             .orElse(0);
     orders.wentBack(group.number(), lastClock);
     checkers.forEach(checker -> checker.wentBack(group.number(), lastClock));
+  }
+
+  /** They judge single commits and answers, and forget what came before the loss. */
+  private Stream<Checker> watchersOfRecovery() {
+    Stream<Checker> always =
+        Stream.of(
+            PublishedHistoryIsFinal.whoeverAdds(replicas),
+            new RevokedAgentsAreBlocked(repairs, replicas),
+            new LimitsHold(cluster, replicas, repairs, losses),
+            new PlansTakeNoNumbers(application.catalog(), repairs, cluster.timeline()::now),
+            new CausesSortFirst(),
+            new StatusesOnlyMoveForward(cluster, repairs));
+    // Partitions rightly refuse writes for orders that the coordinator has lost.
+    return repairs.hasGoneBack() ? always : Stream.concat(always, Stream.of(liveWrites()));
+  }
+
+  private Checker liveWrites() {
+    return new LiveWritesContinue(repairs, application.releases().getFirst(), everNamed);
   }
 
   /** Throws a {@link Violation}, or whatever the engine throws. */

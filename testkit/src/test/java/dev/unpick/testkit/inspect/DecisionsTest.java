@@ -30,6 +30,7 @@ import dev.unpick.model.view.EffectFilter;
 import dev.unpick.model.view.Inspector;
 import dev.unpick.model.view.OutsideEffect;
 import dev.unpick.model.view.Page;
+import dev.unpick.testkit.Actor;
 import dev.unpick.testkit.MemoryCluster;
 import dev.unpick.testkit.TestCluster;
 import java.math.BigDecimal;
@@ -116,11 +117,34 @@ class DecisionsTest {
   void anOrderIsRefusedWholeIfAColleagueAnswersOneOfItsIdsMeanwhile() {
     List<String> ids = remarks(2).stream().map(ActionId::toString).toList();
     test.revoke("pricer");
+
+    assertReplacingIsRefused(
+        ids, () -> decide(inspector, DecisionOrder.of("keep", "fine", ids.subList(0, 1))));
+  }
+
+  @Test
+  void orIfARepairPutsAnotherQuestionMeanwhile() {
+    Teashop.spoil(test, 1);
+    test.as("clerk").set(Teashop.HELD, "ann", true);
+    Actor sam = test.as("sam");
+    String note = sam.read(Teashop.TOTAL, "0") + " " + sam.read(Teashop.HELD, "ann");
+    ActionId remark = sam.set(NOTE, "0", note).action();
+    test.revoke("pricer");
+
+    assertReplacingIsRefused(
+        List.of(remark.toString()),
+        () -> {
+          test.revoke("clerk");
+          test.reinstate("pricer");
+        });
+  }
+
+  private void assertReplacingIsRefused(List<String> ids, Runnable meanwhile) {
     MemoryCluster cluster = test.cluster();
     Leaders overtaken =
         asks -> {
           if (asks.getFirst().command() instanceof Query.FindOpen find && find.patch() != null) {
-            decide(inspector, DecisionOrder.of("keep", "fine", ids.subList(0, 1)));
+            meanwhile.run();
           }
           return asks.stream()
               .map(ask -> cluster.call(cluster.group(ask.group()), ask.command()))
