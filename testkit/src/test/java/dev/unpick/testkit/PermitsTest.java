@@ -91,6 +91,63 @@ final class PermitsTest {
   }
 
   @Test
+  void aNewCoordinatorForgetsNothingThatWasGranted() {
+    shop.item("tea", "EUR", 10_000);
+    unpick.as("bot").set(shop.price, "tea", 10_100L);
+    unpick.receivers().behave(shop.label, _ -> Outcome.done("{\"fee\":1}"));
+    shop.buy("foreigner", "tea", "label");
+    Group bank = unpick.cluster().partitionOf("bank", "foreigner");
+    assertThat(unpick.cluster().partitionOf("bank", "bob")).isSameAs(bank);
+    shop.buy("bob", "tea", "posting");
+    unpick.settleAfterEachWrite(false);
+    Group customs = unpick.cluster().partitionOf("customs", "foreigner");
+    var lookUps = unpick.cluster().network().hold((from, to) -> from == bank.number() && to == customs.number());
+    shop.buy("foreigner", "tea", "transfer");
+    unpick.receivers().behave(shop.label, _ -> Outcome.notSent("Busy", 1_000_000));
+    RepairView repair = shop.apply("olga", revocation("bot", false), null, euros(5));
+    // In any repair the coordinator stores the bank's report, which now claims EUR 202.
+    revocation("nobody", true);
+    shop.runFor(10);
+    shop.apply("olga", unpick.show(repair), null, euros(320));
+    lookUps.release();
+    shop.runFor(10);
+    assertThat(shop.cents(shop.transfer)).endsWith(-10_100L, 10_000L, 10_000L);
+
+    unpick.cluster().coordinator().restart();
+    shop.runFor(10);
+    unpick.receivers().behave(shop.label, _ -> Outcome.done("{\"fee\":5001}"));
+    shop.runFor(120);
+
+    assertThat(shop.cents(shop.transfer)).doesNotContain(5001L);
+    assertThat(unpick.show(repair).state()).isEqualTo(NEEDS_APPROVAL);
+  }
+
+  @Test
+  void whatALostRepairHasYetToSendCanBeApproved_whicheverPartitionTellsOfItFirst() {
+    overcharge("posting");
+    Group coordinator = unpick.cluster().coordinator();
+    Group customs = unpick.cluster().partitionOf("customs", "ann");
+    Group.Point beforeThePlan = coordinator.point();
+    RepairView plan = unpick.plan("bot");
+    Group.Point underThePlan = customs.point();
+    shop.apply("olga", plan, 1L, null);
+
+    var others = unpick.cluster().network().hold((from, to) -> to == 0 && from != customs.number());
+    coordinator.resumeFrom(beforeThePlan);
+    customs.resumeFrom(underThePlan);
+    coordinator.start();
+    customs.start();
+    shop.runFor(3);
+    others.drop();
+    shop.runFor(10);
+
+    assertThat(unpick.show(plan).state()).isEqualTo(NEEDS_APPROVAL);
+    assertThat(shop.cents(shop.transfer)).containsExactly(200L);
+    shop.apply("olga", unpick.show(plan), 3L, null);
+    assertThat(shop.cents(shop.transfer)).containsExactly(200L, -200L, 100L);
+  }
+
+  @Test
   void aStopSendsNothingThatWasWithheld() {
     shop.item("tea", "EUR", 100);
     unpick.as("bot", "model=v7").set(shop.price, "tea", 200L);

@@ -211,6 +211,17 @@ final class LostOrders {
     repairStore.approve(restoring);
   }
 
+  /**
+   * The first partition to tell of a lost repair may not have seen it publish. Another's claim shows
+   * that it did, and nobody could approve that for a discarded one.
+   */
+  static void noteClaim(RepairStore repairStore, Repair payer, long now) {
+    if (payer.kind == Repair.Kind.LOST && payer.phase() == Phase.DISCARDED) {
+      payer.doneMicros = now;
+      repairStore.move(payer, Phase.DONE);
+    }
+  }
+
   private LongStream revokersOf(Set<String> principals) {
     return principals.stream()
         .flatMap(name -> repairStore.stateOf(name).inForce().stream())

@@ -11,6 +11,7 @@ import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Tables;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -182,6 +183,16 @@ final class Reports {
         unsaved.add(partition);
       }
     }
+  }
+
+  /** A new leader would take an older report's claims for the latest, and forget what has left. */
+  void saveClaimsOf(Set<Long> repairs) {
+    latest.forEach(
+        (partition, report) -> {
+          if (!Collections.disjoint(report.claims().keySet(), repairs)) {
+            stored.put(partition, report);
+          }
+        });
   }
 
   void save(long now) {
