@@ -11,6 +11,7 @@ import dev.unpick.model.RowRef;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Run;
+import dev.unpick.model.history.Write;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -127,7 +128,7 @@ public final class FixSearch {
     Revised action = movedBefore ? repaired.apply(position) : null;
     long first = action == null ? 0 : amountOf(action.action().run());
     Revision away =
-        action == null || amountOf(action.current()) != first
+        action == null || amountOf(action.current()) != first || setsAnew(action)
             ? null
             : action.revisions().stream()
                 .filter(each -> amountOf(each.run()) != first)
@@ -149,6 +150,16 @@ public final class FixSearch {
                         each.wasWrongBefore(position, first) || each.wasWrongBefore(position, more))
         ? position
         : Position.max(position, takenAwayAt(position, move));
+  }
+
+  /** A set adds nothing, whatever its value. */
+  private boolean setsAnew(Revised action) {
+    Write now = action.current().write(row);
+    Write first = action.action().run().write(row);
+    return now != null
+        && now.sets(cell)
+        && !now.isWholeRow()
+        && (first == null || !first.values().get(cell).equals(now.values().get(cell)));
   }
 
   private Position takenAwayAt(Position add, MovedCounter move) {

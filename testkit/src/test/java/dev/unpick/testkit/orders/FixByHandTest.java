@@ -11,6 +11,7 @@ import dev.unpick.testkit.Actor;
 import dev.unpick.testkit.Group;
 import dev.unpick.testsupport.KnownBug;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -71,6 +72,17 @@ final class FixByHandTest extends FixLists {
     unpick.revoke("till", "bot");
 
     assertThat(items(unpick.reinstate("till"))).extracting(QuestionItem::action).contains(again);
+  }
+
+  @Test
+  void aSetThatHadStoodInForAnInsertIsNoAddThatComesBack() {
+    unpick.as("bot").insert(Depot.ACCOUNTS, "bob", Map.of("cap", 99, "owed", 5));
+    ActionId set = unpick.as("till").upsert(Depot.ACCOUNTS, "bob", Map.of("cap", 99, "owed", 30)).action();
+    ActionId fix = unpick.as("clerk").call(Depot.CHARGE, new Depot.Charge("bob", -20, "fix", List.of())).action();
+    unpick.revoke("bot");
+    unpick.reinstate("bot");
+
+    assertLists(unpick.amend(Depot.change(set, "fields", Map.of("owed", 10))), fix);
   }
 
   @Test
