@@ -185,6 +185,45 @@ final class LostWorkTest {
   }
 
   @Test
+  void butNotWhatReadJustBeforeTheLastActionThatIsLeft() {
+    unpick.settleAfterEachWrite(false);
+    setPrice("bot", 1000);
+    bank.skew(Duration.ofSeconds(1));
+    unpick.as("clerk").call(BILL, new Sum("ann", 2));
+    unpick.as("clerk").upsert(PRICES, "jam", Map.of("price", 3));
+    Group.Point point = shop.point();
+    unpick.as("clerk").upsert(PRICES, "jam", Map.of("price", 4));
+    unpick.advance(Duration.ofSeconds(1));
+    unpick.as("clerk").upsert(ACCOUNTS, "bob", Map.of("balance", 1));
+    Group.Point afterHearingOfThat = bank.point();
+    unpick.revoke("bot");
+
+    bank.resumeFrom(afterHearingOfThat);
+    shop.resumeFrom(point);
+    bank.start();
+    shop.start();
+
+    assertThat(causes()).isEmpty();
+    assertThat(balance()).isEqualTo(110);
+  }
+
+  @Test
+  void itsQuestionNamesTheFieldEachTimeThatItComesBack() {
+    var price = unpick.as("clerk").upsert(PRICES, "tea", Map.of("price", 6)).action();
+    Group.Point point = shop.point();
+    setPrice("clerk", 1000);
+    call("clerk", BILL, 2);
+    resume(shop, point);
+    List<String> first = causes();
+
+    unpick.decide(Ruling.Verdict.amend(price, "{\"fields\":{\"price\":1000}}"));
+    assertThat(causes()).isEmpty();
+    unpick.decide(Ruling.Verdict.amend(price, "{\"fields\":{\"price\":7}}"));
+
+    assertThat(causes()).hasSize(1).isEqualTo(first);
+  }
+
+  @Test
   void orBeKept_alsoIfARepairWasLostTooAndIsDoneAgain() {
     unpick.as("bot").upsert(PRICES, "jam", Map.of("price", 1000));
     call("clerk", BILL, 1);

@@ -15,6 +15,8 @@ import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Position;
+import dev.unpick.model.Quota;
+import dev.unpick.core.state.Clock;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.store.Spaces;
@@ -65,7 +67,7 @@ public final class Recovery implements HistoryCheck.Listener {
     horizon = repairs.standing().horizon();
     Staging staging = parts.staging();
     Outputs post = parts.post();
-    var issued = new LeaderTerms.Issued(0, 0, parts.clock().beforeLease());
+    var issued = new LeaderTerms.Issued(0, 0, beforeAnyLoss(parts));
     tenures = new LeaderTerms(staging, Spaces.PACKETS, parts.term(), issued, now);
     parts.coverage().heard(parts.id(), tenures.own(), List.of());
     check = new HistoryCheck(staging, post, tenures, parts.clock()::read, this);
@@ -97,6 +99,27 @@ public final class Recovery implements HistoryCheck.Listener {
         realign(peer, tenures.lostBefore(now));
       }
     }
+  }
+
+  /**
+   * Below all that a longer log could have done or shown. The lease alone is too early, and would
+   * make readers of actions that are left await decisions.
+   */
+  private static long beforeAnyLoss(Parts parts) {
+    long low = parts.clock().beforeLease();
+    for (long high = hasActionAfter(parts, low) ? parts.clock().read() : low; low + 1 < high; ) {
+      long middle = (low + high) >>> 1;
+      if (hasActionAfter(parts, middle)) {
+        low = middle;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  private static boolean hasActionAfter(Parts parts, long clock) {
+    return !parts.staging().store().records(clock, Quota.page(1)).isEmpty();
   }
 
   /** Takes when the last resume was. */
@@ -146,7 +169,8 @@ public final class Recovery implements HistoryCheck.Listener {
     long until = parts.clock().advance(now);
     parts.clock().advance(until + 1); // So that no later stamp passes for a part of this loss.
     parts.loss().add(found.until(until), repairs.standing(), now);
-    parts.serials().skipLost(until - found.afterClock());
+    // A clock that is ahead only counts, so the lost time may look shorter than it was.
+    parts.serials().skipLost(until - found.afterClock() + Clock.LEASE_MICROS);
     // A fetch waits for no commit, and would spread the new clock of a leader that was replaced.
     long batch = parts.staging().openBatch();
     parts.post().dropHintsWhile(() -> parts.staging().committedBatch() < batch);

@@ -46,8 +46,13 @@ final class Doubts {
 
   /** The write may have been sound, and may even be back, at a later position. */
   Revision askAboutLostWrite(Trigger.@Nullable Read lost) {
-    Doubt earlier = replayContext.published.doubt();
-    String subject = lost == null && earlier != null ? earlier.subject() : nameOf(lost);
+    String subject = nameOf(lost);
+    for (Revision each : replayContext.stored.revisions()) {
+      Doubt earlier = each.doubt();
+      if (lost == null && earlier != null && earlier.cause() == Doubt.Cause.READ_LOST) {
+        subject = earlier.subject();
+      }
+    }
     return revision(
         Doubt.Cause.READ_LOST,
         subject,

@@ -29,7 +29,12 @@ record EarlierAnswers(Revised stored, Ruled ruled, DraftSource source) {
 
   /** A write that waited for its row, and one that creates the row, are the same once kept. */
   private boolean isAsShown(Run results, Run shown) {
-    return ruled.keeps(Doubt.seenOf(results)) || seenOnceKept(results) == seenOnceKept(shown);
+    // The hash has the points of its look-ups, which change when a call moves.
+    boolean hasNone =
+        results.isCancelled()
+            && shown.status() == Run.Status.FAILED
+            && shown.input().equals(results.input());
+    return hasNone || ruled.keeps(Doubt.seenOf(results)) || seenOnceKept(results) == seenOnceKept(shown);
   }
 
   private static long seenOnceKept(Run run) {

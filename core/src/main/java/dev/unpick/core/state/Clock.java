@@ -10,7 +10,7 @@ import dev.unpick.model.store.Tables;
  * leaders, and a read can have a fresh read point without a log entry of its own.
  */
 public final class Clock {
-  private static final long LEASE_MICROS = 250_000;
+  public static final long LEASE_MICROS = 250_000;
   private static final long HEADROOM_MICROS = 5_000;
 
   /** A resume or a restore takes longer, so a clock that is less ahead has passed what it lost. */
