@@ -3,7 +3,6 @@ package dev.unpick.testkit;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.unpick.core.inspect.Viewer;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Json;
@@ -14,8 +13,6 @@ import dev.unpick.model.api.Reply;
 import dev.unpick.model.api.Turn;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.view.Amendment;
-import dev.unpick.model.view.EffectFilter;
-import dev.unpick.model.view.Paging;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -224,16 +221,7 @@ class OvertakingTest extends SlowRepair {
     unpick.as("ann").call(OFFER, new In("tea", 1));
     frontierStopsHere();
     RepairView large = startLarge();
-    ActionId call =
-        cluster
-            .inspector(Viewer.operator("operator"))
-            .effects(large.id(), new EffectFilter(null, null, null, true, false), Paging.first(100))
-            .items()
-            .stream()
-            .map(it -> it.action().id())
-            .filter(it -> it.partition() == BANK)
-            .findFirst()
-            .orElseThrow();
+    ActionId call = callInTheBank(large);
 
     var undo = List.of(new Ruling.Verdict(call, Ruling.Choice.UNDO, "", 0));
     assertWaits(

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.core.Settings;
 import dev.unpick.core.inspect.Viewer;
+import dev.unpick.model.ActionId;
+import dev.unpick.model.view.EffectFilter;
+import dev.unpick.model.view.Paging;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
@@ -168,6 +171,19 @@ abstract class SlowRepair {
 
   RepairView startAmending(Amendment amendment) {
     return unpick.order(new Control.Apply(unpick.author(), planAmending(amendment), null));
+  }
+
+  ActionId callInTheBank(RepairView draft) {
+    return
+        cluster
+            .inspector(Viewer.operator("operator"))
+            .effects(draft.id(), new EffectFilter(null, null, null, true, false), Paging.first(100))
+            .items()
+            .stream()
+            .map(it -> it.action().id())
+            .filter(it -> it.partition() == BANK)
+            .findFirst()
+            .orElseThrow();
   }
 
   void assertOvertakes(RepairView small, RepairView large) {
