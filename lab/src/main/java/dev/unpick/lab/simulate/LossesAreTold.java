@@ -11,6 +11,7 @@ import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.store.Archive;
+import dev.unpick.model.history.Write;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.Spaces;
 import java.util.ArrayList;
@@ -91,6 +92,7 @@ final class LossesAreTold implements Checker {
       if (put.space() == Spaces.REVISED && value != null) {
         Revised reader = HistoryCodec.REVISED.decode(value);
         var id = new ActionId(partition, reader.action().position());
+        lookUps.removeIf(it -> it.reader.equals(id) && wasMadeUpFor(it, reader.standing().repair()));
         lookUps.stream().filter(it -> it.reader.equals(id)).forEach(it -> check(reader, it));
       }
     }
@@ -111,6 +113,23 @@ final class LossesAreTold implements Checker {
     var rows = new HashMap<RowRef, Cells>();
     new Archive(replicas.stores().get(read.partition() - 1)).forEachRow(rows::put);
     return rows.getOrDefault(read.row(), Cells.EMPTY).differences(read.values());
+  }
+
+  /** Nor has one whose values a redo has brought about without it, before some later repair. */
+  private boolean wasMadeUpFor(LookUp was, long laterRepair) {
+    Cells row = Cells.EMPTY;
+    for (Revised writer : Replicas.history(replicas.stores().get(was.read.partition() - 1)).values()) {
+      Write write =
+          writer.revisions().stream()
+              .filter(it -> it.repair() != laterRepair)
+              .map(Revision::run)
+              .reduce(writer.action().run(), (_, later) -> later)
+              .write(was.read.row());
+      if (write != null && writer.action().position().isBefore(was.read.point())) {
+        row = write.applyTo(row);
+      }
+    }
+    return (row.differences(was.read.values()) & was.lostCells) == 0;
   }
 
   @Override

@@ -57,7 +57,7 @@ final class MovesArePermitted implements Checker {
     require(
         held.size() < 2 && index >= 0,
         () -> "Nobody asked for " + held + " in sale " + sale + ", but for " + moves);
-    Move move = moves.get(index);
+    Move move = now.isEmpty() ? moves.get(index) : anyThatIsAllowed(sale, moves, moves.get(index));
     if (isLabel) {
       expect(-sale, new Move(move.to.map(Payment::fee), move.repair, false));
     }
@@ -72,13 +72,28 @@ final class MovesArePermitted implements Checker {
     }
     if (move.to.equals(now)) {
       moves.subList(0, index + 1).clear();
-      Payment from = reached.put(sale, now.orElse(null));
-      Payment.between(from, now.orElse(null))
-          .forEach(it -> spentBy(move.repair).merge(it.currency(), it.gross(), BigDecimal::add));
+      spent.put(move.repair, spentWith(sale, move));
+      reached.put(sale, now.orElse(null));
     }
     if (move.repair != 0) {
       checkApprovals(sale, move);
     }
+  }
+
+  /** Where two repairs ask for the same payment, the provider cannot tell whose it is. */
+  private Move anyThatIsAllowed(int sale, List<Move> moves, Move last) {
+    return moves.reversed().stream()
+        .filter(it -> it.to.equals(last.to) && (it.equals(last) || it.repair != 0))
+        .filter(it -> it.repair == 0 || isAllowed(it.repair, spentWith(sale, it)))
+        .findFirst()
+        .orElse(last);
+  }
+
+  private Map<String, BigDecimal> spentWith(int sale, Move move) {
+    var sums = new TreeMap<>(spentBy(move.repair));
+    Payment.between(reached.get(sale), move.to.orElse(null))
+        .forEach(it -> sums.merge(it.currency(), it.gross(), BigDecimal::add));
+    return sums;
   }
 
   private Map<String, BigDecimal> spentBy(long repair) {
@@ -87,13 +102,8 @@ final class MovesArePermitted implements Checker {
 
   private void checkApprovals(int sale, Move move) {
     Map<String, BigDecimal> sums = spentBy(move.repair);
-    int needed = mostAlone == null || isWithin(sums, mostAlone) ? 1 : 2;
-    long allowing =
-        approvals.of(move.repair).stream()
-            .filter(it -> isWithin(sums, it.limit()))
-            .map(it -> it.operator())
-            .distinct()
-            .count();
+    int needed = approversNeeded(sums);
+    long allowing = approversAllowing(move.repair, sums);
     require(
         allowing >= needed,
         () ->
@@ -102,6 +112,22 @@ final class MovesArePermitted implements Checker {
     if (move.isPlanned) {
       approvals.check(move.repair, sale, move.to, needed);
     }
+  }
+
+  private boolean isAllowed(long repair, Map<String, BigDecimal> sums) {
+    return approversAllowing(repair, sums) >= approversNeeded(sums);
+  }
+
+  private int approversNeeded(Map<String, BigDecimal> sums) {
+    return mostAlone == null || isWithin(sums, mostAlone) ? 1 : 2;
+  }
+
+  private long approversAllowing(long repair, Map<String, BigDecimal> sums) {
+    return approvals.of(repair).stream()
+        .filter(it -> isWithin(sums, it.limit()))
+        .map(it -> it.operator())
+        .distinct()
+        .count();
   }
 
   private static boolean isWithin(Map<String, BigDecimal> sums, Map<String, BigDecimal> limit) {
