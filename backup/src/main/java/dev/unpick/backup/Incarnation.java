@@ -261,11 +261,15 @@ public final class Incarnation {
   }
 
   Head headFromLog(String node) {
-    return logsBefore(Long.MAX_VALUE)
-        .filter(log -> log.node().equals(node))
+    return logsOf(node)
         .findFirst()
         .map(log -> new Head(node, log.time(), indexOf(log).groups()))
         .orElse(new Head(node, 0, List.of()));
+  }
+
+  /** Newest first. */
+  Stream<LogFile> logsOf(String node) {
+    return logsBefore(Long.MAX_VALUE).filter(log -> log.node().equals(node));
   }
 
   boolean has(LogFile log) {

@@ -164,6 +164,9 @@ public final class Shipper {
           target.putParent(parent);
         }
         target.putLog(log, path);
+        if (!followsLast(log)) {
+          return false; // As after a put that failed. The next round goes back with the store.
+        }
         lastLog = log;
         written.forEach(this::advance);
         target.putHead(new Incarnation.Head(node, lastTime, List.copyOf(head.values())));
@@ -176,6 +179,15 @@ public final class Shipper {
     } finally {
       Files.deleteIfExists(path);
     }
+  }
+
+  /** Whether a new file went into the store that this round began with. */
+  private boolean followsLast(LogFile log) {
+    if (lastLog != null) {
+      return target.has(lastLog);
+    }
+    Optional<LogFile> before = target.logsOf(node).filter(it -> !it.equals(log)).findFirst();
+    return before.map(LogFile::time).orElse(0L) == foundLogTime;
   }
 
   /** The store has lost a file, gone back, or been replaced, as when a share is mounted. */
