@@ -186,11 +186,11 @@ final class Reports {
   }
 
   /** A new leader would take an older report's claims for the latest, and forget what has left. */
-  void saveClaimsOf(Set<Long> repairs) {
+  void outdateClaimsOf(Set<Long> repairs) {
     latest.forEach(
         (partition, report) -> {
           if (!Collections.disjoint(report.claims().keySet(), repairs)) {
-            stored.put(partition, report);
+            stored.put(partition, report.withoutClaims());
           }
         });
   }

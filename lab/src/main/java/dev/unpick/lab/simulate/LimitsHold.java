@@ -9,6 +9,9 @@ import dev.unpick.testkit.MemoryCluster;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.Objects;
+import java.util.stream.Stream;
+import dev.unpick.core.outbox.EffectView;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +51,7 @@ final class LimitsHold implements Checker {
               == 1) {
         long compensated =
             cluster.partitions().stream().mapToLong(each -> compensated(each, repair)).sum();
-        require(compensated <= limit, () -> compensated + " are compensated in " + repair);
+        require(compensated <= limit || compensated - owedAlready(repair) <= limit, () -> compensated + " are compensated in " + repair);
       }
     }
   }
@@ -67,6 +70,23 @@ final class LimitsHold implements Checker {
               needed <= caused,
               () -> "Repair %d counts %d effects of %d%s".formatted(id, needed, caused, repairs));
         });
+  }
+
+  /** The compensations that an earlier repair had asked for too, and that its approval covers. */
+  private long owedAlready(RepairView repair) {
+    long count = 0;
+    for (Group partition : cluster.partitions()) {
+      var views = Outbox.reading(partition.store(), cluster.catalog(), partition.number()).views();
+      for (EffectView own : views.listed(repair.id(), null, Integer.MAX_VALUE)) {
+        boolean isOwed =
+            repairs.views().stream()
+                .filter(it -> it.order() < repair.order())
+                .flatMap(it -> Stream.ofNullable(views.find(it.id(), own.id())))
+                .anyMatch(it -> it.status() == Status.COMPENSATED && Objects.equals(it.sent(), own.sent()) && Objects.equals(it.right(), own.right()));
+        count += isOwed && own.status() == Status.COMPENSATED ? 1 : 0;
+      }
+    }
+    return count;
   }
 
   private long compensated(Group partition, RepairView repair) {

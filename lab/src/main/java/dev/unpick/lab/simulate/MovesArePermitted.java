@@ -80,10 +80,10 @@ final class MovesArePermitted implements Checker {
     }
   }
 
-  /** Where two repairs ask for the same payment, the provider cannot tell whose it is. */
+  /** Where several ask for the same payment, the provider cannot tell whose it is. */
   private Move anyThatIsAllowed(int sale, List<Move> moves, Move last) {
     return moves.reversed().stream()
-        .filter(it -> it.to.equals(last.to) && (it.equals(last) || it.repair != 0))
+        .filter(it -> it.to.equals(last.to))
         .filter(it -> it.repair == 0 || isAllowed(it.repair, spentWith(sale, it)))
         .findFirst()
         .orElse(last);
