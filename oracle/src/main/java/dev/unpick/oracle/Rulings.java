@@ -33,8 +33,11 @@ final class Rulings {
   final Moves moves;
   final @Nullable LostHistory lost;
 
+  /** By stopped repair. */
+  private final Map<Long, Long> takeBacks = new HashMap<>();
+
   /** The repairs that are stopped and taken back. They count as never ordered. */
-  private final Set<Long> stopped = new HashSet<>();
+  private final Set<Long> stopped = takeBacks.keySet();
 
   private final Set<Long> earlierTakeBacks = new HashSet<>();
 
@@ -72,7 +75,7 @@ final class Rulings {
           && !repair.rulings().isEmpty()
           && repair.rulings().getFirst() instanceof Ruling.TakeBack back
           && back.stopped()) {
-        stopped.add(back.repair());
+        takeBacks.put(back.repair(), repair.id());
       }
     }
     repairs.stream()
@@ -222,6 +225,12 @@ final class Rulings {
   /** So may a repair be that completes a stopped one. After a loss, a stop's record may be gone. */
   boolean mayBeTakenBack(long repair) {
     return stopped.contains(repair) || completingStopped.contains(repair) || lost != null;
+  }
+
+  /** Whether a repair was published between a stopped one and its take-back. */
+  boolean ranUnderStoppedOrders(long repair) {
+    return takeBacks.entrySet().stream()
+        .anyMatch(it -> order(it.getKey()) < order(repair) && order(repair) < order(it.getValue()));
   }
 
   boolean isOfEarlierRelease(long repair) {

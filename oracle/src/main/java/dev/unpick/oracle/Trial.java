@@ -277,7 +277,7 @@ final class Trial {
       if (Runs.sameResults(held.run(), subject.recorded().current())) {
         return held;
       }
-      isLast &= rulings.mayBeTakenBack(before.repair());
+      isLast &= rulings.mayBeTakenBack(before.repair()) || rulings.ranUnderStoppedOrders(before.repair());
     }
     return null;
   }

@@ -2,6 +2,7 @@ package dev.unpick.core.replay;
 
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Run;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -21,10 +22,36 @@ final class Relapse {
         replayContext.stored.revisions().stream()
             .filter(it -> !rulings.stopped().contains(it.repair()))
             .toList();
+    Revision published = replayContext.published;
     // A transaction has no results but those that its database has recorded.
-    if (past.isEmpty() || !results.isDone() || replayContext.action.isReported()) {
+    if (past.isEmpty()
+        || !results.isDone()
+        || replayContext.action.isReported()
+        || (published.relapses() && rulings.accepted().contains(published.repair()))) {
       return null;
     }
+    Run held = heldAfter(past, replayContext, kept, results);
+    while (held == null
+        && past.size() > 1
+        && cameAfterAStoppedRepair(replayContext, past.getLast())
+        && (past.getLast().run().isCancelled() || kept.hasGoneWrongSince(past.getLast()))) {
+      past = past.subList(0, past.size() - 1);
+      held = heldAfter(past, replayContext, kept, results);
+    }
+    return held;
+  }
+
+  /** Where those have not revised the action, only the repairs' numbers tell. */
+  private static boolean cameAfterAStoppedRepair(ReplayContext replayContext, Revision revision) {
+    List<Long> stopped = replayContext.setting.rulings().relapses().stopped();
+    List<Long> all = replayContext.stored.revisions().stream().map(Revision::repair).toList();
+    return Collections.disjoint(all, stopped)
+        ? stopped.stream().anyMatch(it -> it < revision.repair())
+        : !Collections.disjoint(all.subList(0, all.lastIndexOf(revision.repair())), stopped);
+  }
+
+  private static @Nullable Run heldAfter(
+      List<Revision> past, ReplayContext replayContext, KeptRun kept, Run results) {
     // One that was held when it was cancelled comes back as it was.
     Revision before =
         past.reversed().stream()
@@ -32,9 +59,7 @@ final class Relapse {
             .findFirst()
             .filter(Revision::isHeld)
             .orElseGet(() -> SideQuestions.plain(past.getLast()));
-    Revision published = replayContext.published;
-    if ((published.relapses() && rulings.accepted().contains(published.repair()))
-        || (isOrdered(replayContext, before) && !wasLastDoubtHeld(past))
+    if ((isOrdered(replayContext, before) && !wasLastDoubtHeld(past))
         || had(results, past)
         || !kept.bringsBackAWrongValue(before)) {
       return null;

@@ -3,13 +3,14 @@ package dev.unpick.testkit.orders;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.unpick.core.Settings;
 import dev.unpick.model.ActionId;
+import dev.unpick.model.api.ApprovalPolicy;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.testkit.Group;
 import dev.unpick.testkit.TestCluster;
-import dev.unpick.testsupport.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -19,8 +20,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A value that a repair has put right comes back only once an operator has accepted that. */
 final class RelapseTest {
-  private final Depot depot = new Depot();
-  private final TestCluster unpick = depot.unpick;
+  private Depot depot = new Depot();
+  private TestCluster unpick = depot.unpick;
 
   /** The first repair puts a price right, and the plan makes the handler reject the next. */
   private RepairView planARelapse() {
@@ -228,12 +229,7 @@ final class RelapseTest {
     ledger.holdRepair(!published);
     unpick.order(new Control.Apply(unpick.author(), held.id(), null));
     if (published) {
-      unpick
-          .cluster()
-          .timeline()
-          .runUntil(
-              () -> unpick.revised().values().stream().noneMatch(it -> it.standing().isHeld()),
-              Duration.ofSeconds(5));
+      awaitTheRelapse();
     }
 
     unpick.order(new Control.Stop(unpick.author(), held.id()));
@@ -278,9 +274,11 @@ final class RelapseTest {
     assertThat(depot.owed()).isEqualTo(300);
   }
 
-  @Test
-  void norDoesAStopAfterAnotherRepairHasTouchedTheAction() {
-    depot.cap("owner", 1000);
+  /** The lower cap rejects the reinstated price too. */
+  @ParameterizedTest
+  @ValueSource(longs = {1000, 500})
+  void norDoesAStopAfterAnotherRepairHasTouchedTheAction(long cap) {
+    depot.cap("owner", cap);
     depot.cap("third", 1100);
     depot.approve(planARelapseUnderItsCap());
     RepairView waiting = depot.withhold(() -> depot.reinstatement("second"));
@@ -288,6 +286,108 @@ final class RelapseTest {
 
     unpick.stop(waiting);
 
-    KnownBug.stillBreaks(() -> assertThat(depot.owed()).isEqualTo(300));
+    assertThat(depot.owed()).isEqualTo(300);
+    assertThat(depot.card()).containsExactly(999L, -999L, 300L);
+  }
+
+  @Test
+  void norIfOnlyThatOtherRepairHasTouchedIt() {
+    depot.approve(planARelapse());
+    depot.approve(depot.revocation("till"));
+    unpick.unblock("second");
+    depot.charge("second", 1);
+    unpick.revoke("second");
+    RepairView waiting = depot.withhold(() -> depot.reinstatement("second"));
+    depot.withhold(() -> depot.reinstatement("till"));
+
+    unpick.stop(waiting);
+
+    assertThat(depot.owed()).isEqualTo(300);
+  }
+
+  @Test
+  void aStopLeavesARelapseThatWasAcceptedMeanwhile() {
+    depot.cap("owner", 1000);
+    depot.cap("third", 1100);
+    depot.charge("third", 1);
+    unpick.discard(planARelapseUnderItsCap());
+    RepairView waiting = depot.withhold(() -> depot.revocation("third"));
+    depot.approve(depot.approve(depot.revocation("first")));
+
+    unpick.stop(waiting);
+
+    assertThat(depot.owed()).isEqualTo(1 + 999);
+    assertThat(unpick.repairs()).noneMatch(it -> it.state() == RepairView.State.NEEDS_APPROVAL);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTakeBackThatHoldsARelapseEndsOnceItIsApproved(boolean kept) {
+    RepairView held = depot.approve(planARelapse());
+    RepairView stopped = unpick.stop(depot.withhold(() -> depot.reinstatement("second")));
+    long takeBack = stopped.reversals().getFirst().repair();
+    if (kept) {
+      depot.decide("keep");
+    }
+    depot.approve(held);
+    assertThat(depot.owed()).isEqualTo(300);
+
+    RepairView after = approveAsShown(takeBack);
+    if (!kept) {
+      unpick.release();
+      assertThat(depot.card()).as("past the limit").containsExactly(999L, -999L, 300L);
+      after = approveAsShown(takeBack);
+    }
+
+    assertThat(after.state()).isEqualTo(RepairView.State.DONE);
+    depot.assertOwed(kept ? 300 : 999);
+  }
+
+  @Test
+  void aLimitOnThatApprovalHoldsForTheRelapse() {
+    depot.approve(planARelapse());
+    RepairView unlimited = depot.reinstatement("second");
+    unpick.order(new Control.Apply(unpick.author(), unlimited.id(), null));
+    awaitTheRelapse();
+    long takeBack = unpick.stop(unlimited).reversals().getFirst().repair();
+
+    unpick.order(new Control.Apply(unpick.author(), takeBack, 1L));
+    unpick.advance(Duration.ofSeconds(2));
+    unpick.release();
+
+    assertThat(depot.owed()).isEqualTo(999);
+    assertThat(depot.card()).containsExactly(999L, -999L, 300L);
+    approveAsShown(takeBack);
+    depot.assertOwed(999);
+  }
+
+  @Test
+  void oneOfTwoApproversCanWithholdWhatAnAcceptedRelapsePays() {
+    depot = new Depot(Settings.defaults("test").withApprovals(new ApprovalPolicy(100L, null, null)));
+    unpick = depot.unpick;
+    RepairView held = depot.approve(planARelapse());
+    unpick.order(new Control.Apply(new Control.Author("bob", "a test", ""), held.id(), null));
+    awaitTheRelapse();
+
+    unpick.order(new Control.Stop(unpick.author(), held.id()));
+    unpick.advance(Duration.ofSeconds(2));
+    unpick.release();
+
+    assertThat(unpick.show(held).orders().getLast().reason()).contains("effects wait meanwhile");
+    assertThat(depot.card()).containsExactly(999L, -999L, 300L);
+    assertThat(approveAsShown(held.id()).state()).isEqualTo(RepairView.State.DONE);
+    depot.assertOwed(999);
+  }
+
+  private void awaitTheRelapse() {
+    unpick.cluster().timeline().runUntil(
+              () -> unpick.revised().values().stream().noneMatch(it -> it.standing().isHeld()),
+              Duration.ofSeconds(5));
+  }
+
+  private RepairView approveAsShown(long repair) {
+    RepairView shown = unpick.order(new Control.Show(repair));
+    assertThat(shown.state()).isEqualTo(RepairView.State.NEEDS_APPROVAL);
+    return depot.approve(shown);
   }
 }
