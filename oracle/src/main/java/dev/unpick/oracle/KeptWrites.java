@@ -56,6 +56,16 @@ final class KeptWrites {
         && !(first != null && first.values().exists() && first.before().exists());
   }
 
+  /** Kept results, with the writes as they were shown where those no longer lack a row. */
+  static Run onRowsThatAreBack(Run kept, Run shown, Rows rows) {
+    var writes = new ArrayList<Write>();
+    for (Write write : kept.writes()) {
+      Write waited = shown.write(write.row());
+      writes.add(waited != null && waited.dormant() && rows.get(write.row()).exists() ? waited : write);
+    }
+    return kept.withWrites(writes);
+  }
+
   /** After a keep, each dormant write makes a row of what it wrote. */
   static Run onceKept(Run results) {
     var writes = new ArrayList<Write>();

@@ -247,6 +247,8 @@ final class Orders {
   /** The names behind all orders and reopenings. */
   private final Set<String> signers = new HashSet<>();
 
+  private final Set<Long> decidedByPeople = new HashSet<>();
+
   Orders(
       Moves moves,
       BiPredicate<@Nullable Selector, ActionId> selects,
@@ -280,6 +282,10 @@ final class Orders {
   /** Call it for each repair that is done, in the order of publishing. */
   void add(RepairView repair, Iterable<GivenOrder> orders) {
     horizon = Math.max(horizon, repair.expiredBeforeMicros());
+    if (repair.orders().stream().anyMatch(it -> List.of("decide", "amend").contains(it.command()))
+        && repair.rulings().stream().noneMatch(Ruling.TakeBack.class::isInstance)) {
+      decidedByPeople.add(repair.id());
+    }
     var named = new HashSet<String>();
     for (Ruling ruling : repair.rulings()) {
       switch (ruling) {
@@ -398,13 +404,10 @@ final class Orders {
     if (all == null) {
       return NONE;
     }
-    // In 0.3.0 a void's follow-up gave a plain undo, and a rebooking ended every order.
-    boolean answered = all.stream().anyMatch(order -> order.is(Choice.ANSWERED));
-    int ended = answered ? 1 + new Standing(all).last(order -> isWhole(order, subject)) : 0;
-    // It also took an amendment back with an order to run, which stood in for all before it.
-    ended =
+    // Release 0.3.0 took an amendment back with an order to run, which stood in for all before it.
+    int ended =
         Math.max(
-            ended,
+            endedByRebooking(all, subject),
             new Standing(all)
                 .last(
                     order ->
@@ -412,6 +415,18 @@ final class Orders {
                             && !order.givesInput()
                             && isWhole(order, subject)));
     return new Standing(all.stream().skip(ended).filter(order -> stands(order, all)).toList());
+  }
+
+  /** In 0.3.0 a void's follow-up gave a plain undo. That ends, and a person's does not. */
+  private int endedByRebooking(List<Order> all, Subject subject) {
+    List<Order> answers = all.stream().filter(order -> order.is(Choice.ANSWERED)).toList();
+    int last = answers.isEmpty() ? -1 : new Standing(all).last(order -> isWhole(order, subject));
+    boolean lasts =
+        last >= 0
+            && all.get(last).is(Choice.UNDO)
+            && decidedByPeople.contains(all.get(last).repair)
+            && !isOfEarlierRelease.test(answers.getFirst().repair);
+    return lasts ? last : last + 1;
   }
 
   /** That release stored no revision for an order which repeated the one before. */

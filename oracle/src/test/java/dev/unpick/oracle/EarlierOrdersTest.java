@@ -3,9 +3,13 @@ package dev.unpick.oracle;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.unpick.core.coordinator.VerdictIndex;
 import dev.unpick.core.inspect.Viewer;
+import dev.unpick.core.state.Staging;
 import dev.unpick.model.ActionId;
+import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Outcome;
+import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Ruling;
@@ -23,10 +27,11 @@ import dev.unpick.testkit.Group;
 import dev.unpick.testkit.TestCluster;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** An order keeps the meaning that it had in the release which took it. */
+/** The first release stored a person's undo just as it stored its own after a void. */
 final class EarlierOrdersTest {
   record Parcel(String key, long postage) {}
 
@@ -79,21 +84,38 @@ final class EarlierOrdersTest {
     group.stop(0);
     Forgery.replace(group.store(), earlier);
     group.start();
+
+    Group coordinator = unpick.cluster().group(Catalog.COORDINATOR);
+    coordinator.stop(0);
+    var staging = new Staging(coordinator.store(), 0, 1);
+    new VerdictIndex(staging).published(action, undone.repair());
+    coordinator.store().apply(requireNonNull(staging.seal()));
+    coordinator.start();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aRebookingEndsOnlyTheFirstReleasesUndoOfItsResult(boolean isOfFirstRelease) {
+  /** Returns the action of its result. */
+  private ActionId bookALabel() {
     unpick.receivers().behave(LABEL, attempt -> Outcome.done(attempt.payload()));
     unpick.as("ann").insert(PARCELS, "p", Map.of("postage", 10));
     unpick.as("bot").set(POSTAGE, "p", 999L);
-    unpick.as("ann").call(SHIP, new Parcel("p", 0));
+    unpick.as("shipper").call(SHIP, new Parcel("p", 0));
     var inspector = unpick.cluster().inspector(Viewer.operator("operator"));
-    ActionId result =
+    return
         Page.all(paging -> inspector.exportHistory("post", TimeRange.ALL, paging))
             .getLast()
             .action()
             .id();
+  }
+
+  private void assertTheOracleAgrees(List<RepairView> repairs) {
+    var stores = unpick.cluster().partitions().stream().map(Group::store).toList();
+    assertThat(Oracle.of(unpick.cluster().catalog(), stores, repairs).check().examples()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRebookingLeavesAPersonsUndoOfItsResult(boolean isOfFirstRelease) {
+    ActionId result = bookALabel();
     unpick.amend(Amendment.undo(result));
     if (isOfFirstRelease) {
       storeItsUndoWhole(result);
@@ -101,9 +123,22 @@ final class EarlierOrdersTest {
 
     unpick.revoke("bot");
 
-    assertThat(unpick.get(PAID, "p")).isEqualTo(isOfFirstRelease ? Long.valueOf(10) : null);
-    var stores = unpick.cluster().partitions().stream().map(Group::store).toList();
-    assertThat(Oracle.of(unpick.cluster().catalog(), stores, unpick.repairs()).check().examples())
-        .isEmpty();
+    assertTheOracleAgrees(unpick.repairs());
+    assertThat(unpick.get(PAID, "p")).isNull();
+  }
+
+  @Test
+  void itEndsTheUndoThatTheFirstReleaseGaveAfterAVoid() {
+    ActionId result = bookALabel();
+    unpick.revoke("shipper");
+    storeItsUndoWhole(result);
+    long followUp = requireNonNull(unpick.revised().get(result)).standing().repair();
+
+    unpick.reinstate("shipper");
+
+    List<Ruling> plainUndo = List.of(Ruling.Verdict.cancel(result));
+    assertTheOracleAgrees(
+        unpick.repairs().stream().map(it -> it.id() == followUp ? it.withRulings(plainUndo) : it).toList());
+    assertThat(unpick.get(PAID, "p")).isEqualTo(999);
   }
 }

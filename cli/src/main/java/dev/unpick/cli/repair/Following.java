@@ -36,6 +36,12 @@ public record Following(Terminal terminal, Connection connection, long id) {
     }
   }
 
+  /** For one that needs approval. Only what a person has ordered can be. */
+  static boolean mayBeStopped(RepairView repair) {
+    return repair.needed() == null
+        && !List.of("take-back", "follow-up", "redo", "lost").contains(repair.orders().getFirst().command());
+  }
+
   static long limitFor(RepairView repair) {
     return repair.defaultLimit(repair.total());
   }
@@ -186,7 +192,7 @@ public record Following(Terminal terminal, Connection connection, long id) {
         if (!repair.waitsForAnswer()) {
           steps.add(apply);
         }
-        if (repair.needed() == null) {
+        if (mayBeStopped(repair)) {
           steps.add("unpick repair stop " + id + " --reason TEXT");
         }
       }

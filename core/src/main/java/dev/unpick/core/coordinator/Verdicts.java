@@ -146,6 +146,16 @@ final class Verdicts {
         .toList();
   }
 
+  /** Whether the last verdict that value format 2 had on an action is a decision or an amendment. */
+  boolean earlierOneIsAPersons(ActionId action) {
+    long id = earlier.repairOf(action);
+    if (id == 0) {
+      return false;
+    }
+    Repair source = repairs.apply(id);
+    return source.kind == Repair.Kind.ORDERED && source.rulingsOf(Ruling.TakeBack.class).isEmpty();
+  }
+
   /** The take-backs of a source's verdicts that stand once a repair is done, each as its review. */
   private String takeBacksLeft(Repair repair, Repair source, Function<Authority, String> review) {
     List<String> reviews =

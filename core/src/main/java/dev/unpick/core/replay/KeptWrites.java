@@ -123,6 +123,9 @@ public final class KeptWrites {
 
   private static Write creating(Write write) {
     Cells row = write.values().with(0, Value.Flag.TRUE);
-    return new Write(write.row(), Cells.ALL, 0, row, Cells.EMPTY, false);
+    long filled = row.differences(Cells.EMPTY);
+    // It is noted as an insert is, since a hold may take it to a row that has come back.
+    long notes = (write.addMask() & filled) | (write.setMask() & ~filled);
+    return new Write(write.row(), Cells.ALL, notes, row, Cells.EMPTY, false);
   }
 }

@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,15 +78,24 @@ final class Relapse {
         .toList();
   }
 
-  /** Held ones are as they were first shown, since a keep creates missing rows. */
+  /** They start from what was first shown, since a keep turns a write into an insert. */
   private static Run resultsOf(Revision revision, List<Revision> past) {
     Run run =
         past.stream()
-            .filter(it -> revision.isHeld() && it.isHeld() && seenOf(it) == seenOf(revision))
+            .filter(it -> areOneDoubt(it, revision))
             .findFirst()
             .orElse(revision)
             .run();
-    return run.isDone() ? run : Run.CANCELLED;
+    if (!run.isDone()) {
+      return Run.CANCELLED;
+    }
+    return revision.isHeld() || revision.awaitsDecision() ? run : KeptWrites.kept(run);
+  }
+
+  private static boolean areOneDoubt(Revision one, Revision other) {
+    return Stream.of(one, other).noneMatch(it -> it.isExecuted() || it.run().isCancelled())
+        && one.isHeld() == other.isHeld()
+        && seenOf(one) == seenOf(other);
   }
 
   private static long seenOf(Revision held) {

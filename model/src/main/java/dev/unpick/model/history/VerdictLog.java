@@ -88,7 +88,8 @@ public record VerdictLog(List<Entry> entries) {
           }
         }
         case ANSWERED -> {
-          all.removeIf(old -> old.verdict.choice() == Choice.ANSWERED || old.order == Entry.WHOLE);
+          Entry lasting = next.verdict.seen() == 0 ? null : lastWholeUndo(all);
+          all.removeIf(old -> old.verdict.choice() == Choice.ANSWERED || (old.order == Entry.WHOLE && !old.equals(lasting)));
           all.add(next);
         }
         case TAKE_BACK, RESTORE -> {
@@ -110,6 +111,15 @@ public record VerdictLog(List<Entry> entries) {
       }
     }
     return new VerdictLog(List.copyOf(all));
+  }
+
+  /** The last verdict of format 2, if that is an undo. */
+  private static @Nullable Entry lastWholeUndo(List<Entry> all) {
+    return all.reversed().stream()
+        .filter(it -> it.order == Entry.WHOLE)
+        .findFirst()
+        .filter(it -> it.verdict.choice() == Choice.UNDO)
+        .orElse(null);
   }
 
   private static boolean covers(Selector[] revoking, String service, Action action) {

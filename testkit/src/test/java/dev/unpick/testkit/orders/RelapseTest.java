@@ -91,6 +91,35 @@ final class RelapseTest {
     assertThat(repair.state()).isEqualTo(RepairView.State.DONE);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHeldAddGoesOnTopOfARestoredCounter_thoughAKeepHadCreatedItsRow(boolean keptInThePlan) {
+    unpick.as("owner").delete(Depot.ACCOUNTS, "ann");
+    depot.price("owner", 10);
+    unpick.as("clerk").insert(Depot.ACCOUNTS, "ann", Map.of("cap", 500, "owed", 1000));
+    depot.price("clerk", 5000);
+    depot.price("bot", 100);
+    depot.place();
+    unpick.revoke("bot");
+    RepairView plan = depot.revocation("clerk");
+    unpick.advance(Duration.ofSeconds(1));
+    if (keptInThePlan) {
+      depot.operator.decide(depot.answer(plan, "keep"));
+    }
+    depot.approve(plan);
+    if (!keptInThePlan) {
+      depot.decide("keep");
+    }
+    assertThat(depot.owed()).isEqualTo(10);
+
+    RepairView held = depot.approve(depot.reinstatement("clerk"));
+
+    assertThat(depot.owed()).isEqualTo(1010);
+    depot.decide("keep");
+    depot.approve(held);
+    assertThat(depot.owed()).isEqualTo(1010);
+  }
+
   @Test
   void norIfItIsStopped() {
     unpick.stop(depot.approve(planARelapse()));
@@ -351,7 +380,7 @@ final class RelapseTest {
     awaitTheRelapse();
     long takeBack = unpick.stop(unlimited).reversals().getFirst().repair();
 
-    unpick.order(new Control.Apply(unpick.author(), takeBack, 1L));
+    unpick.order(new Control.Apply(unpick.author(), takeBack, 0L));
     unpick.advance(Duration.ofSeconds(2));
     unpick.release();
 
