@@ -14,3 +14,6 @@ The new pairs failed two of 200 seeds, through the simulator's own plot: a call 
 
 With their fixes taken out, 100 seeds found N1102 (`switch-writes-its-copy-back`) and K203 (`citer-keeps-all-wrong-values`). They missed N1105 and N1114, since random orders are rarely taken back that soon. The runs of `--mistakes` find both.
 They also missed `inserts-under-a-key-unseen`, which `ScansInOutagesTest` now catches.
+
+**K309, for plans.** `VouchedFactsTest` amends a fact before and inside the plans of two revocations, in every sequence, with sums worked out by hand. The engine passed. It fails if an amendment takes its values from history instead of its plan.
+It also shows why such shuffles differ: the fact awaits a decision unless its author saw the final values, and after `rerun` all sequences agree. The simulator still takes an order on a plan at its word, since its checkers have no drafts.

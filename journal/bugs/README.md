@@ -830,4 +830,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2346: The simulator charged a repair too much](N2346-check-charged-a-reversal-to-a-later-repair.md)
 - [N2142: `verify` failed a right repair whose jar reads a folder](N2142-verify-cannot-list-a-folder.md)
 - [N2143: A stop brings a held relapse back, if another repair touched its action meanwhile](N2143-stop-after-another-repair-relapses.md)
+- [N2500: One approver's stop did not withhold an accepted relapse's payments](N2500-lone-stop-and-accepted-relapses.md)
+- [N2501: A limit on a take-back's approval was ignored (also N2502)](N2501-limit-on-a-take-back.md)
+- [N2503: A held add overwrote a restored counter](N2503-held-add-overwrites-a-counter.md)
 - [N2144: `lab faults --restores` could wait for ever](N2144-restore-run-waits-for-ever.md)
