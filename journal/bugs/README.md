@@ -833,4 +833,5 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2500: One approver's stop did not withhold an accepted relapse's payments](N2500-lone-stop-and-accepted-relapses.md)
 - [N2501: A limit on a take-back's approval was ignored (also N2502)](N2501-limit-on-a-take-back.md)
 - [N2503: A held add overwrote a restored counter](N2503-held-add-overwrites-a-counter.md)
+- [N2504: The oracle failed a take-back that took a hold over](N2504-oracle-and-a-hold-taken-over.md)
 - [N2144: `lab faults --restores` could wait for ever](N2144-restore-run-waits-for-ever.md)

@@ -227,6 +227,10 @@ final class Rulings {
     return stopped.contains(repair) || completingStopped.contains(repair) || lost != null;
   }
 
+  boolean takesBack(long repair, long earlier) {
+    return Objects.equals(takeBacks.get(earlier), repair);
+  }
+
   /** Whether a repair was published between a stopped one and its take-back. */
   boolean ranUnderStoppedOrders(long repair) {
     return takeBacks.entrySet().stream()
