@@ -835,3 +835,4 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2503: A held add overwrote a restored counter](N2503-held-add-overwrites-a-counter.md)
 - [N2504: The oracle failed a take-back that took a hold over](N2504-oracle-and-a-hold-taken-over.md)
 - [N2144: `lab faults --restores` could wait for ever](N2144-restore-run-waits-for-ever.md)
+- [N2145: A share that was mounted in the middle of a round left a hole](N2145-mount-in-the-middle-of-a-round.md)
