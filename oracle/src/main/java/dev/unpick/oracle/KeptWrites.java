@@ -61,7 +61,8 @@ final class KeptWrites {
     var writes = new ArrayList<Write>();
     for (Write write : kept.writes()) {
       Write waited = shown.write(write.row());
-      writes.add(waited != null && waited.dormant() && rows.get(write.row()).exists() ? waited : write);
+      writes.add(
+          waited != null && waited.dormant() && rows.get(write.row()).exists() ? waited : write);
     }
     return kept.withWrites(writes);
   }

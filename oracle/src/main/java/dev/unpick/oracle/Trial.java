@@ -272,23 +272,30 @@ final class Trial {
       if (!isLast && !before.isHeld()) {
         continue;
       }
-      Run had = before.run().isDone() ? asWritten(before).withReads(input, Reads.NONE) : Run.CANCELLED;
+      Run had =
+          before.run().isDone() ? asWritten(before).withReads(input, Reads.NONE) : Run.CANCELLED;
       Judgement held = doubt(cause, had, had);
       if (Runs.sameResults(held.run(), subject.recorded().current())) {
         return held;
       }
-      isLast &= rulings.mayBeTakenBack(before.repair()) || rulings.ranUnderStoppedOrders(before.repair());
+      isLast &=
+          rulings.mayBeTakenBack(before.repair()) || rulings.ranUnderStoppedOrders(before.repair());
     }
     return null;
   }
 
-  /** A keep has made an insert of each write that waited. It is that write again if its row is back. */
+  /**
+   * A keep has made an insert of each write that waited. It is that write again if its row is back.
+   */
   private Run asWritten(Revision revision) {
     Rows rows = world.rows(subject.partition());
     Run shown =
         subject.earlier().revisions().stream()
             .map(Revision::run)
-            .filter(it -> !revision.isExecuted() && Runs.sameResults(KeptWrites.onceKept(it), revision.run()))
+            .filter(
+                it ->
+                    !revision.isExecuted()
+                        && Runs.sameResults(KeptWrites.onceKept(it), revision.run()))
             .findFirst()
             .orElse(revision.run());
     return KeptWrites.onRowsThatAreBack(revision.run(), shown, rows);

@@ -100,11 +100,10 @@ final class EarlierOrdersTest {
     unpick.as("bot").set(POSTAGE, "p", 999L);
     unpick.as("shipper").call(SHIP, new Parcel("p", 0));
     var inspector = unpick.cluster().inspector(Viewer.operator("operator"));
-    return
-        Page.all(paging -> inspector.exportHistory("post", TimeRange.ALL, paging))
-            .getLast()
-            .action()
-            .id();
+    return Page.all(paging -> inspector.exportHistory("post", TimeRange.ALL, paging))
+        .getLast()
+        .action()
+        .id();
   }
 
   private void assertTheOracleAgrees(List<RepairView> repairs) {
@@ -138,7 +137,9 @@ final class EarlierOrdersTest {
 
     List<Ruling> plainUndo = List.of(Ruling.Verdict.cancel(result));
     assertTheOracleAgrees(
-        unpick.repairs().stream().map(it -> it.id() == followUp ? it.withRulings(plainUndo) : it).toList());
+        unpick.repairs().stream()
+            .map(it -> it.id() == followUp ? it.withRulings(plainUndo) : it)
+            .toList());
     assertThat(unpick.get(PAID, "p")).isEqualTo(999);
   }
 }

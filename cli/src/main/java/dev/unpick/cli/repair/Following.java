@@ -39,7 +39,8 @@ public record Following(Terminal terminal, Connection connection, long id) {
   /** For one that needs approval. Only what a person has ordered can be. */
   static boolean mayBeStopped(RepairView repair) {
     return repair.needed() == null
-        && !List.of("take-back", "follow-up", "redo", "lost").contains(repair.orders().getFirst().command());
+        && !List.of("take-back", "follow-up", "redo", "lost")
+            .contains(repair.orders().getFirst().command());
   }
 
   static long limitFor(RepairView repair) {

@@ -146,7 +146,9 @@ final class Verdicts {
         .toList();
   }
 
-  /** Whether the last verdict that value format 2 had on an action is a decision or an amendment. */
+  /**
+   * Whether the last verdict that value format 2 had on an action is a decision or an amendment.
+   */
   boolean earlierOneIsAPersons(ActionId action) {
     long id = earlier.repairOf(action);
     if (id == 0) {

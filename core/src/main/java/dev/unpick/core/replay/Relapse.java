@@ -81,11 +81,7 @@ final class Relapse {
   /** They start from what was first shown, since a keep turns a write into an insert. */
   private static Run resultsOf(Revision revision, List<Revision> past) {
     Run run =
-        past.stream()
-            .filter(it -> areOneDoubt(it, revision))
-            .findFirst()
-            .orElse(revision)
-            .run();
+        past.stream().filter(it -> areOneDoubt(it, revision)).findFirst().orElse(revision).run();
     if (!run.isDone()) {
       return Run.CANCELLED;
     }

@@ -287,7 +287,8 @@ public sealed interface Ruling {
    * @param input as its choice says, or empty
    * @param seen for {@link Choice#KEEP}, the {@link Doubt#seen} that was shown. For a run, the
    *     clock value whose code it runs, if not its own. For an undo or an edit, 1 if it answers no
-   *     question. For an answer, 1 if the action's last verdict of value format 2 is a person's. Otherwise 0
+   *     question. For an answer, 1 if the action's last verdict of value format 2 is a person's.
+   *     Otherwise 0
    * @param saw what its author saw, if it has a fact run again
    */
   record Verdict(

@@ -89,7 +89,10 @@ public record VerdictLog(List<Entry> entries) {
         }
         case ANSWERED -> {
           Entry lasting = next.verdict.seen() == 0 ? null : lastWholeUndo(all);
-          all.removeIf(old -> old.verdict.choice() == Choice.ANSWERED || (old.order == Entry.WHOLE && !old.equals(lasting)));
+          all.removeIf(
+              old ->
+                  old.verdict.choice() == Choice.ANSWERED
+                      || (old.order == Entry.WHOLE && !old.equals(lasting)));
           all.add(next);
         }
         case TAKE_BACK, RESTORE -> {

@@ -392,7 +392,8 @@ final class RelapseTest {
 
   @Test
   void oneOfTwoApproversCanWithholdWhatAnAcceptedRelapsePays() {
-    depot = new Depot(Settings.defaults("test").withApprovals(new ApprovalPolicy(100L, null, null)));
+    depot =
+        new Depot(Settings.defaults("test").withApprovals(new ApprovalPolicy(100L, null, null)));
     unpick = depot.unpick;
     RepairView held = depot.approve(planARelapse());
     unpick.order(new Control.Apply(new Control.Author("bob", "a test", ""), held.id(), null));
@@ -409,9 +410,12 @@ final class RelapseTest {
   }
 
   private void awaitTheRelapse() {
-    unpick.cluster().timeline().runUntil(
-              () -> unpick.revised().values().stream().noneMatch(it -> it.standing().isHeld()),
-              Duration.ofSeconds(5));
+    unpick
+        .cluster()
+        .timeline()
+        .runUntil(
+            () -> unpick.revised().values().stream().noneMatch(it -> it.standing().isHeld()),
+            Duration.ofSeconds(5));
   }
 
   private RepairView approveAsShown(long repair) {
