@@ -3,14 +3,19 @@ package dev.unpick.oracle;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.model.Limits;
+import dev.unpick.model.api.Control;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Store;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Handler;
+import dev.unpick.sdk.Rejection;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
 import dev.unpick.testkit.Group;
 import dev.unpick.testkit.TestCluster;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -36,6 +41,10 @@ final class RareRulesTest {
 
   private Report repairAndCheck() {
     unpick.revoke("bot");
+    return check();
+  }
+
+  private Report check() {
     List<Store> stores = unpick.cluster().partitions().stream().map(Group::store).toList();
     return Oracle.of(unpick.cluster().catalog(), stores, unpick.repairs()).check();
   }
@@ -51,6 +60,35 @@ final class RareRulesTest {
 
     assertThat(report.examples()).isEmpty();
     assertThat(report.decisions()).isOne();
+  }
+
+  @Test
+  void aTakeBackThatOnlyTakesAHoldOver() {
+    Table fees = Table.of("bank", "fees");
+    Field<Long> fee = fees.integer("fee");
+    Handler<Add> charge =
+        Handler.of(add, 2, (context, in) -> {
+          long amount = context.row(fees, in.key()).get(fee);
+          if (amount == 0) {
+            throw new Rejection("It is free");
+          }
+          context.row(accounts, in.key()).upsert().add(balance, amount);
+        });
+    unpick.deploy(Service.named("bank").tables(accounts, fees).handler(charge).build());
+    unpick.as("ann").insert(fees, "a", Map.of("fee", 0));
+    unpick.as("first").set(fee, "a", 3L);
+    unpick.as("second").set(fee, "a", 9L);
+    unpick.as("ann").call(add, new Add("a", 0));
+    unpick.revoke("second");
+    RepairView holder = unpick.startRevoking("first");
+    unpick.advance(Duration.ofSeconds(2));
+    var again = List.of(new Ruling.Revoke("first", 1, Long.MAX_VALUE));
+    unpick.finish(unpick.order(new Control.Revoke(unpick.author(), again, true)));
+
+    unpick.stop(holder);
+
+    assertThat(unpick.get(balance, "a")).isEqualTo(3);
+    assertThat(check().examples()).isEmpty();
   }
 
   @Test
