@@ -67,13 +67,16 @@ final class RareRulesTest {
     Table fees = Table.of("bank", "fees");
     Field<Long> fee = fees.integer("fee");
     Handler<Add> charge =
-        Handler.of(add, 2, (context, in) -> {
-          long amount = context.row(fees, in.key()).get(fee);
-          if (amount == 0) {
-            throw new Rejection("It is free");
-          }
-          context.row(accounts, in.key()).upsert().add(balance, amount);
-        });
+        Handler.of(
+            add,
+            2,
+            (context, in) -> {
+              long amount = context.row(fees, in.key()).get(fee);
+              if (amount == 0) {
+                throw new Rejection("It is free");
+              }
+              context.row(accounts, in.key()).upsert().add(balance, amount);
+            });
     unpick.deploy(Service.named("bank").tables(accounts, fees).handler(charge).build());
     unpick.as("ann").insert(fees, "a", Map.of("fee", 0));
     unpick.as("first").set(fee, "a", 3L);
