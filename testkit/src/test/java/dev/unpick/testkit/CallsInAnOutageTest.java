@@ -39,8 +39,20 @@ final class CallsInAnOutageTest {
   private final TestCluster unpick =
       TestCluster.of(
           new Catalog()
-              .add(Service.named("shop").tables(ITEMS).handler(Handler.of(ORDER, 1, CallsInAnOutageTest::order)).build(), 1)
-              .add(Service.named("bank").tables(BOOKS).effect(letter).handler(Handler.of(BILL, 1, this::bill)).handler(Handler.of(BOOK, 1, CallsInAnOutageTest::book).fact()).build(), 1)
+              .add(
+                  Service.named("shop")
+                      .tables(ITEMS)
+                      .handler(Handler.of(ORDER, 1, CallsInAnOutageTest::order))
+                      .build(),
+                  1)
+              .add(
+                  Service.named("bank")
+                      .tables(BOOKS)
+                      .effect(letter)
+                      .handler(Handler.of(BILL, 1, this::bill))
+                      .handler(Handler.of(BOOK, 1, CallsInAnOutageTest::book).fact())
+                      .build(),
+                  1)
               .add(Service.named("customs").tables(BANS).build(), 1),
           Settings.defaults("test"));
   private final Group shop = unpick.cluster().group(1);
@@ -118,7 +130,10 @@ final class CallsInAnOutageTest {
   void aFactBehindAWaitingCallGetsNoOtherValueUnasked() {
     unpick.as("bot").set(PRICE, "tea", 100L);
     Network.Hold lookUps =
-        unpick.cluster().network().hold((from, to) -> from == bank.number() && to == customs.number());
+        unpick
+            .cluster()
+            .network()
+            .hold((from, to) -> from == bank.number() && to == customs.number());
     orderTea("ann");
     unpick.startRevoking("bot");
     letTimePass();

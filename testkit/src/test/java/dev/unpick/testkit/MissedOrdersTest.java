@@ -23,7 +23,9 @@ final class MissedOrdersTest extends SlowRepair {
     unpick.order(new Control.Decide(unpick.author(), plan.id(), undo));
     unpick.revoke("clerk");
     after(unpick.order(new Control.Apply(unpick.author(), plan.id(), null)));
-    assertThat(unpick.questions()).extracting(Question::kind).containsExactly(Question.Kind.MISSED_ORDER);
+    assertThat(unpick.questions())
+        .extracting(Question::kind)
+        .containsExactly(Question.Kind.MISSED_ORDER);
 
     unpick.reinstate("clerk");
 

@@ -52,7 +52,10 @@ final class MovedKeepsTest {
     reroute(tour, "ab");
     List<String> both = unpick.decisions().stream().map(it -> it.action().toString()).toList();
     assertThat(both).hasSize(2);
-    unpick.cluster().inspector(Viewer.operator("olga")).decide(DecisionOrder.of("keep", "No", both));
+    unpick
+        .cluster()
+        .inspector(Viewer.operator("olga"))
+        .decide(DecisionOrder.of("keep", "No", both));
     unpick.advance(Duration.ofSeconds(3));
 
     for (String stops : List.of("ba", "", "ba")) {

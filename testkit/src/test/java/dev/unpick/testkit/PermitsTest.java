@@ -101,7 +101,11 @@ final class PermitsTest {
     shop.buy("bob", "tea", "posting");
     unpick.settleAfterEachWrite(false);
     Group customs = unpick.cluster().partitionOf("customs", "foreigner");
-    var lookUps = unpick.cluster().network().hold((from, to) -> from == bank.number() && to == customs.number());
+    var lookUps =
+        unpick
+            .cluster()
+            .network()
+            .hold((from, to) -> from == bank.number() && to == customs.number());
     shop.buy("foreigner", "tea", "transfer");
     unpick.receivers().behave(shop.label, _ -> Outcome.notSent("Busy", 1_000_000));
     RepairView repair = shop.apply("olga", revocation("bot", false), null, euros(5));

@@ -66,7 +66,8 @@ final class RollingRestartsTest {
       return Service.named(name())
           .tables(books)
           .handler(
-              Handler.of(sell, 1, (it, _) -> it.call("next", next, new In(KEY, row(it).get(price)))))
+              Handler.of(
+                  sell, 1, (it, _) -> it.call("next", next, new In(KEY, row(it).get(price)))))
           .handler(Handler.of(charge, 1, this::book))
           .build();
     }
@@ -138,7 +139,9 @@ final class RollingRestartsTest {
     calm = true;
     cluster.timeline().runFor(Duration.ofSeconds(10));
     for (Shop shop : shops) {
-      assertThat(unpick.get(shop.total, KEY)).isPositive().isEqualTo(2 * unpick.get(shop.charges, KEY));
+      assertThat(unpick.get(shop.total, KEY))
+          .isPositive()
+          .isEqualTo(2 * unpick.get(shop.charges, KEY));
     }
   }
 }

@@ -5,14 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.unpick.core.Settings;
 import dev.unpick.core.inspect.Viewer;
 import dev.unpick.model.ActionId;
-import dev.unpick.model.view.EffectFilter;
-import dev.unpick.model.view.Paging;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Turn;
 import dev.unpick.model.view.Amendment;
 import dev.unpick.model.view.AmendmentOrder;
+import dev.unpick.model.view.EffectFilter;
+import dev.unpick.model.view.Paging;
 import dev.unpick.sdk.Context;
 import dev.unpick.sdk.EffectKind;
 import dev.unpick.sdk.Endpoint;
@@ -174,16 +174,15 @@ abstract class SlowRepair {
   }
 
   ActionId callInTheBank(RepairView draft) {
-    return
-        cluster
-            .inspector(Viewer.operator("operator"))
-            .effects(draft.id(), new EffectFilter(null, null, null, true, false), Paging.first(100))
-            .items()
-            .stream()
-            .map(it -> it.action().id())
-            .filter(it -> it.partition() == BANK)
-            .findFirst()
-            .orElseThrow();
+    return cluster
+        .inspector(Viewer.operator("operator"))
+        .effects(draft.id(), new EffectFilter(null, null, null, true, false), Paging.first(100))
+        .items()
+        .stream()
+        .map(it -> it.action().id())
+        .filter(it -> it.partition() == BANK)
+        .findFirst()
+        .orElseThrow();
   }
 
   void assertOvertakes(RepairView small, RepairView large) {

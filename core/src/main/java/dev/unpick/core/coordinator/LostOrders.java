@@ -212,8 +212,8 @@ final class LostOrders {
   }
 
   /**
-   * The first partition to tell of a lost repair may not have seen it publish. Another's claim shows
-   * that it did, and nobody could approve that for a discarded one.
+   * The first partition to tell of a lost repair may not have seen it publish. Another's claim
+   * shows that it did, and nobody could approve that for a discarded one.
    */
   static void noteClaim(RepairStore repairStore, Repair payer, long now) {
     if (payer.kind == Repair.Kind.LOST && payer.phase() == Phase.DISCARDED) {

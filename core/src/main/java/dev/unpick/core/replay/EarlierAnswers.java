@@ -34,7 +34,9 @@ record EarlierAnswers(Revised stored, Ruled ruled, DraftSource source) {
         results.isCancelled()
             && shown.status() == Run.Status.FAILED
             && shown.input().equals(results.input());
-    return hasNone || ruled.keeps(Doubt.seenOf(results)) || seenOnceKept(results) == seenOnceKept(shown);
+    return hasNone
+        || ruled.keeps(Doubt.seenOf(results))
+        || seenOnceKept(results) == seenOnceKept(shown);
   }
 
   private static long seenOnceKept(Run run) {

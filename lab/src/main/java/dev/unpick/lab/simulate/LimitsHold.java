@@ -1,5 +1,6 @@
 package dev.unpick.lab.simulate;
 
+import dev.unpick.core.outbox.EffectView;
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Status;
@@ -8,10 +9,9 @@ import dev.unpick.testkit.Group;
 import dev.unpick.testkit.MemoryCluster;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.Stream;
-import dev.unpick.core.outbox.EffectView;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +51,9 @@ final class LimitsHold implements Checker {
               == 1) {
         long compensated =
             cluster.partitions().stream().mapToLong(each -> compensated(each, repair)).sum();
-        require(compensated <= limit || compensated - owedAlready(repair) <= limit, () -> compensated + " are compensated in " + repair);
+        require(
+            compensated <= limit || compensated - owedAlready(repair) <= limit,
+            () -> compensated + " are compensated in " + repair);
       }
     }
   }
@@ -82,7 +84,11 @@ final class LimitsHold implements Checker {
             repairs.views().stream()
                 .filter(it -> it.order() < repair.order())
                 .flatMap(it -> Stream.ofNullable(views.find(it.id(), own.id())))
-                .anyMatch(it -> it.status() == Status.COMPENSATED && Objects.equals(it.sent(), own.sent()) && Objects.equals(it.right(), own.right()));
+                .anyMatch(
+                    it ->
+                        it.status() == Status.COMPENSATED
+                            && Objects.equals(it.sent(), own.sent())
+                            && Objects.equals(it.right(), own.right()));
         count += isOwed && own.status() == Status.COMPENSATED ? 1 : 0;
       }
     }

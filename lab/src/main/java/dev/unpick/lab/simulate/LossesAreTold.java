@@ -10,8 +10,8 @@ import dev.unpick.model.history.Reads;
 import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Run;
-import dev.unpick.model.store.Archive;
 import dev.unpick.model.history.Write;
+import dev.unpick.model.store.Archive;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.Spaces;
 import java.util.ArrayList;
@@ -92,7 +92,8 @@ final class LossesAreTold implements Checker {
       if (put.space() == Spaces.REVISED && value != null) {
         Revised reader = HistoryCodec.REVISED.decode(value);
         var id = new ActionId(partition, reader.action().position());
-        lookUps.removeIf(it -> it.reader.equals(id) && wasMadeUpFor(it, reader.standing().repair()));
+        lookUps.removeIf(
+            it -> it.reader.equals(id) && wasMadeUpFor(it, reader.standing().repair()));
         lookUps.stream().filter(it -> it.reader.equals(id)).forEach(it -> check(reader, it));
       }
     }
@@ -118,7 +119,8 @@ final class LossesAreTold implements Checker {
   /** Nor has one whose values a redo has brought about without it, before some later repair. */
   private boolean wasMadeUpFor(LookUp was, long laterRepair) {
     Cells row = Cells.EMPTY;
-    for (Revised writer : Replicas.history(replicas.stores().get(was.read.partition() - 1)).values()) {
+    for (Revised writer :
+        Replicas.history(replicas.stores().get(was.read.partition() - 1)).values()) {
       Write write =
           writer.revisions().stream()
               .filter(it -> it.repair() != laterRepair)

@@ -77,8 +77,13 @@ final class FixByHandTest extends FixLists {
   @Test
   void aSetThatHadStoodInForAnInsertIsNoAddThatComesBack() {
     unpick.as("bot").insert(Depot.ACCOUNTS, "bob", Map.of("cap", 99, "owed", 5));
-    ActionId set = unpick.as("till").upsert(Depot.ACCOUNTS, "bob", Map.of("cap", 99, "owed", 30)).action();
-    ActionId fix = unpick.as("clerk").call(Depot.CHARGE, new Depot.Charge("bob", -20, "fix", List.of())).action();
+    ActionId set =
+        unpick.as("till").upsert(Depot.ACCOUNTS, "bob", Map.of("cap", 99, "owed", 30)).action();
+    ActionId fix =
+        unpick
+            .as("clerk")
+            .call(Depot.CHARGE, new Depot.Charge("bob", -20, "fix", List.of()))
+            .action();
     unpick.revoke("bot");
     unpick.reinstate("bot");
 
