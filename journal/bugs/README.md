@@ -831,3 +831,4 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2142: `verify` failed a right repair whose jar reads a folder](N2142-verify-cannot-list-a-folder.md)
 - [N2143: A stop brings a held relapse back, if another repair touched its action meanwhile](N2143-stop-after-another-repair-relapses.md)
 - [N2144: `lab faults --restores` could wait for ever](N2144-restore-run-waits-for-ever.md)
+- [N2630: Revoking a rejected request hid the writes that cited its rejection](N2630-undone-rejection-hides-its-citers.md)

@@ -1,5 +1,6 @@
 package dev.unpick.oracle;
 
+import dev.unpick.model.history.Run;
 import java.util.function.Predicate;
 
 /**
@@ -25,7 +26,16 @@ record Player(World world, Judge judge, Audit audit, Predicate<Subject> isExempt
     world.answered(
         subject.partition(),
         subject.action().position(),
-        () -> right.run().answerCells(subject.action().run(), wouldSucceed));
+        () -> answering(subject, right.run()).answerCells(subject.action().run(), wouldSucceed));
     return right;
+  }
+
+  /** Nothing vouches for an undone refusal. One that an earlier release undid asked nobody. */
+  private static Run answering(Subject subject, Run right) {
+    Run held = subject.recorded().current();
+    boolean undoneEarlier = held.isCancelled() && !held.isCancelledRefusal();
+    return right.isCancelled() && subject.action().isRefusedRequest() && !undoneEarlier
+        ? Run.CANCELLED_REFUSAL
+        : right;
   }
 }

@@ -29,6 +29,13 @@ public record Run(
     List<Serial> serials) {
   public static final Run CANCELLED = refused(Status.CANCELLED, "", "", Reads.NONE);
 
+  /**
+   * What a refused request is cancelled to. It is replayed no more, so whoever cited it is asked.
+   * Earlier releases stored {@link #CANCELLED}, which leaves its citations as they were.
+   */
+  public static final Run CANCELLED_REFUSAL =
+      refused(Status.CANCELLED, "", "Its refusal no longer counts", Reads.NONE);
+
   /** The answer of a run that failed at {@link Limits#REPLACED_BYTES}. */
   public static final String REPLACES_TOO_MUCH =
       "An action may overwrite or delete at most " + Limits.REPLACED_BYTES + " bytes of values";
@@ -67,6 +74,10 @@ public record Run(
 
   public boolean isCancelled() {
     return status == Status.CANCELLED;
+  }
+
+  public boolean isCancelledRefusal() {
+    return isCancelled() && answer.equals(CANCELLED_REFUSAL.answer);
   }
 
   /** Unlike other failures, it depends on values that are not among its reads. */
@@ -132,11 +143,11 @@ public record Run(
   }
 
   /**
-   * The same after a repair. A refusal that it has found needless, or given another reason, is no
+   * The same after a repair. A refusal that it has undone, found needless or reworded is no
    * longer what its sender was told. A write that answered nothing says no more for being undone.
    */
   public Cells answerCells(Run first, boolean wouldSucceed) {
-    if (wouldSucceed || (!isDone() && !first.tellsItsSender())) {
+    if (wouldSucceed || isCancelledRefusal() || (!isDone() && !first.tellsItsSender())) {
       return answerCells("");
     }
     return rewords(first) ? answerCells(rejectionAsJson()) : answerCells();
