@@ -143,8 +143,8 @@ public record Run(
   }
 
   /**
-   * The same after a repair. A refusal that it has undone, found needless or reworded is no
-   * longer what its sender was told. A write that answered nothing says no more for being undone.
+   * The same after a repair. A refusal that it has undone, found needless or reworded is no longer
+   * what its sender was told. A write that answered nothing says no more for being undone.
    */
   public Cells answerCells(Run first, boolean wouldSucceed) {
     if (wouldSucceed || isCancelledRefusal() || (!isDone() && !first.tellsItsSender())) {
