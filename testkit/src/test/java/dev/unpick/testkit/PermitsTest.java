@@ -185,6 +185,26 @@ final class PermitsTest {
   }
 
   @Test
+  void aPlanStillHoldsAPaymentThatOtherRepairsDropAndBringBack() {
+    unpick.receivers().behave(shop.transfer, _ -> Outcome.notSent("Later", 20_000_000));
+    overcharge("transfer");
+    RepairView plan = unpick.await(revocation("bot", false), PLANNED);
+    unpick.receivers().behave(shop.transfer, _ -> Outcome.done(""));
+    unpick.revoke("web");
+    for (int i = 0; i < 8; i++) {
+      revocation("idle" + i, false);
+    }
+
+    unpick.await(unpick.order(new Control.Reinstate(unpick.author(), "web", true)), DONE);
+    shop.runFor(40);
+
+    assertThat(shop.cents(shop.transfer)).isEmpty();
+    unpick.discard(plan);
+    shop.runFor(10);
+    assertThat(shop.cents(shop.transfer)).containsExactly(200L);
+  }
+
+  @Test
   void aLimitCountsEffectsWhoseDoubtWasSettledAfterTheDraft() {
     unpick.receivers().behave(shop.transfer, _ -> Outcome.unknown("No answer"));
     overcharge("transfer");

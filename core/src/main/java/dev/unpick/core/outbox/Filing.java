@@ -59,7 +59,8 @@ record Filing(
     }
     if (stage == Stage.SETTLED) {
       entry.unsureSinceMicros = 0;
-      entry.plans = List.of();
+      // A later repair may bring back what has been dropped, before its plans are drafted again.
+      entry.plans = entry.held == null && !entry.listings.isEmpty() ? entry.plans : List.of();
     }
     if (stage == Stage.SETTLED || (stage == Stage.PARKED && !Permits.hasBegun(entry))) {
       reconciler.permits.end(entry);
