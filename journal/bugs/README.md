@@ -839,3 +839,5 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2521: A late draft stays sealed through an outage](N2521-late-draft-stays-sealed.md)
 - [N2630: Revoking a rejected request hid the writes that cited its rejection](N2630-undone-rejection-hides-its-citers.md)
 - [N2145: A share that was mounted in the middle of a round left a hole](N2145-mount-in-the-middle-of-a-round.md)
+- [N2650: A plan lost its hold on a payment that was dropped and brought back](N2650-plan-forgets-a-dropped-payment.md)
+- [N2651: The simulator chose too soon which repair had paid](N2651-check-chose-a-payer-too-soon.md)

@@ -5,10 +5,13 @@ import dev.unpick.model.api.ApprovalPolicy;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +28,20 @@ final class MovesArePermitted implements Checker {
    */
   record Move(Optional<Payment> to, long repair, boolean isPlanned) {}
 
+  private record Spending(Map<Long, Map<String, BigDecimal>> byRepair) {
+    Map<String, BigDecimal> of(long repair) {
+      return byRepair.getOrDefault(repair, Map.of());
+    }
+
+    Spending plus(long repair, List<Payment> moved) {
+      var sums = new TreeMap<>(of(repair));
+      moved.forEach(it -> sums.merge(it.currency(), it.gross(), BigDecimal::add));
+      var all = new TreeMap<>(byRepair);
+      all.put(repair, sums);
+      return new Spending(all);
+    }
+  }
+
   private final ApprovalsCoverWhatWasRead approvals;
   private final @Nullable Map<String, BigDecimal> mostAlone;
 
@@ -33,7 +50,12 @@ final class MovesArePermitted implements Checker {
 
   private final Map<Integer, @Nullable Payment> reached = new HashMap<>();
   private final Map<Integer, Long> emptiedBy = new HashMap<>();
-  private final Map<Long, Map<String, BigDecimal>> spent = new HashMap<>();
+
+  /**
+   * Where two repairs ask for the same payment, the provider cannot tell whose it is. These are all
+   * the ways to charge the payments so far, each within the approvals of its time.
+   */
+  private Set<Spending> spendings = Set.of(new Spending(Map.of()));
 
   MovesArePermitted(ApprovalsCoverWhatWasRead approvals, ApprovalPolicy policy) {
     this.approvals = approvals;
@@ -57,10 +79,8 @@ final class MovesArePermitted implements Checker {
     require(
         held.size() < 2 && index >= 0,
         () -> "Nobody asked for " + held + " in sale " + sale + ", but for " + moves);
-    Move move = now.isEmpty() ? moves.get(index) : anyThatIsAllowed(sale, moves, moves.get(index));
-    if (isLabel) {
-      expect(-sale, new Move(move.to.map(Payment::fee), move.repair, false));
-    }
+    Move move = moves.get(index);
+    List<Move> askers = now.isEmpty() ? List.of(move) : withSameGoal(moves, move);
     if (now.isEmpty()) {
       emptiedBy.put(sale, move.repair);
     } else {
@@ -70,52 +90,47 @@ final class MovesArePermitted implements Checker {
         reached.remove(sale); // An earlier repair has paid for taking that back.
       }
     }
+    List<Payment> moved = List.of();
     if (move.to.equals(now)) {
       moves.subList(0, index + 1).clear();
-      spent.put(move.repair, spentWith(sale, move));
-      reached.put(sale, now.orElse(null));
+      moved = Payment.between(reached.put(sale, now.orElse(null)), now.orElse(null));
     }
-    if (move.repair != 0) {
-      checkApprovals(sale, move);
+    List<Move> payers = charge(sale, askers, moved);
+    if (isLabel) {
+      payers.forEach(it -> expect(-sale, new Move(it.to.map(Payment::fee), it.repair, false)));
     }
   }
 
-  /** Where several ask for the same payment, the provider cannot tell whose it is. */
-  private Move anyThatIsAllowed(int sale, List<Move> moves, Move last) {
-    return moves.reversed().stream()
-        .filter(it -> it.to.equals(last.to))
-        .filter(it -> it.repair == 0 || isAllowed(it.repair, spentWith(sale, it)))
-        .findFirst()
-        .orElse(last);
+  private static List<Move> withSameGoal(List<Move> moves, Move last) {
+    return last.repair == 0
+        ? List.of(last)
+        : moves.stream().filter(it -> it.repair != 0 && it.to.equals(last.to)).toList();
   }
 
-  private Map<String, BigDecimal> spentWith(int sale, Move move) {
-    var sums = new TreeMap<>(spentBy(move.repair));
-    Payment.between(reached.get(sale), move.to.orElse(null))
-        .forEach(it -> sums.merge(it.currency(), it.gross(), BigDecimal::add));
-    return sums;
-  }
-
-  private Map<String, BigDecimal> spentBy(long repair) {
-    return spent.computeIfAbsent(repair, _ -> new TreeMap<>());
-  }
-
-  private void checkApprovals(int sale, Move move) {
-    Map<String, BigDecimal> sums = spentBy(move.repair);
-    int needed = approversNeeded(sums);
-    long allowing = approversAllowing(move.repair, sums);
+  /** Returns those whose approvals can cover what has moved. There must be one. */
+  private List<Move> charge(int sale, List<Move> askers, List<Payment> moved) {
+    var allowed = new LinkedHashSet<Spending>();
+    var payers = new LinkedHashMap<Move, Integer>();
+    for (Move asker : askers) {
+      for (Spending before : spendings) {
+        Spending after = before.plus(asker.repair, moved);
+        Map<String, BigDecimal> sums = after.of(asker.repair);
+        int needed = asker.repair == 0 ? 0 : approversNeeded(sums);
+        if (approversAllowing(asker.repair, sums) >= needed) {
+          allowed.add(after);
+          payers.merge(asker, needed, Math::min);
+        }
+      }
+    }
     require(
-        allowing >= needed,
-        () ->
-            "%d of %d have allowed repair %d to move %s"
-                .formatted(allowing, needed, move.repair, sums));
-    if (move.isPlanned) {
-      approvals.check(move.repair, sale, move.to, needed);
+        !allowed.isEmpty(),
+        () -> "Too few have allowed %s for %s, after %s".formatted(moved, askers, spendings));
+    spendings = allowed;
+    Move last = payers.lastEntry().getKey();
+    if (last.isPlanned) {
+      approvals.check(last.repair, sale, last.to, payers.lastEntry().getValue());
     }
-  }
-
-  private boolean isAllowed(long repair, Map<String, BigDecimal> sums) {
-    return approversAllowing(repair, sums) >= approversNeeded(sums);
+    return List.copyOf(payers.keySet());
   }
 
   private int approversNeeded(Map<String, BigDecimal> sums) {
