@@ -99,6 +99,19 @@ final class SaveTest {
   }
 
   @Test
+  void aSaveThatMayBeOfAPartialCopyClearsNoOtherField() {
+    ann.set(note, "tea", "loose");
+    ann.readRow(item, "tea", "price");
+    unpick.as("bob").set(barcode, "tea", 7L);
+
+    assertThatThrownBy(() -> save(Map.of("price", 5))).hasMessageContaining("mean to clear it");
+
+    ann.readRow(item, "tea", "price");
+    save(Map.of("price", 5, "barcode", 7));
+    assertThat(unpick.get(note, "tea")).isNull();
+  }
+
+  @Test
   void anotherSaveWithTheSameHashIsNoRepeat() {
     var byHash = new HashMap<Integer, String>();
     String second = "";

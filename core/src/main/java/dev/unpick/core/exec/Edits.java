@@ -83,9 +83,10 @@ public final class Edits {
     if (reads.isEmpty()) {
       throw new IllegalArgumentException("Saving a whole row needs the receipt from reading it");
     }
+    List<Receipt> covering =
+        reads.stream().filter(each -> (save.mask() & ~each.mask()) == 0).toList();
     Receipt read =
-        reads.stream()
-            .filter(each -> (save.mask() & ~each.mask()) == 0)
+        covering.stream()
             .max(Comparator.comparingLong(Receipt::clock))
             .orElseThrow(
                 () ->
@@ -115,6 +116,7 @@ public final class Edits {
           reread.contains(field.name()))) {
         changed |= Cells.bit(cell);
         if (!Cells.has(save.mask(), cell)) {
+          requireReadByAll(field, covering);
           cleared.add(field.name());
         }
       }
@@ -126,6 +128,16 @@ public final class Edits {
         save.key(),
         fields,
         cleared.isEmpty() ? null : cleared);
+  }
+
+  /** A save may be a copy from any read that covers it, and so lack a field that it never had. */
+  private static void requireReadByAll(Field<?> field, List<Receipt> covering) {
+    if (!covering.stream().allMatch(each -> Cells.has(each.mask(), field.number()))) {
+      throw new IllegalArgumentException(
+          ("The row has been read both with and without %s, so this save may or may not mean to"
+                  + " clear it. Save the whole row, or set and clear the fields that you mean")
+              .formatted(field));
+    }
   }
 
   /**
