@@ -313,6 +313,24 @@ class McpCitingTest {
   }
 
   @Test
+  void anEditsRejectionTakesNoStaleReadOfItsRowWithIt() throws Exception {
+    String insert = "'table':'items','key':'kelp','op':'insert'";
+    new Model("rogue-kelp").write("shop-edit", insert);
+    var agent = new Model("kelp");
+    agent.readItem("kelp");
+    assertThat(agent.write("shop-edit", insert)).contains("rejected");
+    repair("kelp");
+
+    for (int listing = 0; listing < 3; listing++) {
+      assertThat(agent.quote("kelp1")).contains("stale-receipt");
+      agent.decisions();
+    }
+
+    agent.readItem("kelp");
+    assertThat(agent.quote("kelp1")).matches("[\\d-]+");
+  }
+
+  @Test
   void listingDecisionsDoesNotDropAStaleAnswer() throws Exception {
     spoil("cod");
     var agent = new Model("l");

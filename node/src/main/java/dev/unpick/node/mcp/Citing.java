@@ -192,6 +192,7 @@ final class Citing {
             receipts(due).stream().filter(it -> it.row().table() == RowRef.ANSWERS).toList(),
             identity.caller());
     var sources = new HashSet<Long>();
+    var writes = new HashSet<Long>();
     var changes = new ArrayList<ReadSetCommand>();
     var wrong = new ArrayList<String>();
     for (Read read : due) {
@@ -212,10 +213,12 @@ final class Citing {
       boolean needsNoCheck =
           reply instanceof Reply.Accepted || read.level() == 0 || isExpiring(read);
       if (isStale(reply) || (needsNoCheck && !lacksCode)) {
-        sources.add(read.source());
+        (read.ofWrite() ? writes : sources).add(read.source());
       }
     }
     changes.addFirst(new ReadSetCommand.DropStale(task, sources, Cells.ALL));
+    // An edit's rejection has the source of its row, whose reads must stay.
+    changes.addFirst(new ReadSetCommand.DropStale(task, writes, 0));
     readSets.change(changes.toArray(ReadSetCommand[]::new));
     return wrong;
   }
