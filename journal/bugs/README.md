@@ -837,3 +837,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2144: `lab faults --restores` could wait for ever](N2144-restore-run-waits-for-ever.md)
 - [N2630: Revoking a rejected request hid the writes that cited its rejection](N2630-undone-rejection-hides-its-citers.md)
 - [N2145: A share that was mounted in the middle of a round left a hole](N2145-mount-in-the-middle-of-a-round.md)
+- [N2631: A refusal that the caller never saw dropped a wrong read](N2631-unseen-refusal-drops-a-read.md)
+- [N2632: Saving a partial copy cleared the row's other fields](N2632-partial-save-clears-fields.md)
+- [N2633: A stale bundle could block a session for good](N2633-stale-bundle-blocks-a-session.md)
+- [N2634: Over MCP, an edit's stale rejection took a stale read of its row with it](N2634-listing-drops-a-rows-read.md)

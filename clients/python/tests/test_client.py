@@ -207,6 +207,22 @@ class ClientTest(unittest.TestCase):
             session.get(*item)
             session.set(*item, {"price": 1})
 
+    def test_an_expired_read_that_only_a_query_has_met_still_stops_a_write(self):
+        session, item = self.connect().session(), ("shop", "items", "py-unseen")
+
+        def ask(receipt):
+            with mock.patch.object(session._client, "_write", return_value={"action": "1-1", "receipt": receipt}):
+                session.invoke("shop", "price", {"item": "tea"})
+
+        with mock.patch("unpick._citations.time") as clock:
+            clock.time.return_value = 0
+            ask("yesterday")
+            clock.time.return_value = 24 * 3600
+            ask("today")
+            self.assertRaisesRegex(Refused, "too old to cite", session.upsert, *item, {"price": 2})
+            ask("again")
+        self.assertEqual(session.receipts, ["today", "again"])
+
     def test_asking_again_after_a_stale_receipt_replaces_the_answer(self):
         session = self.connect().session()
         answers = [{"action": "1-1", "receipt": "stale"}, {"action": "1-2", "receipt": "fresh"}]

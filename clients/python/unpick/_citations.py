@@ -30,6 +30,13 @@ class _Stale(NamedTuple):
     renewed: str | None
 
 
+class Obstacle(Exception):
+    """Stale reads that were met before a request was sent. A query outlives them, and then its caller is not told."""
+
+    def __init__(self, refusals: list[tuple[list[str], Refused]]):
+        self.refusals = refusals
+
+
 class Citations:
     """The latest read of each row. Earlier reads and answers are bundled for room, or before they expire.
 
@@ -78,7 +85,7 @@ class Citations:
         self._keep(kept)
 
     def refused(self, sent: Sequence[str], refusal: Refused) -> None:
-        """A refusal that has no list could be for any of the receipts that were sent."""
+        """The caller is told of it. One that has no list could be for any of the receipts that were sent."""
         named = refusal.stale
         stale = dict.fromkeys(sent) if named is None else {sent[each["index"]]: each.get("renewed") for each in named}
         for read in self._all():
@@ -92,8 +99,10 @@ class Citations:
 
     def accepted(self, source: Hashable) -> None:
         """A write has been saved with all that `for_write` gave it."""
+        # A bundle that it left out still waits for its other writes, and not for this one again.
+        unchecked = {read.receipt for read in self._left_out_of(source)}
         self.made_again(source)
-        self._refused.clear()
+        self._refused = {receipt: stale for receipt, stale in self._refused.items() if receipt in unchecked}
         self._retried.clear()
 
     def _mark(self, read: _Read, renewed: str | None) -> None:
@@ -132,13 +141,12 @@ class Citations:
             detail = "This session has read more since its last write than it can cite."
             raise Refused("too-large", detail + " Begin a new one, and read again what this write rests on", False)
         if _older(self._earlier, _LIFETIME):
-            for read in _older(self._all(), _LIFETIME):
-                self._mark(read, None)
-            detail = "This session has read values that are too old to cite."
-            raise Refused("stale-receipt", detail + " Read again, and rely on none of them", False)
+            expired = [read.receipt for read in _older(self._all(), _LIFETIME)]
+            detail = "This session has read values that are too old to cite. Read again, and rely on none of them"
+            raise Obstacle([(expired, Refused("stale-receipt", detail, False))])
         # It goes on past a stale bundle, so that one refusal finds the stale reads of them all.
         set_aside: list[_Read] = []
-        stale = None
+        stale = []
         try:
             for members in self._bundles(most):
                 sent = [read.receipt for read in members]
@@ -148,15 +156,15 @@ class Citations:
                 except Refused as refused:
                     if refused.problem != "stale-receipt":
                         raise
-                    self.refused(sent, refused)
-                    made, stale = [], refused
+                    stale.append((sent, refused))
+                    made = []
                     set_aside += members
                 bundled = set(members)
                 self._keep([read for read in self._earlier if read not in bundled] + made)
         finally:
             self._keep(set_aside + self._earlier)
         if stale:
-            raise stale
+            raise Obstacle(stale)
 
     def _bundles(self, most: int) -> Iterator[list[_Read]]:
         """Each must have left the earlier reads before the next is asked for."""

@@ -9,7 +9,7 @@ from typing import Any, Literal
 from urllib.parse import urlencode
 
 from . import _json
-from ._citations import Citations
+from ._citations import Citations, Obstacle
 from ._connection import Connection, Refused
 from ._copy import RowCopy
 from ._operator import Operator
@@ -232,7 +232,7 @@ class Session:
             copy.deleted = True
         return self._write("delete", idempotency_key, service=service, table=table, key=key)
 
-    def _cite(self, service: str, key: str, content: str = "") -> tuple[list[str], Refused | None]:
+    def _cite(self, service: str, key: str, content: str = "") -> tuple[list[str], Obstacle | None]:
         """Also gives any refusal for stale reads, which stop neither a query nor the repeat of a saved write."""
 
         def bundle(receipts: list[str]) -> str:
@@ -241,9 +241,9 @@ class Session:
 
         try:
             return self._citations.for_write(content, bundle), None
+        except Obstacle as obstacle:
+            return [_UNVERIFIABLE], obstacle
         except Refused as refused:
-            if refused.problem == "stale-receipt":
-                return [_UNVERIFIABLE], refused
             refused.idempotency_key = None  # The write itself was not sent.
             raise
 
@@ -256,11 +256,12 @@ class Session:
             saved = self._client._write(f"/v1/{op}", {**request, "receipts": cited}, idempotency_key)
         except Refused as refused:
             if refused.problem == "stale-receipt":
-                self._citations.refused(cited, refused)
+                for sent, told in obstacle.refusals if obstacle else [(cited, refused)]:
+                    self._citations.refused(sent, told)
                 self._citations.cannot_repeat(content)
                 if obstacle:
-                    obstacle.idempotency_key = refused.idempotency_key
-                    raise obstacle from None
+                    told.idempotency_key = refused.idempotency_key
+                    raise told from None
             elif refused.receipt:
                 self._citations.add_answer(subject, refused.receipt)
             raise

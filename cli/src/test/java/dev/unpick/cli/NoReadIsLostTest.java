@@ -335,6 +335,44 @@ class NoReadIsLostTest {
     assertThat(asked()).containsExactly(misled);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"answer", "reject"})
+  void aStaleBundleThatAQueryHasMetIsNoRefusal(String query) throws Exception {
+    look("answer", tea);
+    for (int answer = 0; answer < 255; answer++) {
+      look("answer", jam);
+    }
+    revoke("spoiler-of-" + tea);
+    look(query, jam);
+    look(query, jam);
+    look("answer", tea);
+
+    assertRefused();
+    look(query, jam);
+    look("answer", tea);
+    credit();
+  }
+
+  @Test
+  void aStaleBundleOfRejectionsGoesOnceEachWriteIsMadeAgain() throws Exception {
+    assumeTrue(worker instanceof Worker.InJava || worker instanceof Worker.InPython);
+    look("buyIfCheap", tea);
+    look("buyIfCheap", jam);
+    put("owner", agent, 1);
+    for (int answer = 0; answer < 260; answer++) {
+      look("answer", agent);
+    }
+    revoke("spoiler-of-" + tea);
+    revoke("spoiler-of-" + jam);
+
+    assertThat(worker.call("buyIfCheap", tea)).isEqualTo(STALE);
+    look("answer", agent);
+    look("buyIfCheap", jam);
+    assertRefused();
+    look("buyIfCheap", tea);
+    credit();
+  }
+
   private void look(String kind, String item) throws Exception {
     if (kind.equals("row")) {
       worker.read(item);

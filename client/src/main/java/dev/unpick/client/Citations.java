@@ -98,18 +98,36 @@ final class Citations {
   }
 
   /** A refusal that has no list could be for any of the receipts that were sent. */
-  void refused(List<String> sent, @Nullable List<Reply.Stale> named) {
+  private static Map<String, @Nullable String> renewals(List<String> sent, @Nullable List<Reply.Stale> named) {
     var stale = new HashMap<String, @Nullable String>();
     if (named == null) {
       sent.forEach(receipt -> stale.put(receipt, null));
     } else {
       named.forEach(it -> stale.put(sent.get(it.index()), it.renewed()));
     }
-    unbundle(read -> stale.containsKey(read.text()));
+    return stale;
+  }
+
+  /** The cluster has refused these, which the session's caller may never hear. */
+  void takeApart(List<String> sent, @Nullable List<Reply.Stale> named) {
+    Set<String> stale = renewals(sent, named).keySet();
+    unbundle(read -> stale.contains(read.text()));
+  }
+
+  /** The session's caller is told of this refusal. */
+  void refused(List<String> sent, @Nullable List<Reply.Stale> named) {
+    takeApart(sent, named);
+    Map<String, @Nullable String> stale = renewals(sent, named);
     all()
         .flatMap(Cited::parts)
         .filter(read -> stale.containsKey(read.text()))
         .forEach(read -> mark(read, stale.get(read.text())));
+  }
+
+  /** The session's caller is told that {@link #forWrite} has found reads too old. */
+  void refusedAsExpired() {
+    Instant oldest = clock.instant().minus(LIFETIME);
+    all().filter(read -> read.at.isBefore(oldest)).forEach(read -> mark(read, null));
   }
 
   /**
@@ -123,8 +141,10 @@ final class Citations {
 
   /** A write has been saved with all that {@link #forRequest} gave it. */
   void accepted(Object source) {
+    // A bundle that it left out still waits for its other writes, and not for this one again.
+    List<Cited> unchecked = leftOutOf(source);
     madeAgain(source);
-    refused.clear();
+    refused.keySet().retainAll(unchecked);
     retried.clear();
   }
 
@@ -182,12 +202,7 @@ final class Citations {
     }
     Instant oldest = clock.instant().minus(LIFETIME);
     unbundle(read -> read.at.isBefore(oldest));
-    List<Cited> expired = earlierThan(oldest);
-    if (!expired.isEmpty()) {
-      expired.forEach(read -> mark(read, null));
-      latest.values().stream()
-          .filter(read -> read.at.isBefore(oldest))
-          .forEach(read -> mark(read, null));
+    if (!earlierThan(oldest).isEmpty()) {
       throw new RefusedException(
           Problem.STALE_RECEIPT,
           "This session has read values that are too old to cite. Read again, and rely on none of"

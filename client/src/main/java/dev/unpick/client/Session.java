@@ -13,9 +13,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -57,8 +59,12 @@ public final class Session {
     Optional<OpenSave> save = begin(request.keyed(key));
     Request.Change change = save.<Request.Change>map(this::withLeft).orElse(request.change());
     var write = new Request.Write(request.service(), change, key, request.receipts());
-    CompletableFuture<List<String>> receipts = receiptsFor(write);
-    return receipts
+    // A read may go only if the caller hears of its refusal, and a query outlives one.
+    var ifTold = new ConcurrentLinkedQueue<Runnable>();
+    // A caller that ends its future itself, as with a timeout, must skip none of the steps below.
+    var result = new CompletableFuture<Saved>();
+    CompletableFuture<List<String>> receipts = receiptsFor(write, ifTold);
+    var _ = receipts
         .handle((_, failure) -> failure)
         .thenCompose(
             failure ->
@@ -66,7 +72,7 @@ public final class Session {
                     ? send(
                         write.citing(
                             Stream.concat(receipts.join().stream(), write.receipts().stream())
-                                .toList()))
+                                .toList()), ifTold)
                     : sendUnsavable(write, failure))
         .whenComplete(
             (saved, failure) -> {
@@ -76,7 +82,9 @@ public final class Session {
                   accepted(request); // It was no query, so its reads were checked.
                 }
               } else if (is(failure, Problem.STALE_RECEIPT)) {
-                cannotRepeat(request);
+                if (!result.isDone()) {
+                  told(request, ifTold);
+                }
               } else if (cause(failure) instanceof RefusedException it) {
                 remember(request, it.refusal().receipt());
               }
@@ -87,13 +95,15 @@ public final class Session {
                 mayHaveSaved(request, failure == null ? saved.action() : null);
               }
             })
-        .copy(); // A caller that ends the future itself, as with a timeout, would skip all that.
+        .handle((saved, failure) -> failure == null ? result.complete(saved) : result.completeExceptionally(failure));
+    return result;
   }
 
-  private CompletableFuture<List<String>> receiptsFor(Request.Write write) {
+  private CompletableFuture<List<String>> receiptsFor(Request.Write write, Queue<Runnable> ifTold) {
     try {
-      return Cited.receipts(cited(write), some -> bundle(some, write));
+      return Cited.receipts(cited(write), some -> bundle(some, write, ifTold));
     } catch (RefusedException e) {
+      ifTold.add(citations::refusedAsExpired);
       return CompletableFuture.failedFuture(e);
     }
   }
@@ -108,27 +118,27 @@ public final class Session {
         : CompletableFuture.failedFuture(obstacle);
   }
 
-  private CompletableFuture<Saved> send(Request.Write write) {
+  private CompletableFuture<Saved> send(Request.Write write, Queue<Runnable> ifTold) {
     return client
         .write(token, write)
         .whenComplete(
             (_, failure) -> {
               if (cause(failure) instanceof RefusedException it
                   && it.problem() == Problem.STALE_RECEIPT) {
-                refused(write, it);
+                refused(write, it, ifTold);
               }
             });
   }
 
   /** In the write's own partition, so that it needs no other. */
-  private CompletableFuture<String> bundle(List<String> receipts, Request.Write write) {
+  private CompletableFuture<String> bundle(List<String> receipts, Request.Write write, Queue<Runnable> ifTold) {
     String key;
     try {
       key = Objects.requireNonNullElse(client.keyOf(write), ANY_KEY);
     } catch (IOException | IllegalArgumentException _) {
       key = ANY_KEY; // The write's own refusal says what is wrong with it.
     }
-    return send(new Request.Write(write.service(), new Request.Cite(key), "", receipts))
+    return send(new Request.Write(write.service(), new Request.Cite(key), "", receipts), ifTold)
         .exceptionallyCompose(
             failure ->
                 CompletableFuture.failedFuture(
@@ -149,11 +159,13 @@ public final class Session {
     return citations.forRequest(write.receipts().size(), write.content());
   }
 
-  private synchronized void refused(Request.Write write, RefusedException stale) {
-    citations.refused(write.receipts(), stale.refusal().stale());
+  private synchronized void refused(Request.Write write, RefusedException stale, Queue<Runnable> ifTold) {
+    citations.takeApart(write.receipts(), stale.refusal().stale());
+    ifTold.add(() -> citations.refused(write.receipts(), stale.refusal().stale()));
   }
 
-  private synchronized void cannotRepeat(Request.Write request) {
+  private synchronized void told(Request.Write request, Queue<Runnable> marks) {
+    marks.forEach(Runnable::run);
     citations.cannotRepeat(request.content());
   }
 

@@ -151,8 +151,11 @@ class CitationsTest {
     now = now.plus(Duration.ofDays(1));
     citations.add("row", "today");
     assertThatThrownBy(this::write).hasMessageContaining("too old to cite");
+    citations.add("row", "untold");
+    assertThatThrownBy(this::write).hasMessageContaining("too old to cite");
+    citations.refusedAsExpired();
 
     citations.add("row", "again");
-    assertThat(write()).containsExactly("today", "again");
+    assertThat(write()).containsExactly("today", "untold", "again");
   }
 }

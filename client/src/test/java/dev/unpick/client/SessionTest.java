@@ -124,6 +124,22 @@ class SessionTest {
   }
 
   @Test
+  void aRefusalThatComesAfterItsCallerGaveUpDropsNoRead() {
+    answerWith("1-1", "stale");
+    await(session.write(ASK));
+    var gate = new CompletableFuture<String>();
+    node.answer = it -> it.has("fields") ? gate.join() : FakeNode.SAVED + ",\"receipt\":\"fresh\"";
+    save(1).cancel(true);
+    gate.complete(FakeNode.refusal(Problem.STALE_RECEIPT));
+
+    for (int again = 0; again < 50; again++) {
+      await(session.write(ASK));
+    }
+
+    assertThat(session.receipts()).contains("stale");
+  }
+
+  @Test
   void askingAgainAfterAStaleReceiptReplacesTheAnswer() {
     answerWith("1-1", "stale");
     await(session.write(ASK));

@@ -74,7 +74,7 @@ abstract class WritingCommand extends SessionCommand {
     return new Written(saved.action(), saved.answer(JsonNode.class), saved.receipt());
   }
 
-  private Saved cite(Connection connection, Request.Write request, ReadLog reads)
+  private Saved cite(Connection connection, Request.Write request, ReadLog reads, List<String> stale)
       throws IOException {
     List<String> recalled;
     try {
@@ -82,14 +82,14 @@ abstract class WritingCommand extends SessionCommand {
           reads.recall(
               request.content(),
               Limits.RECEIPTS - receipts.size(),
-              some -> bundle(connection, request.service(), some, reads));
+              some -> bundle(connection, request.service(), some, stale));
     } catch (RefusedException obstacle) {
       if (obstacle.problem() != Problem.STALE_RECEIPT) {
         throw obstacle;
       }
       // Stale reads stop neither a query nor the repeat of a write that was saved.
       try {
-        return write(connection, request.citing(List.of(Receipt.UNVERIFIABLE)), reads);
+        return write(connection, request.citing(List.of(Receipt.UNVERIFIABLE)), stale);
       } catch (RefusedException refused) {
         throw refused.problem() == Problem.STALE_RECEIPT ? obstacle : refused;
       }
@@ -97,25 +97,24 @@ abstract class WritingCommand extends SessionCommand {
     return write(
         connection,
         request.citing(Stream.concat(recalled.stream(), receipts.stream()).distinct().toList()),
-        reads);
+        stale);
   }
 
   private static String bundle(
-      Connection connection, String service, List<String> receipts, ReadLog reads)
-      throws IOException {
+      Connection connection, String service, List<String> receipts, List<String> stale) {
     var cite = new Request.Write(service, new Request.Cite("reads"), "", receipts);
-    return Objects.requireNonNull(write(connection, cite, reads).receipt());
+    return Objects.requireNonNull(write(connection, cite, stale).receipt());
   }
 
-  private static Saved write(Connection connection, Request.Write write, ReadLog reads)
-      throws IOException {
+  /** Adds to {@code stale} what a refusal names. The user sees none that a query outlives. */
+  private static Saved write(Connection connection, Request.Write write, List<String> stale) {
     try {
       return await(connection.client().write(connection.token(), write));
     } catch (RefusedException refused) {
       if (refused.problem() == Problem.STALE_RECEIPT) {
         List<String> sent = write.receipts();
         List<Reply.Stale> named = refused.refusal().stale();
-        reads.refused(
+        stale.addAll(
             named == null ? sent : named.stream().map(it -> sent.get(it.index())).toList());
       }
       throw refused;
@@ -124,10 +123,12 @@ abstract class WritingCommand extends SessionCommand {
 
   private Saved send(Terminal terminal, Connection connection, Request.Write request, ReadLog reads)
       throws IOException {
+    var stale = new ArrayList<String>();
     try {
-      return cite(connection, request, reads);
+      return cite(connection, request, reads, stale);
     } catch (RefusedException refused) {
       if (refused.problem() == Problem.STALE_RECEIPT) {
+        reads.refused(stale);
         reads.cannotRepeat(request.content());
         throw new CommandFailure(
             "%s (stale-receipt)\nNothing was saved. Repeat each read that this write is based on, and reconsider it. To drop all your earlier reads, give that command --forget-reads."
