@@ -98,7 +98,8 @@ final class Citations {
   }
 
   /** A refusal that has no list could be for any of the receipts that were sent. */
-  private static Map<String, @Nullable String> renewals(List<String> sent, @Nullable List<Reply.Stale> named) {
+  private static Map<String, @Nullable String> renewals(
+      List<String> sent, @Nullable List<Reply.Stale> named) {
     var stale = new HashMap<String, @Nullable String>();
     if (named == null) {
       sent.forEach(receipt -> stale.put(receipt, null));

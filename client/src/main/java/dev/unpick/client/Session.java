@@ -64,38 +64,44 @@ public final class Session {
     // A caller that ends its future itself, as with a timeout, must skip none of the steps below.
     var result = new CompletableFuture<Saved>();
     CompletableFuture<List<String>> receipts = receiptsFor(write, ifTold);
-    var _ = receipts
-        .handle((_, failure) -> failure)
-        .thenCompose(
-            failure ->
-                failure == null
-                    ? send(
-                        write.citing(
-                            Stream.concat(receipts.join().stream(), write.receipts().stream())
-                                .toList()), ifTold)
-                    : sendUnsavable(write, failure))
-        .whenComplete(
-            (saved, failure) -> {
-              if (failure == null) {
-                remember(request, saved.receipt());
-                if (saved.receipt() == null) {
-                  accepted(request); // It was no query, so its reads were checked.
-                }
-              } else if (is(failure, Problem.STALE_RECEIPT)) {
-                if (!result.isDone()) {
-                  told(request, ifTold);
-                }
-              } else if (cause(failure) instanceof RefusedException it) {
-                remember(request, it.refusal().receipt());
-              }
-              boolean inDoubt =
-                  is(failure, Problem.UNAVAILABLE) && !receipts.isCompletedExceptionally();
-              save.ifPresent(it -> end(it, failure == null ? saved.action() : null, inDoubt));
-              if (failure == null || inDoubt) {
-                mayHaveSaved(request, failure == null ? saved.action() : null);
-              }
-            })
-        .handle((saved, failure) -> failure == null ? result.complete(saved) : result.completeExceptionally(failure));
+    var _ =
+        receipts
+            .handle((_, failure) -> failure)
+            .thenCompose(
+                failure ->
+                    failure == null
+                        ? send(
+                            write.citing(
+                                Stream.concat(receipts.join().stream(), write.receipts().stream())
+                                    .toList()),
+                            ifTold)
+                        : sendUnsavable(write, failure))
+            .whenComplete(
+                (saved, failure) -> {
+                  if (failure == null) {
+                    remember(request, saved.receipt());
+                    if (saved.receipt() == null) {
+                      accepted(request); // It was no query, so its reads were checked.
+                    }
+                  } else if (is(failure, Problem.STALE_RECEIPT)) {
+                    if (!result.isDone()) {
+                      told(request, ifTold);
+                    }
+                  } else if (cause(failure) instanceof RefusedException it) {
+                    remember(request, it.refusal().receipt());
+                  }
+                  boolean inDoubt =
+                      is(failure, Problem.UNAVAILABLE) && !receipts.isCompletedExceptionally();
+                  save.ifPresent(it -> end(it, failure == null ? saved.action() : null, inDoubt));
+                  if (failure == null || inDoubt) {
+                    mayHaveSaved(request, failure == null ? saved.action() : null);
+                  }
+                })
+            .handle(
+                (saved, failure) ->
+                    failure == null
+                        ? result.complete(saved)
+                        : result.completeExceptionally(failure));
     return result;
   }
 
@@ -131,7 +137,8 @@ public final class Session {
   }
 
   /** In the write's own partition, so that it needs no other. */
-  private CompletableFuture<String> bundle(List<String> receipts, Request.Write write, Queue<Runnable> ifTold) {
+  private CompletableFuture<String> bundle(
+      List<String> receipts, Request.Write write, Queue<Runnable> ifTold) {
     String key;
     try {
       key = Objects.requireNonNullElse(client.keyOf(write), ANY_KEY);
@@ -159,7 +166,8 @@ public final class Session {
     return citations.forRequest(write.receipts().size(), write.content());
   }
 
-  private synchronized void refused(Request.Write write, RefusedException stale, Queue<Runnable> ifTold) {
+  private synchronized void refused(
+      Request.Write write, RefusedException stale, Queue<Runnable> ifTold) {
     citations.takeApart(write.receipts(), stale.refusal().stale());
     ifTold.add(() -> citations.refused(write.receipts(), stale.refusal().stale()));
   }

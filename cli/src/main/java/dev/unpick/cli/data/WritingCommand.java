@@ -74,7 +74,8 @@ abstract class WritingCommand extends SessionCommand {
     return new Written(saved.action(), saved.answer(JsonNode.class), saved.receipt());
   }
 
-  private Saved cite(Connection connection, Request.Write request, ReadLog reads, List<String> stale)
+  private Saved cite(
+      Connection connection, Request.Write request, ReadLog reads, List<String> stale)
       throws IOException {
     List<String> recalled;
     try {
