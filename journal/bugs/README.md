@@ -841,3 +841,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2145: A share that was mounted in the middle of a round left a hole](N2145-mount-in-the-middle-of-a-round.md)
 - [N2650: A plan lost its hold on a payment that was dropped and brought back](N2650-plan-forgets-a-dropped-payment.md)
 - [N2651: The simulator chose too soon which repair had paid](N2651-check-chose-a-payer-too-soon.md)
+- [N2631: A refusal that the caller never saw dropped a wrong read](N2631-unseen-refusal-drops-a-read.md)
+- [N2632: Saving a partial copy cleared the row's other fields](N2632-partial-save-clears-fields.md)
+- [N2633: A stale bundle could block a session for good](N2633-stale-bundle-blocks-a-session.md)
+- [N2634: Over MCP, an edit's stale rejection took a stale read of its row with it](N2634-listing-drops-a-rows-read.md)
