@@ -44,6 +44,24 @@ public record Installation(
         $$= ANY [(]'((?:[^']|'')*)'$$))[1], $$''$$, $$'$$)::text[])
       """;
 
+  /** For each table that the installation has changed, the statements that put it back. */
+  private static final String RESTORE_TABLES =
+      """
+      select string_agg(step || ';', '') from (
+        select tgrelid, format('drop trigger if exists %I on %s', tgname, tgrelid::regclass)
+          from pg_trigger where tgname ~ '^[!~]unpick'
+        union all select oid, ${REVERSAL} from pg_class) steps (rel, step)
+      where step is not null group by rel
+      """;
+
+  private static final String REVERSAL = "unpick.rechecks(oid, 'A')";
+
+  /** A table takes a lock, and so does each of its three triggers. */
+  private static final String LOCKABLE_TABLES =
+      """
+      select current_setting('max_locks_per_transaction')::int * current_setting('max_connections')::int / 4
+      """;
+
   private static final int TRIES = 40;
   private static final Duration PAUSE = Duration.ofMillis(250);
 
@@ -175,21 +193,12 @@ public record Installation(
   /** All or nothing, but for the tables that are more than one transaction can lock. */
   public static void remove(Sql sql) throws SQLException, InterruptedException {
     String unwatch = "drop event trigger if exists unpick_ddl, unpick_rewrite, unpick_drop;";
-    List<String> steps =
-        new ArrayList<>(
-            sql.texts(
-                """
-                select string_agg(format('drop trigger if exists %I on %s', tgname, tgrelid::regclass), ';')
-                from pg_trigger where tgname ~ '^[!~]unpick' group by tgrelid
-                offset current_setting('max_locks_per_transaction')::int * current_setting('max_connections')::int / 4
-                """));
-    List<String> rechecks =
-        requireNonNull(find(sql)).format < Journal.FORMAT
-            ? List.of()
-            : sql.texts(
-                "select reversal || ';' from pg_class, unpick.rechecks(oid, 'A') reversal where"
-                    + " reversal is not null");
-    steps.add(String.join("", rechecks) + "drop schema unpick cascade");
+    boolean hasRechecks = requireNonNull(find(sql)).format == Journal.FORMAT;
+    List<String> tables =
+        sql.texts(RESTORE_TABLES.replace("${REVERSAL}", hasRechecks ? REVERSAL : "null::text"));
+    int together = (int) Math.min(tables.size(), sql.number(LOCKABLE_TABLES));
+    var steps = new ArrayList<>(tables.subList(together, tables.size()));
+    steps.add(String.join("", tables.subList(0, together)) + "drop schema unpick cascade");
     for (int done = 0; done < steps.size(); done++) {
       try {
         yielding(sql, unwatch + steps.get(done));

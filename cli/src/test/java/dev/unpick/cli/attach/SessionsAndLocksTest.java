@@ -16,6 +16,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The adapter keeps out of others' sessions, and gets the locks that it needs. */
 class SessionsAndLocksTest extends OnPostgres {
@@ -86,19 +87,26 @@ class SessionsAndLocksTest extends OnPostgres {
     assertThat(shop.rows("items")).contains(RIGHT);
   }
 
-  @Test
-  void aRemovalTakesMoreTablesThanOneTransactionCanLock() throws Exception {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "create unlogged table public.t%d ()",
+        "create table public.t%d (id int primary key deferrable)"
+      })
+  void aRemovalTakesMoreTablesThanOneTransactionCanLock(String creation) throws Exception {
     var small = new TestPostgres("-c max_locks_per_transaction=10 -c max_connections=5");
     try (var connection = DriverManager.getConnection(small.newDatabase())) {
       Sql sql = Sessions.prepare(connection);
       Installation.install(sql, "shop", List.of(), List.of());
       for (int table = 0; table < 1000; table++) {
-        sql.script("create unlogged table public.t" + table + " ()");
+        sql.script(creation.formatted(table));
       }
 
       Installation.remove(sql);
 
-      assertThat(sql.texts("select tgname from pg_trigger")).isEmpty();
+      assertThat(
+              sql.texts("select tgname from pg_trigger where not tgisinternal or tgenabled <> 'O'"))
+          .isEmpty();
       assertThat(Installation.find(sql)).isNull();
     } finally {
       small.remove();
