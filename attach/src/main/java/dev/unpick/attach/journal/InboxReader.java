@@ -198,7 +198,7 @@ public final class InboxReader {
     cells += edit.layout().columns().size() + 1;
     chars += edit.chars();
     edits.add(edit);
-    for (Reference parent : layouts.parentsOf(edit)) {
+    for (Reference parent : layouts.parentsOf(edit, micros)) {
       parentCells += parents.add(parent.spelled()) ? parent.table().columns().size() + 1 : 0;
     }
   }

@@ -1,6 +1,7 @@
 package dev.unpick.attach.journal;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.unpick.model.Json;
 import dev.unpick.postgres.Sql;
@@ -11,15 +12,23 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 
 /** Every layout, and each table's own as far as the inbox has been read. Any thread may ask. */
 public final class Layouts {
   private final Map<Long, Layout> byId = new ConcurrentHashMap<>();
   private final Map<Long, Layout> byRel = new ConcurrentHashMap<>();
-  private final Map<String, Layout> byName = new ConcurrentHashMap<>();
+
+  /** All that have had a name, by id. */
+  private final Map<String, NavigableMap<Long, Layout>> byName = new ConcurrentHashMap<>();
+
+  /** By a layout's id, that of its table's next one. */
+  private final Map<Long, Long> successors = new ConcurrentHashMap<>();
+
   private final Map<String, Set<List<Integer>>> sought = new ConcurrentHashMap<>();
 
   public Layouts(Sql sql) throws SQLException {
@@ -45,8 +54,13 @@ public final class Layouts {
               Layout.following(
                   byRel.get(row.getLong(2)), row.getLong(1), row.getLong(2), row.getLong(3), body);
           byId.put(layout.id(), layout);
-          byRel.put(layout.rel(), layout);
-          byName.put(layout.name(), layout);
+          Layout earlier = byRel.put(layout.rel(), layout);
+          if (earlier != null && earlier.id() < layout.id()) {
+            successors.put(earlier.id(), layout.id());
+          }
+          byName
+              .computeIfAbsent(layout.name(), _ -> new ConcurrentSkipListMap<>())
+              .put(layout.id(), layout);
           for (Layout.Parent key : body.parents()) {
             if (key.name() != null && key.sought() != null) {
               sought
@@ -66,18 +80,42 @@ public final class Layouts {
     return byRel.get(rel);
   }
 
-  /** What a changed row referred to, before or after. */
-  public List<Reference> parentsOf(Edit edit) {
+  /** What a changed row referred to, before or after. The time is that of its commit. */
+  public List<Reference> parentsOf(Edit edit, long micros) {
     var parents = new ArrayList<Reference>();
     for (Layout.Parent key : edit.layout().body().parents()) {
-      Layout parent = key.name() == null ? null : byName.get(key.name());
-      for (Image row : edit.images()) {
-        if (parent != null && key.slots().stream().allMatch(slot -> row.get(slot) != null)) {
-          parents.add(new Reference(parent, key, row));
+      for (Layout parent : meantBy(edit.layout(), key, micros)) {
+        for (Image row : edit.images()) {
+          if (key.slots().stream().allMatch(slot -> row.get(slot) != null)) {
+            parents.add(new Reference(parent, key, row));
+          }
         }
       }
     }
     return parents;
+  }
+
+  /**
+   * A child gets its next layout before another table can take its parent's name. It gets none if
+   * the parent is converted. Ids follow the time, but a clock can jump, so both generations count.
+   */
+  private List<Layout> meantBy(Layout child, Layout.Parent key, long micros) {
+    Layout last = lastNamed(key.name(), successors.getOrDefault(child.id(), Long.MAX_VALUE));
+    if (last == null) {
+      return List.of();
+    }
+    Layout then = lastNamed(key.name(), Math.min(micros, last.id()));
+    return then == null || then.rel() != last.rel() || then.generation() == last.generation()
+        ? List.of(last)
+        : List.of(then, last);
+  }
+
+  /** Up to an id, or else the first. */
+  private @Nullable Layout lastNamed(@Nullable String name, long id) {
+    NavigableMap<Long, Layout> all = name == null ? null : byName.get(name);
+    return all == null || all.isEmpty()
+        ? null
+        : requireNonNullElse(all.floorEntry(id), all.firstEntry()).getValue();
   }
 
   /**
@@ -92,8 +130,7 @@ public final class Layouts {
   private boolean mayLeadTo(Layout table, Layout.Parent start) {
     var passed = new HashSet<String>();
     for (var keys = new ArrayDeque<>(List.of(start)); !keys.isEmpty(); ) {
-      String name = keys.remove().name();
-      Layout parent = name == null ? null : byName.get(name);
+      Layout parent = lastNamed(keys.remove().name(), Long.MAX_VALUE);
       if (parent == null || parent.rel() == table.rel()) {
         return true;
       }

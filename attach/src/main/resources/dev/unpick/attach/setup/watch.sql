@@ -6,7 +6,16 @@ select exists (
 $$;
 
 create or replace function unpick.describe(rel oid) returns jsonb language sql stable set search_path = pg_catalog, pg_temp as $$
-  with family as (select rel as oid union select relid from pg_partition_ancestors(rel))
+  with family as (select rel as oid union select relid from pg_partition_ancestors(rel)),
+  -- The keys to a parent's partitions are only on the table that declared them, whose columns may have other numbers.
+  foreign_keys as (
+    select distinct on (confrelid, confkey, own) conname, confrelid, confkey, own as conkey
+    from pg_constraint, lateral (select array(
+      select mine.attnum from unnest(conkey) with ordinality k (number, place)
+      join pg_attribute theirs on (theirs.attrelid, theirs.attnum) = (conrelid, number)
+      join pg_attribute mine on (mine.attrelid, mine.attname) = (rel, theirs.attname) order by place)) columns (own)
+    where conrelid = any (array(table family)) and contype = 'f'
+    order by confrelid, confkey, own, conrelid <> rel, conname)
   select jsonb_build_object(
     'name', (select t.names[1] from (${TABLES}) t where t.oid = rel),
     'aliases', array(select relname from pg_class join family using (oid) order by 1),
@@ -41,9 +50,8 @@ create or replace function unpick.describe(rel oid) returns jsonb language sql s
               or atttypid <> all ('{bool,int2,int4,int8,text,varchar,uuid,bytea,date,timestamp,timestamptz}'::regtype[])))
           then jsonb_build_object('slots', array(select f.conkey[array_position(f.confkey, k)] - 1 from unnest(p.conkey) k))
           else jsonb_build_object('slots', array(select unnest(f.conkey) - 1), 'sought', array(select unnest(f.confkey) - 1)) end
-      from pg_constraint f left join pg_constraint p on p.conrelid = f.confrelid and p.contype = 'p'
-      where f.conrelid = rel and f.contype = 'f'
-        and (select relkind from pg_class where oid = f.confrelid) = 'r' order by f.conname),
+      from foreign_keys f left join pg_constraint p on p.conrelid = f.confrelid and p.contype = 'p'
+      where (select relkind from pg_class where oid = f.confrelid) = 'r' order by f.conname),
     'reacts', exists (select from pg_rewrite where ev_class = rel) or exists (
       select from pg_trigger where tgrelid = rel and not tgisinternal and tgtype & 16 <> 0 and tgname !~ '^[!~]unpick'))
 $$;
@@ -194,9 +202,12 @@ begin
           left join pg_trigger t on classid = t.tableoid and objid = t.oid
           left join pg_rewrite r on classid = r.tableoid and objid = r.oid
           left join pg_class c on tg_tag = 'ALTER SCHEMA' and objid = c.relnamespace
-        union select inhrelid from pg_inherits join changed on inhparent = rel)
+        union select inhrelid from pg_inherits join changed on inhparent = rel),
+      related (rel) as (
+        select tgconstrrelid from pg_trigger join changed on tgrelid = rel where tg_tag like any ('{ALTER %,CREATE TABLE}')
+        union select inhrelid from pg_inherits join related on inhparent = rel)
       select rel from changed
       union select rel from unpick.layouts where tg_tag like any ('{ALTER%TABLE,%VIEW}') and jsonb_path_exists(body, '$.columns.attributes')
-      union select tgconstrrelid from pg_trigger join changed on tgrelid = rel where tg_tag like 'ALTER %') tables;
+      union table related) tables;
   end if;
 end $$;

@@ -17,6 +17,14 @@ class ParentsTest extends OnPostgres {
   private static final String LINES =
       "create table lines (id int primary key, item int references items);";
 
+  /** Its partition has the columns in another order. */
+  private static final String PARTITIONED_LINES =
+      """
+      create table lines (id int primary key, item int references items) partition by range (id);
+      create table all_lines (item int, id int not null);
+      alter table lines attach partition all_lines default
+      """;
+
   @Test
   void theParentMayBePartitioned() throws Exception {
     attach(
@@ -27,6 +35,61 @@ class ParentsTest extends OnPostgres {
     shop.as("clerk", "insert into lines values (1, 1)");
     shop.revoke("bot");
     assertThat(shop.rows("items")).containsExactly("(1,10)");
+    assertThat(shop.asked("wrong-row")).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "create table rest partition of items default; %s",
+        "%s; create table rest partition of items default",
+        "%s; create table rest (price int, id int not null); alter table items attach partition rest default"
+      })
+  void soMayBothTables(String steps) throws Exception {
+    attach("create table items (id int primary key, price int) partition by range (id)");
+    shop.admin.script(steps.formatted(PARTITIONED_LINES));
+    shop.admin.script("insert into items values (1, 10), (2, 20)");
+
+    assertThatOnlyTheLineOfTheWrongItemIsAsked("items");
+  }
+
+  @Test
+  void aParentsPartitionMayBeNewerThanTheForeignKey() throws Exception {
+    attach("create table items (id int primary key, price int) partition by range (id);" + LINES);
+    shop.admin.script(
+        "create table rest partition of items default; insert into items values (1, 10), (2, 20)");
+
+    assertThatOnlyTheLineOfTheWrongItemIsAsked("items");
+  }
+
+  @Test
+  void aPartitionFollowsItsParentsNewName() throws Exception {
+    attach(ITEMS + PARTITIONED_LINES);
+    shop.admin.script("alter table items rename to goods; alter table goods alter stock type int8");
+
+    assertThatOnlyTheLineOfTheWrongItemIsAsked("goods");
+  }
+
+  private void assertThatOnlyTheLineOfTheWrongItemIsAsked(String parent) throws Exception {
+    shop.as("bot", BAD_PRICE.replace("items", parent));
+    shop.as("clerk", "insert into lines values (7, 1)", "insert into lines values (8, 2)");
+    shop.revoke("bot");
+    assertThat(shop.asked("wrong-row")).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "alter table items rename to archive; create table items (like archive including all)",
+        "drop table items cascade; create table items (id int primary key)",
+        "alter table items alter stock type int8"
+      })
+  void aMigrationBeforeTheReportHidesNoParent(String migration) throws Exception {
+    attach(ITEMS + LINES);
+    shop.as("bot", BAD_PRICE);
+    shop.as("clerk", "insert into lines values (1, 1)");
+    shop.admin.script(migration);
+    shop.revoke("bot");
     assertThat(shop.asked("wrong-row")).hasSize(1);
   }
 
