@@ -89,65 +89,77 @@ public record Sync(
 
   public static Sync feeding(
       long journal, long enforced, List<Shape> tables, List<Entry> entries, boolean current) {
-    return new Sync(
-        journal, enforced, tables, entries, current, List.of(), List.of(), 0, false, false, null,
-        null, null);
+    var draft = new Draft(journal, enforced);
+    draft.tables = tables;
+    draft.entries = entries;
+    draft.current = current;
+    return draft.build();
   }
 
   /** It reports nothing. */
   public static Sync asking(long journal) {
-    return feeding(journal, NO_VERSION, List.of(), List.of(), false);
+    return new Draft(journal, NO_VERSION).build();
   }
 
   public static Sync undoing(
       long journal, List<Exposure> exposures, List<Ended> outcomes, int room, boolean anew) {
-    return new Sync(
-        journal, 0, List.of(), List.of(), false, exposures, outcomes, room, anew, false, null, null,
-        null);
+    var draft = new Draft(journal, 0);
+    draft.exposures = exposures;
+    draft.outcomes = outcomes;
+    draft.room = room;
+    draft.anew = anew;
+    return draft.build();
   }
 
   public static Sync blocking(long journal, List<String> blocks) {
-    return new Sync(
-        journal,
-        NO_VERSION,
-        List.of(),
-        List.of(),
-        false,
-        List.of(),
-        List.of(),
-        0,
-        false,
-        false,
-        null,
-        blocks,
-        null);
+    var draft = new Draft(journal, NO_VERSION);
+    draft.blocks = blocks;
+    return draft.build();
   }
 
   public static Sync losing(long journal, long after, List<Ended> outcomes) {
-    return new Sync(
-        journal,
-        NO_VERSION,
-        List.of(),
-        List.of(),
-        false,
-        List.of(),
-        outcomes,
-        0,
-        false,
-        false,
-        null,
-        null,
-        after);
+    var draft = new Draft(journal, NO_VERSION);
+    draft.outcomes = outcomes;
+    draft.lostAfter = after;
+    return draft.build();
   }
 
   public static Sync detaching() {
-    return new Sync(
-        0, 0, List.of(), List.of(), false, List.of(), List.of(), 0, false, true, null, null, null);
+    var draft = new Draft(NO_JOURNAL, 0);
+    draft.detach = true;
+    return draft.build();
   }
 
   public Sync reaching(Mark mark) {
     return new Sync(
         journal, enforced, tables, entries, current, exposures, outcomes, room, anew, detach, mark,
         blocks, lostAfter);
+  }
+
+  /** It starts with nothing to say. */
+  private static final class Draft {
+    final long journal;
+    final long enforced;
+    List<Shape> tables = List.of();
+    List<Entry> entries = List.of();
+    boolean current;
+    List<Exposure> exposures = List.of();
+    List<Ended> outcomes = List.of();
+    int room;
+    boolean anew;
+    boolean detach;
+    @Nullable List<String> blocks;
+    @Nullable Long lostAfter;
+
+    Draft(long journal, long enforced) {
+      this.journal = journal;
+      this.enforced = enforced;
+    }
+
+    Sync build() {
+      return new Sync(
+          journal, enforced, tables, entries, current, exposures, outcomes, room, anew, detach,
+          null, blocks, lostAfter);
+    }
   }
 }
