@@ -8,6 +8,7 @@ import dev.unpick.model.api.AuditEntry;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Refusal;
+import java.util.Comparator;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -15,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gives each account one name, and each name one account. A subject at two issuers is one account
- * if one key has vouched for both. Otherwise the cluster file must say whether it is.
+ * if one key has vouched for both. Otherwise the cluster file must say whether it is, and
+ * what it says now overrules what it has said.
  *
  * @param numbers those of the trail's entries, by hashes that are seeded with these constants
  */
@@ -33,7 +35,8 @@ record AccountNames(AuditTrail trail, StateTable<Long, Long> numbers) {
         Stream.concat(Stream.of(naming.issuer()), naming.sameAs().stream())
             .map(issuer -> find(ACCOUNT, accountAt(issuer, naming)))
             .filter(Objects::nonNull)
-            .findFirst()
+            .filter(it -> !beganElsewhere(it, naming))
+            .min(Comparator.comparingLong(AuditEntry::number))
             .or(
                 () ->
                     Optional.ofNullable(find(VOUCHED, vouched))
@@ -45,8 +48,12 @@ record AccountNames(AuditTrail trail, StateTable<Long, Long> numbers) {
   }
 
   private AuditEntry add(NameAccount naming, long now) {
+    String account = accountAt(naming.issuer(), naming);
     int place = SUBJECT;
     for (AuditEntry twin; (twin = find(place, naming.subject())) != null; place++) {
+      if (twin.detail().equals(account)) {
+        return twin;
+      }
       if (!isAnothers(twin, naming)) {
         throw new Refusal(
             Problem.FORBIDDEN,
@@ -58,7 +65,6 @@ record AccountNames(AuditTrail trail, StateTable<Long, Long> numbers) {
     for (int holder = 2; find(NAME, name) != null; holder++) {
       name = naming.name() + "/" + holder;
     }
-    String account = accountAt(naming.issuer(), naming);
     var author = new Control.Author(name, "It is new here", account);
     AuditEntry entry = trail.add(new AuditCommand.Note(author, "account", account), now);
     put(NAME, name, entry);
@@ -69,6 +75,11 @@ record AccountNames(AuditTrail trail, StateTable<Long, Long> numbers) {
   private boolean isAnothers(AuditEntry entry, NameAccount naming) {
     return naming.differsFrom().stream()
         .anyMatch(issuer -> entry.equals(find(ACCOUNT, accountAt(issuer, naming))));
+  }
+
+  private static boolean beganElsewhere(AuditEntry entry, NameAccount naming) {
+    return naming.differsFrom().stream()
+        .anyMatch(issuer -> entry.detail().equals(accountAt(issuer, naming)));
   }
 
   private static String accountAt(String issuer, NameAccount naming) {
