@@ -177,8 +177,10 @@ public final class InboxReader {
     if (names == null) {
       names =
           sql.texts(
-              "select unpick.legible(relname) from pg_class where oid in (select"
-                  + " unpick.ways_to(?::oid))",
+              """
+              select unpick.legible(relname) from pg_class, cast(? as oid) rel
+              where oid = any (array(select unpick.ways_to(rel) except select rel except select relid from pg_partition_ancestors(rel)))
+              """,
               table.rel());
       views.put(table.rel(), names);
     }

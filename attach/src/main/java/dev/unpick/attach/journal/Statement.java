@@ -60,7 +60,7 @@ final class Statement {
     }
     Tokens only = all.onlyStatement();
     if (only != null && only.startsWith("update") && own.size() == 1) {
-      plain = plain(only.after("set"));
+      plain = plain(only.after("set"), views, all.setLists().getFirst().table());
     }
   }
 
@@ -113,7 +113,7 @@ final class Statement {
     return table.columns().stream().filter(column -> left.lists(column.name())).toList();
   }
 
-  private Intent plain(Tokens rest) {
+  private Intent plain(Tokens rest, Views views, String target) throws SQLException {
     Tokens clause = rest.before("returning").before("where");
     var added = new TreeMap<Integer, Increment>();
     for (Tokens assignment : clause.has("from") ? List.<Tokens>of() : clause.split(",")) {
@@ -124,8 +124,9 @@ final class Statement {
         }
       }
     }
+    // A view in another schema can have the table's name, and a condition of its own.
     boolean blind =
-        !table.body().reacts() && !rest.has("returning") && isByKey(rest.after("where"));
+        !table.body().reacts() && !rest.has("returning") && isByKey(rest.after("where")) && !views.have(target);
     return new Intent(own.iterator().next(), added, blind);
   }
 

@@ -23,6 +23,20 @@ class TrapsTest extends OnPostgres {
       "create table lines (id int primary key, item int references items on delete cascade);";
 
   @Test
+  void anAddThroughAViewWithItsTablesNameIsAsked() throws Exception {
+    attach(
+        ITEMS
+            + """
+            create schema api; grant usage on schema api to public;
+            create view api.items as select * from items where price > 50
+            """);
+    shop.as("bot", BAD_PRICE);
+    shop.as("clerk", "update api.items set stock = stock - 1 where id = 1");
+    shop.revoke("bot");
+    assertThat(shop.asked("wrong-row")).hasSize(1);
+  }
+
+  @Test
   void undoingAnInsertNeitherCascadesNorLeavesAnOrphan() throws Exception {
     attach(ITEMS + LINES + "insert into lines values (1, 1)");
     shop.as("bot", "insert into items values (3)", "delete from items where id = 1");
