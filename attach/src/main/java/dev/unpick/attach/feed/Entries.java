@@ -16,6 +16,7 @@ import dev.unpick.model.attach.Shape;
 import dev.unpick.model.attach.Sync;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -48,7 +49,18 @@ final class Entries {
         rows,
         parents,
         commit.beganMicros() == 0 ? null : commit.beganMicros(),
-        aliases(commit, layouts));
+        aliases(commit, layouts),
+        dropped(commit, parents, layouts));
+  }
+
+  private static @Nullable Map<Long, List<Integer>> dropped(
+      Commit commit, List<RowName> parents, Layouts layouts) {
+    var dropped = new TreeMap<Long, List<Integer>>();
+    for (RowName parent : parents) {
+      dropped.computeIfAbsent(parent.table(), id -> layouts.droppedFrom(id, commit.beganMicros()));
+    }
+    dropped.values().removeIf(List::isEmpty);
+    return dropped.isEmpty() ? null : dropped;
   }
 
   private static List<Sync.Alias> aliases(Commit commit, Layouts layouts) {

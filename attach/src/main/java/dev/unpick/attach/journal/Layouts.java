@@ -29,6 +29,9 @@ public final class Layouts {
   /** By a layout's id, that of its table's next one. */
   private final Map<Long, Long> successors = new ConcurrentHashMap<>();
 
+  /** By generation and slot, the id of the first layout that lacks a column. */
+  private final Map<Long, Map<Integer, Long>> drops = new ConcurrentHashMap<>();
+
   private final Map<String, Set<List<Integer>>> sought = new ConcurrentHashMap<>();
 
   public Layouts(Sql sql) throws SQLException {
@@ -56,7 +59,7 @@ public final class Layouts {
           byId.put(layout.id(), layout);
           Layout earlier = byRel.put(layout.rel(), layout);
           if (earlier != null && earlier.id() < layout.id()) {
-            successors.put(earlier.id(), layout.id());
+            follow(earlier, layout);
           }
           byName
               .computeIfAbsent(layout.name(), _ -> new ConcurrentSkipListMap<>())
@@ -70,6 +73,26 @@ public final class Layouts {
           }
         },
         value);
+  }
+
+  private void follow(Layout earlier, Layout next) {
+    successors.put(earlier.id(), next.id());
+    for (Layout.Column column : earlier.columns()) {
+      if (earlier.generation() == next.generation()
+          && next.columns().stream().noneMatch(it -> it.slot() == column.slot())) {
+        drops
+            .computeIfAbsent(next.generation(), _ -> new ConcurrentSkipListMap<>())
+            .put(column.slot(), next.id());
+      }
+    }
+  }
+
+  /** The slots that a generation had lost before a time. */
+  public List<Integer> droppedFrom(long generation, long micros) {
+    return drops.getOrDefault(generation, Map.of()).entrySet().stream()
+        .filter(drop -> drop.getValue() < micros)
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   Layout byId(long id) {

@@ -94,6 +94,20 @@ class ParentsTest extends OnPostgres {
   }
 
   @Test
+  void aDroppedColumnMakesItsRowWrongOnlyForEarlierWork() throws Exception {
+    attach(ITEMS + LINES);
+    shop.as("bot", BAD_PRICE);
+    shop.as("clerk", "insert into lines values (1, 1)");
+    shop.admin.script("alter table items drop price");
+    shop.revoke("bot");
+    assertThat(shop.asked("wrong-row")).hasSize(1);
+
+    shop.as("clerk", "insert into lines values (2, 1)");
+    shop.settle();
+    assertThat(shop.asked("wrong-row")).hasSize(1);
+  }
+
+  @Test
   void theWorkMayEndTheReference() throws Exception {
     attach(ITEMS + LINES + "insert into lines values (1, 1), (2, 1)");
     shop.as("bot", BAD_PRICE);

@@ -2,6 +2,7 @@ package dev.unpick.model.attach;
 
 import dev.unpick.model.api.Outcome;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +54,7 @@ public record Sync(
    * @param principal empty if the adapter itself made it, to undo others
    * @param parents the rows that its rows refer to
    * @param beganMicros when the transaction began, if that is known
+   * @param dropped by the ids of its parents' tables, the slots that they had lost by then
    */
   public record Entry(
       long number,
@@ -66,7 +68,8 @@ public record Sync(
       List<RowChange> rows,
       List<RowName> parents,
       @Nullable Long beganMicros,
-      @Nullable List<Alias> aliases) {}
+      @Nullable List<Alias> aliases,
+      @Nullable Map<Long, List<Integer>> dropped) {}
 
   /**
    * A name by which later entries' parents may mean a row that an entry has written.
