@@ -809,6 +809,13 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2136: A refused undo in a database broke `repair show`](N2136-refused-undo-breaks-the-summary.md)
 - [N2137: An application's trigger that wrote to its own table made undos fail](N2137-triggers-misorder-changes.md)
 - [N2138: A deferrable key put two transactions in the wrong order](N2138-deferrable-key-misorders-transactions.md)
+- [N2580: Work in a partition stood unasked under a wrong parent](N2580-partition-follows-no-foreign-key.md)
+- [N2581: An agent's duplicate row outlived its undo](N2581-duplicate-survives-its-undo.md)
+- [N2582: A migration before the report hid a wrong parent](N2582-migration-hides-a-wrong-parent.md)
+- [N2583: An add through a view with its table's name counted as blind](N2583-view-with-its-tables-name.md)
+- [N2584: A dropped column kept its row wrong for good](N2584-dropped-column-keeps-parent-wrong.md)
+- [N2585: A mistaken `differsFrom` or `sameAs` could not be corrected](N2585-mistake-about-an-issuer-sticks.md)
+- [N2586: `repair.done` came under two ids](N2586-repair-done-under-two-ids.md)
 - [N2139: The mirror left its triggers off](N2139-mirror-leaves-triggers-off.md)
 - [N2140: The manual's step overwrote a joined node's file](N2140-manual-overwrites-a-joined-file.md)
 - [N2340: A stopped repair's payments left on its old approval](N2340-stopped-approval-still-pays.md)

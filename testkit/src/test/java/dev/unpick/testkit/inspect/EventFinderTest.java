@@ -238,6 +238,10 @@ class EventFinderTest {
 
     assertThat(types()).containsExactly("repair.needs_approval");
     assertThat(types()).isEmpty();
+
+    test.finish(test.order(new Control.Apply(test.author(), repair.id(), Control.Apply.NO_LIMIT)));
+    assertThat(types()).containsExactly("repair.done");
+    assertThat(types()).isEmpty();
   }
 
   private List<ActionId> raiseDecisions(int count) {
