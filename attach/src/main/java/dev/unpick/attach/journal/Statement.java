@@ -126,7 +126,10 @@ final class Statement {
     }
     // A view in another schema can have the table's name, and a condition of its own.
     boolean blind =
-        !table.body().reacts() && !rest.has("returning") && isByKey(rest.after("where")) && !views.have(target);
+        !table.body().reacts()
+            && !rest.has("returning")
+            && isByKey(rest.after("where"))
+            && !views.have(target);
     return new Intent(own.iterator().next(), added, blind);
   }
 

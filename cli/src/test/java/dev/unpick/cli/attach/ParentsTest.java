@@ -43,7 +43,8 @@ class ParentsTest extends OnPostgres {
       strings = {
         "create table rest partition of items default; %s",
         "%s; create table rest partition of items default",
-        "%s; create table rest (price int, id int not null); alter table items attach partition rest default"
+        "%s; create table rest (price int, id int not null); alter table items attach partition"
+            + " rest default"
       })
   void soMayBothTables(String steps) throws Exception {
     attach("create table items (id int primary key, price int) partition by range (id)");

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gives each account one name, and each name one account. A subject at two issuers is one account
- * if one key has vouched for both. Otherwise the cluster file must say whether it is, and
- * what it says now overrules what it has said.
+ * if one key has vouched for both. Otherwise the cluster file must say whether it is, and what it
+ * says now overrules what it has said.
  *
  * @param numbers those of the trail's entries, by hashes that are seeded with these constants
  */
