@@ -102,15 +102,15 @@ public final class Recovery implements HistoryCheck.Listener {
   }
 
   /**
-   * Below all that a longer log could have done or shown. The lease alone is too early, and would
+   * Below every action that a longer log could have. The lease alone is too early, and would
    * make readers of actions that are left await decisions.
    */
   private static long beforeAnyLoss(Parts parts) {
     long low = parts.clock().beforeLease();
-    for (long high = hasActionAfter(parts, low) ? parts.clock().read() : low; low + 1 < high; ) {
+    for (long high = hasActionAfter(parts, low) ? parts.clock().read() : low; low < high; ) {
       long middle = (low + high) >>> 1;
       if (hasActionAfter(parts, middle)) {
-        low = middle;
+        low = middle + 1;
       } else {
         high = middle;
       }

@@ -117,7 +117,9 @@ final class LossScan {
 
   private void check(Action action) {
     for (Reads.Remote read : action.run().reads().remotes()) {
-      if (mayBeLost(read.partition(), read.point()) && !isEmptied(read.partition())) {
+      // A read just after the last action that is left may have seen a lost repair's values.
+      Position next = Position.after(read.point().clock() + 1);
+      if (mayBeLost(read.partition(), next) && !isEmptied(read.partition())) {
         notices.doubt(read);
         queue.add(action.key(), action.position(), Visit.PLAIN);
       }

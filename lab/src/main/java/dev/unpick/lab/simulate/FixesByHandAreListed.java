@@ -1,5 +1,6 @@
 package dev.unpick.lab.simulate;
 
+import dev.unpick.model.store.Archive;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Deployment;
@@ -160,6 +161,16 @@ final class FixesByHandAreListed implements Checker {
                     && Cells.has(it.mask(), counter().number()));
   }
 
+  /** A later repair has taken away the row that it had joined, so it adds to nothing. */
+  private boolean insertsAgain(ActionId add) {
+    Revised action = new Archive(replicas.stores().get(add.partition() - 1)).revised(add.position());
+    return action != null
+        && action.action().run().writes().stream()
+            .filter(first -> first.isWholeRow() && applied(first, 0) != 0)
+            .flatMap(first -> Stream.ofNullable(action.current().write(first.row())))
+            .anyMatch(Write::isWholeRow);
+  }
+
   @Override
   public void ended() {
     long oldest =
@@ -182,7 +193,7 @@ final class FixesByHandAreListed implements Checker {
                   item -> shown.add(Objects.requireNonNull(item.action())));
             }
           }
-          adds.removeIf(add -> shown.contains(add) || add.position().clock() < oldest);
+          adds.removeIf(add -> shown.contains(add) || add.position().clock() < oldest || insertsAgain(add));
           require(
               adds.isEmpty() || repair.state() == RepairView.State.STOPPED,
               () -> key + " does not list " + adds + repairs);

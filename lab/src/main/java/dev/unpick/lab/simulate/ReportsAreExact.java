@@ -85,8 +85,10 @@ final class ReportsAreExact implements Checker {
   /** Whether the path ends at an action that one of the repair's own rulings names. */
   private boolean isRuled(Why why) {
     ActionLabel last = why.steps().getLast().affected().action();
-    return why.repair() != 0
-        && repairs.of(why.repair()).view.rulings().stream().anyMatch(ruling -> names(ruling, last));
+    RepairView repair = why.repair() == 0 ? null : repairs.of(why.repair()).view;
+    return repair != null
+        && (repair.orders().getFirst().command().equals("lost")
+            || repair.rulings().stream().anyMatch(ruling -> names(ruling, last)));
   }
 
   private boolean names(Ruling ruling, ActionLabel action) {
