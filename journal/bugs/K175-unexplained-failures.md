@@ -10,5 +10,6 @@ The old record was not judged again. `KeptRunTest.theFirstOfTwoKeepsHoldsWhenIts
 | Seed | |
 |---|---|
 | 97933032588, 1019, 1168, 1271 | No commit is noted for the first, and the others failed on uncommitted code. They cannot be repeated |
-| 70003749 | It exceeded a bound on work at c2d50f27. It is still not traced |
-| 143002230, 150002171 | Both causes are known. Neither has a test |
+| 70003749 | It repeats at c2d50f27. With the bounds on work and time lifted, its last two repairs, of hundreds of amendments under endless traffic, ended after about 140 simulated seconds and 4.0 million steps, where at most one million are allowed. So it was slow, and no hang. We stopped that run before its final checks |
+| 143002230 | The simulator ran out of patience. There is nothing in the engine to test |
+| 150002171 | `DecisionsTest.orIfARepairPutsAnotherQuestionMeanwhile` fails without its fix |

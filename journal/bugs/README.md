@@ -839,3 +839,15 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2521: A late draft stays sealed through an outage](N2521-late-draft-stays-sealed.md)
 - [N2630: Revoking a rejected request hid the writes that cited its rejection](N2630-undone-rejection-hides-its-citers.md)
 - [N2145: A share that was mounted in the middle of a round left a hole](N2145-mount-in-the-middle-of-a-round.md)
+- [N2522: A resumed partition served a blocked agent](N2522-resumed-partition-serves-a-blocked-agent.md)
+- [N2523: A new coordinator forgot what an approval had spent](N2523-new-coordinator-forgets-grants.md)
+- [N2524: A fix by hand was not listed after a set that had stood in for an insert](N2524-fix-after-a-set-is-unlisted.md)
+- [N2525: Readers of writes that a loss had left awaited `read-lost`](N2525-needless-read-lost.md)
+- [N2526: A `read-lost` decision named no field](N2526-read-lost-names-no-field.md)
+- [N2527: A call that had moved was asked about again after its keep](N2527-moved-call-loses-its-keep.md)
+- [N2528: A lost repair's effect waited for an approval that nobody could give](N2528-lost-repairs-effect-waits-for-ever.md)
+- [N2529: In an outage a plan never counted as drafted](N2529-plan-in-an-outage-is-never-drafted.md)
+- [N2530: A returning service sends the effects of calls that a repair has withdrawn](N2530-returning-service-runs-withdrawn-calls.md)
+- [N2531: A missed order does not hold when a later repair makes its call](N2531-missed-order-does-not-hold.md)
+- [N2532: A fact behind a waiting call is recorded on changed values, unasked](N2532-fact-behind-a-waiting-call.md)
+- [N2534: Checkers that failed right runs](N2534-checkers-that-failed-right-runs.md)
