@@ -102,8 +102,8 @@ public final class Recovery implements HistoryCheck.Listener {
   }
 
   /**
-   * Below every action that a longer log could have. The lease alone is too early, and would
-   * make readers of actions that are left await decisions.
+   * Below every action that a longer log could have. The lease alone is too early, and would make
+   * readers of actions that are left await decisions.
    */
   private static long beforeAnyLoss(Parts parts) {
     long low = parts.clock().beforeLease();

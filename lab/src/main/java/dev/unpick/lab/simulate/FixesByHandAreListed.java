@@ -1,6 +1,5 @@
 package dev.unpick.lab.simulate;
 
-import dev.unpick.model.store.Archive;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Cells;
 import dev.unpick.model.Deployment;
@@ -14,6 +13,7 @@ import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Write;
+import dev.unpick.model.store.Archive;
 import dev.unpick.model.view.Inspector;
 import dev.unpick.model.view.Page;
 import dev.unpick.sdk.Field;
@@ -163,7 +163,8 @@ final class FixesByHandAreListed implements Checker {
 
   /** A later repair has taken away the row that it had joined, so it adds to nothing. */
   private boolean insertsAgain(ActionId add) {
-    Revised action = new Archive(replicas.stores().get(add.partition() - 1)).revised(add.position());
+    Revised action =
+        new Archive(replicas.stores().get(add.partition() - 1)).revised(add.position());
     return action != null
         && action.action().run().writes().stream()
             .filter(first -> first.isWholeRow() && applied(first, 0) != 0)
@@ -193,7 +194,8 @@ final class FixesByHandAreListed implements Checker {
                   item -> shown.add(Objects.requireNonNull(item.action())));
             }
           }
-          adds.removeIf(add -> shown.contains(add) || add.position().clock() < oldest || insertsAgain(add));
+          adds.removeIf(
+              add -> shown.contains(add) || add.position().clock() < oldest || insertsAgain(add));
           require(
               adds.isEmpty() || repair.state() == RepairView.State.STOPPED,
               () -> key + " does not list " + adds + repairs);
