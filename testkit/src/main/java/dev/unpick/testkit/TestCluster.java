@@ -311,8 +311,7 @@ public final class TestCluster {
 
   /** Closes a question, and returns its repair. */
   public RepairView close(Question question) {
-    RepairView repair =
-        order(new Control.CloseQuestion(author(), question.key(), question.count()));
+    RepairView repair = asOperator().closeQuestion(question.id(), question.count(), author());
     settle();
     return show(repair);
   }

@@ -90,6 +90,7 @@ final class RandomLossesTest {
   private final Map<Attempt, Long> arrivals = new HashMap<>();
   private Random random;
   private int sold;
+  private boolean movesAreLost;
 
   static LongStream seeds() {
     return LongStream.range(0, Long.getLong("unpick.stories", 20));
@@ -127,14 +128,60 @@ final class RandomLossesTest {
 
     unpick.questions().forEach(unpick::close);
     trail.add("closed");
-    // The next test has these.
-    sales.removeIf(sale -> wasRebookedUnseen(sale.order));
+    // No store knows of these. A test below has them.
+    sales.removeIf(sale -> movesAreLost && wasRebookedUnseen(sale.order));
     unaccounted.clear();
     work(3);
     answerAll();
     assertThatAllIsRight();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPersonGivesTheKeyOfAHoldThatKnownRepairsHadVoidedAndMadeAgain(boolean restores) {
+    long cut = repairTwice("hold", "bot2", false);
+    List<Group> bank = List.of(cluster.partitionOf("bank", "order0"));
+    goBack(restores ? cluster.groups() : bank, cut, restores);
+    cluster.groups().forEach(it -> cluster.call(it, new RestoreCommand.ReleaseRestore()));
+    answerAll();
+    unpick.questions().forEach(unpick::close);
+    unaccounted.clear();
+
+    repair("bot2", true);
+    List<Decision> asked = open();
+    answerAll();
+
+    assertThatAllIsRight();
+    assertThat(asked).map(Decision::group).containsExactly("key-unknown:bank:hold");
+    repair("bot2", false);
+    assertThatAllIsRight();
+    assertThatNoKeyCameTwice();
+  }
+
+  @Test
+  void aHoldThatLostRepairsHadMadeAndVoidedIsMadeUnderANewKey() {
+    sales.add(new Sale("order0", 3));
+    request(sales.getFirst());
+    repair("web", true);
+    long cut = lastCommitTime();
+    repair("web", false);
+    repair("web", true);
+    goBack(List.of(cluster.partitionOf("bank", "order0")), cut, false);
+    answerAll();
+    unpick.questions().forEach(unpick::close);
+
+    repair("web", false);
+
+    assertThatNoKeyCameTwice();
+    assertThatAllIsRight();
+  }
+
+  /** A receiver that deduplicates would have dropped the second. */
+  private void assertThatNoKeyCameTwice() {
+    assertThat(unpick.receivers().log()).map(Attempt::key).as(this::story).doesNotHaveDuplicates();
+  }
+
+  /** The coordinator has lost them too, and there is no backup. */
   @Test
   void aHoldThatLostRepairsHadVoidedAndMadeAgainCanStillBeVoided() {
     loseTwoRepairsOf("hold", "bot2", false);
@@ -161,15 +208,19 @@ final class RandomLossesTest {
     assertThat(unpick.receivers().log()).as(this::story).isEqualTo(received);
   }
 
-  /** The first revokes the bot whose price a sale had. */
   private void loseTwoRepairsOf(String kind, String secondBot, boolean revokes) {
+    goBack(cluster.groups(), repairTwice(kind, secondBot, revokes), false);
+  }
+
+  /** The first revokes the bot whose price a sale had. Returns a time before both. */
+  private long repairTwice(String kind, String secondBot, boolean revokes) {
     sales.add(new Sale("order0", KINDS.stream().map(EffectKind::name).toList().indexOf(kind)));
     request(sales.getFirst());
     long cut = lastCommitTime();
     repair("bot2", true);
     repair(secondBot, revokes);
     unpick.receivers().log().stream().skip(1).forEach(unaccounted::add);
-    goBack(cluster.groups(), cut, false);
+    return cut;
   }
 
   private static EffectKind<Payment> kind(String name) {
@@ -280,7 +331,8 @@ final class RandomLossesTest {
       victims.forEach(group -> cluster.call(group, new RestoreCommand.ReleaseRestore()));
     }
     sales.forEach(this::request);
-    if (!restores && victims.contains(coordinator)) {
+    movesAreLost = !restores && victims.contains(coordinator);
+    if (movesAreLost) {
       lostOrders.forEach(Runnable::run);
     }
   }

@@ -196,6 +196,9 @@ final class Partition implements Machine, Outbox.Host, Repairs.Host {
         }
         parts.post().respond(ticket, outbox.submit(report, now));
       }
+      case OutboxCommand.DoubtKeys doubt ->
+          respond(
+              ticket, () -> outbox.doubtKeys(doubt, parts.history()::live, parts.loss().foundAt()));
       case OutboxCommand effect -> parts.post().respond(ticket, outbox.submit(effect, now));
       case Command.Vouch vouch -> respond(ticket, () -> vouch.answer(coordinatorClient::isBlocked));
       case Control _,

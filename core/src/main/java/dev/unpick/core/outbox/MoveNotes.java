@@ -14,6 +14,11 @@ import dev.unpick.model.store.Tables;
 import java.util.ArrayList;
 import java.util.Objects;
 import java.util.StringJoiner;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import dev.unpick.model.api.EffectId;
+import dev.unpick.model.api.OutboxCommand.LostTakeBack;
 
 /**
  * The moves of which the coordinator has no copy yet. None leaves before it has, so that it can
@@ -22,6 +27,13 @@ import java.util.StringJoiner;
 public final class MoveNotes {
   private static final int NOTES_PER_REPORT = 512;
   private static final int BYTES_PER_REPORT = 64 << 10;
+
+  /** Notes are stored only as text. */
+  private static final Pattern TAKE_BACK =
+      Pattern.compile(
+          "Repair (\\d+) may have taken back .*, as"
+              + " (\\d{1,5}-\\d{1,18}(?:\\.\\d{1,5}(?:\\.\\p{XDigit}{1,4})*+)?:.*)",
+          Pattern.DOTALL);
 
   private final Kinds kinds;
   private final StateTable<Long, Note> notes;
@@ -51,6 +63,13 @@ public final class MoveNotes {
     String text = "Repair %d may have %s, as %s".formatted(entry.payer(), steps, entry.id);
     notes.create(noted.get(), new Note(entry.payer(), text));
     noted.set(noted.get() + 1);
+  }
+
+  /** Empty unless the text is a note of a move that takes something back. */
+  public static Optional<LostTakeBack> takeBackIn(String text) {
+    return Optional.of(TAKE_BACK.matcher(text))
+        .filter(Matcher::matches)
+        .map(it -> new LostTakeBack(Long.parseLong(it.group(1)), EffectId.parse(it.group(2))));
   }
 
   private String name(Entry entry, Run.Effect effect) {

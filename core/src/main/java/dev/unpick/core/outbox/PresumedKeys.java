@@ -49,7 +49,14 @@ final class PresumedKeys {
     return key;
   }
 
-  static void put(Entry entry, int number, String key) {
+  /** The lost history has used the numbers up to that key's, and a receiver would drop a repeat. */
+  static void learn(Entry entry, String heldKey) {
+    put(entry, entry.heldOperation, heldKey);
+    int number = Integer.parseInt(heldKey.substring(heldKey.lastIndexOf('.') + 1));
+    entry.operations = Math.max(entry.operations, number + 1);
+  }
+
+  private static void put(Entry entry, int number, String key) {
     entry.inherited = new TreeMap<>(entry.inherited);
     entry.inherited.put(number, key);
   }

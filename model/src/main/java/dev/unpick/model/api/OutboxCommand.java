@@ -60,6 +60,14 @@ public sealed interface OutboxCommand extends Command {
   record Release(Control.Author author, long repair, List<EffectId> effects, boolean evenMessages)
       implements OutboxCommand {}
 
+  /** A loss is about to be closed. Repeating it does no harm. */
+  record DoubtKeys(List<LostTakeBack> lost) implements OutboxCommand {
+    public static final int MOST = 256;
+  }
+
+  /** A repair may have taken an effect back, in a history that is lost. */
+  record LostTakeBack(long repair, EffectId effect) {}
+
   /** What a person can say about a send, void or correction that Unpick could not finish. */
   enum Resolution {
     /** It has been carried out, by Unpick or by hand. Go on from there. */
