@@ -831,3 +831,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2142: `verify` failed a right repair whose jar reads a folder](N2142-verify-cannot-list-a-folder.md)
 - [N2143: A stop brings a held relapse back, if another repair touched its action meanwhile](N2143-stop-after-another-repair-relapses.md)
 - [N2144: `lab faults --restores` could wait for ever](N2144-restore-run-waits-for-ever.md)
+- [N2550: after a loss, a new step left under the key of a lost one](N2550-new-step-repeats-a-lost-key.md)
+- [N2551: a restore started a service as new, which paid twice](N2551-restore-starts-a-service-as-new.md)
+- [N2552: a restore paid again at the provider that a deployment had replaced](N2552-restore-pays-at-both-providers.md)
+- [N2553: a restore with a used ticket forgot revocations](N2553-used-ticket-forgets-revocations.md)

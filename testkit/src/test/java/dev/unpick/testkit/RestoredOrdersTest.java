@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import dev.unpick.model.api.AuditCommand;
 
 /** Orders that came after the restored time. */
 final class RestoredOrdersTest extends RestoredBank {
@@ -122,6 +123,25 @@ final class RestoredOrdersTest extends RestoredBank {
     release();
 
     assertThat(lost.others()).singleElement().asString().contains("resolve happened");
+    assertThat(unpick.receivers().standing(WIRE)).isEmpty();
+    assertThat(open()).map(Decision::group).containsExactly("outcome-unknown:bank:wire");
+  }
+
+  @Test
+  void norDoesWhatALaterDeploymentMayHaveSentElsewhere() {
+    unpick.receivers().behave(WIRE, _ -> Outcome.notSent("HTTP 429", 0));
+    request("pay", "day-1");
+    long cut = unpick.cluster().timeline().now();
+    Group coordinator = unpick.cluster().coordinator();
+    var then = new OrdersAfterCut(coordinator.store());
+    unpick.cluster().call(coordinator, new AuditCommand.Note(unpick.author(), "deploy", "r2"));
+
+    loseOrders(then, cut);
+    unpick.receivers().behave(WIRE, _ -> Outcome.done(""));
+    unpick.cluster().groups().forEach(Group::start);
+    unpick.advance(Duration.ofSeconds(3));
+    release();
+
     assertThat(unpick.receivers().standing(WIRE)).isEmpty();
     assertThat(open()).map(Decision::group).containsExactly("outcome-unknown:bank:wire");
   }

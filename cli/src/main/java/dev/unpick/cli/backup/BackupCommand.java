@@ -56,7 +56,9 @@ public final class BackupCommand {
         terminal.say(
             "The coordinator's node cannot say how the backup fares. Try `unpick backup list`.");
       } else if (status.windows().isEmpty()) {
-        terminal.say("Nothing can be restored from " + status.url() + " yet.");
+        terminal.say(
+            "The backup at %s has no time of this incarnation for all groups. `unpick backup check` says whether anything can be restored."
+                .formatted(status.url()));
       } else {
         terminal.say(
             "The backup at %s is %.1f s behind. It can restore:".formatted(status.url(), lag));

@@ -25,6 +25,8 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import java.util.OptionalLong;
+import dev.unpick.core.recovery.RunningRelease;
 
 /**
  * Finds what a restore loses of operators' orders, by comparing the coordinator's store at the cut
@@ -51,11 +53,14 @@ public final class OrdersAfterCut {
   private final Map<Long, List<RepairView.Order>> active = new TreeMap<>();
 
   private final SortedSet<String> lines = new TreeSet<>();
+  private final OptionalLong release;
   private boolean answersEffects;
+  private boolean hasPeoplesOrders;
 
   public OrdersAfterCut(Store atCut) {
     var staging = new Staging(atCut, 0, 1);
     var repairs = new RepairStore(staging);
+    release = RunningRelease.in(atCut);
     cut = new OrderedRevocations(repairs);
     histories.add(cut);
     repairs.active(_ -> true).forEach(it -> active.put(it.id, it.orders));
@@ -76,7 +81,18 @@ public final class OrdersAfterCut {
       listOrders(repairs.findOrThrow(id), repairs);
     }
     new AuditTrail(staging).forEach(this::listEntry);
+    answersEffects |= !RunningRelease.in(later).equals(release);
     return this;
+  }
+
+  /** Nothing shows that the effects which were open at the cut have not left in another way. */
+  public void doubtEffects() {
+    answersEffects = true;
+  }
+
+  /** Whether a person has given any order that a restore would list. */
+  public boolean hasPeoplesOrders() {
+    return hasPeoplesOrders;
   }
 
   /**
@@ -140,9 +156,9 @@ public final class OrdersAfterCut {
             : List.of();
     boolean revokes = !repair.rulingsOf(Ruling.Revoke.class).isEmpty();
     for (RepairView.Order order : repair.orders) {
-      if (!order.principal().startsWith("$")
-          && !known.contains(order)
-          && !(revokes && List.of("revoke", "apply").contains(order.command()))) {
+      boolean isLost = !order.principal().startsWith("$") && !known.contains(order);
+      hasPeoplesOrders |= isLost;
+      if (isLost && !(revokes && List.of("revoke", "apply").contains(order.command()))) {
         String what = (order.command() + " " + subjectsOf(repair, repairs)).strip();
         list(
             order.atMicros(),
@@ -175,7 +191,9 @@ public final class OrdersAfterCut {
 
   private void listEntry(AuditEntry entry) {
     if (LOSABLE.contains(entry.action()) && !isAmong(auditTimes, entry.number(), entry.micros())) {
-      answersEffects |= entry.action().equals("resolve");
+      // A deployment may have moved a kind of effect to another receiver.
+      answersEffects |= List.of("resolve", "deploy").contains(entry.action());
+      hasPeoplesOrders |= !entry.principal().startsWith("$");
       list(
           entry.micros(), entry.principal(), entry.action() + " " + entry.detail(), entry.reason());
     }

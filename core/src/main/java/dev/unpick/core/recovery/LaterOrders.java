@@ -9,7 +9,7 @@ import java.util.stream.Stream;
  *
  * @param blocked the principals that were blocked since, and not let in again
  * @param others a line for each order but those revocations
- * @param answersEffects whether any was an answer about outside effects
+ * @param answersEffects whether open effects may have been settled by hand, or by other code
  */
 public record LaterOrders(
     List<RestoreStatus.LaterRevocation> revocations,
