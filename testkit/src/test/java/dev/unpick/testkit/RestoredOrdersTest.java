@@ -6,6 +6,7 @@ import dev.unpick.core.coordinator.OrdersAfterCut;
 import dev.unpick.core.recovery.LaterOrders;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Json;
+import dev.unpick.model.api.AuditCommand;
 import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Control;
@@ -22,7 +23,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
-import dev.unpick.model.api.AuditCommand;
 
 /** Orders that came after the restored time. */
 final class RestoredOrdersTest extends RestoredBank {

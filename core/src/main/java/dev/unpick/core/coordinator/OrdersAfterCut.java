@@ -1,6 +1,7 @@
 package dev.unpick.core.coordinator;
 
 import dev.unpick.core.recovery.LaterOrders;
+import dev.unpick.core.recovery.RunningRelease;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.api.AuditEntry;
 import dev.unpick.model.api.RepairView;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -25,8 +27,6 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import java.util.OptionalLong;
-import dev.unpick.core.recovery.RunningRelease;
 
 /**
  * Finds what a restore loses of operators' orders, by comparing the coordinator's store at the cut

@@ -7,18 +7,18 @@ import dev.unpick.core.state.Staging;
 import dev.unpick.core.state.StateTable;
 import dev.unpick.model.Quota;
 import dev.unpick.model.api.Amount;
+import dev.unpick.model.api.EffectId;
+import dev.unpick.model.api.OutboxCommand.LostTakeBack;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.codec.Keys;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.store.Tables;
 import java.util.ArrayList;
 import java.util.Objects;
-import java.util.StringJoiner;
 import java.util.Optional;
+import java.util.StringJoiner;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import dev.unpick.model.api.EffectId;
-import dev.unpick.model.api.OutboxCommand.LostTakeBack;
 
 /**
  * The moves of which the coordinator has no copy yet. None leaves before it has, so that it can
