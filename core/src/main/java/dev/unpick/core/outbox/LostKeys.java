@@ -4,7 +4,7 @@ import dev.unpick.model.api.EffectId;
 import dev.unpick.model.api.OutboxCommand;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Run;
-import java.util.stream.Stream;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,8 +19,7 @@ record LostKeys(String cluster, OutboxStore book, long lossFoundAt) {
   void doubt(OutboxCommand.LostTakeBack lost, @Nullable Action action) {
     EffectId id = lost.effect();
     Run.Effect recorded =
-        Stream.ofNullable(action)
-            .flatMap(it -> it.run().effects().stream())
+        (action == null ? List.<Run.Effect>of() : action.run().effects()).stream()
             .filter(it -> it.name().equals(id.name()))
             .findFirst()
             .orElse(null);
