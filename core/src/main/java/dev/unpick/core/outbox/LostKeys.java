@@ -19,10 +19,8 @@ record LostKeys(String cluster, OutboxStore book, long lossFoundAt) {
   void doubt(OutboxCommand.LostTakeBack lost, @Nullable Action action) {
     EffectId id = lost.effect();
     Run.Effect recorded =
-        (action == null ? List.<Run.Effect>of() : action.run().effects()).stream()
-            .filter(it -> it.name().equals(id.name()))
-            .findFirst()
-            .orElse(null);
+        (action == null ? List.<Run.Effect>of() : action.run().effects())
+            .stream().filter(it -> it.name().equals(id.name())).findFirst().orElse(null);
     boolean isLostOffshoot = recorded == null && id.name().contains("#") && book.find(id) == null;
     Entry stored = book.findOrDelivered(id);
     if (isLostOffshoot || stored.listing(lost.repair()) != null || isOrWasInQuestion(stored)) {
