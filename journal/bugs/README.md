@@ -839,4 +839,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2551: a restore started a service as new, which paid twice](N2551-restore-starts-a-service-as-new.md)
 - [N2552: a restore paid again at the provider that a deployment had replaced](N2552-restore-pays-at-both-providers.md)
 - [N2553: a restore with a used ticket forgot revocations](N2553-used-ticket-forgets-revocations.md)
+- [N2520: No test caught two planted faults](N2520-two-planted-faults-went-uncaught.md)
+- [N2521: A late draft stays sealed through an outage](N2521-late-draft-stays-sealed.md)
+- [N2630: Revoking a rejected request hid the writes that cited its rejection](N2630-undone-rejection-hides-its-citers.md)
 - [N2145: A share that was mounted in the middle of a round left a hole](N2145-mount-in-the-middle-of-a-round.md)
