@@ -47,6 +47,9 @@ final class CutPlanner {
   /** By group, its last progress. */
   private final Map<Integer, Progress> heads;
 
+  /** By group. What an earlier lineage says of the cut's time does not count. */
+  private final Map<Integer, Long> lineages;
+
   /** The coordinator's node may have run without some of these. */
   private final int leastGroups;
 
@@ -69,7 +72,10 @@ final class CutPlanner {
     oldestLog = time;
     stragglers = purpose == Purpose.CLUSTER ? source.stragglersAt(time) : Map.of();
     parent = purpose == Purpose.CLUSTER && source.latest().isEmpty() ? planParent(source) : null;
-    heads = purpose == Purpose.COORDINATOR ? Map.of() : Incarnation.merge(source.heads());
+    List<Incarnation.Head> all = source.heads();
+    heads = purpose == Purpose.COORDINATOR ? Map.of() : Incarnation.merge(all);
+    lineages = Lineages.at(source, all, time);
+    lineages.keySet().removeAll(stragglers.keySet());
     leastGroups =
         heads.values().stream()
             .filter(it -> it.mayHaveRunBy(time))
@@ -244,7 +250,7 @@ final class CutPlanner {
 
     /** A chain whose first base never arrived, or came later, vouches for nothing. */
     boolean endAt(Progress progress) {
-      if (end != null || progress.through() < through) {
+      if (end != null || progress.through() < through || progress.lineage() < lineages.getOrDefault(group, 0L)) {
         return false;
       }
       base =

@@ -52,7 +52,8 @@ final class GroupShipment {
    * @param baseFrom see {@link ChainAudit#basesNeededFrom}
    */
   Optional<Progress> write(LogWriter file, LedGroup.End end, long baseFrom) throws IOException {
-    if (end.last().time().origin() == 0) {
+    if (end.last().time().origin() == 0
+        || restorable.outranks(group.lineage(), end.last().time().micros())) {
       return Optional.empty();
     }
     followUpload();

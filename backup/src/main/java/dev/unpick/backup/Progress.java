@@ -68,7 +68,19 @@ record Progress(
             && through - Math.max(checked, last.time().origin()) >= BASE_EVERY_MICROS);
   }
 
+  /** Whether the group was in this lineage, and this chain, at a time. */
+  boolean spans(long micros) {
+    return Math.max(TimeUnit.MILLISECONDS.toMicros(lineage), chain) <= micros && micros <= through;
+  }
+
+  /** Whether a chain that begins at a time is of nodes that a resume had left out of this one. */
+  boolean outranks(long otherLineage, long otherChain) {
+    return otherLineage < lineage && otherChain <= through;
+  }
+
   static Progress later(Progress one, Progress other) {
-    return other.through > one.through ? other : one;
+    Progress ahead = other.through > one.through ? other : one;
+    Progress behind = other.through > one.through ? one : other;
+    return behind.outranks(ahead.lineage, ahead.chain) ? behind : ahead;
   }
 }

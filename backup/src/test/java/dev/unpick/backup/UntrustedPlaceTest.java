@@ -173,7 +173,7 @@ class UntrustedPlaceTest {
         store.files().stream()
             .filter(it -> it.toString().matches(".*/stores/1/.*CURRENT"))
             .toList();
-    cluster.lineage = 1;
+    cluster.lineage = cluster.now / 1000 + 1;
     cluster.groups.getLast().elect(1);
     cluster.shipAll();
     work(cluster);
