@@ -17,6 +17,7 @@ import dev.unpick.model.Catalog;
 import dev.unpick.model.Position;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.codec.Codec;
+import dev.unpick.model.store.CommitTime;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Tables;
 import java.util.Collection;
@@ -48,6 +49,9 @@ public final class Recovery implements HistoryCheck.Listener {
   private final RedoWindow window;
   private final Register<Long> lineage;
   private long horizon;
+
+  /** The same in all histories of this partition, or 0 if it is unknown. */
+  private long birthMicros;
 
   /**
    * @param doubtUnfinished takes each loss, however it was noticed, and the time
@@ -104,6 +108,10 @@ public final class Recovery implements HistoryCheck.Listener {
     long restore = lastRestore.lineage();
     boolean isRestored = restore > lineage.get();
     boolean isResumed = resume > lineage.get();
+    birthMicros =
+        lastRestore.birthMicros() != 0
+            ? lastRestore.birthMicros()
+            : CommitTime.of(parts.staging().store()).origin();
     if (!isResumed && !isRestored) {
       return;
     }
@@ -115,9 +123,6 @@ public final class Recovery implements HistoryCheck.Listener {
     // A clock that was a little ahead has only counted, from where this one would go on.
     parts.clock().skipPast(now + UNSTAMPED_MICROS);
     raise(tenures.lostBefore(now), now);
-    if (isRestored && lastRestore.birthMicros() != 0) {
-      parts.serials().skipAllHistories(parts.clock().read() - lastRestore.birthMicros());
-    }
     // If all have gone back to one time, no peer has heard more.
     if (isResumed || lastRestore.wasUneven()) {
       idleLinkProbe.pingEverybody();
@@ -147,6 +152,10 @@ public final class Recovery implements HistoryCheck.Listener {
     parts.clock().advance(until + 1); // So that no later stamp passes for a part of this loss.
     parts.loss().add(found.until(until), repairs.standing(), now);
     parts.serials().skipLost(until - found.afterClock());
+    // What is lost may have skipped numbers itself, for a loss that this history never had.
+    if (birthMicros != 0) {
+      parts.serials().skipAllHistories(parts.clock().read() - birthMicros);
+    }
     // A fetch waits for no commit, and would spread the new clock of a leader that was replaced.
     long batch = parts.staging().openBatch();
     parts.post().dropHintsWhile(() -> parts.staging().committedBatch() < batch);

@@ -81,7 +81,8 @@ final class HistoryChoice {
   private void settle(int group, String winner) {
     Fork fork = survey.apply(group).join();
     long lineage = fork.census().latestLineage();
-    if (!fork.outranksLosers(winner)) {
+    // A winner that serves must learn of this loss too: the losers may have run until now.
+    if (!fork.outranksLosers(winner) || fork.needsChoice()) {
       tell.accept(fork.holders(), new Order(group, Verb.HALT));
       fork = survey.apply(group).join();
       List<String> losers = fork.losersTo(winner);
