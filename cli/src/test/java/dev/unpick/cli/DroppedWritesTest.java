@@ -60,10 +60,4 @@ class DroppedWritesTest extends InProcessCafe {
         .get("action")
         .asText();
   }
-
-  private void repeat(String... arguments) throws InterruptedException {
-    do {
-      Thread.sleep(200);
-    } while (run(cluster, arguments).exitCode() != 0);
-  }
 }

@@ -107,6 +107,16 @@ abstract class InProcessCafe {
     return ran.json();
   }
 
+  /** Until it succeeds. */
+  Ran repeat(String... arguments) throws InterruptedException {
+    Ran ran;
+    do {
+      Thread.sleep(200);
+      ran = run(cluster, arguments);
+    } while (ran.exitCode() != 0);
+    return ran;
+  }
+
   static Ran run(Cluster cluster, String... arguments) {
     var all =
         Stream.concat(Stream.of(arguments), Stream.of("--json", "--cluster=" + cluster.file()));

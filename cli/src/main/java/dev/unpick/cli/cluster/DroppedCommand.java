@@ -2,10 +2,8 @@ package dev.unpick.cli.cluster;
 
 import dev.unpick.cli.access.ConnectedCommand;
 import dev.unpick.cli.access.Connection;
-import dev.unpick.client.RefusedException;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Json;
-import dev.unpick.model.api.Problem;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.history.Origin;
 import dev.unpick.model.history.Run;
@@ -14,6 +12,7 @@ import dev.unpick.node.replica.KeptReplica;
 import dev.unpick.terminal.Terminal;
 import dev.unpick.terminal.Words;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +20,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -30,7 +30,7 @@ import picocli.CommandLine.Parameters;
 /** {@code unpick replica dropped}. */
 @Command(
     name = "dropped",
-    description = "List the actions and outside effects that only a fork's losing side has.")
+    description = "List the actions, orders and outside effects that only a fork's losing side has.")
 final class DroppedCommand extends ConnectedCommand {
   private static final int PAGE = 256;
 
@@ -41,7 +41,7 @@ final class DroppedCommand extends ConnectedCommand {
       names = "--out",
       required = true,
       paramLabel = "FILE",
-      description = "A new file, for one line of JSON for each action.")
+      description = "A new file, for one line of JSON for each.")
   private Path out = Path.of("");
 
   record Line(
@@ -54,12 +54,13 @@ final class DroppedCommand extends ConnectedCommand {
       String input,
       List<Run.Effect> effects) {}
 
-  record Counts(long actions, long effects) {}
+  record Counts(long actions, long effects, long orders) {}
 
   @Override
   protected Counts run(Terminal terminal, Connection connection) throws IOException {
-    long actions = 0;
-    long effects = 0;
+    var actions = new LongAdder();
+    var effects = new LongAdder();
+    var orders = new LongAdder();
     try (var kept = new KeptReplica(folder)) {
       long after = lastShared(kept, connection.inspector());
       try (Writer file = Files.newBufferedWriter(out, StandardOpenOption.CREATE_NEW)) {
@@ -67,20 +68,31 @@ final class DroppedCommand extends ConnectedCommand {
         while (!page.isEmpty()) {
           for (Action action : page) {
             if (action.run().isDone() && !action.handler().equals(Action.CITE)) {
-              file.write(Json.escapeSurrogates(Json.write(lineOf(kept.group(), action))) + "\n");
-              actions++;
-              effects += action.run().effects().size();
+              write(file, lineOf(kept.group(), action), actions);
+              effects.add(action.run().effects().size());
             }
           }
           page = kept.actionsAfter(page.getLast().position().clock(), PAGE);
         }
+        var repairs = new DroppedRepairs(kept, connection);
+        repairs.forEachOrder(line -> write(file, line, orders));
+        repairs.forEachEffect(line -> write(file, line, effects));
       }
     }
     terminal.say(
-        "%s has %s, with %s that may have left."
+        "%s has %s and %s, with %s that may have left."
             .formatted(
-                out, Words.count(actions, "action"), Words.count(effects, "outside effect")));
-    return new Counts(actions, effects);
+                out, Words.count(actions.sum(), "action"), Words.count(orders.sum(), "order"), Words.count(effects.sum(), "outside effect")));
+    return new Counts(actions.sum(), effects.sum(), orders.sum());
+  }
+
+  private static void write(Writer file, Object line, LongAdder count) {
+    try {
+      file.write(Json.escapeSurrogates(Json.write(line)) + "\n");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    count.increment();
   }
 
   /**
@@ -116,15 +128,7 @@ final class DroppedCommand extends ConnectedCommand {
   }
 
   private static boolean has(Inspector cluster, ActionId action) {
-    try {
-      var _ = cluster.action(action);
-      return true;
-    } catch (RefusedException e) {
-      if (e.problem() != Problem.NOT_FOUND) {
-        throw e;
-      }
-      return false;
-    }
+    return DroppedRepairs.find(() -> cluster.action(action)).isPresent();
   }
 
   private static Line lineOf(int group, Action action) {

@@ -1,9 +1,16 @@
 package dev.unpick.node.replica;
 
-import dev.unpick.model.codec.HistoryCodec;
+import dev.unpick.core.coordinator.StoredOrders;
+import dev.unpick.core.outbox.StoredEffects;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.api.AuditEntry;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.history.Ruling;
+import dev.unpick.model.view.OutsideEffect;
+import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import dev.unpick.model.history.Action;
 import dev.unpick.model.store.Archive;
-import dev.unpick.model.store.Batch;
 import dev.unpick.replication.LogRecord;
 import dev.unpick.replication.disk.SegmentLog;
 import dev.unpick.storage.DiskStore;
@@ -12,21 +19,16 @@ import dev.unpick.storage.file.Folders;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** The actions in a folder that {@link ReplicaFolder#keep} has put aside. */
+/** The history in a folder that {@link ReplicaFolder#keep} has put aside. */
 public final class KeptReplica implements AutoCloseable {
   private static final Pattern NAME = Pattern.compile("group-(\\d{1,9})\\.kept-\\d+");
   private static final long SEGMENT_BYTES = 8 << 20;
 
   private final int group;
   private final DiskStore store;
-
-  /** By clock value, those that only the log has. The last may never have committed. */
-  private final NavigableMap<Long, byte[]> logged = new TreeMap<>();
 
   public KeptReplica(Path folder) throws IOException {
     Matcher name = NAME.matcher(Folders.name(folder.toRealPath()));
@@ -51,19 +53,15 @@ public final class KeptReplica implements AutoCloseable {
     }
   }
 
+  /** The last batches may never have committed. Closing drops them all from the store again. */
   private void read(SegmentLog log) throws IOException {
-    long lastBatch = store.lastBatch();
     for (long index = store.checkpointIndex() + 1; index <= log.lastIndex(); index++) {
       byte[] entry = log.read(index);
       if (entry == null) {
         throw new IOException("Its log lacks entry " + index);
       }
       if (LogRecord.decode(entry) instanceof LogRecord.Data data) {
-        Batch batch = RunningReplica.decode(data.bytes()).batch();
-        if (batch.follows() == lastBatch) {
-          lastBatch = batch.id();
-          batch.records().forEach(it -> logged.put(it.clock(), it.bytes()));
-        }
+        var _ = store.apply(RunningReplica.decode(data.bytes()).batch());
       }
     }
   }
@@ -74,13 +72,26 @@ public final class KeptReplica implements AutoCloseable {
 
   /** Oldest first. Only the last page is empty. */
   public List<Action> actionsAfter(long clock, int limit) {
-    List<Action> stored = new Archive(store).actions(clock, limit);
-    return !stored.isEmpty()
-        ? stored
-        : logged.tailMap(clock, false).values().stream()
-            .limit(limit)
-            .map(HistoryCodec.ACTION::decode)
-            .toList();
+    return new Archive(store).actions(clock, limit);
+  }
+
+  /** Once for each repair that lists it. */
+  public void forEachRepairedEffect(Consumer<OutsideEffect> visitor) {
+    if (group != Catalog.COORDINATOR) {
+      StoredEffects.forEach(store, visitor);
+    }
+  }
+
+  public void forEachOrder(ObjLongConsumer<RepairView.Order> inRepair, Consumer<AuditEntry> other) {
+    if (group == Catalog.COORDINATOR) {
+      var orders = new StoredOrders(store);
+      orders.forEachInRepair(inRepair);
+      orders.forEachOutsideRepairs(other);
+    }
+  }
+
+  public List<Ruling> rulingsOf(long repair) {
+    return new StoredOrders(store).rulingsOf(repair);
   }
 
   @Override

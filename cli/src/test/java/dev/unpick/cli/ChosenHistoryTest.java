@@ -1,0 +1,189 @@
+package dev.unpick.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.unpick.node.config.ClusterFile;
+import dev.unpick.node.Node;
+import dev.unpick.sdk.EffectKind;
+import dev.unpick.sdk.Endpoint;
+import dev.unpick.sdk.Handler;
+import dev.unpick.sdk.Service;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** What a fork's losing side has sent and issued still counts after the choice. */
+@Timeout(240)
+class ChosenHistoryTest extends InProcessCafe {
+  public record Sum(String to, long cents) {}
+
+  private static final Endpoint<Sum> BANK = endpoint("bank");
+  private static final EffectKind<Sum> WIRE =
+      EffectKind.into(BANK, "wire").reversedBy(sum -> new Sum(sum.to, -sum.cents));
+
+  private final Queue<Long> wired = new ConcurrentLinkedQueue<>();
+  private final Map<String, Node> nodes = new HashMap<>();
+  private final Service service =
+      Service.named("pay")
+          .effect(WIRE)
+          .handler(Handler.of(BANK, 1, (_, sum) -> wired.add(sum.cents)).internal())
+          .handler(Handler.of(endpoint("wire"), 1, (it, sum) -> it.effect("w", WIRE, sum.to, sum)))
+          .handler(Handler.answering(endpoint("number"), 1, (it, _) -> it.serial("bills", "n")))
+          .build();
+
+  private static Endpoint<Sum> endpoint(String handler) {
+    return new Endpoint<>("pay", handler, Sum.class, "to");
+  }
+
+  @Override
+  String layout() {
+    return """
+    services: [{name: pay, partitions: 1, placement: [[n1, n2, n3]]}]
+    coordinator: {placement: [n1, n2, n3]}
+    nodes:
+      - {name: n1, port: %s, peerPort: %s}
+      - {name: n2, port: %s, peerPort: %s}
+      - {name: n3, port: %s, peerPort: %s}
+    """;
+  }
+
+  @BeforeEach
+  void startAll() throws Exception {
+    up("n1", "n2", "n3");
+    number();
+    repeat("status");
+  }
+
+  @AfterEach
+  void stopAll() throws Exception {
+    down(nodes.keySet().toArray(String[]::new));
+  }
+
+  @Test
+  void aRequestThatTheLosersRanAfterTheResumePaysNoSecondTime() throws Exception {
+    down("n1", "n2");
+    resume();
+    number();
+    down("n3");
+    up("n1", "n2");
+    number();
+    Thread.sleep(1000); // A key's date has whole seconds.
+    String key = "--idempotency-key=@" + Instant.now().getEpochSecond() + ".k";
+    wire(500, key);
+    up("n3");
+    choose("n3", "n1");
+
+    wire(500, key);
+    while (wired.size() < 2 && !repeat("decision", "list").toString().contains("wire")) {
+      Thread.sleep(100);
+    }
+
+    assertThat(wired).containsExactly(500L);
+  }
+
+  @Test
+  void serialNumbersGoOnAboveTheLosers() throws Exception {
+    down("n3");
+    Thread.sleep(15_000); // The loser will skip for longer than the winners are away.
+    number();
+    down("n1", "n2");
+    up("n3");
+    resume();
+    long lost = number();
+    up("n1", "n2");
+    choose("n1", "n3");
+
+    assertThat(number()).isGreaterThan(lost);
+  }
+
+  @Test
+  void theLosersOrdersAreListed_andWhatItsRepairsSent() throws Exception {
+    wire(111, "--as=early");
+    wire(500, "--as=bot");
+    exits(0, "call", "pay.number", sum(0), "--as=idle");
+    revoke("early");
+    while (!exits(0, "repair", "show", "1").findValue("settled").asBoolean()) {
+      Thread.sleep(100);
+    }
+    down("n1");
+    number(); // These need n3, which so has all before them.
+    revoke("idle");
+    down("n2");
+    resume();
+    revoke("bot");
+    up("n1", "n2");
+    choose("n2", "n3");
+
+    assertThat(dropped(0)).contains("Stop bot").doesNotContain("Stop early");
+    assertThat(dropped(1)).contains("\"reference\":\"payee500\"").doesNotContain("payee111");
+  }
+
+  private void revoke(String agent) {
+    exits(0, "revoke", agent, "--since=1h", "--apply", "--reason=Stop " + agent);
+  }
+
+  private String dropped(int group) throws Exception {
+    Path list = folder.resolve("dropped-" + group);
+    number();
+    exits(0, "replica", "dropped", kept("n3", group).toString(), "--out=" + list);
+    return Files.readString(list);
+  }
+
+  private void resume() throws InterruptedException {
+    repeat("replica", "resume", "--gone=n1,n2", "--reason=Lost");
+  }
+
+  private void choose(String winner, String loser) throws InterruptedException {
+    while (!Files.exists(kept(loser, 0)) || !Files.exists(kept(loser, 1))) {
+      repeat("replica", "choose", "--winner=" + winner, "--reason=Back");
+    }
+  }
+
+  private Path kept(String node, int group) {
+    return folder.resolve("data/%s/group-%d.kept-1".formatted(node, group));
+  }
+
+  private long number() {
+    return exits(0, "call", "pay.number", sum(0), "--forget-reads").get("answer").asLong();
+  }
+
+  private void wire(long cents, String option) throws InterruptedException {
+    exits(0, "call", "pay.wire", sum(cents), "--forget-reads", option);
+    awaitWired(cents);
+  }
+
+  private void awaitWired(long cents) throws InterruptedException {
+    while (!wired.contains(cents)) {
+      Thread.sleep(100);
+    }
+  }
+
+  private static String sum(long cents) {
+    return "{\"to\":\"payee%d\",\"cents\":%d}".formatted(cents, cents);
+  }
+
+  /** Each is as on a machine of its own, where a resume cannot erase the others' marks. */
+  private void up(String... names) throws IOException {
+    for (String name : names) {
+      String text = Files.readString(cluster.file()).replaceAll("name: ((?!" + name + ")n\\d),", "$0 data: elsewhere/$1,");
+      Path file = Files.writeString(folder.resolve(name + ".yaml"), text);
+      nodes.put(name, Node.start(ClusterFile.read(file), name, List.of(service), () -> {}));
+    }
+  }
+
+  private void down(String... names) throws Exception {
+    for (String name : names) {
+      nodes.remove(name).close();
+    }
+  }
+}
