@@ -17,7 +17,7 @@ Rank decides only who stops. A stopped replica is emptied unasked only if the se
 - **A rival's list of members retires nobody.** Found by reading: a replica outside the placement would have renamed its folder to `.moved` on the rival's word.
 - **A resume is refused** if its survivors contradict each other.
 - **The choice is a resume.** Both sides halt, the winner's is resumed in a lineage and a term above both, and only then do the losers give way, each only to a later lineage than its own.
-  So an order that is cut short leaves the choice open, and the engine sees nothing new. A winner that already serves in a later lineage is left alone, which saves a second redo.
+  So an order that is cut short leaves the choice open, and the engine sees nothing new. A winner that already serves in a later lineage is left alone only if no loser has entries of its own ([N2611](bugs/N2611-dropped-request-pays-twice.md)).
 
 ## What the tests found
 

@@ -836,3 +836,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2504: The oracle failed a take-back that took a hold over](N2504-oracle-and-a-hold-taken-over.md)
 - [N2144: `lab faults --restores` could wait for ever](N2144-restore-run-waits-for-ever.md)
 - [N2145: A share that was mounted in the middle of a round left a hole](N2145-mount-in-the-middle-of-a-round.md)
+- [N2610: A restore took the history of nodes that a resume had left out](N2610-left-out-nodes-spoil-the-backup.md)
+- [N2611: After `replica choose`, a repeated request paid twice](N2611-dropped-request-pays-twice.md)
+- [N2612: After `replica choose`, the loser's serial numbers were issued again](N2612-choice-repeats-serials.md)
+- [N2613: `replica dropped` left out orders, and what repairs had sent](N2613-dropped-omits-repairs.md)
