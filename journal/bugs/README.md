@@ -835,6 +835,9 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2503: A held add overwrote a restored counter](N2503-held-add-overwrites-a-counter.md)
 - [N2504: The oracle failed a take-back that took a hold over](N2504-oracle-and-a-hold-taken-over.md)
 - [N2144: `lab faults --restores` could wait for ever](N2144-restore-run-waits-for-ever.md)
+- [N2520: No test caught two planted faults](N2520-two-planted-faults-went-uncaught.md)
+- [N2521: A late draft stays sealed through an outage](N2521-late-draft-stays-sealed.md)
+- [N2630: Revoking a rejected request hid the writes that cited its rejection](N2630-undone-rejection-hides-its-citers.md)
 - [N2145: A share that was mounted in the middle of a round left a hole](N2145-mount-in-the-middle-of-a-round.md)
 - [N2610: A restore took the history of nodes that a resume had left out](N2610-left-out-nodes-spoil-the-backup.md)
 - [N2611: After `replica choose`, a repeated request paid twice](N2611-dropped-request-pays-twice.md)
