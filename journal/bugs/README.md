@@ -843,3 +843,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2611: After `replica choose`, a repeated request paid twice](N2611-dropped-request-pays-twice.md)
 - [N2612: After `replica choose`, the loser's serial numbers were issued again](N2612-choice-repeats-serials.md)
 - [N2613: `replica dropped` left out orders, and what repairs had sent](N2613-dropped-omits-repairs.md)
+- [N2631: A refusal that the caller never saw dropped a wrong read](N2631-unseen-refusal-drops-a-read.md)
+- [N2632: Saving a partial copy cleared the row's other fields](N2632-partial-save-clears-fields.md)
+- [N2633: A stale bundle could block a session for good](N2633-stale-bundle-blocks-a-session.md)
+- [N2634: Over MCP, an edit's stale rejection took a stale read of its row with it](N2634-listing-drops-a-rows-read.md)
