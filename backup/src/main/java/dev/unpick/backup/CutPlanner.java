@@ -250,7 +250,9 @@ final class CutPlanner {
 
     /** A chain whose first base never arrived, or came later, vouches for nothing. */
     boolean endAt(Progress progress) {
-      if (end != null || progress.through() < through || progress.lineage() < lineages.getOrDefault(group, 0L)) {
+      if (end != null
+          || progress.through() < through
+          || progress.lineage() < lineages.getOrDefault(group, 0L)) {
         return false;
       }
       base =

@@ -41,7 +41,8 @@ final class Lineages {
     return source
         .logsFrom(time)
         .takeWhile(log -> ends.values().stream().anyMatch(end -> log.time() <= end))
-        .filter(log -> log.time() <= ends.merge(log.node(), log.time() + ELECTION_MICROS, Math::min));
+        .filter(
+            log -> log.time() <= ends.merge(log.node(), log.time() + ELECTION_MICROS, Math::min));
   }
 
   /** A damaged file after a time must not stand in the way of its restore. */

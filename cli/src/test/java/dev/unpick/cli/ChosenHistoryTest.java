@@ -2,8 +2,8 @@ package dev.unpick.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.unpick.node.config.ClusterFile;
 import dev.unpick.node.Node;
+import dev.unpick.node.config.ClusterFile;
 import dev.unpick.sdk.EffectKind;
 import dev.unpick.sdk.Endpoint;
 import dev.unpick.sdk.Handler;
@@ -175,7 +175,9 @@ class ChosenHistoryTest extends InProcessCafe {
   /** Each is as on a machine of its own, where a resume cannot erase the others' marks. */
   private void up(String... names) throws IOException {
     for (String name : names) {
-      String text = Files.readString(cluster.file()).replaceAll("name: ((?!" + name + ")n\\d),", "$0 data: elsewhere/$1,");
+      String text =
+          Files.readString(cluster.file())
+              .replaceAll("name: ((?!" + name + ")n\\d),", "$0 data: elsewhere/$1,");
       Path file = Files.writeString(folder.resolve(name + ".yaml"), text);
       nodes.put(name, Node.start(ClusterFile.read(file), name, List.of(service), () -> {}));
     }

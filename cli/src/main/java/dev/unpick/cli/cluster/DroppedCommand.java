@@ -30,7 +30,8 @@ import picocli.CommandLine.Parameters;
 /** {@code unpick replica dropped}. */
 @Command(
     name = "dropped",
-    description = "List the actions, orders and outside effects that only a fork's losing side has.")
+    description =
+        "List the actions, orders and outside effects that only a fork's losing side has.")
 final class DroppedCommand extends ConnectedCommand {
   private static final int PAGE = 256;
 
@@ -82,7 +83,10 @@ final class DroppedCommand extends ConnectedCommand {
     terminal.say(
         "%s has %s and %s, with %s that may have left."
             .formatted(
-                out, Words.count(actions.sum(), "action"), Words.count(orders.sum(), "order"), Words.count(effects.sum(), "outside effect")));
+                out,
+                Words.count(actions.sum(), "action"),
+                Words.count(orders.sum(), "order"),
+                Words.count(effects.sum(), "outside effect")));
     return new Counts(actions.sum(), effects.sum(), orders.sum());
   }
 

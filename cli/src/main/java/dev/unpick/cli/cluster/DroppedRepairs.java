@@ -57,7 +57,13 @@ record DroppedRepairs(KeptReplica kept, Connection cluster) {
           if (!shared.computeIfAbsent(it.repair(), this::outcomesOf).remove(outcome(it))) {
             lines.accept(
                 new EffectLine(
-                    it.repair(), it.id(), it.kind(), it.reference(), it.status(), it.sent(), it.right()));
+                    it.repair(),
+                    it.id(),
+                    it.kind(),
+                    it.reference(),
+                    it.status(),
+                    it.sent(),
+                    it.right()));
           }
         });
   }

@@ -41,7 +41,16 @@ class HistoryChoiceTest {
   void aWinnerThatServesIsResumedToo_sinceTheLosersWorkIsLost() {
     choice.choose(GROUPS, List.of("c"));
 
-    assertThat(orders).containsExactly("HALT c0", "HALT a0", "RESUME c0", "GIVE_WAY a0", "HALT c1", "HALT b1", "RESUME c1", "GIVE_WAY b1");
+    assertThat(orders)
+        .containsExactly(
+            "HALT c0",
+            "HALT a0",
+            "RESUME c0",
+            "GIVE_WAY a0",
+            "HALT c1",
+            "HALT b1",
+            "RESUME c1",
+            "GIVE_WAY b1");
   }
 
   @Test
