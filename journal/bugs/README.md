@@ -836,3 +836,4 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2504: The oracle failed a take-back that took a hold over](N2504-oracle-and-a-hold-taken-over.md)
 - [N2144: `lab faults --restores` could wait for ever](N2144-restore-run-waits-for-ever.md)
 - [N2145: A share that was mounted in the middle of a round left a hole](N2145-mount-in-the-middle-of-a-round.md)
+- [N2146: A run of restores could end with no verdict](N2146-restore-run-gives-no-verdict.md)

@@ -6,6 +6,7 @@ import dev.unpick.backup.Window;
 import dev.unpick.lab.bench.Checker;
 import dev.unpick.lab.bench.Disaster;
 import dev.unpick.lab.bench.Figures;
+import dev.unpick.lab.bench.RepairClock;
 import dev.unpick.lab.bench.Stores;
 import dev.unpick.lab.bench.Testbed;
 import dev.unpick.lab.load.Acknowledgements;
@@ -54,7 +55,7 @@ final class RestoreAudit {
   }
 
   /**
-   * @param repairs all done, newest first
+   * @param repairs all done or discarded, newest first
    * @param lost for each restore, the time from its cut until no old node ran
    */
   static void judge(
@@ -78,8 +79,9 @@ final class RestoreAudit {
       var outside = new OutsideAudit();
       outside.recall(stores.all(), repairs);
       Set<String> neverRan = ConcurrentHashMap.newKeySet();
+      RepairView lastDone = repairs.stream().filter(RepairClock::isDone).findFirst().orElseThrow();
       Report report =
-          new RepairVerifier(copy, repairs.getFirst().id(), null)
+          new RepairVerifier(copy, lastDone.id(), null)
               .oracle()
               .withCallsInFlight((caller, call) -> neverRan.add(caller + " " + call))
               .onEffect(outside)
