@@ -840,3 +840,4 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2630: Revoking a rejected request hid the writes that cited its rejection](N2630-undone-rejection-hides-its-citers.md)
 - [N2145: A share that was mounted in the middle of a round left a hole](N2145-mount-in-the-middle-of-a-round.md)
 - [N2146: A run of restores could end with no verdict](N2146-restore-run-gives-no-verdict.md)
+- [N2147: `deploy` exited 0 though it had stopped a service](N2147-deploy-succeeds-though-a-service-stops.md)

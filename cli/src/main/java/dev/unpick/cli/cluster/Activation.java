@@ -15,11 +15,13 @@ final class Activation {
 
   private Activation() {}
 
-  static void await(Terminal terminal, Connection connection) throws InterruptedException {
+  /** Returns the last status that it saw. */
+  static ClusterStatus await(Terminal terminal, Connection connection) throws InterruptedException {
     long start = System.nanoTime();
     while (true) {
+      ClusterStatus status = UnpickClient.await(connection.operator().status());
       List<String> waiting =
-          UnpickClient.await(connection.operator().status()).groups().stream()
+          status.groups().stream()
               .filter(
                   group ->
                       group.leader() == null
@@ -27,12 +29,12 @@ final class Activation {
               .map(ClusterStatus.Group::name)
               .toList();
       if (waiting.isEmpty()) {
-        return;
+        return status;
       }
       if (System.nanoTime() - start > PATIENCE.toNanos()) {
         terminal.warn(
             "New code may not be active yet in " + Words.some(waiting) + ". See unpick status");
-        return;
+        return status;
       }
       Thread.sleep(POLL_GAP);
     }

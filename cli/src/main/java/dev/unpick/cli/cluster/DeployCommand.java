@@ -3,6 +3,7 @@ package dev.unpick.cli.cluster;
 import dev.unpick.cli.access.ConnectedCommand;
 import dev.unpick.cli.access.Connection;
 import dev.unpick.cli.access.ReasonOption;
+import dev.unpick.client.wire.ClusterStatus;
 import dev.unpick.client.wire.NodeList;
 import dev.unpick.node.deploy.Uploader;
 import dev.unpick.terminal.CommandFailure;
@@ -67,9 +68,24 @@ public final class DeployCommand extends ConnectedCommand {
       throw new CommandFailure(
           "Another deployment, or a change to a machine's own jars, has replaced this one");
     }
-    Activation.await(terminal, connection);
+    checkServes(Activation.await(terminal, connection));
     terminal.say("Every node that is up has release " + release + ".");
     return list;
+  }
+
+  /** A jar meets its rows only as it starts, and a lone node has no next turn to stop at. */
+  static void checkServes(ClusterStatus status) {
+    List<String> failed =
+        status.groups().stream()
+            .filter(group -> group.leader() == null && group.hasFailedReplica())
+            .map(group -> group.name() + ": " + String.join(", ", group.troubles()))
+            .toList();
+    if (!failed.isEmpty()) {
+      throw new CommandFailure(
+          "It is deployed, but these do not serve: "
+              + Words.some(failed)
+              + ". Mend that, or deploy the earlier release");
+    }
   }
 
   private static List<NodeList.Node> waiting(NodeList list) {

@@ -52,7 +52,11 @@ public record ClusterStatus(String cluster, List<Node> nodes, List<Group> groups
       String name,
       @Nullable String leader,
       List<String> replicas,
-      List<String> troubles) {}
+      List<String> troubles) {
+    public boolean hasFailedReplica() {
+      return troubles.stream().anyMatch(it -> it.matches("(?s)\\S+: failed\\b.*"));
+    }
+  }
 
   public boolean allLed() {
     return groups.stream().allMatch(group -> group.leader() != null);
