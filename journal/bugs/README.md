@@ -841,3 +841,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2145: A share that was mounted in the middle of a round left a hole](N2145-mount-in-the-middle-of-a-round.md)
 - [N2146: A run of restores could end with no verdict](N2146-restore-run-gives-no-verdict.md)
 - [N2147: `deploy` exited 0 though it had stopped a service](N2147-deploy-succeeds-though-a-service-stops.md)
+- [N2631: A refusal that the caller never saw dropped a wrong read](N2631-unseen-refusal-drops-a-read.md)
+- [N2632: Saving a partial copy cleared the row's other fields](N2632-partial-save-clears-fields.md)
+- [N2633: A stale bundle could block a session for good](N2633-stale-bundle-blocks-a-session.md)
+- [N2634: Over MCP, an edit's stale rejection took a stale read of its row with it](N2634-listing-drops-a-rows-read.md)
