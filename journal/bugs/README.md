@@ -843,6 +843,12 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2521: A late draft stays sealed through an outage](N2521-late-draft-stays-sealed.md)
 - [N2630: Revoking a rejected request hid the writes that cited its rejection](N2630-undone-rejection-hides-its-citers.md)
 - [N2145: A share that was mounted in the middle of a round left a hole](N2145-mount-in-the-middle-of-a-round.md)
+- [N2610: A restore took the history of nodes that a resume had left out](N2610-left-out-nodes-spoil-the-backup.md)
+- [N2611: After `replica choose`, a repeated request paid twice](N2611-dropped-request-pays-twice.md)
+- [N2612: After `replica choose`, the loser's serial numbers were issued again](N2612-choice-repeats-serials.md)
+- [N2613: `replica dropped` left out orders, and what repairs had sent](N2613-dropped-omits-repairs.md)
+- [N2146: A run of restores could end with no verdict](N2146-restore-run-gives-no-verdict.md)
+- [N2147: `deploy` exited 0 though it had stopped a service](N2147-deploy-succeeds-though-a-service-stops.md)
 - [N2522: A resumed partition served a blocked agent](N2522-resumed-partition-serves-a-blocked-agent.md)
 - [N2523: A new coordinator forgot what an approval had spent](N2523-new-coordinator-forgets-grants.md)
 - [N2524: A fix by hand was not listed after a set that had stood in for an insert](N2524-fix-after-a-set-is-unlisted.md)
