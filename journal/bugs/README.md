@@ -809,6 +809,13 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2136: A refused undo in a database broke `repair show`](N2136-refused-undo-breaks-the-summary.md)
 - [N2137: An application's trigger that wrote to its own table made undos fail](N2137-triggers-misorder-changes.md)
 - [N2138: A deferrable key put two transactions in the wrong order](N2138-deferrable-key-misorders-transactions.md)
+- [N2580: Work in a partition stood unasked under a wrong parent](N2580-partition-follows-no-foreign-key.md)
+- [N2581: An agent's duplicate row outlived its undo](N2581-duplicate-survives-its-undo.md)
+- [N2582: A migration before the report hid a wrong parent](N2582-migration-hides-a-wrong-parent.md)
+- [N2583: An add through a view with its table's name counted as blind](N2583-view-with-its-tables-name.md)
+- [N2584: A dropped column kept its row wrong for good](N2584-dropped-column-keeps-parent-wrong.md)
+- [N2585: A mistaken `differsFrom` or `sameAs` could not be corrected](N2585-mistake-about-an-issuer-sticks.md)
+- [N2586: `repair.done` came under two ids](N2586-repair-done-under-two-ids.md)
 - [N2139: The mirror left its triggers off](N2139-mirror-leaves-triggers-off.md)
 - [N2140: The manual's step overwrote a joined node's file](N2140-manual-overwrites-a-joined-file.md)
 - [N2340: A stopped repair's payments left on its old approval](N2340-stopped-approval-still-pays.md)
@@ -835,12 +842,34 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2503: A held add overwrote a restored counter](N2503-held-add-overwrites-a-counter.md)
 - [N2504: The oracle failed a take-back that took a hold over](N2504-oracle-and-a-hold-taken-over.md)
 - [N2144: `lab faults --restores` could wait for ever](N2144-restore-run-waits-for-ever.md)
+- [N2550: after a loss, a new step left under the key of a lost one](N2550-new-step-repeats-a-lost-key.md)
+- [N2551: a restore started a service as new, which paid twice](N2551-restore-starts-a-service-as-new.md)
+- [N2552: a restore paid again at the provider that a deployment had replaced](N2552-restore-pays-at-both-providers.md)
+- [N2553: a restore with a used ticket forgot revocations](N2553-used-ticket-forgets-revocations.md)
 - [N2520: No test caught two planted faults](N2520-two-planted-faults-went-uncaught.md)
 - [N2521: A late draft stays sealed through an outage](N2521-late-draft-stays-sealed.md)
 - [N2630: Revoking a rejected request hid the writes that cited its rejection](N2630-undone-rejection-hides-its-citers.md)
 - [N2145: A share that was mounted in the middle of a round left a hole](N2145-mount-in-the-middle-of-a-round.md)
 - [N2650: A plan lost its hold on a payment that was dropped and brought back](N2650-plan-forgets-a-dropped-payment.md)
 - [N2651: The simulator chose too soon which repair had paid](N2651-check-chose-a-payer-too-soon.md)
+- [N2610: A restore took the history of nodes that a resume had left out](N2610-left-out-nodes-spoil-the-backup.md)
+- [N2611: After `replica choose`, a repeated request paid twice](N2611-dropped-request-pays-twice.md)
+- [N2612: After `replica choose`, the loser's serial numbers were issued again](N2612-choice-repeats-serials.md)
+- [N2613: `replica dropped` left out orders, and what repairs had sent](N2613-dropped-omits-repairs.md)
+- [N2146: A run of restores could end with no verdict](N2146-restore-run-gives-no-verdict.md)
+- [N2147: `deploy` exited 0 though it had stopped a service](N2147-deploy-succeeds-though-a-service-stops.md)
+- [N2522: A resumed partition served a blocked agent](N2522-resumed-partition-serves-a-blocked-agent.md)
+- [N2523: A new coordinator forgot what an approval had spent](N2523-new-coordinator-forgets-grants.md)
+- [N2524: A fix by hand was not listed after a set that had stood in for an insert](N2524-fix-after-a-set-is-unlisted.md)
+- [N2525: Readers of writes that a loss had left awaited `read-lost`](N2525-needless-read-lost.md)
+- [N2526: A `read-lost` decision named no field](N2526-read-lost-names-no-field.md)
+- [N2527: A call that had moved was asked about again after its keep](N2527-moved-call-loses-its-keep.md)
+- [N2528: A lost repair's effect waited for an approval that nobody could give](N2528-lost-repairs-effect-waits-for-ever.md)
+- [N2529: In an outage a plan never counted as drafted](N2529-plan-in-an-outage-is-never-drafted.md)
+- [N2530: A returning service sends the effects of calls that a repair has withdrawn](N2530-returning-service-runs-withdrawn-calls.md)
+- [N2531: A missed order does not hold when a later repair makes its call](N2531-missed-order-does-not-hold.md)
+- [N2532: A fact behind a waiting call is recorded on changed values, unasked](N2532-fact-behind-a-waiting-call.md)
+- [N2534: Checkers that failed right runs](N2534-checkers-that-failed-right-runs.md)
 - [N2631: A refusal that the caller never saw dropped a wrong read](N2631-unseen-refusal-drops-a-read.md)
 - [N2632: Saving a partial copy cleared the row's other fields](N2632-partial-save-clears-fields.md)
 - [N2633: A stale bundle could block a session for good](N2633-stale-bundle-blocks-a-session.md)
