@@ -110,7 +110,7 @@ function warnings({ repair, relapses, kept, services }) {
       banner(`${repair.secondApproval}, so two operators must apply it.`),
     kept > 0 && h("p.banner", {}, `Kept as recorded, and not run again: ${plural(kept, "action")}.`),
     relapses > 0 &&
-      !["discarded", "stopping", "stopped"].includes(repair.state) &&
+      !["done", "discarded", "stopping", "stopped"].includes(repair.state) &&
       banner(
         `It would return ${plural(relapses, "action")} in doubt to values that had been put right. That, and its outside effects, need a second approval.`,
       ),

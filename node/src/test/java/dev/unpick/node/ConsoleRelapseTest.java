@@ -42,6 +42,7 @@ class ConsoleRelapseTest {
       while (client.inspect(olga).summary(plan).repair().state() != RepairView.State.DONE) {
         Thread.sleep(10);
       }
+      browser.stopsSeeing("need a second approval");
       long followUp = client.inspect(olga).summary(plan).repair().followUps().getFirst();
       browser.run("location.hash = '#/repair?id=" + followUp + "'");
       browser.sees("Waiting for open decisions: 1 outside effect");

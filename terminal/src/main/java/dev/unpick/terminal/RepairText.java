@@ -328,7 +328,12 @@ public final class RepairText {
           "Of those that count as re-executed, %s did not run again: a person has kept the results."
               .formatted(Words.count(summary.kept(), "action")));
     }
-    if (summary.relapses() > 0) {
+    boolean mayBeApproved =
+        switch (repair.state()) {
+          case DONE, DISCARDED, STOPPING, STOPPED -> false;
+          default -> true;
+        };
+    if (summary.relapses() > 0 && mayBeApproved) {
       lines.add(
           ("It would return %s in doubt to values that had been put right. That, and its outside"
                   + " effects, need a second approval.")

@@ -39,13 +39,17 @@ class TerminalTest {
   }
 
   private static RepairView heldUp() {
+    return repair(RepairView.State.APPLYING);
+  }
+
+  private static RepairView repair(RepairView.State state) {
     List<RepairView.Holdup> silent =
         List.of(
             new RepairView.Holdup("billing/0", "no report"),
             new RepairView.Holdup("billing/1", "no report"));
     return new RepairView(
         1,
-        RepairView.State.APPLYING,
+        state,
         List.of(),
         List.of(new RepairView.Order("decide", "olga", "a test", 1)),
         1,
@@ -90,5 +94,23 @@ class TerminalTest {
         .contains("No word from billing/0")
         .containsPattern(
             "right already +waiting +fields that may wait\n +shop +8 +2 +orders.total\n");
+  }
+
+  @Test
+  void aSummaryAsksToApproveRelapsesOnlyWhileThatCanBeDone() {
+    assertThat(RepairView.State.values())
+        .filteredOn(state -> !withARelapse(state).contains("need a second approval"))
+        .containsExactly(
+            RepairView.State.DONE,
+            RepairView.State.DISCARDED,
+            RepairView.State.STOPPING,
+            RepairView.State.STOPPED);
+  }
+
+  private static String withARelapse(RepairView.State state) {
+    var actions = new Tally.Actions(0, 0, 1);
+    return RepairText.summary(
+        new RepairSummary(
+            repair(state), 0, actions, 1, 1, 1, 1, List.of(), List.of(), List.of(), 0L));
   }
 }
