@@ -834,5 +834,8 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2501: A limit on a take-back's approval was ignored (also N2502)](N2501-limit-on-a-take-back.md)
 - [N2503: A held add overwrote a restored counter](N2503-held-add-overwrites-a-counter.md)
 - [N2504: The oracle failed a take-back that took a hold over](N2504-oracle-and-a-hold-taken-over.md)
+- [N2505: A stop takes repairs' numbers for the order in which they were published](N2505-stop-goes-by-repair-numbers.md)
+- [N2506: A held add overwrote a counter, if 0.5.0 had kept it inside a plan](N2506-held-add-of-an-earlier-plan.md)
+- [N2507: A finished repair said that its relapses need a second approval](N2507-finished-repair-asks-for-approval.md)
 - [N2144: `lab faults --restores` could wait for ever](N2144-restore-run-waits-for-ever.md)
 - [N2145: A share that was mounted in the middle of a round left a hole](N2145-mount-in-the-middle-of-a-round.md)

@@ -67,6 +67,21 @@ final class KeptWrites {
     return kept.withWrites(writes);
   }
 
+  /** In release 0.5.0, a kept add that created its row was stored just like a plain insert. */
+  static Run withAddsOf(Run recorded, Run kept) {
+    var writes = new ArrayList<Write>();
+    for (Write write : kept.writes()) {
+      Write first = recorded.write(write.row());
+      if (first != null && write.isWholeRow() && write.addMask() == 0) {
+        long added = first.adds() & write.values().differences(Cells.EMPTY);
+        writes.add(new Write(write.row(), Cells.ALL, added, write.values(), write.before(), false));
+      } else {
+        writes.add(write);
+      }
+    }
+    return kept.withWrites(writes);
+  }
+
   /** After a keep, each dormant write makes a row of what it wrote. */
   static Run onceKept(Run results) {
     var writes = new ArrayList<Write>();

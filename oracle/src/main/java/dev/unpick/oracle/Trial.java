@@ -274,9 +274,12 @@ final class Trial {
       }
       Run had =
           before.run().isDone() ? asWritten(before).withReads(input, Reads.NONE) : Run.CANCELLED;
-      Judgement held = doubt(cause, had, had);
-      if (Runs.sameResults(held.run(), subject.recorded().current())) {
-        return held;
+      boolean wasKept = !before.isExecuted() && !before.isHeld() && !before.awaitsDecision();
+      for (Run run : wasKept ? List.of(had, KeptWrites.withAddsOf(first, had)) : List.of(had)) {
+        Judgement held = doubt(cause, run, run);
+        if (Runs.sameResults(held.run(), subject.recorded().current())) {
+          return held;
+        }
       }
       isLast &=
           rulings.mayBeTakenBack(before.repair()) || rulings.ranUnderStoppedOrders(before.repair());

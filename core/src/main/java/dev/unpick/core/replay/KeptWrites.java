@@ -121,6 +121,17 @@ public final class KeptWrites {
         run.writes().stream().map(write -> write.dormant() ? creating(write) : write).toList());
   }
 
+  /** Gives its notes to each insert that is just what a keep makes of a run's write. */
+  static Run noted(Run results, Run run) {
+    var writes = new ArrayList<Write>();
+    for (Write write : results.writes()) {
+      Write own = run.write(write.row());
+      Write noted = own == null || own.isWholeRow() ? write : creating(own);
+      writes.add(noted.effect().equals(write.effect()) ? noted : write);
+    }
+    return results.withWrites(writes);
+  }
+
   private static Write creating(Write write) {
     Cells row = write.values().with(0, Value.Flag.TRUE);
     long filled = row.differences(Cells.EMPTY);

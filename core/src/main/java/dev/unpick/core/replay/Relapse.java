@@ -65,7 +65,7 @@ final class Relapse {
         || !kept.bringsBackAWrongValue(before)) {
       return null;
     }
-    return resultsOf(before, past);
+    return kept.withNotes(resultsOf(before, past), before);
   }
 
   /** The held results that somebody has kept, the latest first. Each is for the values of then. */

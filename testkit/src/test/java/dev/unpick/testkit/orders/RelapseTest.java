@@ -11,6 +11,7 @@ import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.testkit.Group;
 import dev.unpick.testkit.TestCluster;
+import dev.unpick.testsupport.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -94,6 +95,22 @@ final class RelapseTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aHeldAddGoesOnTopOfARestoredCounter_thoughAKeepHadCreatedItsRow(boolean keptInThePlan) {
+    keepABillWhoseAccountIsGone(keptInThePlan);
+
+    assertThatItIsHeldOnTopOfTheAccount();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void alsoIfRelease050TookThatKeep(boolean keptInThePlan) {
+    keepABillWhoseAccountIsGone(keptInThePlan);
+    ActionId bill = depot.lastCall();
+    EarlierKeeps.dropNotes(unpick.cluster().group(bill.partition()), bill.position());
+
+    assertThatItIsHeldOnTopOfTheAccount();
+  }
+
+  private void keepABillWhoseAccountIsGone(boolean keptInThePlan) {
     unpick.as("owner").delete(Depot.ACCOUNTS, "ann");
     depot.price("owner", 10);
     unpick.as("clerk").insert(Depot.ACCOUNTS, "ann", Map.of("cap", 500, "owed", 1000));
@@ -111,7 +128,9 @@ final class RelapseTest {
       depot.decide("keep");
     }
     assertThat(depot.owed()).isEqualTo(10);
+  }
 
+  private void assertThatItIsHeldOnTopOfTheAccount() {
     RepairView held = depot.approve(depot.reinstatement("clerk"));
 
     assertThat(depot.owed()).isEqualTo(1010);
@@ -321,17 +340,90 @@ final class RelapseTest {
 
   @Test
   void norIfOnlyThatOtherRepairHasTouchedIt() {
-    depot.approve(planARelapse());
-    depot.approve(depot.revocation("till"));
-    unpick.unblock("second");
-    depot.charge("second", 1);
-    unpick.revoke("second");
+    undoAHeldSale();
     RepairView waiting = depot.withhold(() -> depot.reinstatement("second"));
     depot.withhold(() -> depot.reinstatement("till"));
 
     unpick.stop(waiting);
 
     assertThat(depot.owed()).isEqualTo(300);
+  }
+
+  @Test
+  void norIfThatOtherRepairWasPlannedFirst() {
+    undoAHeldSale();
+    RepairView plan = depot.reinstatement("till");
+    RepairView waiting = depot.withhold(() -> depot.reinstatement("second"));
+    depot.approve(plan);
+
+    unpick.stop(waiting);
+
+    assertThat(depot.asked()).containsExactly("now-rejected");
+    KnownBug.stillBreaks(() -> assertThat(depot.owed()).isEqualTo(300));
+  }
+
+  private void undoAHeldSale() {
+    depot.approve(planARelapse());
+    depot.approve(depot.revocation("till"));
+    unpick.unblock("second");
+    depot.charge("second", 1);
+    unpick.revoke("second");
+  }
+
+  @Test
+  void aStopBringsBackNoResultsThatWereReplacedBeforeItsRepair() {
+    sellAtAPriceThatARevokedTwinHadSetToo();
+    replaceThatPriceForAWhile();
+    placeAnOrderThatOnlyTheTwinHadPriced();
+    RepairView waiting = depot.withhold(() -> depot.reinstatement("twin"));
+    depot.approve(depot.revocation("second"));
+
+    unpick.stop(waiting);
+
+    assertThat(depot.asked()).containsExactly("now-rejected");
+    assertThat(depot.owed()).isEqualTo(999);
+  }
+
+  @Test
+  void norIfItsRepairWasPlannedBeforeThat() {
+    sellAtAPriceThatARevokedTwinHadSetToo();
+    RepairView plan = depot.reinstatement("twin");
+    replaceThatPriceForAWhile();
+    RepairView waiting =
+        depot.withhold(
+            () -> {
+              placeAnOrderThatOnlyTheTwinHadPriced();
+              return plan;
+            });
+    depot.approve(depot.revocation("second"));
+
+    unpick.stop(waiting);
+
+    assertThat(depot.asked()).containsExactly("now-rejected");
+    KnownBug.stillBreaks(() -> assertThat(depot.owed()).isEqualTo(999));
+  }
+
+  private void sellAtAPriceThatARevokedTwinHadSetToo() {
+    depot.cap("owner", 1000);
+    depot.price("owner", 5000);
+    depot.price("first", 300);
+    depot.price("twin", 999);
+    unpick.as("owner").insert(Depot.ITEMS, "bob", Map.of("price", 0));
+    unpick.as("twin").set(Depot.PRICE, "bob", 1L);
+    depot.price("second", 999);
+    depot.place();
+    unpick.revoke("twin");
+  }
+
+  private void placeAnOrderThatOnlyTheTwinHadPriced() {
+    unpick.as("owner").insert(Depot.ACCOUNTS, "bob", Map.of("cap", 1));
+    unpick.as("till").call(Depot.PLACE, new Depot.Order("bob"));
+  }
+
+  private void replaceThatPriceForAWhile() {
+    unpick.revoke("second");
+    depot.approve(depot.reinstatement("second"));
+    unpick.revoke("first");
   }
 
   @Test
