@@ -838,4 +838,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2506: A held add overwrote a counter, if 0.5.0 had kept it inside a plan](N2506-held-add-of-an-earlier-plan.md)
 - [N2507: A finished repair said that its relapses need a second approval](N2507-finished-repair-asks-for-approval.md)
 - [N2144: `lab faults --restores` could wait for ever](N2144-restore-run-waits-for-ever.md)
+- [N2520: No test caught two planted faults](N2520-two-planted-faults-went-uncaught.md)
+- [N2521: A late draft stays sealed through an outage](N2521-late-draft-stays-sealed.md)
+- [N2630: Revoking a rejected request hid the writes that cited its rejection](N2630-undone-rejection-hides-its-citers.md)
 - [N2145: A share that was mounted in the middle of a round left a hole](N2145-mount-in-the-middle-of-a-round.md)

@@ -3,7 +3,6 @@ package dev.unpick.testkit;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.unpick.core.inspect.Viewer;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Json;
@@ -14,8 +13,6 @@ import dev.unpick.model.api.Reply;
 import dev.unpick.model.api.Turn;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.view.Amendment;
-import dev.unpick.model.view.EffectFilter;
-import dev.unpick.model.view.Paging;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -189,6 +186,21 @@ class OvertakingTest extends SlowRepair {
   }
 
   @Test
+  void alsoIfThatCallReadsTheValueInItsOwnKey() {
+    frontierStopsHere();
+    unpick.as("small").set(PRICE, "jam", 50L);
+    unpick.as("large").set(COUNT, "tea", 0L);
+    unpick.as("ann").call(ADD_JAM, new In("tea", 0));
+    RepairView large = startLarge();
+
+    RepairView small = after(unpick.startRevoking("small"));
+
+    finishAll();
+    assertThat(unpick.get(OWED, "jam")).isEqualTo(6);
+    assertThat(small.turn()).isEqualTo(Turn.of(large.id(), Turn.Reason.SHARED_VALUE));
+  }
+
+  @Test
   void orAnAnswerThatOnlyTheLargeOneCites() {
     frontierStopsHere();
     Reply.Done quote = unpick.as("small").call(QUOTE, new In("tea", 0));
@@ -209,16 +221,7 @@ class OvertakingTest extends SlowRepair {
     unpick.as("ann").call(OFFER, new In("tea", 1));
     frontierStopsHere();
     RepairView large = startLarge();
-    ActionId call =
-        cluster
-            .inspector(Viewer.operator("operator"))
-            .effects(large.id(), new EffectFilter(null, null, null, true, false), Paging.first(100))
-            .items()
-            .stream()
-            .map(it -> it.action().id())
-            .filter(it -> it.partition() == BANK)
-            .findFirst()
-            .orElseThrow();
+    ActionId call = callInTheBank(large);
 
     var undo = List.of(new Ruling.Verdict(call, Ruling.Choice.UNDO, "", 0));
     assertWaits(
@@ -351,6 +354,22 @@ class OvertakingTest extends SlowRepair {
     directives.drop();
     unpick.finish(repair);
     assertThat(unpick.get(OWED, "jam")).isEqualTo(2);
+  }
+
+  @Test
+  void alsoIfThatPartitionReadItUnderThePlan_andHasYetToAskForTheRightOne() {
+    long plan = planAmending(Amendment.undo(unpick.as("ann").set(PRICE, "jam", 7L).action()));
+    cluster.timeline().runFor(Duration.ofSeconds(1));
+    unpick.settleAfterEachWrite(false);
+    cluster.group(BANK).holdRepair(true);
+    unpick.as("ann").call(COPY, new In("jam", 1));
+
+    RepairView repair = after(unpick.order(new Control.Apply(unpick.author(), plan, null)));
+
+    cluster.group(BANK).holdRepair(false);
+    unpick.finish(repair);
+    assertThat(unpick.get(OWED, "jam")).isEqualTo(2);
+    assertThat(repair.state()).isEqualTo(RepairView.State.APPLYING);
   }
 
   @Test

@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.core.Settings;
 import dev.unpick.core.inspect.Viewer;
+import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.api.Turn;
 import dev.unpick.model.view.Amendment;
 import dev.unpick.model.view.AmendmentOrder;
+import dev.unpick.model.view.EffectFilter;
+import dev.unpick.model.view.Paging;
 import dev.unpick.sdk.Context;
 import dev.unpick.sdk.EffectKind;
 import dev.unpick.sdk.Endpoint;
@@ -48,6 +51,7 @@ abstract class SlowRepair {
   static final Endpoint<In> BILL = new Endpoint<>("bank", "bill", In.class, "key");
   static final Endpoint<In> COPY = new Endpoint<>("bank", "copy", In.class, "key");
   static final Endpoint<In> OFFER = new Endpoint<>("shop", "offer", In.class, "key");
+  static final Endpoint<In> ADD_JAM = new Endpoint<>("shop", "addJam", In.class, "key");
   static final Endpoint<Labelled> LABELLED =
       new Endpoint<>("shop", "labelled", Labelled.class, "key");
   static final Endpoint<In> RELAY = new Endpoint<>("slow", "relay", In.class, "key");
@@ -73,6 +77,7 @@ abstract class SlowRepair {
                       .handler(Handler.of(MOVE, 1, (it, in) -> item(it).add(STOCK, in.number)))
                       .handler(Handler.of(CHECK, 1, SlowRepair::check))
                       .handler(Handler.of(OFFER, 1, SlowRepair::offer))
+                      .handler(Handler.of(ADD_JAM, 1, SlowRepair::addJam))
                       .handler(Handler.answering(QUOTE, 1, (it, _) -> item(it).get(PRICE)))
                       .build(),
                   1)
@@ -117,6 +122,12 @@ abstract class SlowRepair {
     }
   }
 
+  private static void addJam(Context context, In in) {
+    if (item(context).get(COUNT) > 0) {
+      context.call("jam", BUY, new In("jam", 0));
+    }
+  }
+
   private static void copy(Context context, In in) {
     bill(context).set(OWED, in.number == 0 ? 0L : context.lookUp(ITEMS, in.key).get(PRICE));
   }
@@ -153,10 +164,25 @@ abstract class SlowRepair {
     return unpick.show(repair);
   }
 
-  RepairView startAmending(Amendment amendment) {
+  long planAmending(Amendment amendment) {
     var order = new AmendmentOrder(List.of(amendment), "a test", null, null);
-    long plan = cluster.inspector(Viewer.operator("operator")).amend(unpick.author(), order).id();
-    return unpick.order(new Control.Apply(unpick.author(), plan, null));
+    return cluster.inspector(Viewer.operator("operator")).amend(unpick.author(), order).id();
+  }
+
+  RepairView startAmending(Amendment amendment) {
+    return unpick.order(new Control.Apply(unpick.author(), planAmending(amendment), null));
+  }
+
+  ActionId callInTheBank(RepairView draft) {
+    return cluster
+        .inspector(Viewer.operator("operator"))
+        .effects(draft.id(), new EffectFilter(null, null, null, true, false), Paging.first(100))
+        .items()
+        .stream()
+        .map(it -> it.action().id())
+        .filter(it -> it.partition() == BANK)
+        .findFirst()
+        .orElseThrow();
   }
 
   void assertOvertakes(RepairView small, RepairView large) {
