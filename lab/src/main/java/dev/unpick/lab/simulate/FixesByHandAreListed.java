@@ -13,6 +13,7 @@ import dev.unpick.model.history.Revised;
 import dev.unpick.model.history.Revision;
 import dev.unpick.model.history.Run;
 import dev.unpick.model.history.Write;
+import dev.unpick.model.store.Archive;
 import dev.unpick.model.view.Inspector;
 import dev.unpick.model.view.Page;
 import dev.unpick.sdk.Field;
@@ -160,6 +161,17 @@ final class FixesByHandAreListed implements Checker {
                     && Cells.has(it.mask(), counter().number()));
   }
 
+  /** A later repair has taken away the row that it had joined, so it adds to nothing. */
+  private boolean insertsAgain(ActionId add) {
+    Revised action =
+        new Archive(replicas.stores().get(add.partition() - 1)).revised(add.position());
+    return action != null
+        && action.action().run().writes().stream()
+            .filter(first -> first.isWholeRow() && applied(first, 0) != 0)
+            .flatMap(first -> Stream.ofNullable(action.current().write(first.row())))
+            .anyMatch(Write::isWholeRow);
+  }
+
   @Override
   public void ended() {
     long oldest =
@@ -182,7 +194,8 @@ final class FixesByHandAreListed implements Checker {
                   item -> shown.add(Objects.requireNonNull(item.action())));
             }
           }
-          adds.removeIf(add -> shown.contains(add) || add.position().clock() < oldest);
+          adds.removeIf(
+              add -> shown.contains(add) || add.position().clock() < oldest || insertsAgain(add));
           require(
               adds.isEmpty() || repair.state() == RepairView.State.STOPPED,
               () -> key + " does not list " + adds + repairs);
