@@ -139,9 +139,10 @@ final class Trial {
         .orElse(null);
   }
 
-  /** Its patch is in doubt, and the recorded run is what it keeps without the code of its time. */
+  /** Without the code of its time, it keeps the recorded run under a changed citation or a patch. */
   private boolean mayHaveLackedItsOwnCode(Doubt claimed) {
-    return hasOrderedCode() && claimed.cause() == causeAfter(code(input).run(input, List.of()));
+    return (claimed.cause() == Cause.CITED_READ_CHANGED && claimed.cause() == causeWithoutRunning())
+        || (hasOrderedCode() && claimed.cause() == causeAfter(code(input).run(input, List.of())));
   }
 
   private @Nullable Cause causeWithoutRunning() {

@@ -2,6 +2,7 @@ package dev.unpick.oracle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.unpick.model.Catalog;
 import dev.unpick.model.Limits;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;
@@ -13,6 +14,7 @@ import dev.unpick.sdk.Handler;
 import dev.unpick.sdk.Rejection;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
+import dev.unpick.testkit.Actor;
 import dev.unpick.testkit.Group;
 import dev.unpick.testkit.TestCluster;
 import java.time.Duration;
@@ -45,8 +47,12 @@ final class RareRulesTest {
   }
 
   private Report check() {
+    return oracle().check();
+  }
+
+  private Oracle oracle() {
     List<Store> stores = unpick.cluster().partitions().stream().map(Group::store).toList();
-    return Oracle.of(unpick.cluster().catalog(), stores, unpick.repairs()).check();
+    return Oracle.of(unpick.cluster().catalog(), stores, unpick.repairs());
   }
 
   @Test
@@ -92,6 +98,37 @@ final class RareRulesTest {
 
     assertThat(unpick.get(balance, "a")).isEqualTo(3);
     assertThat(check().examples()).isEmpty();
+  }
+
+  @Test
+  void aKeepOfResultsThatWereWorkedOutWhileTheCodeWasMissing() {
+    Table fees = Table.of("bank", "fees");
+    Field<Long> fee = fees.integer("fee");
+    Handler<Add> charge =
+        Handler.of(
+            add, 2, (it, in) -> it.row(accounts, "a").add(balance, it.row(fees, "a").get(fee)));
+    unpick.deploy(Service.named("bank").tables(accounts, fees).handler(charge).build());
+    Catalog release = unpick.cluster().catalog();
+    Actor ann = unpick.as("ann");
+    ann.insert(accounts, "a", Map.of());
+    ann.insert(fees, "a", Map.of("fee", 3));
+    unpick.as("bot").set(fee, "a", 9L);
+    unpick.as("bot").set(balance, "a", 100L);
+    ann.read(balance, "a");
+    ann.call(add, new Add("a", 0));
+    unpick.deploy(Service.named("bank").tables(accounts, fees).build());
+    unpick.cluster().loseCode(release);
+    long without = unpick.revoke("bot").id();
+    unpick.cluster().keepCode(release);
+
+    unpick.decide(unpick.decisions().getFirst().keep());
+
+    assertThat(unpick.get(balance, "a")).isEqualTo(9);
+    Oracle oracle =
+        oracle()
+            .withDeployments(
+                (_, repair) -> repair == without ? Oracle.Presence.MISSING : Oracle.Presence.LOADED);
+    assertThat(oracle.check().examples()).isEmpty();
   }
 
   @Test
