@@ -809,6 +809,13 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2136: A refused undo in a database broke `repair show`](N2136-refused-undo-breaks-the-summary.md)
 - [N2137: An application's trigger that wrote to its own table made undos fail](N2137-triggers-misorder-changes.md)
 - [N2138: A deferrable key put two transactions in the wrong order](N2138-deferrable-key-misorders-transactions.md)
+- [N2580: Work in a partition stood unasked under a wrong parent](N2580-partition-follows-no-foreign-key.md)
+- [N2581: An agent's duplicate row outlived its undo](N2581-duplicate-survives-its-undo.md)
+- [N2582: A migration before the report hid a wrong parent](N2582-migration-hides-a-wrong-parent.md)
+- [N2583: An add through a view with its table's name counted as blind](N2583-view-with-its-tables-name.md)
+- [N2584: A dropped column kept its row wrong for good](N2584-dropped-column-keeps-parent-wrong.md)
+- [N2585: A mistaken `differsFrom` or `sameAs` could not be corrected](N2585-mistake-about-an-issuer-sticks.md)
+- [N2586: `repair.done` came under two ids](N2586-repair-done-under-two-ids.md)
 - [N2139: The mirror left its triggers off](N2139-mirror-leaves-triggers-off.md)
 - [N2140: The manual's step overwrote a joined node's file](N2140-manual-overwrites-a-joined-file.md)
 - [N2340: A stopped repair's payments left on its old approval](N2340-stopped-approval-still-pays.md)
@@ -847,6 +854,12 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2521: A late draft stays sealed through an outage](N2521-late-draft-stays-sealed.md)
 - [N2630: Revoking a rejected request hid the writes that cited its rejection](N2630-undone-rejection-hides-its-citers.md)
 - [N2145: A share that was mounted in the middle of a round left a hole](N2145-mount-in-the-middle-of-a-round.md)
+- [N2650: A plan lost its hold on a payment that was dropped and brought back](N2650-plan-forgets-a-dropped-payment.md)
+- [N2651: The simulator chose too soon which repair had paid](N2651-check-chose-a-payer-too-soon.md)
+- [N2610: A restore took the history of nodes that a resume had left out](N2610-left-out-nodes-spoil-the-backup.md)
+- [N2611: After `replica choose`, a repeated request paid twice](N2611-dropped-request-pays-twice.md)
+- [N2612: After `replica choose`, the loser's serial numbers were issued again](N2612-choice-repeats-serials.md)
+- [N2613: `replica dropped` left out orders, and what repairs had sent](N2613-dropped-omits-repairs.md)
 - [N2146: A run of restores could end with no verdict](N2146-restore-run-gives-no-verdict.md)
 - [N2147: `deploy` exited 0 though it had stopped a service](N2147-deploy-succeeds-though-a-service-stops.md)
 - [N2522: A resumed partition served a blocked agent](N2522-resumed-partition-serves-a-blocked-agent.md)
@@ -865,3 +878,4 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2632: Saving a partial copy cleared the row's other fields](N2632-partial-save-clears-fields.md)
 - [N2633: A stale bundle could block a session for good](N2633-stale-bundle-blocks-a-session.md)
 - [N2634: Over MCP, an edit's stale rejection took a stale read of its row with it](N2634-listing-drops-a-rows-read.md)
+- [K184: CI can fail by chance](K184-chance-failures-in-ci.md)
