@@ -139,7 +139,9 @@ final class Trial {
         .orElse(null);
   }
 
-  /** Without the code of its time, it keeps the recorded run under a changed citation or a patch. */
+  /**
+   * Without the code of its time, it keeps the recorded run under a changed citation or a patch.
+   */
   private boolean mayHaveLackedItsOwnCode(Doubt claimed) {
     return (claimed.cause() == Cause.CITED_READ_CHANGED && claimed.cause() == causeWithoutRunning())
         || (hasOrderedCode() && claimed.cause() == causeAfter(code(input).run(input, List.of())));

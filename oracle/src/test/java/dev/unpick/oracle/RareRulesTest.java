@@ -127,7 +127,8 @@ final class RareRulesTest {
     Oracle oracle =
         oracle()
             .withDeployments(
-                (_, repair) -> repair == without ? Oracle.Presence.MISSING : Oracle.Presence.LOADED);
+                (_, repair) ->
+                    repair == without ? Oracle.Presence.MISSING : Oracle.Presence.LOADED);
     assertThat(oracle.check().examples()).isEmpty();
   }
 
