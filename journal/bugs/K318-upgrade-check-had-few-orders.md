@@ -4,7 +4,7 @@
 - **How it showed:** By reading only. One run also broke on a `keep` without `--seen`.
 - **Cause:** It took a finished repair for a half-published one, and lacked several kinds of order. Given a git revision, it also took the build's first line for a release without `amend`, and so began the load only after the upgrade.
 - **Fix:** It fails if that repair was done, or the stop came too late. It pauses the nodes for nine tenths of the time meanwhile. It also gives a discard, a decision on a plan and an amendment with input.
-- **Open:** It does not wait for open compensations. A plan that was open at the upgrade is judged by its values only (K308).
+- **Open:** It does not wait for open compensations. A plan that was open at the upgrade is judged by its values only ([K308](K308-verify-passes-unjudged-questions.md)).
 
 | From | Seed | Result, with 1.2 million actions of history |
 |---|---|---|

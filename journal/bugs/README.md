@@ -847,3 +847,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2632: Saving a partial copy cleared the row's other fields](N2632-partial-save-clears-fields.md)
 - [N2633: A stale bundle could block a session for good](N2633-stale-bundle-blocks-a-session.md)
 - [N2634: Over MCP, an edit's stale rejection took a stale read of its row with it](N2634-listing-drops-a-rows-read.md)
+- [K305: verify passed an outside effect with any status](K305-verify-takes-any-status.md)
+- [K308: verify signed VERIFIED for a repair that it judged by values only](K308-verify-passes-unjudged-questions.md)
+- [N2554: a jar's setting could open the signing key to the replay](N2554-setting-opens-the-signing-key.md)
+- [N2555: backup status said that nothing could be restored, though something could](N2555-status-says-nothing-can-be-restored.md)

@@ -38,6 +38,14 @@ record Caveats(
     }
     add(gaps, own.withoutCode, "Actions whose code the nodes said was missing");
     add(gaps, waitingCalls, "Calls from before this repair that have not run");
+    add(
+        gaps,
+        repair.id() <= copy.lastRepairOfEarlierRelease() ? own.actionCount() : 0,
+        "Actions that were judged only by their values, since an earlier release began this repair");
+    add(
+        gaps,
+        own.unsupportedEffects.sum(),
+        "Outside effects whose records do not bear their statuses out");
     add(gaps, own.expiredEffects, "Outside effects whose statuses have expired");
     add(
         gaps,

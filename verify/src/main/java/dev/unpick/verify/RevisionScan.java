@@ -18,6 +18,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.stream.Stream;
+import java.util.concurrent.atomic.LongAdder;
+import dev.unpick.core.outbox.EffectViews;
 
 /** Goes over what one repair has published, and finds each outside effect that it changed. */
 final class RevisionScan {
@@ -29,6 +33,7 @@ final class RevisionScan {
   final Map<Status, Long> actions = new EnumMap<>(Status.class);
   final Map<Status, Long> effects = new EnumMap<>(Status.class);
   final List<String> examples = new ArrayList<>();
+  final LongAdder unsupportedEffects = new LongAdder();
   long effectsWithoutStatus;
   long expiredEffects;
   long withoutCode;
@@ -67,11 +72,38 @@ final class RevisionScan {
                         .views()
                         .offshootsOf(repair, effect)
                         .forEach(it -> countEffect(it.id(), it));
+                    if (!isBorneOut(outbox.views(), effect, entry.current())) {
+                      unsupportedEffects.increment();
+                    }
                   }
                 }
                 before = revision.run();
               }
             });
+  }
+
+  /**
+   * Unless a later repair has taken it over, the outbox must aim at what history has now. Only a
+   * person can close a status short of that.
+   */
+  private boolean isBorneOut(EffectViews views, EffectId effect, Run current) {
+    EffectView listed = views.find(repair, effect);
+    if (listed == null || !views.wasLastChangedBy(effect, repair)) {
+      return true;
+    }
+    String right =
+        current.effects().stream()
+            .filter(it -> it.name().equals(effect.name()))
+            .map(Run.Effect::payload)
+            .findFirst()
+            .orElse(null);
+    Status unmet = views.unmet(effect);
+    return Objects.equals(listed.right(), right)
+        && (unmet == null
+            || unmet == Status.PENDING
+            || unmet == Status.AWAITING_DECISION
+            || Stream.concat(Stream.of(listed), views.offshootsOf(repair, effect).stream())
+                .anyMatch(it -> !it.decisions().isEmpty()));
   }
 
   private static List<String> changedEffects(Run before, Run after) {

@@ -15,7 +15,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
+import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** One verification, in a private folder that it deletes afterwards. */
@@ -55,8 +55,9 @@ public final class VerifyRun implements AutoCloseable {
    * expired.
    *
    * @param token an operator's
+   * @param keys the files that the jars must not read, whatever their settings name
    */
-  public Outcome ofCluster(Cluster cluster, UnpickClient client, String token, String reason)
+  public Outcome ofCluster(Cluster cluster, UnpickClient client, String token, String reason, List<Path> keys)
       throws IOException {
     Operator operator = client.operator(token);
     if (UnpickClient.await(operator.show(repair)).doneMicros() == 0) {
@@ -72,22 +73,32 @@ public final class VerifyRun implements AutoCloseable {
         }
       }
     }
+    var closed = new ArrayList<>(keys);
+    closed.addAll(List.of(cluster.secrets(), Path.of(""), Path.of(System.getProperty("user.home"))));
     List<String> namedFiles =
         cluster.jars().stream()
             .flatMap(jar -> jar.settings().values().stream())
-            .filter(value -> mayBeRead(value, cluster))
+            .filter(value -> mayBeRead(value, closed))
             .toList();
     return judge(cut, before, namedFiles, "a cut of the running cluster");
   }
 
   /** A setting such as "." or "/" must not open the folders in which keys lie. */
-  private static boolean mayBeRead(String setting, Cluster cluster) {
-    if (!new File(setting).exists()) {
+  static boolean mayBeRead(String setting, List<Path> closed) {
+    if (setting.contains(File.pathSeparator) || !new File(setting).exists()) {
       return false;
     }
-    Path named = Path.of(setting).toAbsolutePath().normalize();
-    return Stream.of(cluster.secrets(), Path.of(""), Path.of(System.getProperty("user.home")))
-        .noneMatch(it -> it.toAbsolutePath().normalize().startsWith(named));
+    try {
+      Path named = Path.of(setting).toRealPath();
+      for (Path each : closed) {
+        if (Files.exists(each) && each.toRealPath().startsWith(named)) {
+          return false;
+        }
+      }
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   /** Needs no running node. A null incarnation or time is chosen to suit the repair. */

@@ -31,6 +31,20 @@ final class ConfinedJvmTest {
     assertThat(child.waitFor()).isZero();
   }
 
+  @Test
+  void noSettingOpensTheWayToAKey(@TempDir Path home) throws IOException {
+    Path keys = Files.createDirectory(home.resolve("keys"));
+    Path key = Files.writeString(keys.resolve("key"), "secret");
+    List<Path> closed = List.of(Files.createSymbolicLink(home.resolve("my-key"), key));
+    Path link = Files.createSymbolicLink(home.resolve("menus"), keys);
+    Path two = Files.createDirectories(Path.of(home + "/a:" + keys));
+    Path rates = Files.createDirectory(home.resolve("rates"));
+
+    assertThat(List.of(keys, key, link, two, rates))
+        .filteredOn(it -> VerifyRun.mayBeRead(it.toString(), closed))
+        .containsExactly(rates);
+  }
+
   /** Prints what it finds. */
   static final class Reader {
     private Reader() {}

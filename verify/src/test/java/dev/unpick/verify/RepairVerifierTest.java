@@ -145,6 +145,36 @@ final class RepairVerifierTest {
   }
 
   @Test
+  void anEffectThatWasPutRightToAnotherPayloadIsAGap() {
+    repair();
+    var other = new Shop();
+    other.damage();
+    other.unpick.amend(Amendment.replace(
+        new ActionId(Shop.LIST, firstRevised(unpick.cluster().group(Shop.LIST).store()).action().position()),
+        Json.read("{\"fields\":{\"price\":7}}", ObjectNode.class)));
+    List<Batch.Put> itsEffects =
+        other.unpick.cluster().group(Shop.SHOP).store().scan(Spaces.OUTBOX, new byte[0], null, 100).stream()
+            .map(entry -> new Batch.Put(Spaces.OUTBOX, entry.key(), entry.value()))
+            .toList();
+
+    assertThat(verify(shop.copy(Shop.SHOP, _ -> itsEffects), null).gaps())
+        .containsExactly("Outside effects whose records do not bear their statuses out: 1");
+  }
+
+  @Test
+  void aRepairThatRelease4HasBegunIsNotWhollyVerified() {
+    repair();
+    var converted =
+        new Batch.Put(
+            Spaces.META, new byte[] {Tables.Meta.PHASES_CONVERTED}, Codec.NUMBER.encode(1L));
+
+    Verification found = verify(shop.copy(Catalog.COORDINATOR, _ -> List.of(converted)), null);
+
+    assertThat(found.result()).isEqualTo(Result.INCOMPLETE);
+    assertThat(found.gaps()).singleElement().asString().contains("only by their values");
+  }
+
+  @Test
   void aWrongResultThatALaterRepairHasReplaced() {
     repair();
     unpick.reinstate("bot");

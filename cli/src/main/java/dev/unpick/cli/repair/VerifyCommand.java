@@ -125,11 +125,11 @@ public final class VerifyCommand extends ConnectedCommand {
       throws IOException, GeneralSecurityException {
     long id = Objects.requireNonNull(repair);
     Path file = newReportFile(id);
-    Path publicKey = StateFolder.of("verify").resolve("public.pem");
+    Path publicKey = ownKey().resolveSibling("public.pem");
     SigningKey key =
         keyFile != null
             ? SigningKey.read(keyFile)
-            : SigningKey.readOrCreate(publicKey.resolveSibling("private.pem"), publicKey);
+            : SigningKey.readOrCreate(ownKey(), publicKey);
     SignedReport report = SignedReport.of(outcome(id, terminal, connection), Unpick.VERSION, key);
     String digest = report.write(file, key);
     terminal.say(VerificationText.of(report));
@@ -149,6 +149,10 @@ public final class VerifyCommand extends ConnectedCommand {
                       report.verification().result().toString(), digest, report.signer(), reason)));
     }
     return new Result(file.toString(), report);
+  }
+
+  private static Path ownKey() {
+    return StateFolder.of("verify").resolve("private.pem");
   }
 
   /** A mistake here must not wait for the end of the replay. */
@@ -171,7 +175,8 @@ public final class VerifyCommand extends ConnectedCommand {
       throws IOException {
     try (var run = new VerifyRun(id, folder, unconfined, terminal::progress)) {
       if (connection != null) {
-        return run.ofCluster(cluster(), connection.client(), connection.token(), reason);
+        List<Path> keys = List.of(ownKey(), Objects.requireNonNullElse(keyFile, ownKey()));
+        return run.ofCluster(cluster(), connection.client(), connection.token(), reason, keys);
       }
       try (Backup backup = Backup.open(Objects.requireNonNull(from))) {
         return run.ofBackup(backup, incarnation, at);
