@@ -41,7 +41,8 @@ record Caveats(
     add(
         gaps,
         repair.id() <= copy.lastRepairOfEarlierRelease() ? own.actionCount() : 0,
-        "Actions that were judged only by their values, since an earlier release began this repair");
+        "Actions that were judged only by their values, since an earlier release began this"
+            + " repair");
     add(
         gaps,
         own.unsupportedEffects.sum(),

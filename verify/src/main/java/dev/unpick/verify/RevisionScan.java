@@ -1,6 +1,7 @@
 package dev.unpick.verify;
 
 import dev.unpick.core.outbox.EffectView;
+import dev.unpick.core.outbox.EffectViews;
 import dev.unpick.core.outbox.Outbox;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Position;
@@ -16,12 +17,11 @@ import java.util.EnumMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import java.util.stream.Stream;
 import java.util.concurrent.atomic.LongAdder;
-import dev.unpick.core.outbox.EffectViews;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Goes over what one repair has published, and finds each outside effect that it changed. */
 final class RevisionScan {

@@ -12,10 +12,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** One verification, in a private folder that it deletes afterwards. */
@@ -57,7 +57,8 @@ public final class VerifyRun implements AutoCloseable {
    * @param token an operator's
    * @param keys the files that the jars must not read, whatever their settings name
    */
-  public Outcome ofCluster(Cluster cluster, UnpickClient client, String token, String reason, List<Path> keys)
+  public Outcome ofCluster(
+      Cluster cluster, UnpickClient client, String token, String reason, List<Path> keys)
       throws IOException {
     Operator operator = client.operator(token);
     if (UnpickClient.await(operator.show(repair)).doneMicros() == 0) {
@@ -74,7 +75,8 @@ public final class VerifyRun implements AutoCloseable {
       }
     }
     var closed = new ArrayList<>(keys);
-    closed.addAll(List.of(cluster.secrets(), Path.of(""), Path.of(System.getProperty("user.home"))));
+    closed.addAll(
+        List.of(cluster.secrets(), Path.of(""), Path.of(System.getProperty("user.home"))));
     List<String> namedFiles =
         cluster.jars().stream()
             .flatMap(jar -> jar.settings().values().stream())

@@ -149,11 +149,20 @@ final class RepairVerifierTest {
     repair();
     var other = new Shop();
     other.damage();
-    other.unpick.amend(Amendment.replace(
-        new ActionId(Shop.LIST, firstRevised(unpick.cluster().group(Shop.LIST).store()).action().position()),
-        Json.read("{\"fields\":{\"price\":7}}", ObjectNode.class)));
+    other.unpick.amend(
+        Amendment.replace(
+            new ActionId(
+                Shop.LIST,
+                firstRevised(unpick.cluster().group(Shop.LIST).store()).action().position()),
+            Json.read("{\"fields\":{\"price\":7}}", ObjectNode.class)));
     List<Batch.Put> itsEffects =
-        other.unpick.cluster().group(Shop.SHOP).store().scan(Spaces.OUTBOX, new byte[0], null, 100).stream()
+        other
+            .unpick
+            .cluster()
+            .group(Shop.SHOP)
+            .store()
+            .scan(Spaces.OUTBOX, new byte[0], null, 100)
+            .stream()
             .map(entry -> new Batch.Put(Spaces.OUTBOX, entry.key(), entry.value()))
             .toList();
 

@@ -127,9 +127,7 @@ public final class VerifyCommand extends ConnectedCommand {
     Path file = newReportFile(id);
     Path publicKey = ownKey().resolveSibling("public.pem");
     SigningKey key =
-        keyFile != null
-            ? SigningKey.read(keyFile)
-            : SigningKey.readOrCreate(ownKey(), publicKey);
+        keyFile != null ? SigningKey.read(keyFile) : SigningKey.readOrCreate(ownKey(), publicKey);
     SignedReport report = SignedReport.of(outcome(id, terminal, connection), Unpick.VERSION, key);
     String digest = report.write(file, key);
     terminal.say(VerificationText.of(report));

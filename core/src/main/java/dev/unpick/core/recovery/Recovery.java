@@ -19,6 +19,7 @@ import dev.unpick.model.Position;
 import dev.unpick.model.Quota;
 import dev.unpick.model.RowRef;
 import dev.unpick.model.codec.Codec;
+import dev.unpick.model.store.CommitTime;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Tables;
 import java.util.Collection;
@@ -50,6 +51,9 @@ public final class Recovery implements HistoryCheck.Listener {
   private final RedoWindow window;
   private final Register<Long> lineage;
   private long horizon;
+
+  /** The same in all histories of this partition, or 0 if it is unknown. */
+  private long birthMicros;
 
   /**
    * @param doubtUnfinished takes each loss, however it was noticed, and the time
@@ -102,15 +106,15 @@ public final class Recovery implements HistoryCheck.Listener {
   }
 
   /**
-   * Below all that a longer log could have done or shown. The lease alone is too early, and would
-   * make readers of actions that are left await decisions.
+   * Below every action that a longer log could have. The lease alone is too early, and would make
+   * readers of actions that are left await decisions.
    */
   private static long beforeAnyLoss(Parts parts) {
     long low = parts.clock().beforeLease();
-    for (long high = hasActionAfter(parts, low) ? parts.clock().read() : low; low + 1 < high; ) {
+    for (long high = hasActionAfter(parts, low) ? parts.clock().read() : low; low < high; ) {
       long middle = (low + high) >>> 1;
       if (hasActionAfter(parts, middle)) {
-        low = middle;
+        low = middle + 1;
       } else {
         high = middle;
       }
@@ -127,6 +131,10 @@ public final class Recovery implements HistoryCheck.Listener {
     long restore = lastRestore.lineage();
     boolean isRestored = restore > lineage.get();
     boolean isResumed = resume > lineage.get();
+    birthMicros =
+        lastRestore.birthMicros() != 0
+            ? lastRestore.birthMicros()
+            : CommitTime.of(parts.staging().store()).origin();
     if (!isResumed && !isRestored) {
       return;
     }
@@ -138,9 +146,6 @@ public final class Recovery implements HistoryCheck.Listener {
     // A clock that was a little ahead has only counted, from where this one would go on.
     parts.clock().skipPast(now + UNSTAMPED_MICROS);
     raise(tenures.lostBefore(now), now);
-    if (isRestored && lastRestore.birthMicros() != 0) {
-      parts.serials().skipAllHistories(parts.clock().read() - lastRestore.birthMicros());
-    }
     // If all have gone back to one time, no peer has heard more.
     if (isResumed || lastRestore.wasUneven()) {
       idleLinkProbe.pingEverybody();
@@ -171,6 +176,10 @@ public final class Recovery implements HistoryCheck.Listener {
     parts.loss().add(found.until(until), repairs.standing(), now);
     // A clock that is ahead only counts, so the lost time may look shorter than it was.
     parts.serials().skipLost(until - found.afterClock() + Clock.LEASE_MICROS);
+    // What is lost may have skipped numbers itself, for a loss that this history never had.
+    if (birthMicros != 0) {
+      parts.serials().skipAllHistories(parts.clock().read() - birthMicros);
+    }
     // A fetch waits for no commit, and would spread the new clock of a leader that was replaced.
     long batch = parts.staging().openBatch();
     parts.post().dropHintsWhile(() -> parts.staging().committedBatch() < batch);
