@@ -878,3 +878,4 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [K308: verify signed VERIFIED for a repair that it judged by values only](K308-verify-passes-unjudged-questions.md)
 - [N2554: a jar's setting could open the signing key to the replay](N2554-setting-opens-the-signing-key.md)
 - [N2555: backup status said that nothing could be restored, though something could](N2555-status-says-nothing-can-be-restored.md)
+- [K184: CI can fail by chance](K184-chance-failures-in-ci.md)
