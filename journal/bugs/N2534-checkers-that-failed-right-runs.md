@@ -1,6 +1,6 @@
 # N2534: Checkers that failed right runs
 
-Each seed failed at c6269269, and passes on that engine with the corrected checker. None has a test of its own.
+Each seed failed at c6269269, or at the commit named, and passes on that engine with the corrected checker. None has a test of its own.
 
 | Seed | Checker | Why the engine was right | Now |
 |---|---|---|---|
@@ -11,3 +11,4 @@ Each seed failed at c6269269, and passes on that engine with the corrected check
 | 476956109472 | `LimitsHold` | An earlier repair owed the correction, and was charged for it | The same compensation in an earlier repair's list does not count |
 | 657665121959 | `FixesByHandAreListed` | A later repair had made the add an insert again | That need not stay listed |
 | 538458298280 | `ReportsAreExact` | `why` led to a repair whose orders the coordinator had lost, and said so | That is an explanation |
+| 521443078778, at e3e8580e | `LiveWritesContinue` | A receipt from the lost time was stale before any repair had been applied | That is a reason |

@@ -18,12 +18,14 @@ final class LiveWritesContinue implements Checker {
   private static final long STALE_NEWS_MICROS = 10_000_000;
 
   private final Repairs repairs;
+  private final Losses losses;
   private final Catalog firstRelease;
 
   /** By any revocation, lost ones too. */
   private final Set<String> everNamed;
 
-  LiveWritesContinue(Repairs repairs, Catalog firstRelease, Set<String> everNamed) {
+  LiveWritesContinue(Repairs repairs, Catalog firstRelease, Set<String> everNamed, Losses losses) {
+    this.losses = losses;
     this.everNamed = everNamed;
     this.firstRelease = firstRelease;
     this.repairs = repairs;
@@ -45,7 +47,7 @@ final class LiveWritesContinue implements Checker {
       case REJECTED, HANDLER_FAILED -> refusal.action() != null;
       case UNDER_REPAIR -> wasApplyingSince(exchange.sentAt() - STALE_NEWS_MICROS);
       case STALE_RECEIPT ->
-          !write.receipts().isEmpty() && (isAnythingFinal() || citesOld(write, exchange));
+          !write.receipts().isEmpty() && (isAnythingFinal() || citesOld(write, exchange) || write.receipts().stream().anyMatch(it -> losses.span(it.partition(), it.clock())));
       case REVOKED ->
           (repairs.anyIsLost() && write.caller().isAmong(everNamed::contains))
               || repairs.views().stream()

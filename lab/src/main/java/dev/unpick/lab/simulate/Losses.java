@@ -113,9 +113,13 @@ final class Losses implements Checker, LostHistory {
 
   @Override
   public boolean mayHaveShown(Reads.Remote read) {
-    long clock = read.point().clock();
-    return clock > lastKept.getOrDefault(read.partition(), Long.MAX_VALUE)
-        && clock <= firstSince.getOrDefault(read.partition(), Long.MAX_VALUE);
+    return span(read.partition(), read.point().clock());
+  }
+
+  /** Whether a value of a partition's clock is in a time that it has lost. */
+  boolean span(int partition, long clock) {
+    return clock > lastKept.getOrDefault(partition, Long.MAX_VALUE)
+        && clock <= firstSince.getOrDefault(partition, Long.MAX_VALUE);
   }
 
   @Override

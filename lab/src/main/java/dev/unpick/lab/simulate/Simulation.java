@@ -300,7 +300,7 @@ final class Simulation {
   }
 
   private Checker liveWrites() {
-    return new LiveWritesContinue(repairs, application.releases().getFirst(), everNamed);
+    return new LiveWritesContinue(repairs, application.releases().getFirst(), everNamed, losses);
   }
 
   /** Throws a {@link Violation}, or whatever the engine throws. */
