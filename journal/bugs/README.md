@@ -874,3 +874,4 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2632: Saving a partial copy cleared the row's other fields](N2632-partial-save-clears-fields.md)
 - [N2633: A stale bundle could block a session for good](N2633-stale-bundle-blocks-a-session.md)
 - [N2634: Over MCP, an edit's stale rejection took a stale read of its row with it](N2634-listing-drops-a-rows-read.md)
+- [N2652: A new coordinator showed a repair as done while its effects awaited an approval](N2652-new-coordinator-calls-a-waiting-repair-done.md)

@@ -127,6 +127,23 @@ final class PermitsTest {
   }
 
   @Test
+  void aNewCoordinatorStillShowsThatAnAbsentPartitionAwaitsAnApproval() {
+    overcharge("posting");
+    RepairView repair = shop.apply("olga", unpick.plan("bot"), 1L, null);
+    Group bank = unpick.cluster().partitionOf("bank", "ann");
+    bank.stop(0);
+    unpick.cluster().partitionOf("customs", "ann").stop(0);
+
+    unpick.cluster().coordinator().restart();
+    shop.runFor(10);
+
+    assertThat(unpick.show(repair).state()).isEqualTo(NEEDS_APPROVAL);
+    bank.start();
+    assertThat(shop.apply("olga", unpick.show(repair), 3L, null).state()).isEqualTo(DONE);
+    assertThat(shop.cents(shop.transfer)).containsExactly(200L, -200L, 100L);
+  }
+
+  @Test
   void whatALostRepairHasYetToSendCanBeApproved_whicheverPartitionTellsOfItFirst() {
     overcharge("posting");
     Group coordinator = unpick.cluster().coordinator();

@@ -109,6 +109,11 @@ final class Reports {
         .allMatch(partition -> latest.containsKey(partition) && test.test(latest.get(partition)));
   }
 
+  /** Whether each partition has reported to this leader. */
+  boolean hasHeardAll() {
+    return heardAt.keySet().containsAll(partitions());
+  }
+
   long least(ToLongFunction<Report> figure) {
     return latest.values().stream().mapToLong(figure).min().orElse(Long.MAX_VALUE);
   }
