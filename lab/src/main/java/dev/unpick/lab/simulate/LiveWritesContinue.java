@@ -47,7 +47,11 @@ final class LiveWritesContinue implements Checker {
       case REJECTED, HANDLER_FAILED -> refusal.action() != null;
       case UNDER_REPAIR -> wasApplyingSince(exchange.sentAt() - STALE_NEWS_MICROS);
       case STALE_RECEIPT ->
-          !write.receipts().isEmpty() && (isAnythingFinal() || citesOld(write, exchange) || write.receipts().stream().anyMatch(it -> losses.span(it.partition(), it.clock())));
+          !write.receipts().isEmpty()
+              && (isAnythingFinal()
+                  || citesOld(write, exchange)
+                  || write.receipts().stream()
+                      .anyMatch(it -> losses.span(it.partition(), it.clock())));
       case REVOKED ->
           (repairs.anyIsLost() && write.caller().isAmong(everNamed::contains))
               || repairs.views().stream()
