@@ -841,6 +841,10 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2501: A limit on a take-back's approval was ignored (also N2502)](N2501-limit-on-a-take-back.md)
 - [N2503: A held add overwrote a restored counter](N2503-held-add-overwrites-a-counter.md)
 - [N2504: The oracle failed a take-back that took a hold over](N2504-oracle-and-a-hold-taken-over.md)
+- [N2505: A stop takes repairs' numbers for the order in which they were published](N2505-stop-goes-by-repair-numbers.md)
+- [N2506: A held add overwrote a counter, if 0.5.0 had kept it inside a plan](N2506-held-add-of-an-earlier-plan.md)
+- [N2507: A finished repair said that its relapses need a second approval](N2507-finished-repair-asks-for-approval.md)
+- [N2508: The oracle failed a keep of results that were worked out without the code](N2508-oracle-and-a-keep-without-code.md)
 - [N2144: `lab faults --restores` could wait for ever](N2144-restore-run-waits-for-ever.md)
 - [N2550: after a loss, a new step left under the key of a lost one](N2550-new-step-repeats-a-lost-key.md)
 - [N2551: a restore started a service as new, which paid twice](N2551-restore-starts-a-service-as-new.md)
@@ -874,4 +878,9 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2632: Saving a partial copy cleared the row's other fields](N2632-partial-save-clears-fields.md)
 - [N2633: A stale bundle could block a session for good](N2633-stale-bundle-blocks-a-session.md)
 - [N2634: Over MCP, an edit's stale rejection took a stale read of its row with it](N2634-listing-drops-a-rows-read.md)
+- [N2652: A new coordinator showed a repair as done while its effects awaited an approval](N2652-new-coordinator-calls-a-waiting-repair-done.md)
+- [K305: verify passed an outside effect with any status](K305-verify-takes-any-status.md)
+- [K308: verify signed VERIFIED for a repair that it judged by values only](K308-verify-passes-unjudged-questions.md)
+- [N2554: a jar's setting could open the signing key to the replay](N2554-setting-opens-the-signing-key.md)
+- [N2555: backup status said that nothing could be restored, though something could](N2555-status-says-nothing-can-be-restored.md)
 - [K184: CI can fail by chance](K184-chance-failures-in-ci.md)

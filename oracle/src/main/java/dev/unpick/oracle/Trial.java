@@ -139,9 +139,12 @@ final class Trial {
         .orElse(null);
   }
 
-  /** Its patch is in doubt, and the recorded run is what it keeps without the code of its time. */
+  /**
+   * Without the code of its time, it keeps the recorded run under a changed citation or a patch.
+   */
   private boolean mayHaveLackedItsOwnCode(Doubt claimed) {
-    return hasOrderedCode() && claimed.cause() == causeAfter(code(input).run(input, List.of()));
+    return (claimed.cause() == Cause.CITED_READ_CHANGED && claimed.cause() == causeWithoutRunning())
+        || (hasOrderedCode() && claimed.cause() == causeAfter(code(input).run(input, List.of())));
   }
 
   private @Nullable Cause causeWithoutRunning() {
@@ -274,9 +277,12 @@ final class Trial {
       }
       Run had =
           before.run().isDone() ? asWritten(before).withReads(input, Reads.NONE) : Run.CANCELLED;
-      Judgement held = doubt(cause, had, had);
-      if (Runs.sameResults(held.run(), subject.recorded().current())) {
-        return held;
+      boolean wasKept = !before.isExecuted() && !before.isHeld() && !before.awaitsDecision();
+      for (Run run : wasKept ? List.of(had, KeptWrites.withAddsOf(first, had)) : List.of(had)) {
+        Judgement held = doubt(cause, run, run);
+        if (Runs.sameResults(held.run(), subject.recorded().current())) {
+          return held;
+        }
       }
       isLast &=
           rulings.mayBeTakenBack(before.repair()) || rulings.ranUnderStoppedOrders(before.repair());
