@@ -845,6 +845,8 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2506: A held add overwrote a counter, if 0.5.0 had kept it inside a plan](N2506-held-add-of-an-earlier-plan.md)
 - [N2507: A finished repair said that its relapses need a second approval](N2507-finished-repair-asks-for-approval.md)
 - [N2508: The oracle failed a keep of results that were worked out without the code](N2508-oracle-and-a-keep-without-code.md)
+- [N2509: A hold stays at a value that is then taken back or revoked](N2509-hold-rests-on-a-revoked-value.md)
+- [N2510: A value that is reinstated and revoked again stays, and counts as no relapse](N2510-second-revocation-counts-no-relapse.md)
 - [N2144: `lab faults --restores` could wait for ever](N2144-restore-run-waits-for-ever.md)
 - [N2550: after a loss, a new step left under the key of a lost one](N2550-new-step-repeats-a-lost-key.md)
 - [N2551: a restore started a service as new, which paid twice](N2551-restore-starts-a-service-as-new.md)
