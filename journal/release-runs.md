@@ -117,3 +117,15 @@ and it was 193 ms in a run that hardly waited for its host. It was not traced, a
 | ae7b9a19, 2 | yes | 354459 | 4.676 | 0.210 | 11.299 | 110 | 3.6 | 14.2 | 75.3 | 214 | 4542 | 12.01 | 907 | 92.934 | 1090.45 | 3.89 | 220147328415302 |
 | 63cfa9c3, 3 | yes | 353899 | 3.994 | 0.212 | 8.722 | 180 | 3.0 | 10.8 | 75.3 | 40 | 4528 | 9.19 | 809 | 89.166 | 1012.73 | 1.91 | 187952390906675 |
 | ae7b9a19, 3 | yes | 354400 | 4.439 | 0.235 | 11.341 | 117 | 3.8 | 20.6 | 84.5 | 215 | 4527 | 11.68 | 904 | 92.292 | 1078.65 | 2.89 | 259585466838043 |
+
+`night` at 96dce8a0, with the later fixes, on a quiet host. The median repair takes 23% longer than 0.5.0's, and the ranges do not overlap. Those of live p99 do.
+`refused_away_from_damage` was 162, 151 and 161, against 7, 1 and 2. `repair_messages` rose from 178,000 to 292,000. The median of `extra_cpu_us` fell, but that is no gain: `repair_cpu_s` was 99, 93 and 94, against 91, 83 and 83.
+
+| Run | Right | Actions | repair_s | blocked_s | drained_s | extra_cpu_us | p50 before, ms | p99 before | p99 during | Longest refusal, ms | Largest node, MB | live_cores | log_bytes_per_action | Whole run, s | CPU, s | Waited for the host, s | Seed |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| 63cfa9c3, 1 | yes | 353881 | 3.962 | 0.290 | 9.016 | 103 | 4.0 | 17.4 | 119.8 | 55 | 4537 | 13.16 | 822 | 119.897 | 1289.48 | 9.11 | 107441687614344 |
+| 96dce8a0, 1 | yes | 354031 | 4.609 | 0.242 | 12.201 | 114 | 3.9 | 18.7 | 104.4 | 254 | 4556 | 12.43 | 958 | 124.875 | 1308.78 | 6.41 | 25381012023690 |
+| 63cfa9c3, 2 | yes | 353296 | 3.664 | 0.221 | 8.449 | 188 | 3.4 | 24.1 | 116.7 | 41 | 4514 | 9.23 | 819 | 88.157 | 1035.44 | 5.72 | 129593498567714 |
+| 96dce8a0, 2 | yes | 353666 | 4.307 | 0.271 | 11.276 | 119 | 3.6 | 19.7 | 96.8 | 194 | 4562 | 11.55 | 952 | 94.083 | 1084.13 | 3.15 | 38945135790347 |
+| 63cfa9c3, 3 | yes | 354189 | 3.693 | 0.204 | 8.420 | 184 | 3.0 | 8.8 | 73.2 | 35 | 4524 | 9.12 | 810 | 89.032 | 1023.02 | 1.92 | 222852847854661 |
+| 96dce8a0, 3 | yes | 353755 | 4.531 | 0.229 | 11.239 | 158 | 3.4 | 22.3 | 91.6 | 220 | 4560 | 10.16 | 939 | 93.732 | 1063.08 | 0.95 | 269934365885757 |
