@@ -243,8 +243,40 @@ Moved cases were compared line by line, and some planted faults were run. Verdic
 | `absent-partition-cleared`, `every-doubt-relapses`, `free-cells-unfenced`, `late-held-action-holds-nothing`, `new-call-keeps-late-place`, `relapse-is-sent-unasked`, `earlier-overtaker-not-rebased`, `idle-reader-sleeps` | Rewritten for changed code | Run, and caught |
 | Sixteen others whose tests were split | Some name another test | Run. Thirteen were caught, and the other three follow |
 | `guarded-adds-commute` | Nothing | Was missed. `OvertakingTest.alsoIfThatGuardIsAllThatTheyShare` now catches it, by a wrong value |
-| `bystander-reads-unseen`, `overtaker-passes-new-call` | Nothing | Were missed. [Each now has a story](bugs/N2520-two-planted-faults-went-uncaught.md) that catches it by a wrong value |
+| `bystander-reads-unseen`, `overtaker-passes-new-call` | Nothing | Were missed. [Each now has a story](bugs/N2520-two-planted-faults-went-uncaught.md) that catches it by a wrong value. The second had to be widened for that (see below) |
 | `relapse-is-not-counted`, `held-cells-fenced` | Rewritten, for the simulator | Seed 18 catches the first. **The second got only 13 seeds, which missed it** |
 | `repair-keeps-old-revocations` | It names the simulator | Its former test still catches it |
 | `cell-final-before-order`, `part-switches-with-visits` | Deleted | Right: their code is gone |
 | The other changed ones | Fitted to changed lines | The same faults by reading. **Not seen to be caught** |
+
+## After those
+
+A fourth reading, by a model that wrote none of them, covered the changes from c6269269 to c3bd635e, and those just before to `VerifyCommandTest` and `RestoreRun`.
+It ran nothing. Cases that were only added, and helpers that only moved, are left out. Verdicts in bold are open.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `EarlierOrdersTest.aRebookingEndsOnly…`, the oracle's `Orders` | Two cases replace it: a person's undo stays, and that after a void ends | Stricter. The old case and rule demanded K311. The stores are forged, as before |
+| `HistoryChoiceTest.aWinnerThatServesIsLeftAlone` | That winner is resumed too | As strict: the exact orders. The old case demanded N2611 |
+| `RelapseTest.norDoesAStopAfter…` | An expected failure passes, with a second cap and a check of the payments | Stricter. Related stories are new expected failures, one of them caused by the fix (N2505) |
+| `CitationsTest.anEarlierReadThatHasExpired…` | The read goes only once the caller was told | Stricter. The old case demanded N2631 |
+| `UntrustedPlaceTest.aChainThatAnotherOverlaps…` | The resume's lineage is its time, where it was 1 | The same assertions. Real nodes number it that way |
+| `SessionsAndLocksTest.aRemovalTakesMoreTables…` | Also with deferrable keys, whose own triggers may stay if enabled | Stricter |
+| `RandomLossesTest`, `TestCluster.close` | Rebooked sales are left out only if the coordinator lost them too. Questions are closed as an operator closes them | Stricter |
+| `ConsoleRelapseTest`, `EventFinderTest` | More assertions | Stricter |
+| `VerifyCommandTest` | Only `--from` gets `--unconfined`, and the jar lists a folder | Stricter where there is Landlock. **No test runs `verify --from` confined** |
+| Oracle: `Trial.held`, and `RelapsesAreCounted` | A hold may pass over repairs between a stopped one and its take-back | Weaker, and needed (N2143). **Any of those results passes,** also one that a repair in between had rightly replaced. The oracle allows it for any hold, and not only the take-back's |
+| Oracle: `Trial.asWritten` | A held add goes on top of a row that is back | Stricter. The old rule passed N2503 |
+| Oracle: `KeptWrites.withAddsOf` | A held, kept insert may count as the recorded add, or not | **Weaker.** The old rule failed a right history, but now the overwritten counter passes too (N2506), for any release's records |
+| Oracle: `Audit.takesOverAHold` | A take-back may revise the stopped repair's relapses | Weaker, and right: the old rules left no way to pass (N2504). The values are still checked |
+| Oracle: `Trial.mayHaveLackedItsOwnCode` | A keep of the recorded run also holds for a changed citation | Weaker, and right: only where code may have been missing (N2508) |
+| Oracle: `Player` | Undoing a refusal changes its answer | Stricter, **but only if the engine has marked it,** for any release's records. `UndoneRejectionTest` covers that (N2630) |
+| `MovesArePermitted` | Any repair that asks for a payment may pay for it | Weaker, and right: the provider cannot tell whose it is, and one payment too many fails (N2651). **The plan is checked only for the last possible payer,** who may not be the one charged |
+| `LimitsHold` | A compensation that an earlier repair lists too does not count | Right for one that was still owed. **Too wide:** it compares only payloads and statuses, so it does not tell that from one which was sent long before, and now again |
+| `FixesByHandAreListed` | An add that is an insert again need not be listed | Weaker, and right. **It does not check that the insert is of the counter's row** |
+| `LossesAreTold` | No question is due if other repairs had brought the lost values about | Weaker, and right: it compares those values |
+| `EffectsOutliveDeployments`, `ReportsAreExact`, `LiveWritesContinue` | They accept `replaces-left` after a `leave`, lost orders as a cause, and a stale receipt from a lost time | Weaker, and right: each needs that very cause. Only seeds stand behind this row and the three above (N2534) |
+| `Simulation`, `PublishedHistoryIsFinal` | Up to seven more checkers watch a recovery. `CompensationsWait` hears of repairs that end in it | Stricter. The last had failed a right run |
+| `RestoreRun`, `RestoreAudit` | A discarded repair counts as ended, and the newest that is done is verified | Right: the run had waited for ever (N2144). **Nothing checks why it was discarded** |
+| Planted `overtaker-passes-new-call` | It removes two guards, where it removed one | A coarser fault, which its author saw caught. **No test needs either guard alone** (N2520) |
+| Planted `claims-pass-limits` | Fitted to a changed line | The same fault by reading. **No run against the looser `MovesArePermitted` is on record** |
