@@ -3,5 +3,7 @@
 - **Found by** reading what a test of [N2401](N2401-void-names-a-voided-key.md) had sent.
 - **How it showed:** Lost repairs had made a hold and voided it. After the loss was closed, a repair made it again under the same key, which a receiver that deduplicates would drop.
 - **Cause:** A key follows from the step and its number, and a loss winds the numbers back.
-- **Fix:** Numbers go on past that of a key which a person gives. For an effect that holds nothing, closing the loss skips a thousand. As with N2401, that needs the coordinator or the backup to know the lost repairs.
-- **Test:** `RandomLossesTest.aHoldThatLostRepairsHadMadeAndVoidedIsMadeUnderANewKey`, seen to fail.
+- **Fix, in part:** Numbers go on past that of a key which a person gives.
+- **What failed:** For an effect that holds nothing, closing the loss skipped a thousand numbers. An outside check, by a model, then had a card charged twice on real nodes: the lost repairs had charged it again, and the repeated order no longer used a key that the provider knew. We took that out, since a double charge is worse.
+  A right fix must ask what the receiver holds, and the lost steps are stored only as text.
+- **Tests:** `RandomLossesTest.aHoldThatLostRepairsHadMadeAndVoidedIsMadeUnderANewKey` is expected to fail. `aChargeThatLostRepairsHadMadeAgainIsRepeatedUnderNoNewKey` failed with the skip.

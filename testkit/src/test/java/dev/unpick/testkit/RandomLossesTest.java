@@ -160,20 +160,40 @@ final class RandomLossesTest {
 
   @Test
   void aHoldThatLostRepairsHadMadeAndVoidedIsMadeUnderANewKey() {
-    sales.add(new Sale("order0", 3));
-    request(sales.getFirst());
+    loseTurnsOfARevokedSale("hold", 2);
+
+    repair("web", false);
+
+    KnownBug.stillBreaks(this::assertThatNoKeyCameTwice);
+  }
+
+  @Test
+  void aChargeThatLostRepairsHadMadeAgainIsRepeatedUnderNoNewKey() {
+    loseTurnsOfARevokedSale("card", 3);
+    List<String> known = unpick.receivers().log().stream().map(Attempt::key).toList();
+
+    repair("web", false);
+
+    assertThat(unpick.receivers().log()).map(Attempt::key).as(this::story).isSubsetOf(known);
+  }
+
+  /** Its author is reinstated and revoked in turn. A restore loses that, and the loss is closed. */
+  private void loseTurnsOfARevokedSale(String kind, int turns) {
+    sellBy(kind);
     repair("web", true);
     long cut = lastCommitTime();
-    repair("web", false);
-    repair("web", true);
-    goBack(List.of(cluster.partitionOf("bank", "order0")), cut, false);
+    for (int turn = 0; turn < turns; turn++) {
+      repair("web", turn % 2 == 1);
+    }
+    goBack(cluster.groups(), cut, true);
+    cluster.groups().forEach(it -> cluster.call(it, new RestoreCommand.ReleaseRestore()));
     answerAll();
     unpick.questions().forEach(unpick::close);
+  }
 
-    repair("web", false);
-
-    assertThatNoKeyCameTwice();
-    assertThatAllIsRight();
+  private void sellBy(String kind) {
+    sales.add(new Sale("order0", KINDS.stream().map(EffectKind::name).toList().indexOf(kind)));
+    request(sales.getFirst());
   }
 
   /** A receiver that deduplicates would have dropped the second. */
@@ -214,8 +234,7 @@ final class RandomLossesTest {
 
   /** The first revokes the bot whose price a sale had. Returns a time before both. */
   private long repairTwice(String kind, String secondBot, boolean revokes) {
-    sales.add(new Sale("order0", KINDS.stream().map(EffectKind::name).toList().indexOf(kind)));
-    request(sales.getFirst());
+    sellBy(kind);
     long cut = lastCommitTime();
     repair("bot2", true);
     repair(secondBot, revokes);

@@ -9,12 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Lost repairs that came to no change are not redone, so nobody is asked about their steps. Yet a
- * receiver then has what stands under another key, and has seen the keys that would come next.
+ * receiver then has what stands under another key.
  */
 record LostKeys(String cluster, OutboxStore book, long lossFoundAt) {
-  /** Far more operations than one repair needs for one effect. */
-  private static final int SKIPPED_NUMBERS = 1000;
-
   /** The action is null unless it ran live, and is on record. */
   void doubt(OutboxCommand.LostTakeBack lost, @Nullable Action action) {
     EffectId id = lost.effect();
@@ -30,9 +27,7 @@ record LostKeys(String cluster, OutboxStore book, long lossFoundAt) {
     if (action != null && entry.key.isEmpty()) {
       entry.key = action.key();
     }
-    if (entry.held == null) {
-      entry.operations += SKIPPED_NUMBERS;
-    } else {
+    if (entry.held != null) {
       PresumedKeys.presume(entry, entry.heldOperation, entry.sendKey(cluster, entry.heldOperation));
     }
     book.save(entry);
