@@ -816,6 +816,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2584: A dropped column kept its row wrong for good](N2584-dropped-column-keeps-parent-wrong.md)
 - [N2585: A mistaken `differsFrom` or `sameAs` could not be corrected](N2585-mistake-about-an-issuer-sticks.md)
 - [N2586: `repair.done` came under two ids](N2586-repair-done-under-two-ids.md)
+- [N2587: In a table with no key, a stale save or a fix by hand is not asked about](N2587-no-key-no-question.md)
 - [N2139: The mirror left its triggers off](N2139-mirror-leaves-triggers-off.md)
 - [N2140: The manual's step overwrote a joined node's file](N2140-manual-overwrites-a-joined-file.md)
 - [N2340: A stopped repair's payments left on its old approval](N2340-stopped-approval-still-pays.md)
