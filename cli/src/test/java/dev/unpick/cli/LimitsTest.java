@@ -1,16 +1,21 @@
 package dev.unpick.cli;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.unpick.client.wire.Orders;
 import dev.unpick.client.wire.Webhooks;
 import dev.unpick.model.Json;
 import dev.unpick.model.webhook.EventType;
 import dev.unpick.node.auth.Identity;
 import dev.unpick.node.auth.KeyRing;
+import dev.unpick.node.auth.PeerProof;
 import dev.unpick.node.auth.Role;
 import dev.unpick.node.auth.Tokens;
 import dev.unpick.node.local.LocalCluster;
+import dev.unpick.sdk.Table;
 import dev.unpick.testsupport.Ports;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -20,11 +25,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -43,6 +50,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 class LimitsTest {
   /** 48 take over a minute. See journal/bugs/K141-largest-actions-stop-nodes.md. */
   private static final int LARGE_ACTIONS = Integer.getInteger("largeActions", 1);
+
+  private static final String GET =
+      "{'op':'get','service':'warehouse','table':'box','key':'none'}".replace('\'', '"');
 
   private static LocalCluster nodes;
   private static HttpClient http;
@@ -120,6 +130,7 @@ class LimitsTest {
             "wide texts deleted", 16, 500, size -> work(stocked("d", size), "delete", 0, size)),
         new Limit("wide texts in a row", 21, 500, LimitsTest::wideRow),
         new Limit("a body", 8 << 20, 413, size -> batch(1, size)),
+        new Limit("a deployment's upload", 64 << 20, 413, LimitsTest::upload),
         new Limit("webhooks", 16, 409, LimitsTest::webhooks),
         new Limit("a batch", 4096, 413, size -> batch(size, 1 << 20)),
         new Limit(
@@ -159,6 +170,49 @@ class LimitsTest {
       }
     }
     assertThat(work(keys.getFirst(), "wideSwap", 0, 8).body()).contains("too large");
+  }
+
+  @Test
+  void andWithALineOfAStream() throws Exception {
+    assertThat(statusOfALine(8 << 20)).isEqualTo(200);
+    assertThat(statusOfALine((8 << 20) + 1)).isEqualTo(413);
+  }
+
+  @Test
+  void andWithATablesFields() throws Exception {
+    String texts = IntStream.range(0, 61).mapToObj(it -> ",'t" + it + "':'x'").collect(joining());
+    succeeds(upsert("full", "'count':1,'weight':1" + texts));
+    String row = post("get", "'table':'box','key':'full'").body();
+    assertThat(Json.read(row, JsonNode.class).required("fields")).hasSize(63);
+
+    Table wide = Table.of("warehouse", "wide");
+    IntStream.range(0, 63).forEach(it -> wide.text("t" + it));
+    assertThatThrownBy(() -> wide.text("more")).hasMessageContaining("more than 63 fields");
+  }
+
+  private static int statusOfALine(int bytes) throws Exception {
+    var line = HttpRequest.BodyPublishers.ofString(GET + " ".repeat(bytes - GET.length()) + "\n");
+    int status;
+    do {
+      String result = send(request("stream").POST(line)).body();
+      JsonNode answer = Json.read(result.strip(), JsonNode.class);
+      status = answer.has("receipt") ? 200 : answer.findPath("status").asInt();
+    } while (status == 429 || status == 503);
+    return status;
+  }
+
+  private static HttpResponse<String> upload(int bytes) throws Exception {
+    for (int offset = 0; ; offset += Orders.Upload.PIECE_BYTES) {
+      int size = Math.min(Orders.Upload.PIECE_BYTES, bytes - offset);
+      String piece = Base64.getEncoder().encodeToString(new byte[size]);
+      String proof = PeerProof.of(nodes.cluster().secrets(), PeerProof.uploading(1, offset, piece));
+      String body = Json.write(new Orders.Upload(1, offset, piece, proof));
+      HttpResponse<String> response = send(request("deployments/upload").POST(HttpRequest.BodyPublishers.ofString(body)));
+      if (offset + size == bytes) {
+        return response;
+      }
+      succeeds(response);
+    }
   }
 
   private static HttpResponse<String> input(int chars) throws Exception {
@@ -203,9 +257,7 @@ class LimitsTest {
   }
 
   private static HttpResponse<String> batch(int lines, int bytes) throws Exception {
-    String line =
-        "{'op':'get','service':'warehouse','table':'box','key':'none'}".replace('\'', '"');
-    String body = String.join("\n", Collections.nCopies(lines, line));
+    String body = String.join("\n", Collections.nCopies(lines, GET));
     return send(
         request("batch")
             .expectContinue(true)
