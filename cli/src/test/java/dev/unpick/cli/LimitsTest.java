@@ -207,7 +207,8 @@ class LimitsTest {
       String piece = Base64.getEncoder().encodeToString(new byte[size]);
       String proof = PeerProof.of(nodes.cluster().secrets(), PeerProof.uploading(1, offset, piece));
       String body = Json.write(new Orders.Upload(1, offset, piece, proof));
-      HttpResponse<String> response = send(request("deployments/upload").POST(HttpRequest.BodyPublishers.ofString(body)));
+      HttpResponse<String> response =
+          send(request("deployments/upload").POST(HttpRequest.BodyPublishers.ofString(body)));
       if (offset + size == bytes) {
         return response;
       }
