@@ -2,6 +2,7 @@ package dev.unpick.cli.attach;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.unpick.testsupport.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** In a table with no key, work awaits a decision if it has met more copies than are right. */
@@ -43,5 +44,20 @@ class CopiesTest extends OnPostgres {
     shop.settle();
     assertThat(shop.asked("wrong-row")).isEmpty();
     assertThat(shop.rows("charges")).hasSize(4);
+  }
+
+  @Test
+  void oneWrongCopyAmongOldOnesRaisesAtMostOneDecision() throws Exception {
+    attach(CHARGES + CHARGE.repeat(10));
+    shop.as("bot", CHARGE);
+    for (int billed = 0; billed < 3; billed++) {
+      shop.as(
+          "clerk",
+          "update charges set state = 'billed'"
+              + " where ctid = (select min(ctid) from charges where state = 'new')");
+    }
+    shop.revoke("bot");
+    var asked = shop.asked("wrong-row");
+    KnownBug.stillBreaks(() -> assertThat(asked).hasSizeLessThanOrEqualTo(1));
   }
 }

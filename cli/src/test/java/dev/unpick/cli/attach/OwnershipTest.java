@@ -3,6 +3,7 @@ package dev.unpick.cli.attach;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.unpick.attach.feed.Blocker;
 import dev.unpick.attach.journal.Principals;
@@ -15,6 +16,7 @@ import dev.unpick.postgres.Sql;
 import java.io.InputStream;
 import java.sql.DriverManager;
 import java.util.List;
+import dev.unpick.testsupport.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** An installation outlasts other clusters and earlier releases. */
@@ -123,5 +125,17 @@ class OwnershipTest extends OnPostgres {
       new Sql(writer).script("update items set stock = 1 where id = 2; commit");
       assertThat(Verifier.verify(sql).faults()).isEmpty();
     }
+  }
+
+  @Test
+  void removalTakesATableWhoseNameUnicodeLacks() throws Exception {
+    shop =
+        new Shop(
+            server.newDatabase("encoding 'WIN1252' template template0"),
+            "do $$ begin execute format('create table %I (id int primary key)', chr(129)); end $$;");
+    Sql own = shop.own();
+    Throwable failure = catchThrowable(() -> Installation.remove(own));
+    KnownBug.stillBreaks(() -> assertThat(failure).isNull());
+    assertThat(failure).hasMessageContaining("0x81");
   }
 }
