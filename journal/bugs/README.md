@@ -886,3 +886,8 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2554: a jar's setting could open the signing key to the replay](N2554-setting-opens-the-signing-key.md)
 - [N2555: backup status said that nothing could be restored, though something could](N2555-status-says-nothing-can-be-restored.md)
 - [K184: CI can fail by chance](K184-chance-failures-in-ci.md)
+- [N2680: A wrong `sameAs` could not be corrected after an earlier move of issuer](N2680-correction-after-two-moves.md)
+- [N2681: A save drops its clear after a narrower read (open)](N2681-save-drops-its-clear.md)
+- [N2682: A Java write that shares a bundle with a query is refused twice (open)](N2682-write-beside-a-query-refused-twice.md)
+- [N2683: `attach remove` fails on a table name with no UTF-8 form (open)](N2683-remove-fails-on-a-legacy-name.md)
+- [N2684: Old copies in a table with no key raise needless decisions (open)](N2684-old-copies-are-each-asked.md)

@@ -8,15 +8,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.client.wire.Topology;
 import dev.unpick.model.Json;
+import dev.unpick.model.Limits;
 import dev.unpick.model.api.Problem;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import dev.unpick.testsupport.KnownBug;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class SessionTest {
@@ -150,5 +155,34 @@ class SessionTest {
     await(session.write(ASK));
 
     assertThat(session.receipts()).containsExactly("fresh");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneRefusalOfABundleIsEnough_alsoIfAQuerySharesIt(boolean isShared) {
+    answerWith("1-1", "stale");
+    await(session.write(ASK));
+    answerWith("1-1", "sound");
+    Stream.generate(() -> session.write(ASK)).limit(Limits.RECEIPTS).toList().forEach(UnpickClient::await);
+    var gate = new CompletableFuture<String>();
+    node.answer =
+        it ->
+            it.has("fields") || (it.path("op").asText().equals("cite") && it.toString().contains("\"stale\""))
+                ? gate.join()
+                : FakeNode.SAVED + ",\"receipt\":\"fresh\"";
+    List<CompletableFuture<Saved>> queries = isShared ? List.of(session.write(ASK)) : List.of();
+    var write = save(1);
+    gate.complete(FakeNode.refusal(Problem.STALE_RECEIPT));
+    assertThatThrownBy(() -> await(write)).isInstanceOf(RefusedException.class);
+    queries.forEach(UnpickClient::await);
+
+    await(session.write(ASK));
+
+    List<String> cited = session.receipts();
+    if (isShared) {
+      KnownBug.stillBreaks(() -> assertThat(cited).doesNotContain("stale"));
+    } else {
+      assertThat(cited).doesNotContain("stale");
+    }
   }
 }

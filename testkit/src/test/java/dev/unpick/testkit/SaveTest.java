@@ -2,6 +2,7 @@ package dev.unpick.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.unpick.model.Hashes;
 import dev.unpick.model.Json;
@@ -19,6 +20,7 @@ import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import dev.unpick.testsupport.KnownBug;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -145,5 +147,21 @@ final class SaveTest {
   private static EditInput saveOf(String note) {
     var fields = Json.MAPPER.createObjectNode().put("price", 5).put("note", note);
     return new EditInput(EditInput.Kind.SAVE, "item", "tea", fields, null);
+  }
+
+  @Test
+  void aSaveOfTheWholeRowDropsNoClearAfterANarrowerRead() {
+    ann.set(note, "tea", "loose");
+    Receipt whole = unpick.as("bob").readRow(item, "tea").receipt();
+    unpick.as("bob").insert(item, "bun", Map.of("note", "new"));
+    ann.readRow(item, "tea", "price");
+
+    Throwable refusal = catchThrowable(() -> ann.cite(whole).save(item, "tea", Map.of("price", 5)));
+
+    if (refusal != null) {
+      assertThat(refusal).hasMessageContaining("mean to clear it");
+    }
+    boolean isDropped = refusal == null && unpick.get(note, "tea") != null;
+    KnownBug.stillBreaks(() -> assertThat(isDropped).isFalse());
   }
 }

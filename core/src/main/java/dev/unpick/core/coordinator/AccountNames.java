@@ -32,16 +32,20 @@ record AccountNames(AuditTrail trail, StateTable<Long, Long> numbers) {
   AuditEntry name(NameAccount naming, long now) {
     String vouched = naming.subject() + " by " + naming.signer();
     AuditEntry entry =
-        Stream.concat(Stream.of(naming.issuer()), naming.sameAs().stream())
+        ownIssuers(naming)
             .map(issuer -> find(ACCOUNT, accountAt(issuer, naming)))
             .filter(Objects::nonNull)
-            .filter(it -> !beganElsewhere(it, naming))
+            .filter(it -> !beganAt(naming.differsFrom().stream(), it, naming))
             .min(Comparator.comparingLong(AuditEntry::number))
             .or(
                 () ->
                     Optional.ofNullable(find(VOUCHED, vouched))
                         .filter(it -> !isAnothers(it, naming)))
             .orElseGet(() -> add(naming, now));
+    // The order of its issuers is not kept, so only its first can tell who had the name.
+    if (isAnothers(entry, naming) && !beganAt(ownIssuers(naming), entry, naming)) {
+      throw cannotTell(entry);
+    }
     put(ACCOUNT, accountAt(naming.issuer(), naming), entry);
     put(VOUCHED, vouched, entry);
     return entry;
@@ -55,10 +59,7 @@ record AccountNames(AuditTrail trail, StateTable<Long, Long> numbers) {
         return twin;
       }
       if (!isAnothers(twin, naming)) {
-        throw new Refusal(
-            Problem.FORBIDDEN,
-            "This cluster knows %s, and cannot tell whether that is you. List that issuer under oidc.sameAs or oidc.differsFrom in the cluster file"
-                .formatted(twin.detail()));
+        throw cannotTell(twin);
       }
     }
     String name = naming.name();
@@ -77,9 +78,19 @@ record AccountNames(AuditTrail trail, StateTable<Long, Long> numbers) {
         .anyMatch(issuer -> entry.equals(find(ACCOUNT, accountAt(issuer, naming))));
   }
 
-  private static boolean beganElsewhere(AuditEntry entry, NameAccount naming) {
-    return naming.differsFrom().stream()
-        .anyMatch(issuer -> entry.detail().equals(accountAt(issuer, naming)));
+  private static boolean beganAt(Stream<String> issuers, AuditEntry entry, NameAccount naming) {
+    return issuers.anyMatch(issuer -> entry.detail().equals(accountAt(issuer, naming)));
+  }
+
+  private static Stream<String> ownIssuers(NameAccount naming) {
+    return Stream.concat(Stream.of(naming.issuer()), naming.sameAs().stream());
+  }
+
+  private static Refusal cannotTell(AuditEntry known) {
+    return new Refusal(
+            Problem.FORBIDDEN,
+            "This cluster knows %s, and cannot tell whether that is you. List that issuer under oidc.sameAs or oidc.differsFrom in the cluster file"
+                .formatted(known.detail()));
   }
 
   private static String accountAt(String issuer, NameAccount naming) {
