@@ -10,13 +10,13 @@ import dev.unpick.client.wire.Topology;
 import dev.unpick.model.Json;
 import dev.unpick.model.Limits;
 import dev.unpick.model.api.Problem;
+import dev.unpick.testsupport.KnownBug;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
-import dev.unpick.testsupport.KnownBug;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -163,11 +163,16 @@ class SessionTest {
     answerWith("1-1", "stale");
     await(session.write(ASK));
     answerWith("1-1", "sound");
-    Stream.generate(() -> session.write(ASK)).limit(Limits.RECEIPTS).toList().forEach(UnpickClient::await);
+    Stream.generate(() -> session.write(ASK))
+        .limit(Limits.RECEIPTS)
+        .toList()
+        .forEach(UnpickClient::await);
     var gate = new CompletableFuture<String>();
     node.answer =
         it ->
-            it.has("fields") || (it.path("op").asText().equals("cite") && it.toString().contains("\"stale\""))
+            it.has("fields")
+                    || (it.path("op").asText().equals("cite")
+                        && it.toString().contains("\"stale\""))
                 ? gate.join()
                 : FakeNode.SAVED + ",\"receipt\":\"fresh\"";
     List<CompletableFuture<Saved>> queries = isShared ? List.of(session.write(ASK)) : List.of();

@@ -13,10 +13,10 @@ import dev.unpick.attach.setup.Verifier;
 import dev.unpick.model.attach.Sync;
 import dev.unpick.model.attach.Synced;
 import dev.unpick.postgres.Sql;
+import dev.unpick.testsupport.KnownBug;
 import java.io.InputStream;
 import java.sql.DriverManager;
 import java.util.List;
-import dev.unpick.testsupport.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** An installation outlasts other clusters and earlier releases. */
@@ -132,7 +132,8 @@ class OwnershipTest extends OnPostgres {
     shop =
         new Shop(
             server.newDatabase("encoding 'WIN1252' template template0"),
-            "do $$ begin execute format('create table %I (id int primary key)', chr(129)); end $$;");
+            "do $$ begin execute format('create table %I (id int primary key)', chr(129)); end"
+                + " $$;");
     Sql own = shop.own();
     Throwable failure = catchThrowable(() -> Installation.remove(own));
     KnownBug.stillBreaks(() -> assertThat(failure).isNull());

@@ -88,9 +88,9 @@ record AccountNames(AuditTrail trail, StateTable<Long, Long> numbers) {
 
   private static Refusal cannotTell(AuditEntry known) {
     return new Refusal(
-            Problem.FORBIDDEN,
-            "This cluster knows %s, and cannot tell whether that is you. List that issuer under oidc.sameAs or oidc.differsFrom in the cluster file"
-                .formatted(known.detail()));
+        Problem.FORBIDDEN,
+        "This cluster knows %s, and cannot tell whether that is you. List that issuer under oidc.sameAs or oidc.differsFrom in the cluster file"
+            .formatted(known.detail()));
   }
 
   private static String accountAt(String issuer, NameAccount naming) {
