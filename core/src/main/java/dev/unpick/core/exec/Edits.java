@@ -135,8 +135,8 @@ public final class Edits {
     if (!covering.stream().allMatch(each -> Cells.has(each.mask(), field.number()))) {
       throw new IllegalArgumentException(
           ("The row has been read both with and without %s, so this save may or may not mean to"
-               + " clear it. Include that field to keep it, or set and clear the fields that you"
-               + " mean")
+                  + " clear it. Include that field to keep it, or set and clear the fields that you"
+                  + " mean")
               .formatted(field));
     }
   }
