@@ -129,3 +129,14 @@ and it was 193 ms in a run that hardly waited for its host. It was not traced, a
 | 96dce8a0, 2 | yes | 353666 | 4.307 | 0.271 | 11.276 | 119 | 3.6 | 19.7 | 96.8 | 194 | 4562 | 11.55 | 952 | 94.083 | 1084.13 | 3.15 | 38945135790347 |
 | 63cfa9c3, 3 | yes | 354189 | 3.693 | 0.204 | 8.420 | 184 | 3.0 | 8.8 | 73.2 | 35 | 4524 | 9.12 | 810 | 89.032 | 1023.02 | 1.92 | 222852847854661 |
 | 96dce8a0, 3 | yes | 353755 | 4.531 | 0.229 | 11.239 | 158 | 3.4 | 22.3 | 91.6 | 220 | 4560 | 10.16 | 939 | 93.732 | 1063.08 | 0.95 | 269934365885757 |
+
+`app exchange` at 96dce8a0. The host was contended in the first and the last run. The ranges of `repair_s` overlap. **One run refused a write for 3.1 s, against a target of 1 s, and draining takes 40% longer.** Neither was traced.
+
+| Run | Right | Actions | repair_s | blocked_s | drained_s | extra_cpu_us | p50 before, ms | p99 before | p99 during | Longest refusal, ms | Largest node, MB | live_cores | log_bytes_per_action | Whole run, s | CPU, s | Waited for the host, s | Seed |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| 63cfa9c3, 1 | yes | 201113 | 8.576 | 0.159 | 29.728 | 269 | 5.9 | 27.5 | 48.4 | 113 | 4555 | 14.16 | 2214 | 136.419 | 1523.84 | 37.26 | 95898213477001 |
+| 96dce8a0, 1 | yes | 198013 | 8.053 | 0.160 | 40.563 | 251 | 3.8 | 22.5 | 47.4 | 3093 | 4530 | 13.62 | 2025 | 147.249 | 1690.8 | 3.78 | 154861133574985 |
+| 63cfa9c3, 2 | yes | 204431 | 7.049 | 0.127 | 25.461 | 320 | 3.3 | 10.2 | 49.7 | 233 | 4533 | 11.04 | 1951 | 105.498 | 1269.69 | 2.51 | 224636401174483 |
+| 96dce8a0, 2 | yes | 197045 | 8.741 | 0.170 | 40.217 | 268 | 3.7 | 15.2 | 43.5 | 734 | 4540 | 13.35 | 2187 | 121.07 | 1534.93 | 1.41 | 144815934956817 |
+| 63cfa9c3, 3 | yes | 204221 | 7.951 | 0.122 | 28.979 | 383 | 3.4 | 21.9 | 54.8 | 630 | 4538 | 10.84 | 2083 | 110.466 | 1332.33 | 5.88 | 9425014548809 |
+| 96dce8a0, 3 | yes | 202124 | 8.090 | 0.141 | 42.392 | 284 | 6.6 | 23.7 | 61.4 | 193 | 4567 | 12.94 | 2076 | 128.562 | 1589.24 | 35.56 | 214537984482258 |
