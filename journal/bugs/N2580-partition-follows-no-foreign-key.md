@@ -5,4 +5,4 @@
 - **Fix.** It reads the ancestors' keys too, matching columns by name. A migration reaches the partitions of the tables that are related to it, also when it creates a partition.
 - **Test.** `ParentsTest.soMayBothTables` and `aPartitionFollowsItsParentsNewName`, which failed before the fix.
 - **Wrong guess.** A plain child was thought to miss its parent's newer partitions. `aParentsPartitionMayBeNewerThanTheForeignKey` passed at once.
-- **Cost.** Such a migration describes each of those partitions, and each row is reported with one name for each partition of its parent. Not measured.
+- **Cost.** Such a migration describes each of those partitions, and each row is reported with one name for each partition of its parent. The migration is measured in [N2670](N2670-new-partition-stalls-writers.md), and the rows are not.

@@ -813,6 +813,8 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [N2581: An agent's duplicate row outlived its undo](N2581-duplicate-survives-its-undo.md)
 - [N2582: A migration before the report hid a wrong parent](N2582-migration-hides-a-wrong-parent.md)
 - [N2583: An add through a view with its table's name counted as blind](N2583-view-with-its-tables-name.md)
+- [N2670: A new partition stalled writers](N2670-new-partition-stalls-writers.md)
+- [N2671: An unused view made plain adds await decisions](N2671-unused-view-makes-adds-asked.md)
 - [N2584: A dropped column kept its row wrong for good](N2584-dropped-column-keeps-parent-wrong.md)
 - [N2585: A mistaken `differsFrom` or `sameAs` could not be corrected](N2585-mistake-about-an-issuer-sticks.md)
 - [N2586: `repair.done` came under two ids](N2586-repair-done-under-two-ids.md)

@@ -178,8 +178,9 @@ public final class InboxReader {
       names =
           sql.texts(
               """
-              select unpick.legible(relname) from pg_class, cast(? as oid) rel
-              where oid = any (array(select unpick.ways_to(rel) except select rel except select relid from pg_partition_ancestors(rel)))
+              select unnest(array['', unpick.legible(nspname) || '.']) || unpick.legible(relname)
+              from pg_class c join pg_namespace n on n.oid = relnamespace, cast(? as oid) rel
+              where c.oid = any (array(select unpick.ways_to(rel) except select rel except select relid from pg_partition_ancestors(rel)))
               """,
               table.rel());
       views.put(table.rel(), names);

@@ -60,7 +60,7 @@ final class Statement {
     }
     Tokens only = all.onlyStatement();
     if (only != null && only.startsWith("update") && own.size() == 1) {
-      plain = plain(only.after("set"), views, all.setLists().getFirst().table());
+      plain = plain(only.after("set"), views, only.after("update"));
     }
   }
 
@@ -113,7 +113,7 @@ final class Statement {
     return table.columns().stream().filter(column -> left.lists(column.name())).toList();
   }
 
-  private Intent plain(Tokens rest, Views views, String target) throws SQLException {
+  private Intent plain(Tokens rest, Views views, Tokens target) throws SQLException {
     Tokens clause = rest.before("returning").before("where");
     var added = new TreeMap<Integer, Increment>();
     for (Tokens assignment : clause.has("from") ? List.<Tokens>of() : clause.split(",")) {
@@ -124,13 +124,21 @@ final class Statement {
         }
       }
     }
-    // A view in another schema can have the table's name, and a condition of its own.
     boolean blind =
         !table.body().reacts()
             && !rest.has("returning")
             && isByKey(rest.after("where"))
-            && !views.have(target);
+            && !mayBeAView(target, views);
     return new Intent(own.iterator().next(), added, blind);
+  }
+
+  /** A view in another schema can have the table's name, and a condition of its own. */
+  private boolean mayBeAView(Tokens target, Views views) throws SQLException {
+    String schema = target.schemaName();
+    String prefix = schema.equals("public") ? "" : schema + ".";
+    boolean isOwnSchema =
+        table.body().aliases().stream().anyMatch(alias -> table.name().equals(prefix + alias));
+    return views.have((isOwnSchema ? schema + "." : "") + target.tableName());
   }
 
   private boolean isByKey(Tokens condition) {

@@ -174,11 +174,22 @@ record Tokens(List<String> all) {
 
   /** Of an update's target, without its schema. */
   String tableName() {
+    int at = tableNameAt();
+    return at < all.size() ? nameOf(all.get(at)) : "";
+  }
+
+  /** Of an update's target. It is empty if none is given. */
+  String schemaName() {
+    int at = tableNameAt();
+    return at < 2 ? "" : nameOf(all.get(at - 2));
+  }
+
+  private int tableNameAt() {
     int at = startsWith("only") ? 1 : 0;
     while (at + 2 < all.size() && all.get(at + 1).equals(".")) {
       at += 2;
     }
-    return at < all.size() ? nameOf(all.get(at)) : "";
+    return at;
   }
 
   /** Whether it is a column or a part of it, or a list in brackets that has one. */

@@ -8,13 +8,17 @@ $$;
 create or replace function unpick.describe(rel oid) returns jsonb language sql stable set search_path = pg_catalog, pg_temp as $$
   with family as (select rel as oid union select relid from pg_partition_ancestors(rel)),
   -- The keys to a parent's partitions are only on the table that declared them, whose columns may have other numbers.
-  foreign_keys as (
-    select distinct on (confrelid, confkey, own) conname, confrelid, confkey, own as conkey
-    from pg_constraint, lateral (select array(
+  declared as (
+    select conname, conrelid, conkey, confrelid, confkey from pg_constraint where conrelid = any (array(table family)) and contype = 'f'),
+  renumbered (conrelid, conkey, own) as materialized (
+    select conrelid, conkey, array(
       select mine.attnum from unnest(conkey) with ordinality k (number, place)
       join pg_attribute theirs on (theirs.attrelid, theirs.attnum) = (conrelid, number)
-      join pg_attribute mine on (mine.attrelid, mine.attname) = (rel, theirs.attname) order by place)) columns (own)
-    where conrelid = any (array(table family)) and contype = 'f'
+      join pg_attribute mine on (mine.attrelid, mine.attname) = (rel, theirs.attname) order by place)
+    from declared group by conrelid, conkey),
+  foreign_keys as (
+    select distinct on (confrelid, confkey, own) conname, confrelid, confkey, own as conkey
+    from declared join renumbered using (conrelid, conkey)
     order by confrelid, confkey, own, conrelid <> rel, conname)
   select jsonb_build_object(
     'name', (select t.names[1] from (${TABLES}) t where t.oid = rel),
@@ -41,11 +45,14 @@ create or replace function unpick.describe(rel oid) returns jsonb language sql s
       where attrelid = rel and attnum > 0 and not attisdropped order by attnum),
     'key', array(select unnest(conkey) - 1 from pg_constraint where conrelid = rel and contype = 'p'),
     'parents', array(
-      select jsonb_build_object('name', (select t.names[1] from (${TABLES}) t where t.oid = f.confrelid))
+      -- This runs for each pair of partitions, so it cannot afford to get the name from tables.sql.
+      select jsonb_build_object('name', (
+          select case nspname when 'public' then '' else nspname || '.' end || relname
+          from pg_class c join pg_namespace n on n.oid = relnamespace where c.oid = f.confrelid))
         || case when f.confkey @> p.conkey and not exists (
-            select from pg_attribute left join pg_collation c on c.oid = attcollation
+            select from pg_attribute
             join (select attnum, atttypid from pg_attribute where attrelid = rel) own (number, type) on number = f.conkey[array_position(f.confkey, attnum)]
-            where attrelid = f.confrelid and attnum = any (p.conkey) and (not collisdeterministic
+            where attrelid = f.confrelid and attnum = any (p.conkey) and (not (select collisdeterministic from pg_collation where oid = attcollation)
               or own.type <> atttypid and own.type <> all ('{int2,int4,int8,text,varchar}'::regtype[])
               or atttypid <> all ('{bool,int2,int4,int8,text,varchar,uuid,bytea,date,timestamp,timestamptz}'::regtype[])))
           then jsonb_build_object('slots', array(select f.conkey[array_position(f.confkey, k)] - 1 from unnest(p.conkey) k))
@@ -176,6 +183,8 @@ end $$;
 
 create or replace function unpick.follow_ddl() returns event_trigger
 language plpgsql security definer set search_path = pg_catalog, pg_temp as $$
+declare
+  callers text;
 begin
   if tg_event = 'table_rewrite' then
     if pg_event_trigger_table_rewrite_reason() & 4 <> 0 or pg_event_trigger_table_rewrite_reason() & 2 <> 0
@@ -196,6 +205,7 @@ begin
       union select rel from unpick.layouts where tg_tag = 'ALTER TYPE'
         and (jsonb_path_exists(body, '$.columns.labels') or jsonb_path_exists(body, '$.columns.attributes'))) tables;
   else
+    get diagnostics callers = pg_context;
     perform unpick.watch(rel, false) from (
       with recursive changed (rel) as (
         select coalesce(t.tgrelid, r.ev_class, c.oid, objid) from pg_event_trigger_ddl_commands()
@@ -204,7 +214,9 @@ begin
           left join pg_class c on tg_tag = 'ALTER SCHEMA' and objid = c.relnamespace
         union select inhrelid from pg_inherits join changed on inhparent = rel),
       related (rel) as (
-        select tgconstrrelid from pg_trigger join changed on tgrelid = rel where tg_tag like any ('{ALTER %,CREATE TABLE}')
+        select tgconstrrelid from pg_trigger join changed on tgrelid = rel where tg_tag like any ('{ALTER %,CREATE TABLE,CREATE SCHEMA}')
+          -- Turning on one of our triggers changes no other table.
+          and strpos(callers, 'unpick.keep_trigger(regclass,') = 0
         union select inhrelid from pg_inherits join related on inhparent = rel)
       select rel from changed
       union select rel from unpick.layouts where tg_tag like any ('{ALTER%TABLE,%VIEW}') and jsonb_path_exists(body, '$.columns.attributes')

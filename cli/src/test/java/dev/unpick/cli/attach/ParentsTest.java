@@ -7,6 +7,7 @@ import dev.unpick.model.ActionId;
 import dev.unpick.model.view.Amendment;
 import dev.unpick.model.view.Decision;
 import java.util.stream.IntStream;
+import dev.unpick.testsupport.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -43,6 +44,7 @@ class ParentsTest extends OnPostgres {
       strings = {
         "create table rest partition of items default; %s",
         "%s; create table rest partition of items default",
+        "%s; create schema more create table rest partition of public.items default",
         "%s; create table rest (price int, id int not null); alter table items attach partition"
             + " rest default"
       })
@@ -61,6 +63,25 @@ class ParentsTest extends OnPostgres {
         "create table rest partition of items default; insert into items values (1, 10), (2, 20)");
 
     assertThatOnlyTheLineOfTheWrongItemIsAsked("items");
+  }
+
+  /**
+   * Each of the four partitions is described before it is locked, and after. The new one is also
+   * described for each of the four statements that make its triggers.
+   */
+  @Test
+  void aNewPartitionVisitsEachRelatedTableOnce() throws Exception {
+    attach("create table items (id int primary key) partition by range (id);" + PARTITIONED_LINES);
+    shop.admin.script(
+        "create table one partition of lines for values from (1) to (2);"
+            + "create table two partition of lines for values from (2) to (3)");
+    shop.admin.script(
+        "begin; set local track_functions = 'all'; create table rest partition of items default");
+    long described =
+        shop.admin.number("select pg_stat_get_xact_function_calls('unpick.describe'::regproc)");
+    shop.admin.script("commit");
+    assertThat(described).isBetween(4L, 4 * 2 + 4L);
+    KnownBug.stillBreaks(() -> assertThat(described).as("only the new one").isEqualTo(2 + 4));
   }
 
   @Test

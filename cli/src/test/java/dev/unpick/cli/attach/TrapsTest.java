@@ -13,6 +13,7 @@ import dev.unpick.model.view.DecisionOrder;
 import dev.unpick.postgres.Sql;
 import java.util.List;
 import java.util.stream.IntStream;
+import dev.unpick.testsupport.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -34,6 +35,26 @@ class TrapsTest extends OnPostgres {
     shop.as("clerk", "update api.items set stock = stock - 1 where id = 1");
     shop.revoke("bot");
     assertThat(shop.asked("wrong-row")).hasSize(1);
+  }
+
+  @Test
+  void anAddThatNamesTheTablesOwnSchemaIsNot() throws Exception {
+    addBesideAnUnusedView("public.items");
+    assertThat(shop.asked("wrong-row")).isEmpty();
+  }
+
+  @Test
+  void norIsOneWhoseSearchPathLeadsToTheTable() throws Exception {
+    addBesideAnUnusedView("items");
+    var asked = shop.asked("wrong-row");
+    KnownBug.stillBreaks(() -> assertThat(asked).isEmpty());
+  }
+
+  private void addBesideAnUnusedView(String target) throws Exception {
+    attach(ITEMS + "create schema api; create view api.items as select * from items");
+    shop.as("bot", BAD_PRICE);
+    shop.as("clerk", "update " + target + " set stock = stock - 1 where id = 1");
+    shop.revoke("bot");
   }
 
   @Test
