@@ -23,6 +23,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Orders that came after the restored time. */
 final class RestoredOrdersTest extends RestoredBank {
@@ -127,9 +129,11 @@ final class RestoredOrdersTest extends RestoredBank {
     assertThat(open()).map(Decision::group).containsExactly("outcome-unknown:bank:wire");
   }
 
-  @Test
-  void norDoesWhatALaterDeploymentMayHaveSentElsewhere() {
-    unpick.receivers().behave(WIRE, _ -> Outcome.notSent("HTTP 429", 0));
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesWhatALaterDeploymentMayHaveSentElsewhere(boolean wasInDoubt) {
+    Outcome first = wasInDoubt ? Outcome.unknown("No answer") : Outcome.notSent("HTTP 429", 0);
+    unpick.receivers().behave(WIRE, _ -> first);
     request("pay", "day-1");
     long cut = unpick.cluster().timeline().now();
     Group coordinator = unpick.cluster().coordinator();
