@@ -6,3 +6,4 @@
 - **Fix:** A lost deployment counts like a lost answer, so those effects await a decision. So do other jars, in the backup or at the restore, and a later part of the backup that cannot be read.
 - **Cost:** That asks even if the deployment moved nothing.
 - **Test:** `RestoredOrdersTest.norDoesWhatALaterDeploymentMayHaveSentElsewhere`, seen to fail.
+- **The first fix** passed over an attempt that was under way or in doubt at the restored time. Another outside check still had cards charged twice. Such an attempt now counts from the start of the loss too.

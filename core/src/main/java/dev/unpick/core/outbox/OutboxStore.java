@@ -167,6 +167,10 @@ final class OutboxStore {
         long since = Collections.min(resumes.get().subList(entry.resumes, resumes.get().size()));
         entry.unsureSinceMicros =
             entry.isUnsure() ? Math.min(entry.unsureSinceMicros, since) : since;
+        if (entry.operation != null) {
+          // Its key is no safer to repeat for having been in doubt already.
+          entry.operation.firstSeenMicros = Math.min(entry.operation.firstSeenMicros, since);
+        }
       }
       entry.askIfMoving();
       entry.resumes = resumes.get().size();
