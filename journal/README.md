@@ -100,6 +100,7 @@ their day. The current ones are in [performance](../docs/reference/performance.m
 |---|---|
 | [The oracle](oracle.md) | One serial replay that judges any number of repairs |
 | [Verifying a repair](verify.md) | The oracle on a live cluster: starting rows, half-published repairs, bounded memory, and the rules that it lacked |
+| [The checks before 0.6.0](checks-of-0.6.0.md) | Scripts, seeds, fault runs and four upgrades, and the failures that stand |
 | [The checks before 0.5.0](last-checks.md) | Fault runs, three upgrades and the earlier bugs' scripts, and an oracle that misread 0.3.0 |
 | [Checks without excuses](checks-without-excuses.md) | An oracle that works kept runs out, three laws, losses in the simulator, and what they found |
 | [Replaced tests](replaced-tests.md) | Each check that 0.6.0 changed, and a second reader's verdict |
