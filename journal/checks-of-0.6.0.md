@@ -18,5 +18,5 @@ All ran on one busy machine, while fixes were still being made. None but CI ran 
 |---|---|
 | `--restores`, seed 203766558661626 | One correction of a mail was still "waiting to see whether an open decision concerns it". When that cluster was started again, it waited for open decisions, which is allowed. We did not find out whether its review was stuck, or the run had stopped too soon |
 | Seed 708854291338, at e3e8580e | `why` says that earlier steps have expired, where a resume has lost them |
-| Seed 711723413083, at e3e8580e | `EverythingEnds` finds no bound on the work. Not traced |
+| Seed 711723413083, at e3e8580e | One repair drafts the actions on a hot row up to 233 times each. With the bound lifted it ends after 1.4 times the steps allowed, and is right |
 | Seed 603456003818, at c6269269 | It outlasts the simulator's patience. With ten times that, it ends and is right |
