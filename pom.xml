@@ -126,5 +126,15 @@
           <executions><execution><id>default-compile</id><configuration combine.self="override"><proc>none</proc></configuration></execution>
             <execution><id>default-testCompile</id><configuration combine.self="override"><proc>none</proc></configuration></execution></executions></plugin>
       </plugins></build></profile>
+    <!-- For trying one change: the tests run, but not the formatter, Error Prone or NullAway. It has its own folder for the same reason. -->
+    <profile><id>unchecked</id>
+      <activation><property><name>unchecked</name></property></activation>
+      <properties><exec.skip>true</exec.skip><toolchain.jdk.mode>IfMatch</toolchain.jdk.mode><surefire.failIfNoSpecifiedTests>false</surefire.failIfNoSpecifiedTests></properties>
+      <build><directory>${project.basedir}/target/unchecked</directory><plugins>
+        <plugin><artifactId>maven-compiler-plugin</artifactId>
+          <configuration combine.self="override"><proc>none</proc></configuration>
+          <executions><execution><id>default-compile</id><configuration combine.self="override"><proc>none</proc></configuration></execution>
+            <execution><id>default-testCompile</id><configuration combine.self="override"><proc>none</proc></configuration></execution></executions></plugin>
+      </plugins></build></profile>
   </profiles>
 </project>
