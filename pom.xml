@@ -9,7 +9,12 @@
     <module>testsupport</module>
     <module>sdk</module>
     <module>model</module>
-    <module>core</module>
+    <module>core/protocol</module>
+    <module>core/outbox</module>
+    <module>core/coordinator</module>
+    <module>core/inspect</module>
+    <module>core/partition</module>
+    <module>core/upgrade</module>
     <module>storage</module>
     <module>backup</module>
     <module>replication</module>

@@ -4,7 +4,8 @@
   <parent><groupId>dev.unpick</groupId><artifactId>unpick-parent</artifactId><version>0.6.0</version></parent>
   <artifactId>unpick-testkit</artifactId>
   <dependencies>
-    <dependency><groupId>dev.unpick</groupId><artifactId>unpick-core</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>dev.unpick</groupId><artifactId>unpick-core-upgrade</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>dev.unpick</groupId><artifactId>unpick-core-inspect</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>dev.unpick</groupId><artifactId>unpick-testsupport</artifactId><version>${project.version}</version><scope>test</scope></dependency>
   </dependencies>
 </project>

@@ -8,7 +8,12 @@
     <file><source>../pom.xml</source><outputDirectory>repository/dev/unpick/unpick-parent/${project.version}</outputDirectory><destName>unpick-parent-${project.version}.pom</destName></file>
     <file><source>../sdk/pom.xml</source><outputDirectory>repository/dev/unpick/unpick-sdk/${project.version}</outputDirectory><destName>unpick-sdk-${project.version}.pom</destName></file>
     <file><source>../model/pom.xml</source><outputDirectory>repository/dev/unpick/unpick-model/${project.version}</outputDirectory><destName>unpick-model-${project.version}.pom</destName></file>
-    <file><source>../core/pom.xml</source><outputDirectory>repository/dev/unpick/unpick-core/${project.version}</outputDirectory><destName>unpick-core-${project.version}.pom</destName></file>
+    <file><source>../core/protocol/pom.xml</source><outputDirectory>repository/dev/unpick/unpick-core-protocol/${project.version}</outputDirectory><destName>unpick-core-protocol-${project.version}.pom</destName></file>
+    <file><source>../core/outbox/pom.xml</source><outputDirectory>repository/dev/unpick/unpick-core-outbox/${project.version}</outputDirectory><destName>unpick-core-outbox-${project.version}.pom</destName></file>
+    <file><source>../core/coordinator/pom.xml</source><outputDirectory>repository/dev/unpick/unpick-core-coordinator/${project.version}</outputDirectory><destName>unpick-core-coordinator-${project.version}.pom</destName></file>
+    <file><source>../core/inspect/pom.xml</source><outputDirectory>repository/dev/unpick/unpick-core-inspect/${project.version}</outputDirectory><destName>unpick-core-inspect-${project.version}.pom</destName></file>
+    <file><source>../core/partition/pom.xml</source><outputDirectory>repository/dev/unpick/unpick-core-partition/${project.version}</outputDirectory><destName>unpick-core-partition-${project.version}.pom</destName></file>
+    <file><source>../core/upgrade/pom.xml</source><outputDirectory>repository/dev/unpick/unpick-core-upgrade/${project.version}</outputDirectory><destName>unpick-core-upgrade-${project.version}.pom</destName></file>
     <file><source>../client/pom.xml</source><outputDirectory>repository/dev/unpick/unpick-client/${project.version}</outputDirectory><destName>unpick-client-${project.version}.pom</destName></file>
     <file><source>../testkit/pom.xml</source><outputDirectory>repository/dev/unpick/unpick-testkit/${project.version}</outputDirectory><destName>unpick-testkit-${project.version}.pom</destName></file>
   </files>
@@ -25,7 +30,7 @@
     <dependencySet>
       <outputDirectory>repository/dev/unpick</outputDirectory>
       <outputFileNameMapping>${artifact.artifactId}/${artifact.version}/${artifact.artifactId}-${artifact.version}.jar</outputFileNameMapping>
-      <includes><include>*:unpick-sdk</include><include>*:unpick-model</include><include>*:unpick-core</include><include>*:unpick-client</include><include>*:unpick-testkit</include></includes>
+      <includes><include>*:unpick-sdk</include><include>*:unpick-model</include><include>*:unpick-core-*</include><include>*:unpick-client</include><include>*:unpick-testkit</include></includes>
     </dependencySet>
   </dependencySets>
 </assembly>

@@ -168,9 +168,13 @@ class ArchitectureTest {
   void onlyTheExamplesAndTheLabMentionTidewell() throws IOException {
     Path root = Path.of("..").toRealPath();
     var mentions = new ArrayList<Path>();
-    for (String part : parts()) {
-      Path sources = root.resolve(part).resolve("src/main");
-      if (part.equals("lab") || !Files.isDirectory(sources)) {
+    var modules = new ArrayList<>(parts().stream().map(root::resolve).toList());
+    try (Stream<Path> engine = Files.list(root.resolve("core"))) {
+      engine.forEach(modules::add);
+    }
+    for (Path module : modules) {
+      Path sources = module.resolve("src/main");
+      if (module.endsWith("lab") || !Files.isDirectory(sources)) {
         continue;
       }
       try (Stream<Path> files = Files.walk(sources)) {
@@ -183,7 +187,7 @@ class ArchitectureTest {
         }
       }
     }
-    assertThat(root.resolve("core/src/main")).isDirectory();
+    assertThat(root.resolve("core/partition/src/main")).isDirectory();
     assertThat(mentions).isEmpty();
   }
 

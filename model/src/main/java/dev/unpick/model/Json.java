@@ -8,6 +8,7 @@ import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.StreamWriteConstraints;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationFeature;
@@ -15,6 +16,7 @@ import com.fasterxml.jackson.databind.cfg.CoercionAction;
 import com.fasterxml.jackson.databind.cfg.CoercionInputShape;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.TextNode;
 import com.fasterxml.jackson.databind.type.LogicalType;
 import dev.unpick.model.json.JsonScanner;
 import dev.unpick.model.json.PlainJson;
@@ -231,6 +233,15 @@ public final class Json {
       return value;
     } catch (JsonProcessingException e) {
       throw new IllegalArgumentException(Mistakes.IN_JSON.explain(e), e);
+    }
+  }
+
+  /** An earlier release may have saved what is no JSON, such as a member twice. That is text. */
+  public static JsonNode treeOrText(String saved) {
+    try {
+      return read(saved, JsonNode.class);
+    } catch (IllegalArgumentException _) {
+      return TextNode.valueOf(saved);
     }
   }
 }

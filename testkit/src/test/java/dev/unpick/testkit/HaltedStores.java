@@ -1,6 +1,6 @@
 package dev.unpick.testkit;
 
-import dev.unpick.core.reach.Flows;
+import dev.unpick.core.flow.Flows;
 import dev.unpick.model.Position;
 import dev.unpick.model.codec.Codec;
 import dev.unpick.model.store.Batch;

@@ -3,9 +3,9 @@ package dev.unpick.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.core.Settings;
-import dev.unpick.core.dependents.ReviewMessage;
 import dev.unpick.core.link.Envelope;
 import dev.unpick.core.link.Frame;
+import dev.unpick.core.review.ReviewMessage;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.history.Ruling;

@@ -7,7 +7,7 @@ import dev.unpick.core.Settings;
 import dev.unpick.core.coordinator.OrdersAfterCut;
 import dev.unpick.core.inspect.Inspection;
 import dev.unpick.core.inspect.Viewer;
-import dev.unpick.core.recovery.LaterOrders;
+import dev.unpick.core.loss.LaterOrders;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Json;

@@ -3,7 +3,7 @@ package dev.unpick.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.core.coordinator.OrdersAfterCut;
-import dev.unpick.core.recovery.LaterOrders;
+import dev.unpick.core.loss.LaterOrders;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.AuditCommand;

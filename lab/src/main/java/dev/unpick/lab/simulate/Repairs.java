@@ -3,7 +3,7 @@ package dev.unpick.lab.simulate;
 import dev.unpick.core.Machine;
 import dev.unpick.core.Output;
 import dev.unpick.core.coordinator.CoordinatorArchive;
-import dev.unpick.core.machine.Machines;
+import dev.unpick.core.upgrade.Machines;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.RepairView;

@@ -1,11 +1,11 @@
 package dev.unpick.model.api;
 
 import com.fasterxml.jackson.annotation.JsonValue;
+import dev.unpick.model.Enums;
 import dev.unpick.model.history.Ruling;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -184,7 +184,7 @@ public record RepairView(
     @JsonValue
     @Override
     public String toString() {
-      return name().toLowerCase(Locale.ROOT).replace('_', '-');
+      return Enums.word(this);
     }
   }
 

@@ -1,7 +1,7 @@
 package dev.unpick.model.api;
 
 import com.fasterxml.jackson.annotation.JsonValue;
-import java.util.Locale;
+import dev.unpick.model.Enums;
 
 /**
  * How a repair stands to one that was approved before it.
@@ -31,7 +31,7 @@ public record Turn(long ahead, Reason reason, String text) {
     @JsonValue
     @Override
     public String toString() {
-      return name().toLowerCase(Locale.ROOT).replace('_', '-');
+      return Enums.word(this);
     }
   }
 }

@@ -2,6 +2,8 @@ package dev.unpick.model.attach;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.unpick.model.Json;
+import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.Refusal;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -52,5 +54,14 @@ public record Transaction(
     }
     return new Transaction(
         db, journal, number, xid, part, last, updates, suspect, Recast.ADDS, vouched);
+  }
+
+  /** Refuses an order about an action whose transaction has parts that are still to come. */
+  public static Refusal incomplete(String id) {
+    return new Refusal(
+        Problem.CONFLICT,
+        id
+            + " is part of a transaction that the adapter has not yet reported whole. Try again"
+            + " when it has");
   }
 }

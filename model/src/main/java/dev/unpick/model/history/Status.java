@@ -1,7 +1,7 @@
 package dev.unpick.model.history;
 
 import com.fasterxml.jackson.annotation.JsonValue;
-import java.util.Locale;
+import dev.unpick.model.Enums;
 
 /** Where an affected action or outside effect stands in one repair. Its rank never falls. */
 public enum Status {
@@ -24,6 +24,6 @@ public enum Status {
   @JsonValue
   @Override
   public String toString() {
-    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    return Enums.word(this);
   }
 }

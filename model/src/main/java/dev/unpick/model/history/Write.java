@@ -68,4 +68,14 @@ public record Write(
     }
     return (one.setMask ^ other.setMask) | one.values.differences(other.values);
   }
+
+  /** What a write adds to a counter, or starts it with in a new row. */
+  public static long amountOf(@Nullable Write write, int cell) {
+    return write != null
+            && !write.dormant()
+            && (write.isWholeRow() || Cells.has(write.adds(), cell))
+            && write.values().get(cell) instanceof Value.Count count
+        ? count.count()
+        : 0;
+  }
 }

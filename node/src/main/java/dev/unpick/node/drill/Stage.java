@@ -4,7 +4,7 @@ import dev.unpick.core.Machine;
 import dev.unpick.core.Output;
 import dev.unpick.core.Ready;
 import dev.unpick.core.Settings;
-import dev.unpick.core.machine.Machines;
+import dev.unpick.core.upgrade.Machines;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.api.Attempt;
 import dev.unpick.model.api.Command;

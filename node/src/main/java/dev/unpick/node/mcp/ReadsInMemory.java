@@ -1,7 +1,7 @@
 package dev.unpick.node.mcp;
 
 import dev.unpick.client.RefusedException;
-import dev.unpick.core.live.ReadSets;
+import dev.unpick.core.state.ReadSets;
 import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.ReadSetCommand.Read;

@@ -1,9 +1,9 @@
 package dev.unpick.node.replica;
 
 import dev.unpick.backup.LedGroup;
-import dev.unpick.core.machine.Machines;
 import dev.unpick.core.topology.MemberChange;
 import dev.unpick.core.topology.NodeReport;
+import dev.unpick.core.upgrade.Machines;
 import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Problem;

@@ -2,8 +2,8 @@ package dev.unpick.node.replica;
 
 import dev.unpick.core.Machine;
 import dev.unpick.core.Settings;
-import dev.unpick.core.machine.Machines;
 import dev.unpick.core.partition.Workers;
+import dev.unpick.core.upgrade.Machines;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.store.CommitClock;
 import dev.unpick.model.store.Store;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import dev.unpick.client.RefusedException;
-import dev.unpick.core.live.ReadSets;
+import dev.unpick.core.state.ReadSets;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.ReadSetCommand.Read;

@@ -2,7 +2,7 @@ package dev.unpick.testkit.orders;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.unpick.core.question.FixSearch;
+import dev.unpick.core.replay.FixSearch;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.api.Question;
 import dev.unpick.model.api.RepairView;

@@ -1,0 +1,431 @@
+package dev.unpick.core.coordinator;
+
+import dev.unpick.core.Machine;
+import dev.unpick.core.Ready;
+import dev.unpick.core.Settings;
+import dev.unpick.core.control.ControlCodec;
+import dev.unpick.core.control.Inquiry;
+import dev.unpick.core.control.Lineage;
+import dev.unpick.core.control.Report;
+import dev.unpick.core.link.Envelope;
+import dev.unpick.core.link.Frame;
+import dev.unpick.core.link.Outputs;
+import dev.unpick.core.link.RelayMessage;
+import dev.unpick.core.link.RelayStore;
+import dev.unpick.core.loss.LastRestore;
+import dev.unpick.core.review.ReviewMessage;
+import dev.unpick.core.state.ReadSets;
+import dev.unpick.core.state.Register;
+import dev.unpick.core.state.Staging;
+import dev.unpick.core.state.TopologyStore;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.api.AuditCommand;
+import dev.unpick.model.api.Command;
+import dev.unpick.model.api.Control;
+import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.Query;
+import dev.unpick.model.api.ReadSetCommand;
+import dev.unpick.model.api.Refusal;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.api.Reply;
+import dev.unpick.model.api.RestoreCommand;
+import dev.unpick.model.api.WebhookCommand;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.history.Ruling;
+import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Store;
+import dev.unpick.model.store.Tables;
+import dev.unpick.model.topology.Safeguards;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The coordinator's leader. It is on no live write's path. */
+public final class Coordinator implements Machine {
+  private static final long STEP_MICROS = 2_000;
+
+  /** A step visits every partition, and must leave time for taking their reports. */
+  private static final long STEP_MICROS_PER_PARTITION = 10;
+
+  private static final long QUIET_MICROS_PER_PARTITION = 100;
+  private static final long QUIET_STEP_MICROS = 50_000;
+
+  private static final int MAX_LISTED = 1000;
+
+  private final Catalog catalog;
+  private final Staging staging;
+  private final Outputs post = new Outputs(Catalog.COORDINATOR);
+  private final RelayStore relayStore = new RelayStore(post);
+  private final RepairStore repairStore;
+  private final SecondApproval second;
+  private final Endorsements endorsements;
+  private final Accounts accounts;
+  private final Scheduler scheduler;
+  private final PlanSlots slots;
+  private final Overtakers overtakers;
+  private final BlockWatch blocks;
+  private final OutdatedPlans outdated;
+  private final Register<Long> losingEpoch;
+  private final OwedSwitches owedSwitches;
+  private final Reports reports;
+  private final OrderPositions moments;
+
+  private final Orders orders;
+  private final Reversals reversals;
+  private final Redos redos;
+  private final RepairViews views;
+  private final Maintenance maintenance;
+  private final ReportValidator reportValidator;
+  private final DirectiveSender directiveSender;
+  private final AuditTrail trail;
+  private final StandingOrders standing;
+  private final ReadSets readSets;
+  private final WebhookStore webhooks;
+  private final TopologyStore topology;
+  private final LastRestore lastRestore;
+
+  /** By epoch. */
+  private final Map<Long, RepairProgress> courses = new TreeMap<>();
+
+  /** By plan, the round that is under way. */
+  private final Map<Long, Cascade> cascades = new TreeMap<>();
+
+  private long steppedAt;
+
+  private boolean news;
+
+  public Coordinator(Catalog catalog, Settings settings, Store store, long term, long now) {
+    this.catalog = catalog;
+    staging = new Staging(store, term, settings.cacheEntries());
+    repairStore = new RepairStore(staging);
+    topology =
+        new TopologyStore(staging, Safeguards.of(settings.approvals(), settings.retention()));
+    second =
+        new SecondApproval(
+            topology::safeguards, repairStore, new LoneSpending(staging, () -> steppedAt));
+    endorsements = new Endorsements(staging, topology::safeguards, repairStore);
+    slots = new PlanSlots(repairStore);
+    scheduler = new Scheduler(staging, repairStore, second, slots);
+    outdated = new OutdatedPlans(repairStore);
+    losingEpoch = staging.register(Spaces.CONTROL, Tables.Control.LOSING_EPOCH, Codec.NUMBER, 0L);
+    owedSwitches = new OwedSwitches(staging);
+    trail = new AuditTrail(staging);
+    standing = new StandingOrders(staging, trail);
+    readSets = new ReadSets(staging);
+    lastRestore = new LastRestore(staging);
+    webhooks = new WebhookStore(staging, repairStore, trail);
+    reports = new Reports(staging, catalog);
+    accounts = new Accounts(repairStore, reports, second);
+    moments = new OrderPositions(staging, reports, now);
+
+    reversals = new Reversals(repairStore);
+    blocks = new BlockWatch(catalog, repairStore, reports, this::courseOf);
+    overtakers = new Overtakers(repairStore, reports, second, slots, scheduler, this::courseOf);
+    redos = new Redos(staging, repairStore, reversals);
+    views =
+        new RepairViews(
+            catalog, repairStore, this::courseOf, blocks, redos, reversals, overtakers, second);
+    orders =
+        new Orders(
+            staging,
+            repairStore,
+            reversals,
+            second,
+            standing,
+            moments,
+            catalog,
+            repair -> views.view(repair, List.of(), steppedAt));
+    maintenance = new Maintenance(staging, repairStore, reports, post, topology::safeguards, now);
+    reportValidator =
+        new ReportValidator(staging, repairStore, redos, reports, catalog, post, term, now);
+    repairStore.open().stream()
+        .filter(plan -> plan.kind == Repair.Kind.PROBE)
+        .forEach(repairStore::discard);
+    RestoredOrders.takeOver(lastRestore, repairStore, now);
+    new RunningRelease(staging).note(catalog.fingerprint());
+    directiveSender = new DirectiveSender(post, reports, reportValidator);
+    schedule();
+  }
+
+  @Override
+  public void submit(long ticket, Command command, long now) {
+    Reply reply;
+    try {
+      reply =
+          switch (command) {
+            case Command.ListVerdicts list ->
+                repairStore
+                    .verdicts()
+                    .list(repairStore.findOrThrow(list.repair()), list.action(), list.paging());
+            case Control control -> execute(control, now);
+            case ReadSetCommand reads -> readSets.submit(reads, now);
+            case WebhookCommand webhook -> webhooks.submit(webhook, now);
+            case RestoreCommand restore ->
+                lastRestore.submit(
+                    restore,
+                    repairStore.revocations().current(),
+                    repairStore.openRevocations(),
+                    RestoredOrders.unrecorded(repairStore));
+            case Command.Endorse order -> {
+              orders.requireUnrefused(order.author());
+              yield endorsements.submit(order, now);
+            }
+            case AuditCommand.Note note -> {
+              orders.requireUnrefused(note.author());
+              yield standing.record(note, now);
+            }
+            case AuditCommand audit -> trail.submit(audit, now);
+            case Command.SaveTopology save -> topology.save(save.topology(), save.basedOn());
+            case Query.ShowRepairWaits query ->
+                new Waits(catalog, repairStore, blocks, this::courseOf)
+                    .answer(query, maintenance.expiry.overdueSeconds(), now);
+            case Query.ShowStanding query ->
+                new Query.Stands(repairStore.standing(query.principal()));
+            case Query.ListQuestions _ -> new Query.Questions(repairStore.questions().open());
+            case Query.ListItems list -> repairStore.questions().items(list);
+            case Command.Vouch vouch ->
+                vouch.answer(repairStore.revocations().current()::isBlocked);
+            default -> Reply.refuse(Problem.BAD_REQUEST, "That is a command for a partition");
+          };
+    } catch (Refusal e) {
+      reply = e.refusal();
+    }
+    post.respond(ticket, reply);
+  }
+
+  private Reply execute(Control control, long now) {
+    List<Repair> repairs =
+        switch (control) {
+          case Control.Show c -> List.of(repairStore.findOrThrow(c.repair()));
+          case Control.ListRepairs c ->
+              Stream.iterate(
+                      Math.min(c.beforeRepair() - 1, repairStore.coordinatorState().lastRepair),
+                      id -> id > 0,
+                      id -> id - 1)
+                  .limit(Math.clamp(c.limit(), 0, MAX_LISTED))
+                  .map(repairStore::findOrThrow)
+                  .toList();
+          default -> List.of(orders.take(control, now));
+        };
+    if (control instanceof Control.Revoke) {
+      endorsements.dropRevoked();
+    }
+    if (!(control instanceof Control.ListRepairs)) {
+      slots.lookedAt(repairs.getFirst(), now);
+    }
+    if (staging.hasChanges()) {
+      step(now);
+    }
+    return new Reply.Repairs(
+        repairs.stream()
+            .map(repair -> views.view(repair, views.shownRulings(repair, control), now))
+            .toList());
+  }
+
+  private @Nullable RepairProgress courseOf(Repair repair) {
+    return repair.attempt == null ? null : courses.get(repair.epoch());
+  }
+
+  @Override
+  public void receive(byte[] message, long now) {
+    Envelope envelope = Envelope.CODEC.decode(message);
+    if (!reportValidator.check().admit(envelope, now)) {
+      return;
+    }
+    for (Frame frame : envelope.frames()) {
+      if (frame instanceof Frame.Control control) {
+        Report report = ControlCodec.REPORT.decode(control.bytes());
+        if (reportValidator.admit(
+            envelope.from(), report, Lineage.Footing.CODEC.decode(control.lineage()), now)) {
+          Report last = reports.of(envelope.from());
+          reports.take(envelope.from(), report, now);
+          if (report.equals(reports.of(envelope.from()))) {
+            repairStore.moves().take(envelope.from(), last, report);
+            repairStore.questions().take(envelope.from(), report.questions(), now);
+          }
+          news = true;
+        }
+      } else if (frame instanceof Frame.Ping) {
+        post.address(envelope.from());
+      } else if (frame instanceof Frame.Recall page) {
+        reportValidator.take(envelope.from(), Lineage.Recall.CODEC.decode(page.bytes()), now);
+        schedule();
+      } else if (frame instanceof Frame.Relayed(RelayMessage.Carried parcel)) {
+        relayStore.take(envelope.from(), parcel);
+      } else if (frame instanceof Frame.Review review) {
+        maintenance.receive(envelope.from(), ReviewMessage.CODEC.decode(review.bytes()), now);
+        news = true;
+      } else if (frame instanceof Frame.Inquiry answer) {
+        Inquiry inquiry = Inquiry.CODEC.decode(answer.bytes());
+        cascades.values().forEach(cascade -> cascade.take(envelope.from(), inquiry));
+      }
+    }
+  }
+
+  @Override
+  public void resumed(long lineage, long now) {
+    reportValidator.resumed(lineage);
+  }
+
+  @Override
+  public void tick(long now) {}
+
+  @Override
+  public boolean work(long now) {
+    return false;
+  }
+
+  @Override
+  public Ready drain(long now) {
+    if (Math.abs(now - steppedAt) >= pauseMicros()) {
+      step(now);
+    }
+    reportValidator.check().stampMessages();
+    return post.drain(staging.seal());
+  }
+
+  private long pauseMicros() {
+    boolean quiet = courses.isEmpty();
+    return Math.max(
+        quiet && !news ? QUIET_STEP_MICROS : Math.max(STEP_MICROS, reports.gapMicros()),
+        (quiet ? QUIET_MICROS_PER_PARTITION : STEP_MICROS_PER_PARTITION)
+            * catalog.partitionCount());
+  }
+
+  private void step(long now) {
+    steppedAt = now;
+    news = false;
+    reportValidator.heedLosses(now);
+    repairStore.moves().listSome(now);
+    schedule();
+    for (Repair repair : repairStore.open()) {
+      blocks.confirmBlock(repair, now);
+      RepairProgress course = courseOf(repair);
+      if (course != null) {
+        advance(repair, course, now);
+      }
+      outdated.review(repair, course, now);
+      second.review(repair, course, now);
+    }
+    outdated.discardContradicted(now);
+    blocks.confirmUnblockings();
+    redos.release();
+    new Relapses(repairStore).releasePublished(second, now);
+    accounts.run(now);
+    settleResumed();
+    slots.observe(views::isReadable, now);
+    scheduler.timePlans(views::isReadable, now);
+    maintenance.run(now);
+    overtakers.run(now);
+    schedule();
+    reports.save(now);
+    moments.tick(now);
+    reports.enlist();
+    directiveSender.direct(repairStore, courses, now);
+    if (courses.isEmpty()) {
+      relayStore.clear();
+    } else {
+      relayStore.run(
+          reports.partitions(),
+          reports::peersOf,
+          partition -> reports.isSilent(partition, now),
+          now);
+    }
+  }
+
+  private void advance(Repair repair, RepairProgress course, long now) {
+    boolean published =
+        course.advance(!repair.overtakes() && repairStore.overtaker() != null, now)
+            || overtakers.endsWithoutStragglers(repair, course, now);
+    if (published || course.publishes()) {
+      if (repair.overtakes() && repair.phase() == Phase.STARTING) {
+        overtakers.publishes(repair);
+        repair.shares = course.shares();
+      }
+      repairStore.frontierIssued(repair);
+    }
+    boolean waits =
+        course.needsApproval()
+            || (repair.phase().isApplying()
+                && (repairStore.questions().hold(repair) || second.holds(repair, course::shares)));
+    if (waits && repair.hold == Repair.Hold.NONE) {
+      repairStore.hold(repair, Repair.Hold.OVER_LIMIT);
+      second.explainHold(repair, course.shares(), now);
+    } else if (published && !waits) {
+      // Only now is the count whole: a new leader's starts from nothing.
+      repairStore.hold(repair, Repair.Hold.NONE);
+    }
+    if (!repair.cascades.isEmpty() && course.hasCaughtUp()) {
+      followCascade(repair, now);
+    }
+    if (published) {
+      repairStore.amend().publishedHash =
+          repairStore.coordinatorState().publishedHash() + course.hash();
+      AskedLimits.setAwaitedDefaults(repair, RepairView.Total.of(course.shares()));
+      if (!repair.endedBefore) {
+        repair.lossesBefore = repairStore.coordinatorState().losses;
+      }
+      repairStore.endRevocations(repair, reports.furthestClock());
+      redos.noteDone(repair);
+      reversals.finish(repair, course.shares(), now);
+      redos.follow(repair, now);
+    }
+  }
+
+  private void followCascade(Repair plan, long now) {
+    Cascade round =
+        cascades.computeIfAbsent(
+            plan.id, _ -> new Cascade(plan, plan.cascades.getFirst(), catalog, post));
+    if (round.advance(now)) {
+      List<Ruling.Verdict> verdicts = round.verdicts();
+      if (verdicts.isEmpty()) {
+        plan.cascadeBounds.remove(plan.cascades.removeFirst());
+      } else {
+        orders.cascade(plan, verdicts);
+      }
+      repairStore.save(plan);
+      cascades.remove(plan.id);
+    }
+  }
+
+  private void settleResumed() {
+    List<Repair> lifted = repairStore.active(repair -> repair.hold == Repair.Hold.LIFTED);
+    List<Long> withheld = repairStore.withheld();
+    if (!lifted.isEmpty()
+        && repairStore.applying() == null
+        && reports.all(
+            report ->
+                report.lastDone() == repairStore.coordinatorState().lastDone
+                    && report.withheld().equals(withheld)
+                    && report.unanswered() == 0
+                    && report.followUps().isEmpty())) {
+      lifted.forEach(repair -> repairStore.hold(repair, Repair.Hold.NONE));
+    }
+  }
+
+  private void schedule() {
+    overtakers.dropOrphans();
+    scheduler.run();
+    var epochs = new HashSet<Long>();
+    for (Repair repair : repairStore.open()) {
+      if (repair.attempt != null) {
+        epochs.add(repair.epoch());
+        courses.computeIfAbsent(
+            repair.epoch(),
+            _ -> new RepairProgress(repair, repairStore, reports, losingEpoch, owedSwitches));
+      }
+    }
+    courses.keySet().retainAll(epochs);
+    cascades
+        .entrySet()
+        .removeIf(each -> repairStore.open().stream().noneMatch(each.getValue()::isAbout));
+  }
+
+  @Override
+  public void committed(long batch) {
+    staging.committed(batch);
+  }
+}

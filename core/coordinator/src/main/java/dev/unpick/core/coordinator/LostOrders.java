@@ -1,0 +1,263 @@
+package dev.unpick.core.coordinator;
+
+import dev.unpick.core.control.Directive;
+import dev.unpick.core.control.Lineage;
+import dev.unpick.core.control.Report;
+import dev.unpick.core.loss.LeaderTerms;
+import dev.unpick.core.revocation.PrincipalState;
+import dev.unpick.model.api.Control;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.history.Ruling;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.LongStream;
+
+/**
+ * Brings the coordinator's books up to what one partition has from a history that is lost. Each
+ * lost repair gets a record that says so, which is how an operator learns of it.
+ */
+final class LostOrders {
+
+  private static final Control.Author AUTHOR =
+      new Control.Author(
+          "$unpick",
+          "The coordinator lost this repair's record in a resume or a restore. Its work stands if"
+              + " it had ended, and whom it had blocked stays blocked. Give its order again",
+          "");
+
+  private final RepairStore repairStore;
+  private final Report report;
+  private final Lineage.Footing footing;
+  private final long now;
+  private final List<Long> noted = new ArrayList<>();
+  private boolean recorded;
+
+  /** Withheld here, and approved or taken back in the lost history. */
+  private List<Repair> letGo = List.of();
+
+  LostOrders(RepairStore repairStore, Report report, Lineage.Footing footing, long now) {
+    this.repairStore = repairStore;
+    this.report = report;
+    this.footing = footing;
+    this.now = now;
+  }
+
+  /**
+   * No epoch above the shared ones means the same in both histories. Returns whether one that does
+   * not go on here may have published something, which other partitions may lack.
+   */
+  boolean takeOverNumbers(LeaderTerms.Issued common) {
+    Directive.Standing theirs = footing.standing();
+    var publishing = new HashSet<Long>();
+    report.drafts().stream()
+        .filter(Report.Progress::applying)
+        .forEach(draft -> publishing.add(draft.epoch()));
+    boolean published = theirs.lastDone() > repairStore.coordinatorState().lastDone;
+    report.withheld().forEach(this::keepWithheld);
+    letGo =
+        repairStore.active(
+            it ->
+                it.phase() == Phase.WITHHELD
+                    && it.attempt != null
+                    && it.id <= footing.obeyed().mark()
+                    && it.epoch() < theirs.lastDone()
+                    && !report.withheld().contains(it.id));
+    for (Repair repair : repairStore.open()) {
+      if (repair.id <= footing.obeyed().mark()) {
+        repair.mayHaveRunBefore = true;
+        repairStore.save(repair);
+      }
+      if (repair.id > footing.obeyed().mark() || theirs.openRepairs().contains(repair.id)) {
+        continue;
+      }
+      if (repair.id <= common.lastRepair()) {
+        noteEnd(repair, common);
+      } else if (repair.phase() == Phase.PLAN) {
+        noted.add(repair.id); // It has ended there, or another with its number has.
+      }
+    }
+    for (Repair repair : repairStore.open()) {
+      if (repair.attempt == null || !theirs.hasBegun(repair.epoch())) {
+        continue;
+      }
+      boolean shared = !repair.overtakes() && repair.epoch() <= common.lastEpoch();
+      if (!repair.overtakes() && goesOn(repair, shared)) {
+        publishing.remove(repair.epoch());
+      } else if (repair.phase().mayHavePublished() || (repair.phase().isApplying() && shared)) {
+        repairStore.frontierIssued(repair);
+        published = true;
+      } else {
+        repairStore.redraft(repair);
+      }
+    }
+    CoordinatorState coordinatorState = repairStore.amend();
+    coordinatorState.begun(theirs.lastEpoch(), theirs.lastOddEpoch());
+    if (theirs.lastDone() > coordinatorState.lastDone) {
+      coordinatorState.done(theirs.lastDone(), true);
+    }
+    coordinatorState.released = Math.max(coordinatorState.released, theirs.released());
+    coordinatorState.horizon = Math.max(coordinatorState.horizon, theirs.horizon());
+
+    recordUpTo(footing.obeyed().mark());
+    return published || !publishing.isEmpty();
+  }
+
+  /** One that is open here has ended in the lost history, and later ones may have followed it. */
+  private void noteEnd(Repair repair, LeaderTerms.Issued common) {
+    // One that was only dropped there, and is publishing here, has to end with all its rulings.
+    boolean goesOn =
+        repair.phase().mayHavePublished()
+            && footing.standing().lastDone() <= repairStore.coordinatorState().lastDone;
+    if (goesOn || repair.endedBefore || report.withheld().contains(repair.id)) {
+      return;
+    }
+    repair.record("lost", AUTHOR, now);
+    noted.add(repair.id);
+    if (repair.phase().isApproved()) {
+      repair.endedBefore = true;
+      repairStore.save(repair);
+      if (!repair.phase().mayHavePublished()
+          && repair.attempt != null
+          && repair.epoch() > common.lastEpoch()) {
+        repairStore.redraft(
+            repair); // Partitions may have been briefed with what it no longer does.
+      }
+    } else if (repair.attempt != null
+        && footing.standing().lastDone() < repair.epoch()
+        && repair.epoch() <= common.lastEpoch()) {
+      repairStore.discard(repair);
+    } else {
+      repair.attempt = null;
+      repair.outsideLimit = 0L;
+      repair.doneMicros = now;
+      repairStore.move(repair, Phase.DONE);
+    }
+  }
+
+  /** Its limit may be lost, and its effects can no longer be counted, so a person must look. */
+  private void keepWithheld(long id) {
+    Repair repair = repairStore.find(id);
+    if (repair != null && repair.phase() == Phase.DONE) {
+      repairStore.move(repair, Phase.WITHHELD);
+    } else if (repair != null && repair.phase().isOpen() && !repair.phase().isStopped()) {
+      if (repair.phase() == Phase.PLAN) {
+        repairStore.approve(repair);
+      }
+      repair.outsideLimit = 0L;
+      repair.hold = Repair.Hold.UNCOUNTED;
+      repairStore.save(repair);
+    }
+  }
+
+  private boolean goesOn(Repair repair, boolean shared) {
+    Report.Progress progress = report.progress(repair.epoch());
+    boolean applying = repair.phase().isApplying() || repair.hold == Repair.Hold.UNCOUNTED;
+    return progress != null
+        && (applying || !progress.applying())
+        && (shared || (applying && Objects.requireNonNull(repair.attempt).hasFrontier()));
+  }
+
+  void takeOverRevocations(List<PrincipalState> changed) {
+    changed.forEach(state -> recordUpTo(state.lastRevokedBy()));
+    if (!changed.isEmpty() && !recorded) {
+      recordUpTo(
+          repairStore.coordinatorState().lastRepair
+              + 1); // New repairs have taken the lost ones' numbers.
+    }
+    for (Repair repair : repairStore.open()) {
+      // The partition's version has counted other changes.
+      if (repair.blockVersion != 0 && repair.blockedMicros == 0) {
+        repair.blockVersion = repairStore.revocations().version();
+        repairStore.save(repair);
+      }
+    }
+  }
+
+  /** The revocation log shows whether a revocation still stands. Nothing shows it of a verdict. */
+  private void noteLetGo(Repair repair) {
+    if (!repair.orders.getLast().command().equals("lost")) {
+      repair.record("lost", AUTHOR, now);
+      noted.add(repair.id);
+    }
+    Set<String> revoked = repair.principalsOf(Ruling.Revoke.class);
+    Set<String> reinstated = repair.principalsOf(Ruling.Reinstate.class);
+    if ((!revoked.isEmpty() && revokersOf(revoked).noneMatch(id -> id == repair.id))
+        || revokersOf(reinstated).anyMatch(id -> id < repair.id)) {
+      repair.moveTo(Phase.TAKING_BACK);
+      repair.moveTo(Phase.STOPPED);
+    }
+    repairStore.save(repair);
+  }
+
+  /** A lost stop may have taken back the verdicts of a repair that has now been approved. */
+  static void restoreVerdicts(RepairStore repairStore, Repair approved) {
+    if (approved.phase() != Phase.DONE
+        || approved.kind != Repair.Kind.ORDERED
+        || approved.verdicts() == 0
+        || approved.orders.stream().noneMatch(it -> it.command().equals("lost"))) {
+      return;
+    }
+    RepairView.Order approval = approved.orders.getLast();
+    Repair restoring =
+        repairStore.create(
+            Repair.Kind.FOLLOW_UP,
+            Verdicts.recalls(approved, Ruling.Choice.RESTORE, _ -> true),
+            new Control.Author(approval.principal(), approval.reason(), ""),
+            approval.atMicros());
+    repairStore.charge(restoring, approved);
+    repairStore.approve(restoring);
+  }
+
+  /**
+   * The first partition to tell of a lost repair may not have seen it publish. Another's claim
+   * shows that it did, and nobody could approve that for a discarded one.
+   */
+  static void noteClaim(RepairStore repairStore, Repair payer, long now) {
+    if (payer.kind == Repair.Kind.LOST && payer.phase() == Phase.DISCARDED) {
+      payer.doneMicros = now;
+      repairStore.move(payer, Phase.DONE);
+    }
+  }
+
+  private LongStream revokersOf(Set<String> principals) {
+    return principals.stream()
+        .flatMap(name -> repairStore.stateOf(name).inForce().stream())
+        .mapToLong(PrincipalState.InForce::repair);
+  }
+
+  /** Call it last. */
+  void ask() {
+    letGo.forEach(this::noteLetGo);
+    for (long id : noted) {
+      String note = "The coordinator has lost the orders of repair " + id;
+      repairStore.questions().add(LossQuestions.of(noted.getLast()), null, note, now);
+    }
+  }
+
+  private void recordUpTo(long lastRepair) {
+    while (repairStore.coordinatorState().lastRepair < lastRepair) {
+      var repair = new Repair();
+      repair.id = ++repairStore.amend().lastRepair;
+      repair.createdMicros = now;
+      repair.record("lost", AUTHOR, now);
+      repair.kind = Repair.Kind.LOST;
+      repair.outsideLimit = 0L; // Whatever it has yet to send needs a new approval.
+      boolean withheld = report.withheld().contains(repair.id);
+      boolean ended =
+          withheld
+              || (repair.id <= footing.obeyed().mark()
+                  && !footing.standing().openRepairs().contains(repair.id));
+      repair.moveTo(ended ? Phase.DONE : Phase.DISCARDED);
+      if (withheld) {
+        repair.moveTo(Phase.WITHHELD);
+      }
+      repair.doneMicros = ended ? now : 0;
+      repairStore.save(repair);
+      recorded = true;
+      noted.add(repair.id);
+    }
+  }
+}

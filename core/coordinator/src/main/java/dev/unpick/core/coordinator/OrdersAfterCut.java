@@ -1,0 +1,210 @@
+package dev.unpick.core.coordinator;
+
+import dev.unpick.core.loss.LaterOrders;
+import dev.unpick.core.state.Staging;
+import dev.unpick.model.api.AuditEntry;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.history.Ruling;
+import dev.unpick.model.history.VerdictLog;
+import dev.unpick.model.store.Batch;
+import dev.unpick.model.store.Store;
+import dev.unpick.model.view.RestoreStatus;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * Finds what a restore loses of operators' orders, by comparing the coordinator's store at the cut
+ * with the last of each incarnation that ran later. It outlives those stores.
+ */
+public final class OrdersAfterCut {
+  private static final int MOST_LISTED = 1000;
+  private static final int MOST_NAMED = 10;
+  private static final int MOVES_PER_BATCH = 4096;
+
+  /** Entries of the audit trail about what a restore takes back. */
+  private static final Set<String> LOSABLE =
+      Set.of("resolve", "release", "webhook-add", "webhook-remove", "deploy");
+
+  private final OrderedRevocations cut;
+  private final List<OrderedRevocations> histories = new ArrayList<>();
+
+  /** Incarnations reuse numbers, so repairs and entries are known by their times too. */
+  private final long[] repairTimes;
+
+  private final long[] auditTimes;
+
+  /** By the id of each repair that can still take orders. */
+  private final Map<Long, List<RepairView.Order>> active = new TreeMap<>();
+
+  private final SortedSet<String> lines = new TreeSet<>();
+  private final OptionalLong release;
+  private boolean answersEffects;
+  private boolean hasPeoplesOrders;
+
+  public OrdersAfterCut(Store atCut) {
+    var staging = new Staging(atCut, 0, 1);
+    var repairs = new RepairStore(staging);
+    release = RunningRelease.in(atCut);
+    cut = new OrderedRevocations(repairs);
+    histories.add(cut);
+    repairs.active(_ -> true).forEach(it -> active.put(it.id, it.orders));
+    repairTimes =
+        LongStream.rangeClosed(1, repairs.coordinatorState().lastRepair)
+            .map(id -> repairs.findOrThrow(id).createdMicros)
+            .toArray();
+    var times = LongStream.builder();
+    new AuditTrail(staging).forEach(entry -> times.add(entry.micros()));
+    auditTimes = times.build().toArray();
+  }
+
+  public OrdersAfterCut compare(Store later) {
+    var staging = new Staging(later, 0, 1);
+    var repairs = new RepairStore(staging);
+    histories.add(new OrderedRevocations(repairs));
+    for (long id = 1; id <= repairs.coordinatorState().lastRepair; id++) {
+      listOrders(repairs.findOrThrow(id), repairs);
+    }
+    new AuditTrail(staging).forEach(this::listEntry);
+    answersEffects |= !RunningRelease.in(later).equals(release);
+    return this;
+  }
+
+  /** Nothing shows that the effects which were open at the cut have not left in another way. */
+  public void doubtEffects() {
+    answersEffects = true;
+  }
+
+  /** Whether a person has given any order that a restore would list. */
+  public boolean hasPeoplesOrders() {
+    return hasPeoplesOrders;
+  }
+
+  /**
+   * Saves in the restored store what repairs that had not ended at the cut may have sent since.
+   *
+   * @param commit applies a batch to that store
+   */
+  public void saveMoves(Store later, Store restored, Consumer<Batch> commit) {
+    var repairs = new RepairStore(new Staging(later, 0, 1));
+    var page = new ArrayList<String>();
+    Runnable flush =
+        () -> {
+          var staging = new Staging(restored, 0, 1);
+          page.forEach(new RepairStore(staging).moves()::keepRestored);
+          commit.accept(Objects.requireNonNull(staging.seal()));
+          page.clear();
+        };
+    for (long id = 1; id <= repairs.coordinatorState().lastRepair; id++) {
+      if (active.containsKey(id)
+          || !isAmong(repairTimes, id, repairs.findOrThrow(id).createdMicros)) {
+        repairs
+            .moves()
+            .forEach(
+                id,
+                text -> {
+                  page.add(text);
+                  if (page.size() == MOVES_PER_BATCH) {
+                    flush.run();
+                  }
+                });
+      }
+    }
+    if (!page.isEmpty()) {
+      flush.run();
+    }
+  }
+
+  /** Takes the time of the restore. */
+  public LaterOrders result(long now) {
+    var revocations = new LinkedHashSet<RestoreStatus.LaterRevocation>();
+    var blocked = new TreeSet<String>();
+    for (OrderedRevocations history : histories) {
+      for (String principal : history.lastToSpeakOf(histories)) {
+        history.since(cut, principal, now).forEach(revocations::add);
+        if (history.hasBlockedSince(cut, principal)) {
+          blocked.add(principal);
+        }
+      }
+    }
+    var others = new ArrayList<>(lines.stream().limit(MOST_LISTED).toList());
+    if (lines.size() > MOST_LISTED) {
+      others.add("There were %d more orders".formatted(lines.size() - MOST_LISTED));
+    }
+    return new LaterOrders(List.copyOf(revocations), List.copyOf(blocked), others, answersEffects);
+  }
+
+  private void listOrders(Repair repair, RepairStore repairs) {
+    List<RepairView.Order> known =
+        isAmong(repairTimes, repair.id, repair.createdMicros)
+            ? active.getOrDefault(repair.id, repair.orders)
+            : List.of();
+    boolean revokes = !repair.rulingsOf(Ruling.Revoke.class).isEmpty();
+    for (RepairView.Order order : repair.orders) {
+      boolean isLost = !order.principal().startsWith("$") && !known.contains(order);
+      hasPeoplesOrders |= isLost;
+      if (isLost && !(revokes && List.of("revoke", "apply").contains(order.command()))) {
+        String what = (order.command() + " " + subjectsOf(repair, repairs)).strip();
+        list(
+            order.atMicros(),
+            order.principal(),
+            what + " in what was repair " + repair.id,
+            order.reason());
+      }
+    }
+  }
+
+  private static String subjectsOf(Repair repair, RepairStore repairs) {
+    Stream<String> actions =
+        IntStream.range(0, repair.phase() == Phase.DISCARDED ? 0 : repair.rulings.size())
+            .filter(index -> repair.rulings.get(index).verdicts() > 0)
+            .boxed()
+            .flatMap(index -> repairs.verdicts().at(repair, index, _ -> "").stream())
+            .map(VerdictLog.Entry::verdict)
+            .map(it -> it.action() + " (" + it.choice().name().toLowerCase(Locale.ROOT) + ")");
+    List<String> named =
+        Stream.concat(
+                repair.rulingsOf(Ruling.OnPrincipal.class).stream()
+                    .map(Ruling.OnPrincipal::principal),
+                actions)
+            .limit(MOST_NAMED + 1)
+            .toList();
+    return named.size() > MOST_NAMED
+        ? String.join(", ", named.subList(0, MOST_NAMED)) + " and more"
+        : String.join(", ", named);
+  }
+
+  private void listEntry(AuditEntry entry) {
+    if (LOSABLE.contains(entry.action()) && !isAmong(auditTimes, entry.number(), entry.micros())) {
+      // A deployment may have moved a kind of effect to another receiver.
+      answersEffects |= List.of("resolve", "deploy").contains(entry.action());
+      hasPeoplesOrders |= !entry.principal().startsWith("$");
+      list(
+          entry.micros(), entry.principal(), entry.action() + " " + entry.detail(), entry.reason());
+    }
+  }
+
+  private static boolean isAmong(long[] times, long number, long micros) {
+    return number <= times.length && times[(int) number - 1] == micros;
+  }
+
+  private void list(long micros, String author, String what, String reason) {
+    lines.add(
+        "At %s, %s ordered %s: %s"
+            .formatted(Instant.EPOCH.plus(micros, ChronoUnit.MICROS), author, what, reason));
+  }
+}

@@ -1,0 +1,222 @@
+package dev.unpick.core.coordinator;
+
+import dev.unpick.core.control.Outage;
+import dev.unpick.core.control.Report;
+import dev.unpick.core.flow.Callees;
+import dev.unpick.core.flow.Flows;
+import dev.unpick.core.flow.Reach;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.Cells;
+import dev.unpick.model.Deployment;
+import dev.unpick.model.Hashes;
+import dev.unpick.model.Position;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets an epoch publish while silent partitions hold its frontier. It is safe to take any partition
+ * for absent, so only {@link OwedSwitches} are stored.
+ */
+final class OutageRounds {
+  /** Held cells can keep damaging free ones, and must not be sealed all the time for that. */
+  private static final long UNSEALED_MICROS = 1_000_000;
+
+  private final Catalog catalog;
+  private final Reports reports;
+  private final Repair repair;
+  private final OwedSwitches owed;
+  private final LongSupplier earliestClock;
+  private final LiveBacklog backlog = new LiveBacklog();
+  private @Nullable Outage outage;
+  private long rounds;
+  private long order;
+  private boolean cleared;
+  private long switchedAt;
+  private Position frontier = Position.START;
+
+  // The last reach, and by partition the flows that it is from.
+  private @Nullable Reach reach;
+  private Map<Integer, Flows> surveyed = Map.of();
+
+  /** The supplier gives the clock value before which the repair changes nothing. */
+  OutageRounds(
+      Catalog catalog,
+      Reports reports,
+      Repair repair,
+      OwedSwitches owed,
+      LongSupplier earliestClock) {
+    this.catalog = catalog;
+    this.reports = reports;
+    this.repair = repair;
+    this.owed = owed;
+    this.earliestClock = earliestClock;
+  }
+
+  /** Null unless a round is under way. */
+  @Nullable Outage outage() {
+    return outage;
+  }
+
+  /** What a partition is to be told. */
+  @Nullable Outage outageFor(int partition) {
+    Outage unfinished = owed.of(repair.epoch(), partition);
+    if (unfinished != null) {
+      return unfinished;
+    }
+    return outage == null || outage.absent().contains(partition) ? null : outage;
+  }
+
+  boolean haveEnded() {
+    return outage == null && owed.isEmpty();
+  }
+
+  /** That of the present partitions, in a round. */
+  Position frontier() {
+    return frontier;
+  }
+
+  /** Whether a partition may have published under a clearance. */
+  boolean hasCleared() {
+    return cleared;
+  }
+
+  /** The tables and fields that could still change in present partitions, or null if any could. */
+  @Nullable List<String> heldFields() {
+    if (reach == null) {
+      return null;
+    }
+    var names = new ArrayList<String>();
+    for (Deployment service : catalog.services()) {
+      for (int table = 0; table < service.service().tables().size(); table++) {
+        long cells = reach.fieldsOf(service.name()).cells(table);
+        for (long rest = Cells.has(cells, 0) ? Cells.EXISTENCE : cells;
+            rest != 0;
+            rest &= rest - 1) {
+          names.add(service.cellName(table, Cells.first(rest)));
+        }
+      }
+    }
+    return names;
+  }
+
+  /** The floor is the frontier of all partitions. None is absent unless it is held up. */
+  void advance(Set<Integer> absent, Position floor, long now) {
+    owed.settle(repair.epoch(), (it, round) -> stageOf(it, round) == Outage.Stage.SWITCHED);
+    if (outage == null || !outage.absent().equals(absent)) {
+      outage = absent.isEmpty() ? null : begin(absent, floor, now);
+      reach = null;
+    }
+    Outage round = outage;
+    if (round == null) {
+      return;
+    }
+    frontier = Frontier.without(absent, reports, repair, true, this::lowMark).position();
+    backlog.observe(frontier, reports.furthestClock());
+    outage = round.sealed() ? whileSealed(round, now) : whileUnsealed(round, now);
+  }
+
+  private Outage whileUnsealed(Outage round, long now) {
+    List<Integer> present = presentIn(round);
+    if (present.stream().anyMatch(it -> owed.of(repair.epoch(), it) != null)) {
+      switchedAt = now;
+    }
+    Outage.Clearance clearance = clear(round, !frontier.equals(Position.START));
+    boolean seals =
+        clearance != null
+            && Math.abs(now - switchedAt) >= UNSEALED_MICROS
+            && present.stream().anyMatch(it -> stageOf(it, round) == Outage.Stage.WANTS_SEAL);
+    return seals ? next(round.absent(), round.since(), true, now) : round.with(clearance);
+  }
+
+  private Outage whileSealed(Outage round, long now) {
+    boolean atRest =
+        Frontier.isAtRest(
+            round.absent(), reports, repair, (it, _) -> stageOf(it, round) == Outage.Stage.RESTS);
+    order = atRest ? order : 0;
+    Outage.Clearance clearance = clear(round, atRest);
+    if (clearance == null) {
+      return round;
+    }
+    cleared = true;
+    owed.add(repair.epoch(), presentIn(round), round.with(clearance));
+    return next(round.absent(), round.since(), false, now);
+  }
+
+  /** Null until the frontier has passed the moment at which all were first ready. */
+  private Outage.@Nullable Clearance clear(Outage round, boolean ready) {
+    if (order == 0 && ready) {
+      order = reports.furthestClock();
+    }
+    boolean clears = order != 0 && frontier.clock() > order && backlog.isReplayed();
+    return clears ? new Outage.Clearance(frontier, order, reach(round)) : null;
+  }
+
+  private List<Integer> presentIn(Outage round) {
+    return reports.partitions().stream().filter(it -> !round.absent().contains(it)).toList();
+  }
+
+  /** A redo can change any action, and where no code declares anything, all is within reach. */
+  private @Nullable Outage begin(Set<Integer> absent, Position floor, long now) {
+    int partitions = reports.partitions().size();
+    if (repair.redo != null
+        || partitions > catalog.partitionCount()
+        || partitions == absent.size()) {
+      return null;
+    }
+    long since = Math.max(earliestClock.getAsLong(), floor.clock());
+    return reports.partitions().stream().allMatch(it -> reports.callees(it).since(since).areAny())
+        ? null
+        : next(absent, since, false, now);
+  }
+
+  private Outage next(Set<Integer> absent, long since, boolean sealed, long now) {
+    long round = Hashes.of(Hashes.of(repair.epoch(), now), ++rounds);
+    order = sealed ? 0 : order;
+    return new Outage(round, absent, since, sealed, null);
+  }
+
+  private Outage.@Nullable Survey surveyOf(int partition, @Nullable Outage round) {
+    Report report = reports.of(partition);
+    Outage.Survey survey = report == null ? null : report.survey();
+    return survey != null && round != null && survey.round() == round.round() ? survey : null;
+  }
+
+  private Outage.Stage stageOf(int partition, Outage round) {
+    Report.Progress progress = reports.of(partition, repair.epoch());
+    return progress == null || surveyOf(partition, round) == null
+        ? Outage.Stage.UNDECIDED
+        : progress.stage();
+  }
+
+  private Position lowMark(int partition, Report.Progress unused) {
+    Outage.Survey survey = surveyOf(partition, outage);
+    return survey == null ? Position.START : survey.lowMark();
+  }
+
+  private Reach reach(Outage round) {
+    var flows = new TreeMap<Integer, Flows>();
+    for (int partition : presentIn(round)) {
+      flows.put(partition, Objects.requireNonNull(surveyOf(partition, round)).flows());
+    }
+    if (reach == null || !flows.equals(surveyed)) {
+      surveyed = flows;
+      var present = new TreeMap<String, Flows>();
+      flows.forEach((it, own) -> present.merge(catalog.ofPartition(it).name(), own, Flows::plus));
+      var services = new TreeSet<String>();
+      Callees called = Callees.NONE;
+      for (int partition : round.absent()) {
+        services.add(catalog.ofPartition(partition).name());
+        called = called.plus(reports.callees(partition).since(round.since()));
+      }
+      reach = Reach.of(services, called, present);
+    }
+    return reach;
+  }
+}

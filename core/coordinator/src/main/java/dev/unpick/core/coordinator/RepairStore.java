@@ -1,0 +1,504 @@
+package dev.unpick.core.coordinator;
+
+import dev.unpick.core.control.Directive;
+import dev.unpick.core.revocation.PrincipalState;
+import dev.unpick.core.revocation.RevocationLog;
+import dev.unpick.core.state.Register;
+import dev.unpick.core.state.Staging;
+import dev.unpick.core.state.StateTable;
+import dev.unpick.model.Enums;
+import dev.unpick.model.api.Control;
+import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.Refusal;
+import dev.unpick.model.api.RepairView;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Encoder;
+import dev.unpick.model.codec.Keys;
+import dev.unpick.model.history.Ruling;
+import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
+import dev.unpick.model.view.Standing;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The stored repairs. Every change of phase goes through it. */
+final class RepairStore {
+  private final Register<CoordinatorState> coordinatorState;
+
+  private final StateTable<Long, Repair> stored;
+  private final RevocationLog revocations;
+  private final Verdicts verdicts;
+  private final Reinstated reinstated;
+  private final AuthorIndex deciders;
+  private final RepairQuestions questions;
+  private final MoveCopies moves;
+  private final StateTable<String, Long> revokedAt;
+  private final LostAuthors lostAuthors = new LostAuthors(this);
+  private final Map<Long, Repair> active = new TreeMap<>();
+  private final RepairRange range = new RepairRange(this);
+  private final EpochNumbers epochs = new EpochNumbers(this);
+
+  /** Those whose claims {@link Accounts} does not grant. */
+  Set<Long> overLimit = Set.of();
+
+  RepairStore(Staging staging) {
+    coordinatorState =
+        staging.register(
+            Spaces.META,
+            Tables.Meta.COORDINATOR_STATE,
+            Codec.json(CoordinatorState.class),
+            new CoordinatorState());
+
+    stored = staging.table(Spaces.REPAIRS, id -> Keys.of(id.longValue()), Repair.CODEC);
+    revocations = new RevocationLog(staging);
+    verdicts = new Verdicts(staging, id -> Objects.requireNonNull(find(id)));
+    reinstated = new Reinstated(staging);
+    deciders = new AuthorIndex(staging, Tables.Control.REPAIRS_BY_DECIDER);
+    questions = new RepairQuestions(staging, this);
+    moves = new MoveCopies(staging, this);
+    revokedAt =
+        staging.table(
+            Spaces.CONTROL,
+            Tables.Control.REVOKED_AT,
+            name -> new Encoder().text(name).toBytes(),
+            Codec.NUMBER);
+    coordinatorState
+        .get()
+        .active
+        .forEach(id -> active.put(id, Objects.requireNonNull(stored.get(id))));
+  }
+
+  /** To read. */
+  CoordinatorState coordinatorState() {
+    return coordinatorState.get();
+  }
+
+  /** To change. */
+  CoordinatorState amend() {
+    coordinatorState.set(coordinatorState.get());
+    return coordinatorState.get();
+  }
+
+  RevocationLog revocations() {
+    return revocations;
+  }
+
+  Verdicts verdicts() {
+    return verdicts;
+  }
+
+  Reinstated reinstated() {
+    return reinstated;
+  }
+
+  RepairQuestions questions() {
+    return questions;
+  }
+
+  MoveCopies moves() {
+    return moves;
+  }
+
+  /** The repairs in which each has given decisions or amendments. */
+  AuthorIndex deciders() {
+    return deciders;
+  }
+
+  /** What a repair would do to the revocations, if it were done now. */
+  RevocationDelta deltaOf(Repair repair) {
+    return new RevocationDelta(repair, repair.isWithheld(), revocations.current(), reinstated);
+  }
+
+  PrincipalState stateOf(String principal) {
+    return revocations.current().of(principal);
+  }
+
+  /** The repair that began a principal's present block. */
+  long firstBlock(PrincipalState state) {
+    return findOrThrow(state.blockedBy())
+        .blockedSince
+        .getOrDefault(state.principal(), state.blockedBy());
+  }
+
+  Standing standing(String principal) {
+    for (String name : Authority.withDelegators(principal)) {
+      PrincipalState state = stateOf(name);
+      if (state.isBlocked()) {
+        return new Standing(state.principal(), state.blockedBy(), state.blockedMicros());
+      }
+    }
+    return new Standing(null, 0, 0);
+  }
+
+  @Nullable Repair find(long id) {
+    Repair repair = active.get(id);
+    return repair != null ? repair : stored.get(id);
+  }
+
+  Repair findOrThrow(long id) {
+    Repair repair = find(id);
+    if (repair == null) {
+      throw new Refusal(Problem.NOT_FOUND, "There is no repair " + id);
+    }
+    return repair;
+  }
+
+  /** The repair whose approval one is charged to. */
+  Repair payerOf(Repair repair) {
+    return repair.payer == null ? repair : findOrThrow(repair.payer);
+  }
+
+  void charge(Repair followUp, Repair payer) {
+    followUp.payer = payer.id;
+    payer.followUps.add(followUp.id);
+    save(payer);
+  }
+
+  /** Oldest first, as are the other lists unless they say otherwise. */
+  List<Repair> active(Predicate<Repair> wanted) {
+    return active.values().stream().filter(wanted).toList();
+  }
+
+  List<Repair> open() {
+    return active(repair -> repair.phase().isOpen());
+  }
+
+  List<Ruling.Revoke> openRevocations() {
+    return open().stream().flatMap(it -> it.rulingsOf(Ruling.Revoke.class).stream()).toList();
+  }
+
+  /** Whether a repair is active, and in such a phase. It reads nothing from the store. */
+  boolean is(long id, Predicate<Phase> wanted) {
+    Repair repair = active.get(id);
+    return repair != null && wanted.test(repair.phase());
+  }
+
+  /** Those that have their turn, and then those that wait for it, in the order of approval. */
+  List<Repair> approved() {
+    return active(repair -> repair.phase().isApproved()).stream()
+        .sorted(
+            Comparator.comparing((Repair repair) -> repair.phase() == Phase.QUEUED)
+                .thenComparingLong(repair -> repair.approval)
+                .thenComparing(OrderConflicts::onlyAnswers))
+        .toList();
+  }
+
+  /** The repair that is being applied, or is next. */
+  @Nullable Repair applying() {
+    List<Repair> approved = approved();
+    return approved.isEmpty() ? null : approved.getFirst();
+  }
+
+  /** The repair that has its turn beside another, if any. */
+  @Nullable Repair overtaker() {
+    List<Repair> found = active(repair -> repair.phase().isApplying() && repair.overtakes());
+    return found.isEmpty() ? null : found.getFirst();
+  }
+
+  /** See {@link Repair#unfinishedIn}. */
+  List<Repair> unfinished() {
+    return active(repair -> !repair.unfinishedIn.isEmpty());
+  }
+
+  List<Long> withheld() {
+    var ids = new TreeSet<>(overLimit);
+    active(Repair::isWithheld).forEach(repair -> ids.add(repair.id));
+    return List.copyOf(ids);
+  }
+
+  /** What every partition is told. */
+  Directive.Standing summary() {
+    CoordinatorState coordinatorState = coordinatorState();
+    return new Directive.Standing(
+        revocations.version(),
+        coordinatorState.lastEpoch,
+        coordinatorState.lastDone,
+        coordinatorState.released,
+        coordinatorState.horizon,
+        open().stream().map(repair -> repair.id).toList(),
+        coordinatorState.lastOddEpoch());
+  }
+
+  void save(Repair repair) {
+    stored.put(repair.id, repair);
+    if (repair.isActive()
+        ? active.put(repair.id, repair) == null
+        : active.remove(repair.id) != null) {
+      amend().active = new TreeSet<>(active.keySet());
+    }
+    questions.review(repair.id);
+  }
+
+  void move(Repair repair, Phase next) {
+    repair.moveTo(next);
+    save(repair);
+  }
+
+  Repair create(List<? extends Ruling> rulings, String command, Control.Author author, long now) {
+
+    var repair = new Repair();
+    CoordinatorState coordinatorState = amend();
+    repair.id = ++coordinatorState.lastRepair;
+    repair.add(rulings, 0);
+    repair.createdMicros = now;
+    repair.earliestClock = Long.MAX_VALUE;
+    repair.record(command, author, now);
+    new DecisionReviews(this).addTo(repair);
+    List<PrincipalState> blocked =
+        repair.rulingsOf(Ruling.Revoke.class).stream()
+            .map(Ruling.Revoke::principal)
+            .distinct()
+            .map(principal -> stateOf(principal).block(repair.id, now))
+            .toList();
+    revocations.append(blocked);
+    blocked.forEach(state -> voidApprovals(state.principal(), now));
+    repair.blockVersion = blocked.isEmpty() ? 0 : revocations.version();
+    range.noteExpiry(repair, deltaOf(repair));
+
+    save(repair);
+    EarlierGrants.ask(this, repair, now);
+    lostAuthors.ask(repair, now);
+    return repair;
+  }
+
+  /** One that nobody ordered as such. Its kind names its first order. */
+  Repair create(Repair.Kind kind, List<? extends Ruling> rulings, Control.Author author, long now) {
+    Repair repair = create(rulings, Enums.word(kind), author, now);
+    repair.kind = kind;
+    save(repair);
+    return repair;
+  }
+
+  /** When a revocation of a principal or of one of its delegators was last ordered, or 0. */
+  long lastRevokedMicros(String principal) {
+    return Authority.withDelegators(principal).stream()
+        .mapToLong(name -> Objects.requireNonNullElse(revokedAt.get(name), 0L))
+        .reduce(0, Math::max);
+  }
+
+  /** They stay void when their author is let in again. */
+  private void voidApprovals(String principal, long now) {
+    revokedAt.put(principal, now);
+    for (Repair repair : active(_ -> true)) {
+      if (repair.approvers.removeIf(name -> Authority.withDelegators(name).contains(principal))) {
+        save(repair);
+      }
+    }
+  }
+
+  /** Adds a page of decisions that one of a repair's orders has given. */
+  void addDecisions(Repair repair, List<Ruling.Verdict> page, int order) {
+    repair.add(List.of(new Ruling.Decide(page.size())), order);
+    verdicts.putLast(repair, page);
+    save(repair);
+  }
+
+  void approve(Repair plan) {
+    plan.approval = ++amend().lastApproval;
+    // A fleet's answers can be thousands of repairs, and must not keep a revocation waiting.
+    if (OrderConflicts.onlyRevokes(plan)) {
+      passAnswers(plan);
+    }
+    int roomAsPlan = EpochNumbers.roomToOvertake(plan);
+    move(plan, Phase.QUEUED);
+    if (plan.attempt != null
+        && !plan.overtakes()
+        && EpochNumbers.roomToOvertake(plan) > roomAsPlan) {
+      redraft(plan);
+    }
+  }
+
+  /** Those that it takes back go with it, and first. */
+  private void passAnswers(Repair revocation) {
+    Set<Long> recalled =
+        revocation.rulingsOf(Ruling.Recall.class).stream()
+            .map(Ruling.Recall::repair)
+            .collect(Collectors.toSet());
+    List<Repair> answers =
+        approved().reversed().stream()
+            .takeWhile(
+                it ->
+                    it.phase() == Phase.QUEUED
+                        && OrderConflicts.onlyAnswers(it)
+                        && !OrderConflicts.goesAlone(it))
+            .toList();
+    List<Repair> own = answers.stream().filter(it -> recalled.contains(it.id)).toList();
+    List<Repair> others = answers.stream().filter(it -> !recalled.contains(it.id)).toList();
+    if (others.isEmpty() || new OrderConflicts(verdicts).shareAnAction(own, others)) {
+      return;
+    }
+    if (own.isEmpty()) {
+      revocation.approval = others.getLast().approval;
+      return;
+    }
+    for (List<Repair> part : List.of(own.reversed(), List.of(revocation), others.reversed())) {
+      part.forEach(each -> each.approval = ++amend().lastApproval);
+    }
+    answers.forEach(this::save);
+  }
+
+  /** Whether others have published since a queued repair was shown, so that it may have grown. */
+  boolean mayHaveOutgrown(Repair repair) {
+    return repair.phase() == Phase.QUEUED
+        && repair.approvedDraft != null
+        && repair.approvedDraft.after() != coordinatorState().lastDone
+        // Either of these means that it has already published, in a lost history.
+        && !repair.isWithheld()
+        && !repair.endedBefore;
+  }
+
+  /** Has an open repair's outside effects wait, or not. */
+  void hold(Repair repair, Repair.Hold hold) {
+    if (repair.hold != hold) {
+      repair.hold = hold;
+      save(repair);
+    }
+  }
+
+  /** Lets go the outside effects of a repair that was withheld when it ended. */
+  void release(Repair repair) {
+    repair.hold = Repair.Hold.LIFTED;
+    move(repair, repair.phase().isStopped() ? Phase.STOPPED : Phase.DONE);
+    confirmReinstatements(repair);
+    LostOrders.restoreVerdicts(this, repair);
+  }
+
+  /** A reinstatement that was withheld unblocks only once it can no longer be stopped. */
+  private void confirmReinstatements(Repair repair) {
+    for (Ruling.Reinstate ruling : repair.rulingsOf(Ruling.Reinstate.class)) {
+      PrincipalState state = stateOf(ruling.principal());
+      reinstated.confirm(repair.id, ruling.principal());
+      if (state.isBlocked() && repair.mayUnblock(state)) {
+        changeBlocks(repair, List.of(state.unblock()));
+        save(repair);
+      }
+    }
+  }
+
+  private void changeBlocks(Repair repair, List<PrincipalState> states) {
+    boolean letsIn =
+        states.stream().anyMatch(it -> !it.isBlocked() && stateOf(it.principal()).isBlocked());
+    revocations.append(states);
+    if (letsIn) {
+      repair.unblockVersion = revocations.version();
+    }
+  }
+
+  void discard(Repair repair) {
+    move(repair, Phase.DISCARDED);
+    verdicts.dropPages(repair);
+  }
+
+  /** Every partition has reported its clock since it blocked the principals that this unblocks. */
+  void endRevocations(Repair repair, long furthestClock) {
+    repair.rulings.replaceAll(
+        ruling ->
+            ruling instanceof Ruling.Unblock(String principal, _)
+                    && stateOf(principal).isBlocked()
+                    && repair.mayUnblock(stateOf(principal))
+                ? new Ruling.Unblock(principal, furthestClock)
+                : ruling);
+  }
+
+  void finish(Repair repair, List<RepairView.Share> shares, long now) {
+    CoordinatorState coordinatorState = amend();
+    RevocationDelta delta = deltaOf(repair);
+    range.noteExpiry(repair, delta);
+    changeBlocks(repair, delta.after());
+    delta.keepEndedIn(reinstated);
+    coordinatorState.done(
+        repair.epoch(), repair.redo != null || !repair.rulingsOf(Ruling.OnHandler.class).isEmpty());
+    List<Integer> changed =
+        shares.stream()
+            .filter(share -> !share.tally().outside().isEmpty())
+            .map(RepairView.Share::partition)
+            .toList();
+    if (changed.size() > 1) {
+      coordinatorState.changedEffects.put(repair.epoch(), changed);
+    }
+    for (long id : repair.redo == null ? List.<Long>of() : repair.redo.repairs()) {
+      Repair redone = findOrThrow(id);
+      redone.redoneBy.add(repair.id);
+      save(redone);
+    }
+    repair.shares = shares;
+    repair.doneMicros = now;
+    Phase ended = repair.isWithheld() ? Phase.WITHHELD : Phase.DONE;
+    repair.hold = Repair.Hold.NONE;
+    move(repair, repair.phase().isStopped() ? Phase.TAKING_BACK : ended);
+  }
+
+  /** Begins an attempt, unless it has one. */
+  void draft(Repair repair) {
+    if (repair.attempt == null) {
+      repair.attempt = epochs.newAttempt(repair);
+      save(repair);
+    }
+  }
+
+  /** Begins an attempt that may overtake another, unless it has one or there is no room. */
+  void draftBeside(Repair repair, Repair ahead) {
+    Repair.Attempt attempt = repair.attempt == null ? epochs.newAttemptBeside(ahead) : null;
+    if (attempt != null) {
+      repair.attempt = attempt;
+      save(repair);
+    }
+  }
+
+  /** Drops the attempt of one that has published nothing, and its turn with it. */
+  void redraft(Repair repair) {
+    if (repair.phase().isApplying()) {
+      repair.moveTo(Phase.QUEUED);
+    }
+    repair.attempt = null;
+    repair.order = 0;
+    range.noteExpiry(repair, deltaOf(repair));
+    save(repair);
+  }
+
+  void keepDrafts(Predicate<Repair> kept) {
+    open().stream().filter(each -> each.attempt != null && !kept.test(each)).forEach(this::redraft);
+  }
+
+  /** Gives a queued repair its turn. */
+  void start(Repair repair) {
+    draft(repair);
+    repair.order = ++amend().lastOrder;
+    move(repair, Phase.STARTING);
+  }
+
+  /** Call it in the step that lets a repair's attempt publish. */
+  void frontierIssued(Repair repair) {
+    if (!Objects.requireNonNull(repair.attempt).hasFrontier()) {
+      publishIn(repair, new Repair.Attempt(repair.epoch(), true, repair.attempt.ahead()));
+    }
+  }
+
+  /**
+   * Has an approved one published in a new epoch, before all others, which have published nothing.
+   */
+  void publishAnew(Repair repair) {
+    keepDrafts(repair::equals);
+    repair.attempt = epochs.newAttempt(repair);
+    if (repair.phase() == Phase.QUEUED) {
+      start(repair);
+    }
+    publishIn(repair, repair.attempt);
+  }
+
+  private void publishIn(Repair repair, Repair.Attempt attempt) {
+    if (repair.phase() == Phase.STARTING) {
+      repair.moveTo(Phase.PUBLISHING);
+    }
+    repair.attempt = attempt;
+    save(repair);
+  }
+}

@@ -1,0 +1,216 @@
+package dev.unpick.core.coordinator;
+
+import dev.unpick.core.control.ControlCodec;
+import dev.unpick.core.control.Report;
+import dev.unpick.core.flow.Callees;
+import dev.unpick.core.state.Register;
+import dev.unpick.core.state.Staging;
+import dev.unpick.core.state.StateTable;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.Keys;
+import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The latest report of each partition. Idle ones are stored, so that an outage holds nobody up. */
+final class Reports {
+  private static final long SILENT_MICROS = 600_000;
+  private static final long SAVE_MICROS = 100_000;
+
+  /** One thread takes every report, and answers most with a directive. */
+  private static final long GAP_MICROS_PER_BUSY_PARTITION = 100;
+
+  private static final long LONGEST_GAP_MICROS = SILENT_MICROS / 4;
+
+  private final Catalog catalog;
+  private final StateTable<Integer, Report> stored;
+  private final StateTable<Integer, Callees> callees;
+  private final Register<Long> enlisted;
+  private final Map<Integer, Report> latest = new HashMap<>();
+  private final Map<Integer, Long> heardAt = new HashMap<>();
+  private final Set<Integer> unsaved = new TreeSet<>();
+  private List<Integer> partitions = List.of();
+  private @Nullable Long furthestClock;
+  private int lastSpeaker;
+  private long gapMicros;
+  private long savedAt;
+  private long firstHeardAt;
+
+  Reports(Staging staging, Catalog catalog) {
+    this.catalog = catalog;
+    stored =
+        staging.table(
+            Spaces.CONTROL,
+            Tables.Control.REPORTS,
+            partition -> Keys.of(partition.longValue()),
+            ControlCodec.REPORT);
+    callees =
+        staging.table(
+            Spaces.CONTROL,
+            Tables.Control.CALLEES,
+            partition -> Keys.of(partition.longValue()),
+            Callees.CODEC);
+    enlisted = staging.register(Spaces.CONTROL, Tables.Control.ENLISTED, Codec.NUMBER, 0L);
+    for (int partition : partitions()) {
+      Report report = stored.get(partition);
+      if (report != null) {
+        latest.put(partition, report);
+      }
+    }
+  }
+
+  /** Those of the catalog, and any that a newer cluster file has added and that have spoken. */
+  List<Integer> partitions() {
+    int count =
+        Math.max(Math.max(catalog.partitionCount(), lastSpeaker), Math.toIntExact(enlisted.get()));
+    if (partitions.size() != count) {
+      partitions = IntStream.rangeClosed(1, count).boxed().toList();
+    }
+    return partitions;
+  }
+
+  /**
+   * Call it before directing them. A partition serves once it is directed, so no later coordinator
+   * may overlook it, not even one with an older cluster file.
+   */
+  void enlist() {
+    long count = partitions().size();
+    if (count > enlisted.get()) {
+      enlisted.set(count);
+    }
+  }
+
+  Catalog catalog() {
+    return catalog;
+  }
+
+  @Nullable Report of(int partition) {
+    return latest.get(partition);
+  }
+
+  Report.@Nullable Progress of(int partition, long epoch) {
+    Report report = latest.get(partition);
+    return report == null ? null : report.progress(epoch);
+  }
+
+  boolean all(Predicate<Report> test) {
+    return partitions().stream()
+        .allMatch(partition -> latest.containsKey(partition) && test.test(latest.get(partition)));
+  }
+
+  /** Whether each partition has reported to this leader. */
+  boolean hasHeardAll() {
+    return heardAt.keySet().containsAll(partitions());
+  }
+
+  long least(ToLongFunction<Report> figure) {
+    return latest.values().stream().mapToLong(figure).min().orElse(Long.MAX_VALUE);
+  }
+
+  long furthestClock() {
+    if (furthestClock == null) {
+      furthestClock = latest.values().stream().mapToLong(Report::clock).max().orElse(0);
+    }
+    return furthestClock;
+  }
+
+  /** The least time between a partition's reports, and between the coordinator's steps. */
+  long gapMicros() {
+    return gapMicros;
+  }
+
+  /** Sets the gap by how many partitions are repairing, so that a small repair does not wait. */
+  long updateGap() {
+    int busy = 0;
+    for (Report report : latest.values()) {
+      for (Report.Progress draft : report.drafts()) {
+        busy += draft.isIdle() || draft.tally().actions().isEmpty() ? 0 : 1;
+      }
+    }
+    gapMicros = Math.min(busy * GAP_MICROS_PER_BUSY_PARTITION, LONGEST_GAP_MICROS);
+    return gapMicros;
+  }
+
+  /** Those with which a partition has exchanged packets of an open repair. */
+  Set<Integer> peersOf(int partition) {
+    var peers = new TreeSet<Integer>();
+    Report report = latest.get(partition);
+    for (Report.Progress draft : report == null ? List.<Report.Progress>of() : report.drafts()) {
+      peers.addAll(draft.sent().keySet());
+      peers.addAll(draft.received().keySet());
+    }
+    return peers;
+  }
+
+  boolean isSilent(int partition, long now) {
+    return now - heardAt.getOrDefault(partition, 0L) > SILENT_MICROS;
+  }
+
+  /** The silent partitions, once this leader has listened for long enough to tell. */
+  Set<Integer> absent(long now) {
+    return firstHeardAt == 0 || Math.abs(now - firstHeardAt) <= SILENT_MICROS
+        ? Set.of()
+        : new TreeSet<>(partitions().stream().filter(it -> isSilent(it, now)).toList());
+  }
+
+  /** What a partition's handlers may call. */
+  Callees callees(int partition) {
+    return Objects.requireNonNullElse(callees.get(partition), Callees.ANY);
+  }
+
+  void take(int partition, Report report, long now) {
+    Report last = latest.get(partition);
+    if (last == null || report.version().replaces(last.version())) {
+      latest.put(partition, report);
+      lastSpeaker = Math.max(lastSpeaker, partition);
+      furthestClock = null;
+      heardAt.put(partition, now);
+      firstHeardAt = firstHeardAt == 0 ? now : firstHeardAt;
+      if (report.callees() != null && !report.callees().equals(callees(partition))) {
+        callees.put(partition, report.callees());
+      }
+      // The next leader's reviews go by that, if the partition is down by then.
+      if (last != null && !report.reviews().hasSameSources(last.reviews())) {
+        stored.put(partition, report);
+      }
+      if (report.drafts().stream().anyMatch(draft -> draft.applying() && draft.isIdle())) {
+        unsaved.add(partition);
+      }
+    }
+  }
+
+  /** A new leader would take an older report's claims for the latest, and forget what has left. */
+  void outdateClaimsOf(Set<Long> repairs) {
+    latest.forEach(
+        (partition, report) -> {
+          if (!Collections.disjoint(report.claims().keySet(), repairs)) {
+            stored.put(partition, report.withoutClaims());
+          }
+        });
+  }
+
+  void save(long now) {
+    if (Math.abs(now - savedAt) >= SAVE_MICROS) {
+      savedAt = now;
+      for (int partition : unsaved) {
+        Report report = Objects.requireNonNull(latest.get(partition));
+        Report saved = stored.get(partition);
+        if (saved == null || !saved.drafts().equals(report.drafts())) {
+          stored.put(partition, report);
+        }
+      }
+      unsaved.clear();
+    }
+  }
+}

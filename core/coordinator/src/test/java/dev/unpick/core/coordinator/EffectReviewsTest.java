@@ -1,0 +1,109 @@
+package dev.unpick.core.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.unpick.core.Output;
+import dev.unpick.core.control.MovePage;
+import dev.unpick.core.control.Report;
+import dev.unpick.core.control.ReviewStatus;
+import dev.unpick.core.control.Version;
+import dev.unpick.core.link.Envelope;
+import dev.unpick.core.link.Frame;
+import dev.unpick.core.link.Outputs;
+import dev.unpick.core.review.Review;
+import dev.unpick.core.review.ReviewMessage;
+import dev.unpick.core.state.Staging;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.api.SearchStep;
+import dev.unpick.model.store.MemoryStore;
+import dev.unpick.sdk.Service;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import org.junit.jupiter.api.Test;
+
+class EffectReviewsTest {
+  private static final int PARTITIONS = 500;
+  private static final int STEPS_EACH = 3;
+  private static final long MICROS_PER_ANSWER = 5_000;
+
+  private record Asked(int partition, ReviewMessage.Step message) {}
+
+  private final Outputs outputs = new Outputs(Catalog.COORDINATOR);
+  private final Queue<Asked> underWay = new ArrayDeque<>();
+  private int ended;
+
+  @Test
+  void aCoordinatorThatIsSlowToReadAnswersDoesNotBuryItselfInRepeats() {
+    long now = 1_000_000;
+    var reviews = new EffectReviews(Review.Kind.STEPS, allWithSources(now), outputs, Map.of(), now);
+
+    for (int answers = 0; answers < 3 * STEPS_EACH * PARTITIONS && ended == 0; answers++) {
+      now += MICROS_PER_ANSWER;
+      reviews.run(2, true, now);
+      collect();
+      Asked next = underWay.poll();
+      if (next != null) {
+        reviews.receive(next.partition, answer(next.message), now);
+      }
+    }
+
+    assertThat(ended).isEqualTo(PARTITIONS);
+  }
+
+  private void collect() {
+    outputs.stamp(_ -> new Envelope(Catalog.COORDINATOR, List.of()).stamps());
+    for (Output output : outputs.drain(null).outputs()) {
+      var send = (Output.Send) output;
+      for (Frame frame : Envelope.CODEC.decode(send.message()).frames()) {
+        ReviewMessage message = ReviewMessage.CODEC.decode(((Frame.Review) frame).bytes());
+        if (message instanceof ReviewMessage.Step step) {
+          underWay.add(new Asked(send.group(), step));
+        }
+        ended += message instanceof ReviewMessage.End ? 1 : 0;
+      }
+    }
+  }
+
+  private static ReviewMessage answer(ReviewMessage.Step asked) {
+    int number = asked.step().number();
+    var state = number + 1 < STEPS_EACH ? SearchStep.State.BUSY : SearchStep.State.IDLE;
+    return new ReviewMessage.Stepped(
+        asked.scope(), new SearchStep.Result(number, state, List.of()));
+  }
+
+  private static Reports allWithSources(long now) {
+    var catalog = new Catalog().add(Service.named("shop").build(), PARTITIONS);
+    var reports = new Reports(new Staging(new MemoryStore(), 1, 16), catalog);
+    var part = new ReviewStatus.Part(true, Version.NONE);
+    var status = new ReviewStatus(0, part, part, 0);
+    var report =
+        new Report(
+            new Version(1, 1),
+            now,
+            0,
+            2,
+            2,
+            0,
+            0,
+            0,
+            0,
+            0,
+            List.of(),
+            List.of(),
+            List.of(),
+            0,
+            List.of(),
+            List.of(),
+            status,
+            null,
+            null,
+            Map.of(),
+            false,
+            Map.of(),
+            MovePage.NONE);
+    reports.partitions().forEach(partition -> reports.take(partition, report, now));
+    return reports;
+  }
+}

@@ -1,0 +1,474 @@
+package dev.unpick.core.outbox;
+
+import dev.unpick.core.review.Review;
+import dev.unpick.model.Position;
+import dev.unpick.model.api.EffectId;
+import dev.unpick.model.history.Run;
+import dev.unpick.model.history.Status;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that the outbox knows about one effect: what is right, what its receiver has, and the way.
+ */
+final class Entry {
+  static final int NONE = -1;
+
+  private static final String FAILED = "#failed-";
+
+  /**
+   * What one repair made of the effect.
+   *
+   * @param subject the effect before the repair, or after it if it is new
+   * @param takenBack what the receiver has confirmed a compensation of, if anything
+   * @param takenBackOperation the operation that had sent that
+   * @param takenBackRelease its {@link Entry#release}
+   * @param takenBackAnswer what the receiver had answered to it, if a result took that
+   * @param compensation the key of that compensation, which other effects may share. Earlier
+   *     formats have it empty, or {@link EarlierCorrections#UNRECORDED}
+   */
+  record Listing(
+      long repair,
+      Status status,
+      Run.Effect subject,
+      Run.@Nullable Effect right,
+      Run.@Nullable Effect takenBack,
+      int takenBackOperation,
+      @Nullable Long takenBackRelease,
+      String takenBackAnswer,
+      String compensation) {
+    static Listing pending(long repair, Run.Effect subject, Run.@Nullable Effect right) {
+      return new Listing(repair, Status.PENDING, subject, right, null, 0, null, "", "");
+    }
+
+    boolean isOpen() {
+      return status == Status.PENDING || status == Status.AWAITING_DECISION;
+    }
+
+    Listing with(Status next) {
+      return new Listing(
+          repair,
+          next,
+          subject,
+          right,
+          takenBack,
+          takenBackOperation,
+          takenBackRelease,
+          takenBackAnswer,
+          compensation);
+    }
+
+    /** One compensation may count for several repairs. */
+    boolean hasSameCompensation(Listing other) {
+      return takenBackOperation == other.takenBackOperation
+          && compensation.equals(other.compensation)
+          && Objects.equals(takenBack, other.takenBack);
+    }
+
+    boolean mayBeCompensated() {
+      return isOpen() && takenBack == null;
+    }
+
+    Listing compensating(
+        Run.Effect sent, int operation, @Nullable Long release, String answer, String shared) {
+      return mayBeCompensated()
+          ? new Listing(repair, status, subject, right, sent, operation, release, answer, shared)
+          : this;
+    }
+  }
+
+  /**
+   * The child action that took the receiver's answer.
+   *
+   * @param position null until it has run
+   * @param operation the send whose answer it now has, or {@link #NONE} if it has been undone
+   */
+  record Result(@Nullable Position position, String handler, int operation) {
+    Result of(int otherOperation) {
+      return new Result(position, handler, otherOperation);
+    }
+  }
+
+  /**
+   * Where {@link Netting} has moved what a receiver knows under one key.
+   *
+   * @param pass in which that was. It rises with each move
+   */
+  record Move(EffectId to, long pass, long repair) {}
+
+  final EffectId id;
+
+  /** The key of the action that requested it. */
+  String key = "";
+
+  /** For an effect that only takes something back, the name of the one that had held that. */
+  @Nullable String linkedTo;
+
+  /** Set while {@link #wanted} and {@link #held} are left out, both being what history says. */
+  boolean implied;
+
+  Run.@Nullable Effect wanted;
+  Run.@Nullable Effect held;
+
+  /** The operation that sent what is held. */
+  int heldOperation;
+
+  /**
+   * The release under which what is held, or is being sent, has left. That names its receiver. Null
+   * stands for the release of its action's time.
+   */
+  @Nullable Long release;
+
+  /** The receiver's answer to what is held, until a child action has it. */
+  String answer = "";
+
+  int operations;
+
+  /** By number, the keys that do not follow from its id: those of twins, and all but the first. */
+  Map<Integer, String> inherited = Map.of();
+
+  /** The time of its action, if a repair has found it new and it has yet to leave; or else 0. */
+  long newAsOfMicros;
+
+  /** What people are told of how its latest repair's work ended, as of a handover. */
+  String moved = "";
+
+  /** The repair that made its last handover, or 0. */
+  long movedBy;
+
+  /** The names of the effects that hold what it has set aside. */
+  List<String> spares = List.of();
+
+  @Nullable Operation operation;
+
+  /** How many of its listings there were when that operation left. */
+  int listingsServed;
+
+  @Nullable Result result;
+
+  /** A question that a person must answer before the next operation. */
+  @Nullable Cause question;
+
+  /** Whether a person has chosen to leave the receiver as it is. A later repair asks again. */
+  boolean left;
+
+  /**
+   * Whether a person has left what is held standing, and has yet to say if the right one follows.
+   */
+  boolean leftOld;
+
+  /** How many times its partition had been resumed when it was last saved. */
+  int resumes;
+
+  /** Unless 0, the steps that it has yet to take may be in a history that was lost from then on. */
+  long unsureSinceMicros;
+
+  /**
+   * What a lost history may have been heading for, in order, though it is no longer wanted. People
+   * are asked about each step towards it.
+   */
+  List<Optional<Run.Effect>> detours = List.of();
+
+  /** The repair that has changed or caused the live action which requested it, or 0. */
+  long causedBy;
+
+  Permits.@Nullable Claim claim;
+
+  /** The repairs whose drafts have changed it while it was open. Each holds it until it ends. */
+  List<Long> plans = List.of();
+
+  long holder;
+  long epoch;
+  List<Listing> listings = List.of();
+
+  /** The corrections of its whole {@link Family}, oldest first, if it is the origin. */
+  List<ConfirmedCorrection> told = List.of();
+
+  /** By key, what its whole {@link Family} has handed over, if it is the origin. */
+  Map<String, Move> moves = Map.of();
+
+  /** The {@link ReplacedEffects} that await its word, and those that withheld what it holds. */
+  List<Move> givers = List.of();
+
+  /** Whose word it awaits, if it is one of those. */
+  @Nullable EffectId taker;
+
+  /** What it has handed to that one. Earlier formats lack it. */
+  Run.@Nullable Effect given;
+
+  List<EffectView.Decision> decisions = List.of();
+
+  // Where the book has filed it, so that the book can take it out again.
+  Stage stage = Stage.SETTLED;
+  int lane;
+  long timerMicros;
+  @Nullable String recipient;
+  boolean countsAsUnanswered;
+  boolean countsAsAwaited;
+  long slowFor;
+
+  Entry(EffectId id) {
+    this.id = id;
+  }
+
+  /** What having no stored entry means: the effect that history shows went out at the first go. */
+  static Entry delivered(EffectId id) {
+    var entry = new Entry(id);
+    entry.implied = true;
+    entry.operations = 1;
+    return entry;
+  }
+
+  /** A stand-in that only holds an effect, to ask how that would be taken back. */
+  Entry holding(Run.Effect effect) {
+    var holding = new Entry(id);
+    holding.held = effect;
+    holding.release = release;
+    return holding;
+  }
+
+  Position position() {
+    return id.action().position();
+  }
+
+  /** The id of the effect that a late failure of one repair's compensation opens. */
+  EffectId linkedId(long repair) {
+    return new EffectId(id.action(), id.name() + FAILED + repair);
+  }
+
+  /** Whether it stands for what a failed compensation did not take back. */
+  boolean isOfFailure() {
+    return isOffshoot(FAILED);
+  }
+
+  /** Whether it is linked to another, in the role that the last part of its name begins with. */
+  boolean isOffshoot(String role) {
+    return linkedTo != null && id.name().startsWith(role, id.name().lastIndexOf('#'));
+  }
+
+  /** An effect as this entry's own, which is how it compares with what is wanted. */
+  Run.Effect named(Run.Effect effect) {
+    return new Run.Effect(id.name(), effect.kind(), effect.reference(), effect.payload());
+  }
+
+  /** The idempotency key of one of its operations. */
+  String key(String cluster, int number) {
+    String foreign = inherited.get(number);
+    return foreign == null ? id.key(cluster, number) : foreign;
+  }
+
+  /** The key under which what is held, or what was held under a number, was sent. */
+  String sendKey(String cluster, int number) {
+    return linkedTo == null || inherited.containsKey(number)
+        ? key(cluster, number)
+        : new EffectId(id.action(), linkedTo).key(cluster, number);
+  }
+
+  /** Gives an operation a key that is only ever used for the request that has this digest. */
+  void bind(String cluster, int number, long digest) {
+    inherited = new TreeMap<>(inherited);
+    inherited.put(number, id.key(cluster + " " + digest, number));
+  }
+
+  /** Whether what it holds was sent for another effect. */
+  boolean holdsAnothers() {
+    String foreign = inherited.get(heldOperation);
+    return held != null && foreign != null && !EffectId.tokenOf(foreign).equals(id.token());
+  }
+
+  /** Returns the number under which it knows another effect's key from now on. */
+  int inherit(String foreignKey) {
+    inherited = new TreeMap<>(inherited);
+    inherited.put(operations, foreignKey);
+    return operations++;
+  }
+
+  /** Whether it carries an operation that may yet turn out to have had its effect. */
+  boolean isUnderWay() {
+    return operation != null && (stage == Stage.IN_FLIGHT || operation.mayHaveArrived());
+  }
+
+  /** About how much room its payloads take. */
+  long chars() {
+    long chars = wanted == null ? 0 : wanted.payload().length();
+    return chars + (held == null ? 0 : held.payload().length());
+  }
+
+  /** Whether a person's last word on it was to leave its receiver as it is. */
+  boolean isLeftAlone() {
+    return left || leftOld || question == Cause.LEFT_BEFORE;
+  }
+
+  /**
+   * A repair has changed it. Whoever left it may have acted by hand, so no step follows unasked.
+   */
+  void askAgainIfLeft() {
+    question = isLeftAlone() ? Cause.LEFT_BEFORE : question;
+    left = false;
+    leftOld = false;
+  }
+
+  /**
+   * The repair that its steps are charged to, or 0 for a plain live effect. One that is still on
+   * its way to the same goal has paid already.
+   */
+  long payer() {
+    for (Listing listing : listings) {
+      if (listing.status == Status.PENDING && Objects.equals(listing.right, wanted)) {
+        return listing.repair;
+      }
+    }
+    if (!listings.isEmpty()) {
+      return listings.getLast().repair();
+    }
+    return movedBy == 0 ? causedBy : movedBy;
+  }
+
+  boolean isUnsure() {
+    return unsureSinceMicros != 0;
+  }
+
+  /**
+   * After a loss it can be nobody's twin, and by itself would repeat or void what a twin has. So a
+   * person is asked. Returns whether that is new.
+   */
+  boolean askIfMoving() {
+    boolean asks = stage == Stage.AWAITING_TWINS && question == null && !isRight();
+    question = asks ? Cause.MAYBE_SENT : question;
+    return asks;
+  }
+
+  void endDetour() {
+    detours = List.copyOf(detours.subList(1, detours.size()));
+  }
+
+  boolean isRight() {
+    return Objects.equals(held, wanted);
+  }
+
+  /** The effect whose kind decides what happens next. Only for an entry that has work to do. */
+  Run.Effect subject() {
+    return Objects.requireNonNull(
+        operation != null ? operation.subject : held != null ? held : wanted);
+  }
+
+  /** Effects with the same addressee can share one correction. */
+  String addressee() {
+    return Review.addresseeOf(subject());
+  }
+
+  /** What a correction would leave its recipient believing. */
+  Run.@Nullable Effect corrected() {
+    return held != null
+            && wanted != null
+            && held.kind().equals(wanted.kind())
+            && held.reference().equals(wanted.reference())
+            && question != Cause.LATE
+        ? wanted
+        : null;
+  }
+
+  /** Whether a repair has overtaken the operation. A void or reversal serves any new version. */
+  boolean hasOutgrown(Operation open) {
+    return isRight()
+        || switch (open.step) {
+          case SEND -> !Objects.equals(open.target, wanted);
+          case CORRECT -> !Objects.equals(open.target, corrected());
+          case VOID, REVERSE -> open.isAdjustment() && !Objects.equals(open.target, corrected());
+        };
+  }
+
+  /** Notes that the receiver has what was sent. */
+  void received(Run.Effect sent, int number, String receiversAnswer) {
+    held = sent;
+    heldOperation = number;
+    answer = receiversAnswer;
+    newAsOfMicros = 0;
+    dropPassingQuestion();
+  }
+
+  /**
+   * What a person has left, or may have settled by hand, outlasts repairs that need nothing sent.
+   */
+  void dropPassingQuestion() {
+    question = question == Cause.LEFT_BEFORE || question == Cause.ASKED_BEFORE ? question : null;
+  }
+
+  /**
+   * Notes that what the receiver held has been taken back, or corrected to something else.
+   *
+   * @param credited the listings in which that counts
+   */
+  void compensated(
+      Run.@Nullable Effect now,
+      String compensation,
+      String heldAnswer,
+      Predicate<Listing> credited) {
+    Run.Effect sent = Objects.requireNonNull(held);
+    listings =
+        listings.stream()
+            .map(
+                one ->
+                    credited.test(one)
+                        ? one.compensating(sent, heldOperation, release, heldAnswer, compensation)
+                        : one)
+            .toList();
+    held = now;
+
+    leftOld = false;
+  }
+
+  /** Of two corrections for one repair, the second's failure is the one that can be reported. */
+  void correctedAgain(String key) {
+    Listing last = listings.isEmpty() ? null : listings.getLast();
+    if (last != null && last.takenBack != null) {
+      Run.Effect sent = last.takenBackOperation == heldOperation ? last.takenBack : held;
+      var again =
+          new Listing(
+              last.repair,
+              last.status,
+              last.subject,
+              last.right,
+              sent,
+              heldOperation,
+              release,
+              "",
+              key);
+      listings = plus(listings.subList(0, listings.size() - 1), again);
+    }
+  }
+
+  @Nullable Listing listing(long repair) {
+    for (Listing listing : listings) {
+      if (listing.repair() == repair) {
+        return listing;
+      }
+    }
+    return null;
+  }
+
+  /** A repair's listing and all later ones. */
+  List<Listing> listingsFrom(long repair) {
+    return listings.stream().dropWhile(it -> it.repair() != repair).toList();
+  }
+
+  /** Whether a listing is of one of some repairs, and nothing has left or moved for it. */
+  boolean isUnsent(int index, Collection<Long> repairs) {
+    Listing listing = listings.get(index);
+    return listingsServed <= index
+        && listing.mayBeCompensated()
+        && repairs.contains(listing.repair())
+        && movedBy != listing.repair();
+  }
+
+  static <T> List<T> plus(List<T> list, T item) {
+    return list.isEmpty() ? List.of(item) : Stream.concat(list.stream(), Stream.of(item)).toList();
+  }
+}

@@ -1,0 +1,526 @@
+package dev.unpick.core.outbox;
+
+import dev.unpick.core.Settings;
+import dev.unpick.core.link.Links;
+import dev.unpick.core.link.Outputs;
+import dev.unpick.core.review.Review;
+import dev.unpick.core.state.Register;
+import dev.unpick.core.state.Staging;
+import dev.unpick.model.ActionId;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.Deployment;
+import dev.unpick.model.Position;
+import dev.unpick.model.api.Amount;
+import dev.unpick.model.api.Attempt;
+import dev.unpick.model.api.EffectId;
+import dev.unpick.model.api.OutboxCommand;
+import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.Reply;
+import dev.unpick.model.api.Tally;
+import dev.unpick.model.attach.Attached;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.history.Action;
+import dev.unpick.model.history.Origin;
+import dev.unpick.model.history.Releases;
+import dev.unpick.model.history.Ruling;
+import dev.unpick.model.history.Run;
+import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Store;
+import dev.unpick.model.store.Tables;
+import dev.unpick.model.view.Page;
+import dev.unpick.model.view.RestoreStatus;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One partition's outside effects. Actions and repairs only say what is wanted. The outbox knows
+ * what each receiver holds, and closes the gap one committed operation at a time. It is given wall
+ * time, and its parts work in that of the {@link SteadyClock}.
+ */
+public final class Outbox {
+  /** Stands for the epoch in the packets that outboxes send to each other. */
+  public static final long LINK = Long.MAX_VALUE;
+
+  /** Stands for the plans that an earlier release did not note in the effects which they held. */
+  public static final long ANY_PLAN = Long.MAX_VALUE - 1;
+
+  /** What the outbox needs from its partition. All of it joins the open batch. */
+  public interface Host {
+    /**
+     * The repair or plan under which an action is not yet final, or 0 if there is none.
+     *
+     * @param earlier what this last returned for the action, or 0; a plan that waits to be
+     *     redrafted goes on holding what it held
+     */
+    long holder(Position action, long earlier);
+
+    /** Which releases have been active. */
+    Releases releases();
+
+    /** Hands an attempt to its connector once the open batch is committed. */
+    void dispatch(Attempt attempt);
+
+    /**
+     * Runs a result's handler exactly once, soon but not within this call. {@link #resultRan} then
+     * says where.
+     *
+     * @param again whether it may have run in a history that is lost
+     * @param payer the repair that the effect was sent for, or 0
+     */
+    void runResult(
+        Origin.Result origin, String key, String handler, String input, boolean again, long payer);
+
+    /** The input that a result's action has now. */
+    String inputOf(Position result);
+
+    /**
+     * Has the coordinator apply a verdict on a result's action in a follow-up repair. Nobody has
+     * seen anything, so its {@code seen} names the repair that pays for that.
+     */
+    void requestVerdict(Ruling.Verdict verdict);
+  }
+
+  private final Deployment service;
+  private final int partition;
+  private final Kinds kinds;
+  private final OutboxStore book;
+  private final String cluster;
+  private long incarnation;
+  private final Lanes lanes;
+  private final UnsureEffects unsure;
+  private final Register<Long> releasedEpoch;
+  private final Register<List<Long>> awaitingResults;
+  private final Results results;
+  private final Reconciler reconciler;
+  private final Dispatcher dispatcher;
+  private final LostSteps lostSteps;
+  private final EffectViews views;
+  private final Resolver resolver;
+  private final Changes changes;
+  private final EarlierCorrections earlierCorrections;
+  private final SteadyClock clock;
+  private final Rounds rounds;
+  private final Mailboxes mailboxes;
+  private final Netting netting;
+
+  public Outbox(
+      Staging staging, Outputs post, Catalog catalog, int partition, Settings settings, Host host) {
+    this.service = catalog.ofPartition(partition);
+    this.partition = partition;
+    cluster = settings.cluster();
+    book = new OutboxStore(staging, partition);
+    var listings = new Listings(staging, partition);
+    int unrecorded = Math.toIntExact(unrecordedReleases(staging).get());
+    kinds = new Kinds(catalog, partition, settings, host::releases, unrecorded);
+    lanes = new Lanes(staging, catalog, service, kinds);
+    unsure = new UnsureEffects(settings.cluster(), book, lanes, kinds);
+    releasedEpoch =
+        staging.register(OutboxStore.QUEUES, Tables.OutboxQueues.RELEASED_EPOCH, Codec.NUMBER, 0L);
+    awaitingResults =
+        staging.register(
+            OutboxStore.QUEUES, Tables.OutboxQueues.AWAITING_RESULTS, Codec.NUMBERS, List.of());
+
+    rounds = new Rounds(staging, partition);
+    results = new Results(kinds, host);
+    mailboxes = new Mailboxes(staging, post, partition);
+    var writeOffs = new WriteOffs(settings.cluster(), book, listings);
+    var caused = new CausedEffects(staging, partition);
+    reconciler =
+        new Reconciler(
+            settings.cluster(),
+            kinds,
+            book,
+            listings,
+            lanes,
+            results,
+            writeOffs,
+            new Holds(staging, partition, book, kinds, rounds, Attached.is(service.service())),
+            new Permits(staging, kinds, book, Attached.is(service.service())),
+            new LeftEffects(staging, kinds, results),
+            caused,
+            new ReplacedEffects(rounds, mailboxes),
+            rounds,
+            releasedEpoch,
+            awaitingResults);
+    var derivedEntries = new DerivedEntries(book, listings, reconciler);
+    var news =
+        new LateNews(
+            settings.cluster(), book, listings, mailboxes, reconciler, derivedEntries, writeOffs);
+    var handovers =
+        new Handovers(
+            settings.cluster(), kinds, book, listings, reconciler, derivedEntries, results);
+    netting =
+        new Netting(
+            service,
+            kinds,
+            book,
+            listings,
+            rounds,
+            mailboxes,
+            new Matcher(staging),
+            handovers,
+            news);
+    clock = new SteadyClock(staging);
+    var operations = new Operations(settings, book, kinds, reconciler, host);
+    lostSteps = new LostSteps(kinds, reconciler, operations);
+    changes =
+        new Changes(partition, book, listings, kinds, reconciler, derivedEntries, lostSteps, clock);
+    dispatcher =
+        new Dispatcher(
+            settings,
+            book,
+            lanes,
+            kinds,
+            reconciler,
+            news,
+            derivedEntries,
+            operations,
+            lostSteps,
+            clock,
+            host);
+    var questions = new Questions(reconciler, kinds, operations);
+    views =
+        new EffectViews(
+            book, listings, caused, questions, new Sampler(book, lanes, clock), reconciler.family);
+    earlierCorrections = new EarlierCorrections(staging, book, kinds);
+    resolver =
+        new Resolver(
+            staging,
+            book,
+            news,
+            reconciler,
+            questions,
+            handovers,
+            lostSteps,
+            operations,
+            kinds,
+            earlierCorrections);
+  }
+
+  /**
+   * Notes that the effects so far were sent by a release that kept neither their receivers nor who
+   * shared a correction.
+   */
+  public static void upgraded(Staging staging) {
+    unrecordedReleases(staging).set((long) releasesIn(staging).activations().size());
+    EarlierCorrections.begin(staging);
+  }
+
+  private static Register<Long> unrecordedReleases(Staging staging) {
+    return staging.register(
+        OutboxStore.QUEUES, Tables.OutboxQueues.UNRECORDED_RELEASES, Codec.NUMBER, 0L);
+  }
+
+  private static Releases releasesIn(Staging staging) {
+    byte[] stored = staging.store().get(Spaces.META, new byte[] {Tables.Meta.RELEASES});
+    return stored == null ? Releases.NONE : Releases.CODEC.decode(stored);
+  }
+
+  /** The outbox in a store that nothing else is using, for its listings and counts alone. */
+  public static Outbox reading(Store store, Catalog catalog, int partition) {
+    var settings = Settings.defaults("");
+    var staging = new Staging(store, 0, settings.cacheEntries());
+    var host = new NoHost(releasesIn(staging));
+    return new Outbox(staging, new Outputs(partition), catalog, partition, settings, host);
+  }
+
+  /** A live action has requested effects. The payer is the repair that has caused it, or 0. */
+  public void requested(Action action, long payer, long now) {
+    for (Run.Effect effect : action.run().effects()) {
+      var entry = new Entry(id(action.position(), effect.name()));
+      entry.key = action.key();
+      entry.wanted = effect;
+      entry.causedBy = payer;
+      if (book.hasLostHistory()) {
+        // A lost action may have had this position, and a receiver its key.
+        entry.bind(cluster, 0, incarnation);
+      }
+      reconciler.reconcile(entry, clock.read(now));
+    }
+  }
+
+  /**
+   * The partition may have lost what it did from some time on, so its open effects may have left.
+   */
+  public void resumed(long lostSinceMicros) {
+    book.resumed(Math.max(1, Math.min(lostSinceMicros, clock.last())));
+  }
+
+  /** Takes a number that no other leader has, in any history. */
+  public void leadAs(long tenure) {
+    incarnation = tenure;
+  }
+
+  /** While that is so, no attempt starts at a connector. Tell each new leader before it pumps. */
+  public void holdOutsideWhile(BooleanSupplier held) {
+    lanes.outsideIsHeld = held;
+  }
+
+  /** The outside effects that may have left in a history that is lost. */
+  public Page<RestoreStatus.OpenEffect> unsure(@Nullable EffectId after, int limit) {
+    return unsure.page(after, limit);
+  }
+
+  /** The action that has just requested its effects may have run before, under other keys. */
+  public void mayHaveLeft(Action action, long now) {
+    for (Run.Effect effect : action.run().effects()) {
+      lostSteps.askIfSentBefore(book.get(id(action.position(), effect.name())), clock.read(now));
+    }
+  }
+
+  /**
+   * A repair has published an action whose effects differ from those that counted before. Actions
+   * may come in any order: nothing leaves for them until their epoch is {@link #done}.
+   */
+  public void revised(
+      Action action,
+      List<Run.Effect> before,
+      List<Run.Effect> after,
+      long repair,
+      long epoch,
+      long now) {
+    rounds.changed(epoch, repair);
+    var fresh = LinkedHashMap.<String, Run.Effect>newLinkedHashMap(after.size());
+    after.forEach(effect -> fresh.put(effect.name(), effect));
+    for (Run.Effect old : before) {
+      Run.Effect right = fresh.remove(old.name());
+      if (!old.equals(right)) {
+        changes.revise(action, old, right, repair, epoch, now);
+      }
+    }
+    fresh.values().forEach(right -> changes.revise(action, null, right, repair, epoch, now));
+  }
+
+  /** A draft changes an effect. If that is open, the hold outlives the draft. */
+  public void drafted(Position action, String effect, long repair) {
+    changes.drafted(id(action, effect), repair);
+  }
+
+  /** What publishing one changed, new or vanished effect would mean now. Changes nothing. */
+  public Tally.Outside forecast(
+      Action action, Run.@Nullable Effect before, Run.@Nullable Effect after, long now) {
+    return changes.forecast(action, before, after, rounds.inQuestionThrough.getAsLong(), now);
+  }
+
+  /**
+   * The input of a result that {@link Host#runResult} asked for, as the code that has become active
+   * since takes it. Null if its answer is no longer the effect's.
+   */
+  public @Nullable String resultInput(Origin.Result origin) {
+    Entry entry = book.find(id(origin.action(), origin.effect()));
+    return entry == null ? null : results.inputNow(entry);
+  }
+
+  /** The handler that {@link Host#runResult} asked for has run, with whatever outcome. */
+  public void resultRan(Origin.Result origin, Position position, long now) {
+    Entry entry = book.find(id(origin.action(), origin.effect()));
+    if (entry != null && entry.result != null) {
+      entry.result = new Entry.Result(position, entry.result.handler(), entry.result.operation());
+      book.save(entry);
+      if (!entry.implied) {
+        reconciler.reconcile(entry, clock.read(now));
+      }
+    }
+  }
+
+  public Reply submit(OutboxCommand command, long now) {
+    if (!kinds.areKnown()) {
+      return Reply.refuse(Problem.UNAVAILABLE, "This node lacks the code that is active here");
+    }
+    return switch (command) {
+      case OutboxCommand.Attempted report -> {
+        dispatcher.attempted(report, clock.read(now));
+        yield new Reply.Accepted();
+      }
+      case OutboxCommand.Release release -> resolver.release(release);
+      case OutboxCommand.RefuseForGood refusal -> resolver.refuse(refusal);
+      case OutboxCommand.DoubtKeys _ -> throw new IllegalStateException("It needs history");
+      case OutboxCommand.Check check -> resolver.check(check.order(), clock.read(now));
+      case OutboxCommand.Resolve resolve -> resolver.resolve(resolve, now, clock.read(now));
+    };
+  }
+
+  /** Takes a way to find the action that ran live at a position. */
+  public Reply doubtKeys(
+      OutboxCommand.DoubtKeys command,
+      Function<Position, @Nullable Action> live,
+      long lossFoundAt) {
+    var keys = new LostKeys(cluster, book, lossFoundAt);
+    command.lost().forEach(it -> keys.doubt(it, live.apply(it.effect().action().position())));
+    return new Reply.Accepted();
+  }
+
+  /**
+   * The epochs up to this one are published in full. It may be said again.
+   *
+   * @param changed by epoch, the partitions in which it changed effects, if they are several
+   */
+  public void done(long epoch, Map<Long, List<Integer>> changed) {
+    changed.forEach(
+        (each, partitions) -> {
+          int first = service.firstPartition();
+          List<Integer> peers =
+              partitions.stream()
+                  .filter(peer -> peer >= first && peer < first + service.partitions())
+                  .toList();
+          if (peers.size() > 1 && peers.contains(partition)) {
+            rounds.shared(each, peers);
+          }
+        });
+    rounds.done(epoch);
+  }
+
+  /** What an epoch changes may have left before, in a history that is lost. A person is asked. */
+  public void mayHaveLeft(long epoch) {
+    rounds.doubt(epoch);
+  }
+
+  /**
+   * So may whatever repairs change of the actions up to a clock value. It is not stored, so tell
+   * each new leader before it publishes.
+   */
+  public void mayHaveLeftThrough(LongSupplier clock) {
+    rounds.inQuestionThrough = clock;
+  }
+
+  /** A partition of the service may have lost its part of the netting of the epochs up to one. */
+  public void abandonNetting(long epoch) {
+    if (!rounds.isAbandoned(epoch)) {
+      rounds.abandonThrough(epoch);
+      dispatcher.wake(Stage.WAITING);
+    }
+  }
+
+  /** The money that an action's effect moves, if its kind declares any. */
+  public @Nullable Amount amountOf(Position action, Run.@Nullable Effect effect) {
+    return effect == null ? null : kinds.amountOf(action, effect);
+  }
+
+  public Balances balances() {
+    return new Balances(book, kinds, reconciler.family);
+  }
+
+  public EffectViews views() {
+    return views;
+  }
+
+  public Permits permits() {
+    return reconciler.permits;
+  }
+
+  public Holds holds() {
+    return reconciler.holds;
+  }
+
+  /** Where the action is that took an effect's answer, if there is one. */
+  public @Nullable Position resultOf(EffectId id) {
+    Entry entry = book.find(id);
+    return entry == null || entry.result == null ? null : entry.result.position();
+  }
+
+  /** For the frames whose epoch is {@link #LINK}. */
+  public Links<?> links() {
+    return mailboxes.links();
+  }
+
+  /**
+   * From now on, the effects that these repairs have changed start nothing new, and count neither
+   * as unanswered nor as awaited. It is not stored, so tell each new leader before it pumps.
+   */
+  public void withhold(List<Long> repairs) {
+    if (!repairs.containsAll(reconciler.withheld)) {
+      dispatcher.wake(Stage.WITHHELD);
+    }
+    dispatcher.wake(Stage.AWAITING_GRANT);
+    reconciler.withheld = List.copyOf(repairs);
+    rounds.withhold(reconciler.withheld);
+  }
+
+  /** Every follow-up to the repairs up to this epoch is done, so their corrections may leave. */
+  public void releaseCorrections(long epoch) {
+    if (epoch > releasedEpoch.get()) {
+      releasedEpoch.set(epoch);
+      dispatcher.wake(Stage.GATHERING);
+    }
+  }
+
+  /** Whatever epoch is released, these repairs' corrections wait for results that are to come. */
+  public void holdCorrections(List<Long> repairs) {
+    if (!repairs.equals(awaitingResults.get())) {
+      awaitingResults.set(List.copyOf(repairs));
+      dispatcher.wake(Stage.GATHERING);
+    }
+  }
+
+  /** The repairs with a compensation that will change a result, and that may yet be done soon. */
+  public List<Long> repairsAwaitingResults() {
+    return book.slowRepairs();
+  }
+
+  /** Starts a bounded number of the attempts that are due. Called before each drain. */
+  public void pump(long now) {
+    if (kinds.areKnown()) {
+      if (netting.pump(clock.read(now))) {
+        dispatcher.wake(Stage.AWAITING_TWINS);
+      }
+      dispatcher.pump(clock.read(now));
+      earlierCorrections.advance();
+    }
+    mailboxes.links().flush(now);
+  }
+
+  /** A repair's postings, and its steps that will change a result, that have yet to be answered. */
+  public long awaitedResults() {
+    return book.awaited() + (mayFreeSome() ? 1 : 0);
+  }
+
+  private boolean mayFreeSome() {
+    return dispatcher.isWaking(Stage.WITHHELD)
+        || dispatcher.isWaking(Stage.WAITING)
+        || holds().isOutdated(Review.Kind.DECISIONS);
+  }
+
+  /** Effects of repairs that are neither settled, nor pending at a receiver, nor with a person. */
+  public long unanswered() {
+    boolean mayRise =
+        rounds.due() != null
+            || mailboxes.hasUndelivered()
+            || mayFreeSome()
+            || holds().isOutdated(Review.Kind.STEPS);
+    return book.unanswered() + (mayRise ? 1 : 0);
+  }
+
+  /** How often an effect has been put to a person. */
+  public long everParked() {
+    return book.everParked();
+  }
+
+  /** The first effect of each queue that needs no person. With none, nothing more will be sent. */
+  public List<EffectId> onTheirWay() {
+    return book.heads(lanes.count(), stage -> stage != Stage.PARKED && stage != Stage.WAITING);
+  }
+
+  /** The oldest action whose history an open effect still needs, or {@link Position#END}. */
+  public Position pin() {
+    if (!rounds.isEmpty() || mailboxes.hasUndelivered() || !earlierCorrections.isDone()) {
+      return Position.START;
+    }
+    return book.heads(lanes.count(), _ -> true).stream()
+        .map(id -> id.action().position())
+        .reduce(Position.END, Position::min);
+  }
+
+  /** No repair will touch actions before this clock value again. */
+  public void expire(long clock) {
+    book.expire(Math.min(clock, pin().clock()));
+  }
+
+  private EffectId id(Position action, String name) {
+    return new EffectId(new ActionId(partition, action), name);
+  }
+}

@@ -1,0 +1,404 @@
+package dev.unpick.core.machine;
+
+import dev.unpick.core.GossipPeers;
+import dev.unpick.core.control.ControlCodec;
+import dev.unpick.core.control.Directive;
+import dev.unpick.core.control.Lapse;
+import dev.unpick.core.control.Lineage;
+import dev.unpick.core.control.Report;
+import dev.unpick.core.control.Version;
+import dev.unpick.core.dependents.PartitionReviews;
+import dev.unpick.core.link.Frame;
+import dev.unpick.core.link.Gossip;
+import dev.unpick.core.live.Reported;
+import dev.unpick.core.loss.LastRestore;
+import dev.unpick.core.outbox.Outbox;
+import dev.unpick.core.partition.EarlierFailures;
+import dev.unpick.core.partition.EarlierUndos;
+import dev.unpick.core.partition.Parts;
+import dev.unpick.core.partition.SentPostings;
+import dev.unpick.core.query.Lapses;
+import dev.unpick.core.recovery.Recovery;
+import dev.unpick.core.repair.Repairs;
+import dev.unpick.core.review.ReviewMessage;
+import dev.unpick.core.revocation.RevocationLog;
+import dev.unpick.core.state.Register;
+import dev.unpick.core.state.Staging;
+import dev.unpick.core.state.StateTable;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.Limits;
+import dev.unpick.model.Position;
+import dev.unpick.model.Quota;
+import dev.unpick.model.api.Claimed;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.codec.HistoryCodec;
+import dev.unpick.model.codec.Keys;
+import dev.unpick.model.history.Ruling;
+import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** A partition's dealings with the coordinator: it obeys directives, and sends reports. */
+final class CoordinatorClient {
+  private static final long NEWS_MICROS = 3_000;
+  private static final long BOUNDING_MICROS = 10_000;
+  private static final long BUSY_MICROS = 100_000;
+  private static final long UNTOUCHED_MICROS = 250_000;
+  private static final long QUIET_MICROS = 500_000;
+  private static final int FOLLOW_UPS_PER_REPORT = 2000;
+
+  /** While a repair is applied, reports are many. */
+  private static final int FOLLOW_UPS_PER_BUSY_REPORT = 64;
+
+  private static final int BYTES_PER_BUSY_REPORT = 32 << 10;
+
+  /** Reads this far below the horizon can still be cited by actions above it. */
+  private static final long GRACE_MICROS = Limits.RECEIPT_LIFETIME.plusHours(1).toNanos() / 1000;
+
+  /** Far more than the clocks of linked nodes differ, and far less than a receipt lasts. */
+  private static final long LEFT_BEHIND_MICROS = TimeUnit.HOURS.toMicros(1);
+
+  private final Parts parts;
+  private final @Nullable Reported reported;
+  private final Repairs repairs;
+  private final Outbox outbox;
+  private final Recovery recovery;
+  private final LastRestore lastRestore;
+  private final Register<Version> obeyed;
+  private final Register<Lineage.Stamp> stamp;
+  private final RevocationLog revocations;
+  private final Gossip gossip;
+  private final PartitionReviews reviews;
+  private final EarlierFailures earlierFailures;
+  private final EarlierUndos earlierUndos;
+  private final StateTable<Long, Ruling.Verdict> followUps;
+  private final Register<Long> followUpsMade;
+  private final Register<Long> followUpsTaken;
+  private final Register<List<Long>> withheld;
+  private long reports;
+
+  /** The digest of the callees that the coordinator has stored, or 0. */
+  private long storedCallees;
+
+  private Map<Long, Claimed> lastClaims = Map.of();
+  private long lastMoveChanges;
+  private long furthestClock;
+  private long reportGap;
+  private long reportedAt;
+  private boolean news = true;
+  private boolean busy;
+  private Lapse lapse = Lapse.NONE;
+
+  CoordinatorClient(
+      Parts parts,
+      @Nullable Reported reported,
+      Repairs repairs,
+      Outbox outbox,
+      Recovery recovery,
+      LastRestore lastRestore) {
+    this.lastRestore = lastRestore;
+    this.recovery = recovery;
+    this.parts = parts;
+    this.reported = reported;
+    this.repairs = repairs;
+    this.outbox = outbox;
+    Staging staging = parts.staging();
+    obeyed = staging.register(Spaces.META, Tables.Meta.OBEYED, ControlCodec.VERSION, Version.NONE);
+    stamp =
+        staging.register(
+            Spaces.PACKETS,
+            Tables.Packets.COORDINATOR_STAMP,
+            Lineage.Stamp.CODEC,
+            Lineage.Stamp.NONE);
+    revocations = parts.revocations();
+    gossip = new Gossip(revocations, parts.post(), parts.id(), parts.catalog().partitionCount());
+    earlierFailures = new EarlierFailures(parts);
+    earlierUndos = new EarlierUndos(parts);
+    reviews = new PartitionReviews(parts, outbox);
+    followUps =
+        staging.table(
+            Spaces.META,
+            Tables.Meta.FOLLOW_UPS,
+            number -> Keys.of(number.longValue()),
+            HistoryCodec.VERDICT);
+    followUpsMade = staging.register(Spaces.META, Tables.Meta.FOLLOW_UPS_MADE, Codec.NUMBER, 0L);
+    followUpsTaken = staging.register(Spaces.META, Tables.Meta.FOLLOW_UPS_TAKEN, Codec.NUMBER, 0L);
+    withheld = staging.register(Spaces.META, Tables.Meta.WITHHELD, Codec.NUMBERS, List.of());
+
+    outbox.withhold(withheld.get());
+    outbox.releaseCorrections(repairs.standing().released());
+    outbox.mayHaveLeftThrough(parts.loss()::inQuestionThrough);
+  }
+
+  /**
+   * Whether the coordinator knows of this partition, and has said who is revoked. Until then
+   * nothing may be recorded here, since no repair would look for it. History shows it too.
+   */
+  boolean isEnlisted() {
+    return !obeyed.get().equals(Version.NONE) || parts.history().firstClock() != Long.MAX_VALUE;
+  }
+
+  /** Whether this leader knows well enough who is revoked to take commands. */
+  boolean mayServe(long now) {
+    return gossip.isInformed(now)
+        && isEnlisted()
+        && !lastRestore.awaitsBlocks()
+        && !parts.loss().awaitsBlocks(repairs.standing());
+  }
+
+  /**
+   * Others publish on what the coordinator knows of this partition's callees, up to their own
+   * clocks. So code that calls more waits until it knows, and then runs only above those.
+   */
+  boolean mayActivate() {
+    if (!parts.flows().wouldCallMore()) {
+      return true;
+    }
+    parts.clock().advance(furthestClock);
+    return areCalleesStored();
+  }
+
+  private boolean areCalleesStored() {
+    return storedCallees == parts.flows().callees().digest();
+  }
+
+  boolean isBlocked(String principal) {
+    return revocations.current().isBlocked(principal);
+  }
+
+  void gossipWith(GossipPeers peers) {
+    gossip.use(peers);
+  }
+
+  void hear(int peer, Frame.Gossip frame, long now) {
+    gossip.receive(peer, frame, now);
+    parts.clock().advance(revocations.lastClock());
+  }
+
+  void tick(long now) {
+    gossip.tick(now);
+    parts.timestamps().tick();
+    parts.listings().forgetAnswered(repairs.standing().lastDone());
+    new Lapses(parts).tick(lapse);
+    earlierFailures.tick(repairs.standing().horizon());
+    if (repairs.standing().openRepairs().isEmpty()) {
+      earlierUndos.tick();
+    }
+  }
+
+  /** The clock value before which history is gone. */
+  long expiredBefore() {
+    return Math.max(1, repairs.standing().horizon() - GRACE_MICROS);
+  }
+
+  void requestVerdict(Ruling.Verdict verdict) {
+    followUps.put(followUpsMade.get(), verdict);
+    followUpsMade.set(followUpsMade.get() + 1);
+  }
+
+  void review(ReviewMessage message) {
+    reviews.receive(message, lapse.before());
+    news |= message instanceof ReviewMessage.End;
+  }
+
+  /** The coordinator has dropped a report for its stamps. */
+  void reportAgain() {
+    news = true;
+  }
+
+  /** Answers the coordinator's question about this copy of the revocation log. */
+  void recall(Lineage.Recall question) {
+    news = true;
+    if (question.digest() == revocations.digest()) {
+      var page =
+          new Lineage.Recall(
+              question.digest(), question.after(), revocations.after(question.after()));
+      parts.post().send(Catalog.COORDINATOR, new Frame.Recall(Lineage.Recall.CODEC.encode(page)));
+    }
+  }
+
+  void obey(Directive directive, Lineage.Mandate mandate, long now) {
+    Directive.Standing before = repairs.standing();
+    Directive.Standing standing = directive.standing();
+    revocations.take(directive.revocations());
+    gossip.advertise();
+    parts.clock().advance(revocations.lastClock());
+    if (revocations.version() < standing.blockVersion() || !mandate.follows(stamp.get())) {
+      news = true;
+      return;
+    }
+    if (!directive.version().replaces(obeyed.get()) || directive.leader() != recovery.tenure()) {
+      return;
+    }
+
+    gossip.directed(now);
+    var _ = lastRestore.takeLaterOrders();
+    storedCallees = directive.callees();
+    furthestClock = directive.furthestClock();
+    reportGap = directive.reportGapMicros();
+    parts.loss().follow(mandate);
+    earlierFailures.directed();
+    if (isEnlisted()) {
+      obeyed.setLazily(directive.version());
+    } else {
+      obeyed.set(directive.version());
+    }
+    if (!directive.withheld().equals(withheld.get())) {
+      withheld.set(directive.withheld());
+      outbox.withhold(directive.withheld());
+      news = true;
+    }
+    parts.questions().confirmed(directive.version().tenure(), directive.questions());
+    outbox.abandonNetting(directive.nettingLostThrough());
+    if (repairs.holdsUp(directive, now)) {
+      return;
+    }
+    // Only now, since the coordinator takes the standing and the epochs to be of this history.
+    stamp.setLazily(mandate.stamp());
+    List<Integer> receivers =
+        directive.drafts().stream().flatMap(drive -> drive.reported().keySet().stream()).toList();
+    boolean mayBegin = reported == null || !reported.isBehind(standing.blockVersion());
+    repairs.follow(directive, mayBegin, recovery.unconfirmed(receivers, now), now);
+    directive.drafts().forEach(drive -> catchUp(drive.clock(), now));
+    // A partition that is new would otherwise record its actions among those that have expired.
+    if (parts.history().firstClock() == Long.MAX_VALUE
+        || Math.max(now, parts.clock().read()) < standing.horizon()) {
+      catchUp(directive.furthestClock(), now);
+      parts.clock().advance(standing.horizon());
+    }
+    while (followUpsTaken.get() < directive.followUpsTaken()) {
+      followUps.put(followUpsTaken.get(), null);
+      followUpsTaken.set(followUpsTaken.get() + 1);
+    }
+    outbox.done(standing.lastDone(), directive.changedEffects());
+    outbox.permits().grant(directive.grants(), directive.movesCopied());
+    outbox.holdCorrections(directive.awaitingResults());
+    if (standing.released() != before.released()) {
+      outbox.releaseCorrections(standing.released());
+    }
+    boolean lapses = directive.lapse().repair() != lapse.repair();
+    lapse = directive.lapse();
+    if (lapses) { // At once, so that the review after its repair sees the result.
+      new Lapses(parts).tick(lapse);
+    }
+    if (standing.horizon() != before.horizon()) {
+      parts.history().expireBefore(expiredBefore());
+      SentPostings.expireBefore(parts.staging(), standing.horizon());
+
+      outbox.expire(standing.horizon());
+      parts.questions().expireBefore(lapse.listsFrom());
+      parts.flows().expireBefore(standing.horizon());
+    }
+    news |= !standing.equals(before);
+  }
+
+  /** Partitions that a wrong clock has left far ahead would refuse this one's receipts as stale. */
+  private void catchUp(long furthestClock, long now) {
+    if (furthestClock - Math.max(now, parts.clock().read()) > LEFT_BEHIND_MICROS) {
+      parts.clock().advance(furthestClock);
+    }
+  }
+
+  /** A report may be the last for a long time, and cannot speak for the actions after it. */
+  private long pinClock(long now) {
+    if (followUpsTaken.get() < followUpsMade.get()) {
+      return 0; // A report may leave some out.
+    }
+    Position undecided =
+        Objects.requireNonNullElse(parts.listings().nextUndecided(Position.START), Position.END);
+    Position pin = Position.min(undecided, Position.min(outbox.pin(), earlierFailures.pin()));
+    pin = Position.min(pin, recovery.pin(now));
+    return Math.min(pin.clock(), Math.max(parts.clock().read(), now));
+  }
+
+  /**
+   * A plan publishes nothing, and must become readable though a peer is down and confirms nothing.
+   */
+  private Report.Progress asReported(Report.Progress draft, long now) {
+    Set<Integer> unconfirmed = recovery.unconfirmed(draft.sent().keySet(), now);
+    return draft.applying() ? draft.awaiting(unconfirmed) : draft;
+  }
+
+  /** Reports if it is time. Call it last before a seal, so that the report matches the batch. */
+  void flush(long now) {
+    news |= repairs.flush(now);
+    Map<Long, Claimed> claims = outbox.permits().asked();
+    long moveChanges = outbox.permits().moves().changes();
+    news |= !claims.equals(lastClaims) || moveChanges != lastMoveChanges;
+    lastClaims = claims;
+    lastMoveChanges = moveChanges;
+    long pause =
+        news
+            ? NEWS_MICROS
+            : repairs.isBounding()
+                ? BOUNDING_MICROS
+                : busy ? BUSY_MICROS : repairs.isOpen() ? UNTOUCHED_MICROS : QUIET_MICROS;
+    if (Math.abs(now - reportedAt) < Math.max(pause, reportGap)) {
+      return;
+    }
+    List<Report.Progress> drafts =
+        repairs.progress(now).stream().map(draft -> asReported(draft, now)).toList();
+    var verdicts = new ArrayList<Ruling.Verdict>();
+    Quota room =
+        drafts.stream().anyMatch(Report.Progress::applying)
+            ? new Quota(FOLLOW_UPS_PER_BUSY_REPORT, BYTES_PER_BUSY_REPORT)
+            : Quota.page(FOLLOW_UPS_PER_REPORT);
+    for (long next = followUpsTaken.get(); next < followUpsMade.get() && !room.isSpent(); next++) {
+      verdicts.add(Objects.requireNonNull(followUps.get(next)));
+      room.spend(verdicts.getLast().chars());
+    }
+    Directive.Standing standing = repairs.standing();
+    var report =
+        new Report(
+            new Version(recovery.tenure(), ++reports),
+            parts.clock().read(),
+            revocations.version(),
+            standing.lastDone(),
+            standing.released(),
+            parts.history().firstClock(),
+            pinClock(now),
+            outbox.awaitedResults(),
+            outbox.unanswered(),
+            followUpsTaken.get(),
+            verdicts,
+            drafts,
+            withheld.get(),
+            repairs.fences(),
+            outbox.repairsAwaitingResults(),
+            parts.questions().unreported(),
+            reviews.status(),
+            areCalleesStored() ? null : parts.flows().callees(),
+            repairs.survey(peers -> recovery.unconfirmed(peers, now), now),
+            repairs.obstacles(),
+            reported != null && reported.isBehind(revocations.version()),
+            claims,
+            outbox.permits().moves().page());
+    var footing =
+        new Lineage.Footing(
+            stamp.get(),
+            standing,
+            revocations.digest(),
+            parts.loss().foundAt(),
+            parts.loss().get(),
+            parts.loss().left());
+    parts
+        .post()
+        .send(
+            Catalog.COORDINATOR,
+            new Frame.Control(
+                ControlCodec.REPORT.encode(report), Lineage.Footing.CODEC.encode(footing)));
+    reportedAt = now;
+    news = false;
+    busy =
+        report.unanswered() > 0
+            || !verdicts.isEmpty()
+            || report.survey() != null
+            || !drafts.stream().allMatch(Report.Progress::isUntouched);
+  }
+}

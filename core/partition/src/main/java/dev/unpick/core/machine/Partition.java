@@ -1,0 +1,441 @@
+package dev.unpick.core.machine;
+
+import dev.unpick.core.GossipPeers;
+import dev.unpick.core.Machine;
+import dev.unpick.core.Output;
+import dev.unpick.core.Ready;
+import dev.unpick.core.control.ControlCodec;
+import dev.unpick.core.control.HistoryLost;
+import dev.unpick.core.control.Inquiry;
+import dev.unpick.core.control.Lineage;
+import dev.unpick.core.feed.ChangeLog;
+import dev.unpick.core.history.Sweeper;
+import dev.unpick.core.link.Delivery;
+import dev.unpick.core.link.Envelope;
+import dev.unpick.core.link.Frame;
+import dev.unpick.core.link.Posting;
+import dev.unpick.core.live.Inbox;
+import dev.unpick.core.live.LookAhead;
+import dev.unpick.core.live.Lookups;
+import dev.unpick.core.live.Reading;
+import dev.unpick.core.live.Reported;
+import dev.unpick.core.live.Reposts;
+import dev.unpick.core.live.Requests;
+import dev.unpick.core.live.Runner;
+import dev.unpick.core.loss.LastRestore;
+import dev.unpick.core.outbox.Outbox;
+import dev.unpick.core.partition.Parts;
+import dev.unpick.core.partition.SentPostings;
+import dev.unpick.core.query.Queries;
+import dev.unpick.core.recovery.CallRecovery;
+import dev.unpick.core.recovery.Recovery;
+import dev.unpick.core.recovery.SentCalls;
+import dev.unpick.core.repair.Repairs;
+import dev.unpick.core.review.ReviewMessage;
+import dev.unpick.core.state.Backlog;
+import dev.unpick.core.state.ReadSets;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.Position;
+import dev.unpick.model.api.Attempt;
+import dev.unpick.model.api.AuditCommand;
+import dev.unpick.model.api.Caller;
+import dev.unpick.model.api.Command;
+import dev.unpick.model.api.Control;
+import dev.unpick.model.api.OutboxCommand;
+import dev.unpick.model.api.Problem;
+import dev.unpick.model.api.Query;
+import dev.unpick.model.api.ReadSetCommand;
+import dev.unpick.model.api.Reply;
+import dev.unpick.model.api.RestoreCommand;
+import dev.unpick.model.api.WebhookCommand;
+import dev.unpick.model.attach.Attached;
+import dev.unpick.model.history.Origin;
+import dev.unpick.model.history.Releases;
+import dev.unpick.model.history.Revised;
+import dev.unpick.model.history.Ruling;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One partition's leader. It wires the live path, repair and the outbox together, and routes input.
+ */
+public final class Partition implements Machine, Outbox.Host, Repairs.Host {
+  private final Parts parts;
+  private final Outbox outbox;
+  private final Repairs repairs;
+  private final CoordinatorClient coordinatorClient;
+  private final Lookups lookups;
+  private final LookAhead lookAhead;
+  private final Reading reading;
+  private final Requests requests;
+  private final Reposts reposts;
+
+  /** Null unless the service is an attached database. */
+  private final @Nullable Reported reported;
+
+  private final Inbox inbox;
+  private final SentCalls sentCalls;
+  private final CallRecovery lostCalls;
+  private final Recovery recovery;
+  private final LastRestore lastRestore;
+  private final Queries queries;
+  private final Sweeper sweeper;
+  private final StartupQueue startupQueue;
+  private final CodeWatch codeWatch;
+  private final Backlog questions;
+  private final ChangeLog changes;
+  private final ReadSets readSets;
+
+  public Partition(Parts parts, long now) {
+    this.parts = parts;
+    questions = new Backlog(parts.staging());
+    outbox =
+        new Outbox(
+            parts.staging(), parts.post(), parts.catalog(), parts.id(), parts.settings(), this);
+    lastRestore = new LastRestore(parts.staging());
+    outbox.holdOutsideWhile(lastRestore::holdsEffects);
+    repairs = new Repairs(parts, outbox, this);
+    lookups = new Lookups(parts, repairs);
+    reading = new Reading(parts, repairs);
+    lookAhead = new LookAhead(parts);
+    var runner = new Runner(parts, repairs, lookups, lookAhead, outbox);
+    lostCalls = new CallRecovery(parts, () -> repairs.standing().horizon(), this::requestVerdict);
+    recovery = new Recovery(parts, lostCalls, outbox.links(), repairs, this::doubtUnfinished, now);
+    parts.clock().skipLost(now);
+    outbox.leadAs(recovery.tenure());
+    reported =
+        Attached.is(parts.service().service())
+            ? new Reported(parts, repairs, lookups, runner, outbox, this::requestVerdict)
+            : null;
+    coordinatorClient =
+        new CoordinatorClient(parts, reported, repairs, outbox, recovery, lastRestore);
+    inbox = new Inbox(parts, repairs, lookups, runner, outbox, lostCalls);
+    sentCalls = new SentCalls(parts);
+    requests = new Requests(parts, repairs, lookups, runner, coordinatorClient::isBlocked);
+    reposts =
+        new Reposts(
+            parts.history(),
+            parts.settings(),
+            parts.staging(),
+            requests,
+            coordinatorClient::requestVerdict);
+    sweeper =
+        new Sweeper(
+            parts.staging(),
+            parts.history(),
+            parts.rows(),
+            parts.serials(),
+            // An open epoch must go on telling whomever it has told.
+            (from, limit, before) ->
+                repairs.isOpen() ? from : parts.readers().sweep(from, limit, before),
+            parts.settings().retention());
+    startupQueue = new StartupQueue(parts.post());
+    codeWatch = new CodeWatch(parts, coordinatorClient::requestVerdict);
+    readSets = new ReadSets(parts.staging());
+    changes = new ChangeLog(parts.staging());
+    parts.rows().onRepaired(changes::repaired);
+    queries = new Queries(parts, repairs, outbox, changes, coordinatorClient::isBlocked);
+  }
+
+  @Override
+  public void resumed(long lineage, long now) {
+    recovery.resumed(lineage, lastRestore, now);
+  }
+
+  private void doubtUnfinished(HistoryLost loss, long now) {
+    outbox.resumed(lastRestore.hasLostAnswers() ? 0 : loss.afterClock());
+    inbox.wentBack(now);
+  }
+
+  @Override
+  public void gossipWith(GossipPeers peers) {
+    coordinatorClient.gossipWith(peers);
+  }
+
+  @Override
+  public void submit(long ticket, Command command, long now) {
+    if (!letIn(now) && !(command instanceof Query)) {
+      startupQueue.hold(ticket, command, now);
+    } else {
+      serve(ticket, command, now);
+    }
+  }
+
+  /** Returns whether commands may be served, and if so serves those that have waited for that. */
+  private boolean letIn(long now) {
+    boolean open = coordinatorClient.mayServe(now);
+    if (open && !startupQueue.isEmpty()) {
+      startupQueue.letIn((ticket, command) -> serve(ticket, command, now));
+    }
+    return open;
+  }
+
+  private void serve(long ticket, Command command, long now) {
+    switch (command) {
+      case Command.Write write -> requests.submit(ticket, write, inbox.mayHaveRun(write, now), now);
+      case Command.Report report -> Objects.requireNonNull(reported).submit(ticket, report, now);
+      case Command.Get get -> respond(ticket, () -> read(get, now));
+      case Command.CheckReceipt it -> respond(ticket, () -> reading.check(it.receipt()));
+      case ReadSetCommand reads ->
+          respond(ticket, () -> readSets.submit(reads, lastRestore.lineage() * 1000, now));
+      case RestoreCommand restore ->
+          respond(
+              ticket,
+              () -> lastRestore.submit(restore, show -> outbox.unsure(show.after(), show.limit())));
+      case Query query -> ask(ticket, query, now);
+      case OutboxCommand.Resolve order
+          when coordinatorClient.isBlocked(order.author().principal()) ->
+          respond(
+              ticket,
+              () -> Reply.refuse(Problem.REVOKED, order.author().principal() + " is revoked"));
+      case OutboxCommand.Attempted report -> {
+        OutboxCommand.Posted posted = report.posted();
+        if (posted != null) {
+          SentPostings.add(
+              parts.staging(),
+              new Posting(posted.action().position(), posted.answer(), posted.request()));
+        }
+        parts.post().respond(ticket, outbox.submit(report, now));
+      }
+      case OutboxCommand.DoubtKeys doubt ->
+          respond(
+              ticket, () -> outbox.doubtKeys(doubt, parts.history()::live, parts.loss().foundAt()));
+      case OutboxCommand effect -> parts.post().respond(ticket, outbox.submit(effect, now));
+      case Command.Vouch vouch -> respond(ticket, () -> vouch.answer(coordinatorClient::isBlocked));
+      case Control _,
+          Command.ListVerdicts _,
+          Command.SaveTopology _,
+          Command.Endorse _,
+          WebhookCommand _,
+          AuditCommand _ ->
+          parts
+              .post()
+              .respond(
+                  ticket,
+                  Reply.refuse(Problem.BAD_REQUEST, "That is a command for the coordinator"));
+    }
+  }
+
+  private Reply read(Command.Get get, long now) {
+    Caller reader = get.reader();
+    if (reader != null && reader.isAmong(coordinatorClient::isBlocked)) {
+      return reader.revoked();
+    }
+    return reading.get(get, now);
+  }
+
+  private void ask(long ticket, Query query, long now) {
+    Backlog.Read read =
+        at -> {
+          respond(ticket, () -> queries.answer(query, at));
+          return 0; // It shows no more than it loads, or than is cached.
+        };
+    if (!questions.offer(ticket, read, now)) {
+      respond(ticket, () -> Reply.refuse(Problem.OVERLOADED, "Too many queries are waiting here"));
+    }
+  }
+
+  private void respond(long ticket, Supplier<Reply> read) {
+    Reply reply;
+    try {
+      reply = read.get();
+    } catch (IllegalArgumentException e) {
+      reply = Reply.refuse(Problem.BAD_REQUEST, String.valueOf(e.getMessage()));
+    }
+    parts.post().respond(ticket, reply);
+  }
+
+  @Override
+  public void receive(byte[] message, long now) {
+    Envelope envelope = Envelope.CODEC.decode(message);
+    // A service that this node has not loaded yet resends.
+    if (envelope.from() <= parts.catalog().partitionCount() && recovery.admit(envelope, now)) {
+      receive(envelope, now);
+    } else if (envelope.from() == Catalog.COORDINATOR) {
+      coordinatorClient.reportAgain();
+    }
+  }
+
+  private void receive(Envelope envelope, long now) {
+    int from = envelope.from();
+    for (Frame frame : envelope.frames()) {
+      switch (frame) {
+        case Frame.Ping _ when from == Catalog.COORDINATOR -> coordinatorClient.reportAgain();
+        case Frame.Ping _ -> parts.post().address(from);
+        case Frame.Relayed it ->
+            recovery.receive(it.message(), now).ifPresent(parcel -> receive(parcel, now));
+        case Frame.Callers callers -> sentCalls.serve(from, callers);
+        case Frame.LostCallers lost -> lostCalls.receive(from, lost, now);
+        case Frame.Packet packet when packet.epoch() == 0 -> {
+          if (coordinatorClient.isEnlisted()) {
+            inbox.receive(from, packet, now);
+          }
+        }
+        case Frame.Packet packet when packet.epoch() == Outbox.LINK ->
+            outbox.links().receive(from, packet);
+        case Frame.Packet packet -> repairs.receive(from, packet);
+        case Frame.Ack ack when ack.epoch() == 0 ->
+            parts.calls().acknowledged(from, ack.number(), now);
+        case Frame.Ack ack when ack.epoch() == Outbox.LINK ->
+            outbox.links().acknowledged(from, ack.number(), now);
+        case Frame.Ack ack -> repairs.receive(from, ack, now);
+        case Frame.Align align -> recovery.receive(from, align, now);
+        case Frame.MissingCalls missing -> sentCalls.serve(from, missing);
+        case Frame.FoundCalls page -> {
+          if (coordinatorClient.isEnlisted()) {
+            inbox.receive(from, page, now);
+          }
+        }
+        case Frame.Hint hint -> repairs.receive(from, hint, now);
+        case Frame.Fetch fetch -> reading.serve(from, fetch, now);
+        case Frame.Peek peek -> reading.serve(from, peek, now);
+        case Frame.Preview preview -> lookAhead.receive(from, preview);
+        case Frame.Fetched fetched -> lookups.receive(fetched, now);
+        case Frame.Control control -> {
+          coordinatorClient.obey(
+              ControlCodec.DIRECTIVE.decode(control.bytes()),
+              Lineage.Mandate.CODEC.decode(control.lineage()),
+              now);
+          letIn(now);
+        }
+        case Frame.Recall recall ->
+            coordinatorClient.recall(Lineage.Recall.CODEC.decode(recall.bytes()));
+        case Frame.Review review ->
+            coordinatorClient.review(ReviewMessage.CODEC.decode(review.bytes()));
+        case Frame.Inquiry inquiry -> answer(Inquiry.CODEC.decode(inquiry.bytes()), now);
+        case Frame.Gossip gossip -> {
+          coordinatorClient.hear(from, gossip, now);
+          letIn(now);
+        }
+      }
+    }
+  }
+
+  private void answer(Inquiry inquiry, long now) {
+    Inquiry answered = inquiry.answered((Query.Opens) queries.answer(inquiry.question(), now));
+    parts.post().send(Catalog.COORDINATOR, new Frame.Inquiry(Inquiry.CODEC.encode(answered)));
+  }
+
+  @Override
+  public void tick(long now) {
+    coordinatorClient.tick(now);
+    letIn(now);
+    startupQueue.tick(now);
+    requests.tick(now);
+    if (reported != null) {
+      reported.tick(now);
+    }
+    reposts.tick();
+    inbox.tick(now);
+    lookAhead.tick();
+    changes.tick(now);
+    codeWatch.tick(repairs.standing().lastDone(), now);
+    if (!repairs.isBounding()) {
+      sweeper.tick(coordinatorClient.expiredBefore());
+    }
+  }
+
+  @Override
+  public boolean work(long now) {
+    boolean calls = inbox.work(now);
+    boolean postings = reposts.work(now);
+    boolean receipts = reading.work();
+    lookups.flush(now);
+    return (parts.deployments().canRepair() && repairs.work(now)) || calls || postings || receipts;
+  }
+
+  @Override
+  public List<Output.Send> hints() {
+    return parts.post().takeHints();
+  }
+
+  @Override
+  public boolean awaitsHint() {
+    return repairs.awaitsHint() || lookups.isInUse() || followsChain();
+  }
+
+  @Override
+  public boolean followsChain() {
+    return lookAhead.awaitsPreview() || reading.isPeekedAt();
+  }
+
+  @Override
+  public boolean awaitsActivation() {
+    return parts.deployments().isPending();
+  }
+
+  @Override
+  public void activate(long now) {
+    if (!coordinatorClient.mayActivate()) {
+      return;
+    }
+    parts.deployments().activate(now);
+    inbox.activated();
+    codeWatch.activated();
+  }
+
+  @Override
+  public Ready drain(long now) {
+    reading.drain(now);
+    questions.drain(now);
+    requests.drained();
+    inbox.drained();
+    outbox.pump(now);
+    lookups.flush(now);
+    recovery.flush(now);
+    parts.calls().flush(now);
+    coordinatorClient.flush(now);
+    parts.clock().secure(now);
+    recovery.stampMessages();
+    return parts.post().drain(changes.record(parts.staging().seal(), now));
+  }
+
+  @Override
+  public void committed(long batch) {
+    parts.staging().committed(batch);
+    parts.history().forgetCommitted(parts.workers().memory());
+  }
+
+  @Override
+  public long holder(Position action, long earlier) {
+    return repairs.holder(action, earlier);
+  }
+
+  @Override
+  public Releases releases() {
+    return parts.code().releases();
+  }
+
+  @Override
+  public void dispatch(Attempt attempt) {
+    if (reported != null) {
+      reported.dispatch(attempt);
+    } else {
+      parts.post().dispatch(attempt);
+    }
+  }
+
+  @Override
+  public void runResult(
+      Origin.Result origin, String key, String handler, String input, boolean again, long payer) {
+    inbox.add(new Delivery(origin, key, handler, input).againIf(again).chargedTo(payer));
+  }
+
+  @Override
+  public String inputOf(Position result) {
+    Revised stored = Objects.requireNonNull(parts.history().get(result));
+    return (stored.current().isCancelled() ? stored.action().run() : stored.current()).input();
+  }
+
+  @Override
+  public void repost(Posting posting) {
+    reposts.add(posting);
+  }
+
+  @Override
+  public void requestVerdict(Ruling.Verdict verdict) {
+    coordinatorClient.requestVerdict(verdict);
+  }
+}

@@ -1,0 +1,63 @@
+package dev.unpick.core.query;
+
+import dev.unpick.core.control.Lapse;
+import dev.unpick.core.decision.DecisionCause;
+import dev.unpick.core.partition.EarlierFailures;
+import dev.unpick.core.partition.Parts;
+import dev.unpick.model.ActionId;
+import dev.unpick.model.Position;
+import dev.unpick.model.api.Question;
+import dev.unpick.model.history.Doubt;
+import dev.unpick.model.history.Revised;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A partition can go back to a decision that was answered, and whose action has since expired. No
+ * order can reach that action, so it is moved to a question's list. No value changes.
+ */
+public record Lapses(Parts parts) {
+  private static final int AT_ONCE = 128;
+  private static final int MOST_CHARACTERS = 2000;
+
+  /** Does a part of the work. */
+  public void tick(Lapse lapse) {
+    if (lapse.repair() == 0) {
+      return;
+    }
+    var question = new Question.Key(lapse.repair(), Question.Kind.LAPSED, "");
+
+    for (int done = 0; done < AT_ONCE; done++) {
+      Position position = parts.listings().nextUndecided(Position.START);
+      if (position == null || position.clock() >= lapse.before()) {
+        return;
+      }
+      parts.questions().add(question, new ActionId(parts.id(), position), describe(position));
+      parts.listings().setUndecided(position, false);
+    }
+  }
+
+  private String describe(Position position) {
+    Revised stored = parts.history().get(position);
+    Doubt doubt = stored == null ? null : EarlierFailures.question(stored, parts).doubt();
+    if (stored == null || doubt == null) {
+
+      return "It was in doubt. The details have expired";
+    }
+    return "%s of %s was in doubt (%s). %s. Its input: %s"
+        .formatted(
+            stored.action().handler(),
+            stored.action().key(),
+            DecisionCause.of(doubt.cause()),
+            shortened(doubt.detail().isEmpty() ? doubt.subject() : doubt.detail()),
+            shortened(stored.current().input()));
+  }
+
+  private static String shortened(@Nullable String text) {
+    if (text == null || text.isEmpty()) {
+      return "none";
+    }
+    return text.codePointCount(0, text.length()) <= MOST_CHARACTERS
+        ? text
+        : text.substring(0, text.offsetByCodePoints(0, MOST_CHARACTERS)) + "...";
+  }
+}

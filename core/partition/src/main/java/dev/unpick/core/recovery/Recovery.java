@@ -1,0 +1,280 @@
+package dev.unpick.core.recovery;
+
+import dev.unpick.core.control.HistoryLost;
+import dev.unpick.core.control.Lineage.Stamp;
+import dev.unpick.core.link.Envelope;
+import dev.unpick.core.link.Frame;
+import dev.unpick.core.link.Links;
+import dev.unpick.core.link.Outputs;
+import dev.unpick.core.link.RelayMessage;
+import dev.unpick.core.loss.HistoryCheck;
+import dev.unpick.core.loss.LastRestore;
+import dev.unpick.core.loss.LeaderTerms;
+import dev.unpick.core.outbox.Outbox;
+import dev.unpick.core.partition.CorrectedCalls;
+import dev.unpick.core.partition.Parts;
+import dev.unpick.core.repair.Repairs;
+import dev.unpick.core.state.Clock;
+import dev.unpick.core.state.Register;
+import dev.unpick.core.state.Staging;
+import dev.unpick.model.Catalog;
+import dev.unpick.model.Position;
+import dev.unpick.model.Quota;
+import dev.unpick.model.RowRef;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.store.CommitTime;
+import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Tables;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.ObjLongConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * What a partition does about lost history. Its host tells it of a resume, or the {@link
+ * HistoryCheck} of a peer that has heard too much. Either becomes a {@link HistoryLost}, which goes
+ * to the coordinator with each report.
+ */
+public final class Recovery implements HistoryCheck.Listener {
+  /** A lost history has gone on after its last stamp for less than a report's pause. */
+  private static final long UNSTAMPED_MICROS = 1_000_000;
+
+  private final Parts parts;
+  private final Repairs repairs;
+  private final ObjLongConsumer<HistoryLost> doubtUnfinished;
+  private final LeaderTerms tenures;
+  private final HistoryCheck check;
+  private final IdleLinkProbe idleLinkProbe;
+  private final Alignment calls;
+  private final Alignment outbox;
+  private final Relay relay;
+  private final RedoWindow window;
+  private final Register<Long> lineage;
+  private long horizon;
+
+  /** The same in all histories of this partition, or 0 if it is unknown. */
+  private long birthMicros;
+
+  /**
+   * @param doubtUnfinished takes each loss, however it was noticed, and the time
+   */
+  public Recovery(
+      Parts parts,
+      CallRecovery recovery,
+      Links<?> outboxLinks,
+      Repairs repairs,
+      ObjLongConsumer<HistoryLost> doubtUnfinished,
+      long now) {
+    this.doubtUnfinished = doubtUnfinished;
+    this.parts = parts;
+    this.repairs = repairs;
+    horizon = repairs.standing().horizon();
+    Staging staging = parts.staging();
+    Outputs post = parts.post();
+    var issued = new LeaderTerms.Issued(0, 0, beforeAnyLoss(parts));
+    tenures = new LeaderTerms(staging, Spaces.PACKETS, parts.term(), issued, now);
+    parts.coverage().heard(parts.id(), tenures.own(), List.of());
+    check = new HistoryCheck(staging, post, tenures, parts.clock()::read, this);
+    idleLinkProbe =
+        new IdleLinkProbe(post, check, parts.id(), parts.catalog().partitionCount(), now);
+    calls =
+        new Alignment(
+            staging,
+            Tables.Packets.CALLS_ALIGNMENT,
+            parts.calls(),
+            post,
+            check::lossSeenBy,
+            recovery::begin);
+    // The outbox's messages are about a repair's changes, and were lost together with those.
+    Alignment.Losses passOver = (peer, theirs) -> outboxLinks.passOver(peer, theirs.acknowledged());
+    outbox =
+        new Alignment(
+            staging,
+            Tables.Packets.OUTBOX_ALIGNMENT,
+            outboxLinks,
+            post,
+            check::lossSeenBy,
+            passOver);
+    relay = new Relay(parts.id(), post, check, tenures.own(), parts.calls(), repairs::links);
+    window = new RedoWindow(parts.history().revisions(), parts.listings());
+    lineage = staging.register(Spaces.PACKETS, Tables.Packets.LINEAGE, Codec.NUMBER, 0L);
+    if (tenures.followsUnstamped()) {
+      for (int peer = 1; peer <= parts.catalog().partitionCount(); peer++) {
+        realign(peer, tenures.lostBefore(now));
+      }
+    }
+  }
+
+  /**
+   * Below every action that a longer log could have. The lease alone is too early, and would make
+   * readers of actions that are left await decisions.
+   */
+  private static long beforeAnyLoss(Parts parts) {
+    long low = parts.clock().beforeLease();
+    for (long high = hasActionAfter(parts, low) ? parts.clock().read() : low; low < high; ) {
+      long middle = (low + high) >>> 1;
+      if (hasActionAfter(parts, middle)) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  private static boolean hasActionAfter(Parts parts, long clock) {
+    return !parts.staging().store().records(clock, Quota.page(1)).isEmpty();
+  }
+
+  /** Takes when the last resume was. */
+  public void resumed(long resume, LastRestore lastRestore, long now) {
+    long restore = lastRestore.lineage();
+    boolean isRestored = restore > lineage.get();
+    boolean isResumed = resume > lineage.get();
+    birthMicros =
+        lastRestore.birthMicros() != 0
+            ? lastRestore.birthMicros()
+            : CommitTime.of(parts.staging().store()).origin();
+    if (!isResumed && !isRestored) {
+      return;
+    }
+    lineage.set(Math.max(resume, restore));
+    // A restore also founds groups. If one that is empty has lost anything, a peer says so.
+    if (!isResumed && tenures.lostBefore(now).startedEmpty()) {
+      return;
+    }
+    // A clock that was a little ahead has only counted, from where this one would go on.
+    parts.clock().skipPast(now + UNSTAMPED_MICROS);
+    raise(tenures.lostBefore(now), now);
+    // If all have gone back to one time, no peer has heard more.
+    if (isResumed || lastRestore.wasUneven()) {
+      idleLinkProbe.pingEverybody();
+    }
+  }
+
+  @Override
+  public void lost(int witness, Stamp heard, long now) {
+    HistoryLost found = tenures.lostWith(heard);
+    if (parts.loss().foundAt() == 0 || !parts.loss().get().covers(found)) {
+      // The wall clock may have yet to reach the lost positions, which must not be used again.
+      parts.clock().advance(heard.mark() + UNSTAMPED_MICROS);
+      raise(found, now);
+      idleLinkProbe.pingEverybody();
+    }
+    if (witness != Catalog.COORDINATOR) {
+      // Its look-ups may have registered it as a reader in what is lost.
+      parts.readers().addToTable(RowRef.ANSWERS, witness);
+      IntStream.range(0, parts.schema().tableCount())
+          .forEach(table -> parts.readers().addToTable(table, witness));
+      realign(witness, found);
+    }
+  }
+
+  private void raise(HistoryLost found, long now) {
+    long until = parts.clock().advance(now);
+    parts.clock().advance(until + 1); // So that no later stamp passes for a part of this loss.
+    parts.loss().add(found.until(until), repairs.standing(), now);
+    // A clock that is ahead only counts, so the lost time may look shorter than it was.
+    parts.serials().skipLost(until - found.afterClock() + Clock.LEASE_MICROS);
+    // What is lost may have skipped numbers itself, for a loss that this history never had.
+    if (birthMicros != 0) {
+      parts.serials().skipAllHistories(parts.clock().read() - birthMicros);
+    }
+    // A fetch waits for no commit, and would spread the new clock of a leader that was replaced.
+    long batch = parts.staging().openBatch();
+    parts.post().dropHintsWhile(() -> parts.staging().committedBatch() < batch);
+    repairs.wentBack();
+    doubtUnfinished.accept(found, now);
+  }
+
+  private void realign(int peer, HistoryLost loss) {
+    if (peer != parts.id()) {
+      calls.begin(peer, loss);
+      if (parts.catalog().ofPartition(peer).name().equals(parts.service().name())) {
+        outbox.begin(peer, loss);
+      }
+    }
+  }
+
+  @Override
+  public void peerLostActions(int peer, long throughClock) {
+    parts.loss().peerLostActions(peer, throughClock);
+  }
+
+  @Override
+  public void leaderChanged(int peer, Envelope.Stamps stamps, boolean whole) {
+    parts.coverage().heard(peer, stamps.own().tenure(), stamps.earlier());
+    if (!whole) {
+      parts.coverage().forget(peer);
+    }
+  }
+
+  /** See {@link HistoryCheck#admit}. */
+  public boolean admit(Envelope envelope, long now) {
+    boolean admitted = check.admit(envelope, now);
+    if (admitted && envelope.stamps() != null) {
+      parts
+          .coverage()
+          .heard(envelope.from(), envelope.stamps().own().tenure(), envelope.stamps().earlier());
+    }
+    return admitted;
+  }
+
+  public void receive(int from, Frame.Align frame, long now) {
+    (frame.epoch() == Outbox.LINK ? outbox : calls).receive(from, frame, now);
+  }
+
+  /** Returns the contents of a parcel that may be taken. */
+  public Optional<Envelope> receive(RelayMessage message, long now) {
+    return message instanceof RelayMessage.Carried it
+            && it.peer() > parts.catalog().partitionCount()
+        ? Optional.empty()
+        : relay.receive(message, now);
+  }
+
+  /** The oldest action that a redo may soon need, or {@link Position#END}. */
+  public Position pin(long now) {
+    return window.pin(repairs.standing().lastDone(), now);
+  }
+
+  /** Tells this leader from all others. */
+  public long tenure() {
+    return tenures.own();
+  }
+
+  /** Those of some peers that may yet say that this partition has lost repair messages. */
+  public Set<Integer> unconfirmed(Collection<Integer> peers, long now) {
+    return peers.stream()
+        .filter(peer -> idleLinkProbe.awaits(peer, now))
+        .collect(Collectors.toSet());
+  }
+
+  /** Call it before the links are flushed. */
+  public void flush(long now) {
+    if (horizon != repairs.standing().horizon()) {
+      horizon = repairs.standing().horizon();
+      CorrectedCalls.expireBefore(parts.staging(), horizon);
+    }
+    calls.flush(now);
+    outbox.flush(now);
+    idleLinkProbe.flush(now);
+  }
+
+  /** Call it last before a seal. */
+  public void stampMessages() {
+    // A replay's new call names the packet of calls that it must follow. Its link repeats it.
+    for (int peer : calls.unconfirmed()) {
+      parts
+          .post()
+          .drop(
+              peer,
+              frame ->
+                  frame instanceof Frame.Packet it && it.epoch() != 0 && it.epoch() != Outbox.LINK);
+    }
+    relay.flush(calls.unconfirmed());
+    check.stampMessages();
+  }
+}

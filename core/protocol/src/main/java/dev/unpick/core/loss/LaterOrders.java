@@ -1,0 +1,32 @@
+package dev.unpick.core.loss;
+
+import dev.unpick.model.view.RestoreStatus;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * What operators had ordered after the time that is restored.
+ *
+ * @param blocked the principals that were blocked since, and not let in again
+ * @param others a line for each order but those revocations
+ * @param answersEffects whether open effects may have been settled by hand, or by other code
+ */
+public record LaterOrders(
+    List<RestoreStatus.LaterRevocation> revocations,
+    List<String> blocked,
+    List<String> others,
+    boolean answersEffects) {
+  public static final LaterOrders NONE = new LaterOrders(List.of(), List.of(), List.of(), false);
+
+  public LaterOrders plus(LaterOrders more) {
+    return new LaterOrders(
+        union(revocations, more.revocations),
+        union(blocked, more.blocked),
+        union(others, more.others),
+        answersEffects || more.answersEffects);
+  }
+
+  static <T> List<T> union(List<T> first, List<T> second) {
+    return Stream.concat(first.stream(), second.stream()).distinct().toList();
+  }
+}

@@ -1,0 +1,49 @@
+package dev.unpick.core.state;
+
+import dev.unpick.model.api.Reply;
+import dev.unpick.model.codec.Codec;
+import dev.unpick.model.store.Spaces;
+import dev.unpick.model.store.Store;
+import dev.unpick.model.store.Tables;
+import dev.unpick.model.topology.ClusterTopology;
+import dev.unpick.model.topology.Safeguards;
+
+/** The coordinator's copy of the topology. Of two changes to one version, the first holds. */
+public final class TopologyStore {
+  private final Register<ClusterTopology> stored;
+  private final Safeguards own;
+
+  public TopologyStore(Staging staging, Safeguards own) {
+    this.own = own;
+    stored = register(staging);
+  }
+
+  public static ClusterTopology in(Store coordinator) {
+    return register(new Staging(coordinator, 0, 1)).get();
+  }
+
+  private static Register<ClusterTopology> register(Staging staging) {
+    return staging.register(
+        Spaces.CONTROL,
+        Tables.Control.TOPOLOGY,
+        Codec.json(ClusterTopology.class),
+        ClusterTopology.NONE);
+  }
+
+  public Safeguards safeguards() {
+    return own.stricterOf(stored.get().safeguards());
+  }
+
+  public Reply save(ClusterTopology offered, ClusterTopology.Stamp basedOn) {
+    ClusterTopology.Stamp latest = stored.get().stamp();
+    if (offered.stamp().isAfter(latest) && !latest.isAfter(basedOn)) {
+      stored.set(offered);
+    }
+    return new Reply.StoredTopology(stored.get());
+  }
+
+  /** A restored cluster has the nodes and the jars of its own cluster file. */
+  public static void forget(Staging staging) {
+    register(staging).set(ClusterTopology.NONE);
+  }
+}

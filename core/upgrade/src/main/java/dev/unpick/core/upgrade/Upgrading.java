@@ -1,0 +1,110 @@
+package dev.unpick.core.upgrade;
+
+import dev.unpick.core.GossipPeers;
+import dev.unpick.core.Machine;
+import dev.unpick.core.Output;
+import dev.unpick.core.Ready;
+import dev.unpick.core.state.Staging;
+import dev.unpick.model.api.Command;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The first leader of a store that an earlier release wrote. It commits a step of the conversion,
+ * and then opens the next machine. The group's own therefore only ever sees the current format.
+ */
+final class Upgrading implements Machine {
+  private final Staging conversion;
+  private final LongFunction<Machine> openAt;
+
+  /** These wait for one commit. If it fails, the host drops this machine and answers them. */
+  private final Map<Long, Command> waiting = new LinkedHashMap<>();
+
+  private long lastNow;
+  private long lineage;
+  private @Nullable GossipPeers peers;
+  private @Nullable Machine machine;
+
+  Upgrading(Staging conversion, LongFunction<Machine> openAt) {
+    this.conversion = conversion;
+    this.openAt = openAt;
+  }
+
+  @Override
+  public void resumed(long lineage, long now) {
+    this.lineage = lineage;
+  }
+
+  @Override
+  public void gossipWith(GossipPeers peers) {
+    this.peers = peers;
+  }
+
+  @Override
+  public void submit(long ticket, Command command, long now) {
+    if (machine == null) {
+      waiting.put(ticket, command);
+    } else {
+      machine.submit(ticket, command, now);
+    }
+  }
+
+  @Override
+  public void receive(byte[] message, long now) {
+    if (machine != null) {
+      machine.receive(message, now);
+    }
+  }
+
+  @Override
+  public void tick(long now) {
+    if (machine != null) {
+      machine.tick(now);
+    }
+  }
+
+  @Override
+  public boolean work(long now) {
+    return machine != null && machine.work(now);
+  }
+
+  @Override
+  public List<Output.Send> hints() {
+    return machine == null ? List.of() : machine.hints();
+  }
+
+  @Override
+  public boolean awaitsHint() {
+    return machine != null && machine.awaitsHint();
+  }
+
+  @Override
+  public boolean followsChain() {
+    return machine != null && machine.followsChain();
+  }
+
+  @Override
+  public Ready drain(long now) {
+    lastNow = now;
+    return machine == null ? new Ready(conversion.seal(), List.of(), false) : machine.drain(now);
+  }
+
+  @Override
+  public void committed(long batch) {
+    if (machine == null) {
+      Machine opened = openAt.apply(lastNow);
+      machine = opened;
+      opened.resumed(lineage, lastNow);
+      if (peers != null) {
+        opened.gossipWith(peers);
+      }
+      waiting.forEach((ticket, command) -> opened.submit(ticket, command, lastNow));
+      waiting.clear();
+    } else {
+      machine.committed(batch);
+    }
+  }
+}
