@@ -16,7 +16,6 @@ import dev.unpick.model.history.EditInput;
 import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;
-import dev.unpick.testsupport.KnownBug;
 import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.List;
@@ -162,6 +161,6 @@ final class SaveTest {
       assertThat(refusal).hasMessageContaining("mean to clear it");
     }
     boolean isDropped = refusal == null && unpick.get(note, "tea") != null;
-    KnownBug.stillBreaks(() -> assertThat(isDropped).isFalse());
+    assertThat(isDropped).isFalse();
   }
 }

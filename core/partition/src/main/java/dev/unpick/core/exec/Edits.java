@@ -97,6 +97,14 @@ public final class Edits {
     for (Field<?> field : save.table().fields()) {
       int cell = field.number();
       if (!Cells.has(read.mask(), cell)) {
+        // A copy from a wider read had this value, so leaving it out may be meant as a clear.
+        if (covering.stream()
+            .anyMatch(
+                each ->
+                    Cells.has(each.mask(), cell)
+                        && !isSame(each.values().get(cell), save.values().get(cell)))) {
+          requireReadByAll(field, covering);
+        }
         continue;
       }
       List<Value> later =
