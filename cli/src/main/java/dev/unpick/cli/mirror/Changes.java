@@ -1,5 +1,6 @@
 package dev.unpick.cli.mirror;
 
+import java.util.stream.Stream;
 import static java.util.stream.Collectors.joining;
 
 import dev.unpick.postgres.Sql;
@@ -15,23 +16,36 @@ import java.util.function.UnaryOperator;
  * only once all of them are made.
  */
 final class Changes {
+  interface Query {
+    String text() throws SQLException;
+  }
+
   /**
-   * An upsert's text is given a condition to put in, which has it wait for its table's deletion.
+   * A deletion or an upsert.
+   *
+   * @param text an upsert's is given a condition to put in, which has it wait for its table's
+   *     deletion
+   * @param unmade a query with the same values, of the rows that are not as the step leaves them
    */
-  private record Step(String table, UnaryOperator<String> text, List<Object> values) {}
+  private record Step(
+      String table, UnaryOperator<String> text, Query unmade, List<Object> values) {}
 
   private final List<Step> deletions = new ArrayList<>();
   private final List<Step> upserts = new ArrayList<>();
 
-  void delete(String table, String statement, List<Object> values) {
-    deletions.add(new Step(table, _ -> statement, values));
+  /** Takes the statement from its word "from" on. */
+  void delete(String table, String from, List<Object> values) {
+    deletions.add(new Step(table, _ -> "delete " + from, () -> "select " + from, values));
   }
 
-  void upsert(String table, UnaryOperator<String> statement, List<Object> values) {
-    upserts.add(new Step(table, statement, values));
+  void upsert(String table, UnaryOperator<String> statement, Query unmade, List<Object> values) {
+    upserts.add(new Step(table, statement, unmade, values));
   }
 
-  /** They count as refused if they take a mirrored row with them that the feed has not named. */
+  /**
+   * They count as refused if they take a mirrored row with them that the feed has not named, or
+   * leave one otherwise than it says.
+   */
   void make(Sql sql) throws SQLException {
     if (deletions.isEmpty() && upserts.isEmpty()) {
       return;
@@ -42,6 +56,32 @@ final class Changes {
       throw new SQLException(
           "A foreign key or a trigger would delete or change other mirrored rows", "23503");
     }
+    requireMade(sql);
+  }
+
+  /** With no error, a trigger or a rule can skip a change, alter it, or take it back. */
+  private void requireMade(Sql sql) throws SQLException {
+    List<Step> steps = Stream.concat(deletions.stream(), upserts.stream()).toList();
+    // Those of a foreign key count too, since they can fire another table's.
+    String hooks =
+        """
+        select from pg_class where oid = any (?::text[]::regclass[]) and (relhasrules or exists (
+          select from pg_trigger
+          where tgrelid = pg_class.oid and tgname not in ('_recopy', '_recopy_row')))
+        """;
+    if (!exists(sql, hooks, List.of(steps.stream().map(Step::table).toList()))) {
+      return;
+    }
+    sql.run("set constraints all immediate"); // This fires the triggers that are deferred.
+    for (Step step : steps) {
+      if (exists(sql, step.unmade.text(), step.values)) {
+        throw new SQLException("A trigger or a rule has skipped or altered the change", "23000");
+      }
+    }
+  }
+
+  private static boolean exists(Sql sql, String query, List<Object> values) throws SQLException {
+    return sql.texts("select exists (" + query + ")", values.toArray()).contains("t");
   }
 
   /** Returns how many rows it has deleted, or written in the dependent tables. */

@@ -82,10 +82,11 @@ final class Mirror {
       try {
         run(false);
       } catch (SQLException e) {
-        if (!(begun && Postgres.mayPass(e)) && !MirroredTable.IN_USE.equals(e.getSQLState())) {
+        boolean mayPass = Postgres.mayPass(e) || isDenied(e);
+        if (!(begun && mayPass) && !MirroredTable.IN_USE.equals(e.getSQLState())) {
           throw failure(e);
         }
-        report("waiting for PostgreSQL: " + e.getMessage());
+        report("waiting for PostgreSQL: " + explain(e));
       } catch (Refusal refusal) {
         // During a deployment, some nodes do not know a new service yet.
         if (!refusal.problem().retryable() && refusal.problem() != Problem.NOT_FOUND) {
@@ -98,7 +99,18 @@ final class Mirror {
   }
 
   private CommandFailure failure(SQLException cause) {
-    return new CommandFailure("PostgreSQL, for " + service + ": " + cause.getMessage(), cause);
+    return new CommandFailure("PostgreSQL, for " + service + ": " + explain(cause), cause);
+  }
+
+  private static String explain(SQLException failure) {
+    return failure.getMessage()
+        + (isDenied(failure)
+            ? "\nThe mirror's role must write every row. Where row security applies to it, give it BYPASSRLS"
+            : "");
+  }
+
+  private static boolean isDenied(SQLException failure) {
+    return "42501".equals(failure.getSQLState());
   }
 
   /** Goes on from PostgreSQL's own cursor, since a commit whose answer was lost may stand. */

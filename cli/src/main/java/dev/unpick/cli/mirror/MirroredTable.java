@@ -1,5 +1,6 @@
 package dev.unpick.cli.mirror;
 
+import java.util.HashMap;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -95,6 +96,27 @@ final class MirroredTable {
             names,
             when,
             each(", %1$s = excluded.%1$s"));
+  }
+
+  /** A user may have given a column another type, so values are compared as that has them. */
+  private String unwritten() throws SQLException {
+    var types = new HashMap<String, String>();
+    sql.forEach(
+        "select attname, format_type(atttypid, atttypmod) from pg_attribute where attrelid = to_regclass(?)",
+        row -> types.put(row.getString(1), row.getString(2)),
+        qualified);
+    var values = new StringBuilder();
+    for (Column column : columns.values()) {
+      String value = column.conversion.formatted("page." + column.quoted());
+      values.append(", (%s)::%s::text".formatted(value, types.get(column.name)));
+    }
+    return """
+    select from (select ?::integer) copy (number), unnest(?::text[]%s) as page (_key%s)
+    left join %s mirrored using (_key)
+    where row(mirrored._copy%s) is distinct from row(copy.number%s)
+    """
+        .formatted(
+            each(", ?::text[]"), each(", %s"), qualified, each(", mirrored.%s::text"), values);
   }
 
   private String each(String format) {
@@ -283,9 +305,9 @@ final class MirroredTable {
   }
 
   /** Deletions go first, so that a unique index lets other rows have their values. */
-  void write(List<FeedPage.Row> changes, int copy, Changes into) {
+  void write(List<FeedPage.Row> changes, int copy, Changes into) throws SQLException {
     List<FeedPage.Row> gone = changes.stream().filter(row -> row.fields() == null).toList();
-    String deletion = "delete from " + qualified + " where _key = any (?::text[])";
+    String deletion = "from " + qualified + " where _key = any (?::text[])";
     if (!gone.isEmpty()) {
       into.delete(qualified, deletion, List.of((Object) keys(gone)));
     }
@@ -300,7 +322,7 @@ final class MirroredTable {
         }
         parameters.add(values);
       }
-      into.upsert(qualified, this::upsert, parameters);
+      into.upsert(qualified, this::upsert, this::unwritten, parameters);
     }
   }
 
@@ -330,13 +352,8 @@ final class MirroredTable {
     return Integer.parseInt(sql.texts(query, qualified).getFirst());
   }
 
-  /** The statement that ends a copy. */
-  String deletionUnless(int copy) {
-    return "delete " + gone(copy);
-  }
-
-  /** A row whose change was refused is not gone, and deleting it could cascade. */
-  private String gone(int copy) {
+  /** The rows that a copy has not named. One that was refused stays, since its deletion could cascade. */
+  String gone(int copy) {
     return """
     from %s mirrored where _copy <> %s and not exists (
       select from %s where service = %s and name = %s || mirrored._key collate "default")

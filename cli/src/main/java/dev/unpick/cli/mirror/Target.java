@@ -72,6 +72,8 @@ final class Target implements AutoCloseable {
   boolean tryLock() throws SQLException {
     sql.run("set tcp_keepalives_idle = 10; set tcp_keepalives_interval = 5");
     sql.run("set tcp_keepalives_count = 3");
+    // A policy that would hide rows from this session then raises an error.
+    sql.run("set row_security = off");
     return sql.texts("select pg_try_advisory_lock(hashtext('unpick_mirror'), hashtext(?))", service)
         .contains("t");
   }
@@ -284,7 +286,7 @@ final class Target implements AutoCloseable {
     var changes = new Changes();
     tables
         .values()
-        .forEach(table -> changes.delete(table.qualified(), table.deletionUnless(copy), List.of()));
+        .forEach(table -> changes.delete(table.qualified(), table.gone(copy), List.of()));
     if (sql.refusalOf(() -> changes.make(sql)) == null) {
       return;
     }
