@@ -1,5 +1,15 @@
 package dev.unpick.testkit;
 
+import dev.unpick.model.store.Archive;
+import dev.unpick.model.view.PrincipalShare;
+import dev.unpick.model.view.CellName;
+import dev.unpick.model.view.TimeRange;
+import dev.unpick.model.view.Paging;
+import dev.unpick.model.view.Inspector;
+import dev.unpick.model.Json;
+import dev.unpick.model.ActionId;
+import dev.unpick.core.inspect.Viewer;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.unpick.core.Settings;
@@ -152,6 +162,39 @@ final class RetentionTest {
     run(Duration.ofDays(3));
     assertThat(epochsWithKeys(Spaces::ofRevisions)).isZero();
     assertThat(unpick.revised()).isEmpty();
+  }
+
+  @Test
+  void anExpiredActionLeavesEveryListing_whileItIsStillOnDisk() {
+    damage("old");
+    run(Duration.ofDays(29));
+    unpick.as("young").set(price, "old", 2L);
+    Inspector inspector = cluster.inspector(Viewer.operator("olga"));
+    Paging page = Paging.first(10);
+    ActionId old = inspector.requests("old", TimeRange.ALL, page).items().getFirst().action().id();
+
+    run(Duration.ofHours(30));
+
+    Store store = cluster.partitions().getFirst().store();
+    assertThat(new Archive(store).actions(0, 10)).hasSize(3);
+    var cell = new CellName("shop", "product", "old", "price");
+    assertSoftly(
+        all -> {
+          all.assertThat(inspector.requests("old", TimeRange.ALL, page).items()).isEmpty();
+          all.assertThat(inspector.requests("young", TimeRange.ALL, page).items()).hasSize(1);
+          all.assertThat(inspector.exportHistory("shop", TimeRange.ALL, page).items()).hasSize(1);
+          all.assertThat(inspector.history(cell, page).items()).hasSize(1);
+          all.assertThat(inspector.principals("", TimeRange.ALL))
+              .extracting(PrincipalShare::principal)
+              .containsExactly("young");
+          all.assertThat(inspector.principals("old", TimeRange.ALL)).isEmpty();
+          for (TimeRange range : List.of(TimeRange.ALL, new TimeRange(1, Long.MAX_VALUE / 2))) {
+            all.assertThat(inspector.activity("old", range, 1).counts().values())
+                .allMatch(List.of(0L)::equals);
+          }
+          all.assertThat(Json.write(inspector.sources(cell))).doesNotContain("\"ann\"");
+          all.assertThatThrownBy(() -> inspector.action(old)).hasMessageContaining("retained");
+        });
   }
 
   private long epochsWithKeys(LongToIntFunction space) {

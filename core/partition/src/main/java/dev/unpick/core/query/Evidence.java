@@ -99,6 +99,12 @@ final class Evidence {
     return parts.history().previous(Terms.row(row), Terms.writes(cells), before);
   }
 
+  /** The same, unless it has expired. */
+  @Nullable Position retainedWriter(RowRef row, long cells, Position before) {
+    Position writer = previousWriter(row, cells, before);
+    return writer != null && isRepairable(writer) ? writer : null;
+  }
+
   /** A cell's right value just before an action, or null if it lies behind too many writes. */
   @Nullable Value valueBefore(Touch touch, RowRef row, int cell) {
     Drafts drafts = drafts(new Query.Repair(touch.revision().repair(), touch.isDraft()));
@@ -152,6 +158,16 @@ final class Evidence {
   }
 
   boolean isRepairable(Position position) {
-    return position.clock() >= repairs.standing().horizon();
+    return position.clock() >= horizon();
+  }
+
+  /** Actions below this clock value have expired. They are on disk for a while, and not shown. */
+  long horizon() {
+    return repairs.standing().horizon();
+  }
+
+  /** An action, unless it has expired. */
+  @Nullable Revised retained(Position position) {
+    return isRepairable(position) ? parts.history().get(position) : null;
   }
 }

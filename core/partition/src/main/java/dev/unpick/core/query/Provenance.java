@@ -104,11 +104,11 @@ final class Provenance {
     String next =
         evidence.budget.walk(
             Budget.position(query.paging().cursor(), Position.END),
-            at -> evidence.previousWriter(row, mask, at),
+            at -> evidence.retainedWriter(row, mask, at),
             versions,
             query.paging().limit(),
             at -> {
-              Revised action = parts.history().get(at);
+              Revised action = evidence.retained(at);
               if (action != null && everWrote(action, row, mask)) {
                 versions.add(version(action, row, mask));
               }
@@ -150,7 +150,7 @@ final class Provenance {
   }
 
   Reply action(Position position) {
-    Revised action = parts.history().get(position);
+    Revised action = evidence.retained(position);
     return action == null
         ? Reply.refuse(
             Problem.NOT_FOUND,
@@ -176,9 +176,10 @@ final class Provenance {
   private @Nullable String walk(Query.ListActions query, List<?> items, Consumer<Revised> visitor) {
     String principal = query.principal();
     TimeRange range = query.range();
+    long since = Math.max(range.sinceMicros(), evidence.horizon());
     var log = new ArrayDeque<Position>();
     return evidence.budget.walk(
-        Budget.position(query.paging().cursor(), Position.before(range.sinceMicros())),
+        Budget.position(query.paging().cursor(), Position.before(since)),
         at -> {
           Position found =
               principal == null
@@ -189,7 +190,7 @@ final class Provenance {
         items,
         query.paging().limit(),
         at -> {
-          Revised action = parts.history().get(at);
+          Revised action = evidence.retained(at);
           if (action != null
               && range.contains(action.action().wallMicros())
               && (principal == null || Senders.isBy(action.action(), principal))) {

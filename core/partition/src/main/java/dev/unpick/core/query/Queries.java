@@ -76,9 +76,9 @@ public final class Queries {
       case Query.ListAnswers list -> Answers.list(evidence, list);
       case Query.ListActions list -> new Provenance(evidence).actions(list);
       case Query.SumOutputs sum -> new Provenance(evidence).outputs(sum);
-      case Query.FindSpan find -> new Senders(parts).span(find.principal(), find.range());
-      case Query.CountRequests count -> new Senders(parts).histogram(count);
-      case Query.SampleRequests sample -> new Senders(parts).sample(sample, evidence.now);
+      case Query.FindSpan find -> new Senders(evidence).span(find.principal(), find.range());
+      case Query.CountRequests count -> new Senders(evidence).histogram(count);
+      case Query.SampleRequests sample -> new Senders(evidence).sample(sample, evidence.now);
     };
   }
 

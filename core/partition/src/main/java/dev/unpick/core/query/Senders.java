@@ -36,10 +36,17 @@ final class Senders {
 
   private final Parts parts;
   private final Store store;
+  private final long horizon;
 
-  Senders(Parts parts) {
-    this.parts = parts;
+  Senders(Evidence evidence) {
+    parts = evidence.parts;
     store = parts.staging().store();
+    horizon = evidence.horizon();
+  }
+
+  /** The clock value after which a range's actions begin, of those that have not expired. */
+  private long before(TimeRange range) {
+    return Math.max(range.sinceMicros(), horizon) - 1;
   }
 
   /** Whether no action from here on is in the range. Positions can be any way ahead of times. */
@@ -59,7 +66,7 @@ final class Senders {
 
   Query.Span span(String principal, TimeRange range) {
     long term = Terms.principal(principal);
-    long first = store.next(term, Terms.PRESENT, range.sinceMicros() - 1);
+    long first = store.next(term, Terms.PRESENT, before(range));
     if (first == Store.NONE || first >= range.untilMicros()) {
       return new Query.Span(null);
     }
@@ -70,7 +77,7 @@ final class Senders {
   Query.Histogram histogram(Query.CountRequests query) {
     TimeRange range = query.range();
     long term = Terms.principal(query.principal());
-    long clock = query.cursor() == null ? range.sinceMicros() - 1 : Long.parseLong(query.cursor());
+    long clock = query.cursor() == null ? before(range) : Long.parseLong(query.cursor());
     var counts = new TreeMap<Integer, Long>();
     int counted = 0;
     for (; counted < POSTINGS_PER_QUERY; counted++) {
@@ -139,7 +146,7 @@ final class Senders {
     var archive = new Archive(store);
     int most = SAMPLE_POINTS * SAMPLE_RUN;
     var quota = Quota.page(store.recordCount() <= most ? most + 1 : 1);
-    List<Action> first = archive.actions(range.sinceMicros() - 1, quota);
+    List<Action> first = archive.actions(before(range), quota);
     if (!quota.isSpent()) {
       return first;
     }

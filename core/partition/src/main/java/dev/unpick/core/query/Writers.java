@@ -42,7 +42,7 @@ final class Writers {
     if (row != null) {
       walk(row, clue.mask() & evidence.words.cells(row), clue.position(), query.limit());
     } else {
-      Optional.ofNullable(evidence.parts.history().get(clue.position()))
+      Optional.ofNullable(evidence.retained(clue.position()))
           .ifPresent(action -> add(action, List.of()));
     }
     return new Query.Writers(found, complete);
@@ -52,7 +52,7 @@ final class Writers {
   private void walk(RowRef row, long cells, Position before, int limit) {
     long unset = cells;
     for (Position at = before;
-        unset != 0 && (at = evidence.previousWriter(row, unset, at)) != null; ) {
+        unset != 0 && (at = evidence.retainedWriter(row, unset, at)) != null; ) {
       if (found.size() == limit || evidence.budget.isSpent()) {
         complete = false;
         return;
