@@ -1,5 +1,7 @@
 package dev.unpick.verify;
 
+import java.nio.file.FileVisitOption;
+import java.util.stream.Stream;
 import dev.unpick.backup.Backup;
 import dev.unpick.backup.Cut;
 import dev.unpick.client.Operator;
@@ -74,15 +76,25 @@ public final class VerifyRun implements AutoCloseable {
         }
       }
     }
-    var closed = new ArrayList<>(keys);
-    closed.addAll(
-        List.of(cluster.secrets(), Path.of(""), Path.of(System.getProperty("user.home"))));
+    List<Path> closed = closed(keys, cluster.secrets());
     List<String> namedFiles =
         cluster.jars().stream()
             .flatMap(jar -> jar.settings().values().stream())
             .filter(value -> mayBeRead(value, closed))
             .toList();
     return judge(cut, before, namedFiles, "a cut of the running cluster");
+  }
+
+  /** Each secret is named, since a setting could name one inside their folder. */
+  static List<Path> closed(List<Path> keys, Path secrets) throws IOException {
+    var closed = new ArrayList<>(keys);
+    closed.addAll(List.of(Path.of(""), Path.of(System.getProperty("user.home"))));
+    if (Files.exists(secrets)) {
+      try (Stream<Path> all = Files.walk(secrets, FileVisitOption.FOLLOW_LINKS)) {
+        all.forEach(closed::add);
+      }
+    }
+    return closed;
   }
 
   /** A setting such as "." or "/" must not open the folders in which keys lie. */

@@ -45,6 +45,20 @@ final class ConfinedJvmTest {
         .containsExactly(rates);
   }
 
+  @Test
+  void norToOneInsideTheSecretsFolder(@TempDir Path home) throws IOException {
+    Path secrets = Files.createDirectory(home.resolve("secrets"));
+    Path keys = Files.writeString(secrets.resolve("keys.json"), "secret");
+    Path tls = Files.createDirectory(secrets.resolve("tls"));
+    Path link = Files.createSymbolicLink(home.resolve("menus"), tls);
+    Path rates = Files.createDirectory(home.resolve("rates"));
+    List<Path> closed = VerifyRun.closed(List.of(), secrets);
+
+    assertThat(List.of(home, secrets, keys, tls, link, rates))
+        .filteredOn(it -> VerifyRun.mayBeRead(it.toString(), closed))
+        .containsExactly(rates);
+  }
+
   /** Prints what it finds. */
   static final class Reader {
     private Reader() {}
