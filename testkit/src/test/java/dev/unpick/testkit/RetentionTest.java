@@ -1,22 +1,22 @@
 package dev.unpick.testkit;
 
-import dev.unpick.model.store.Archive;
-import dev.unpick.model.view.PrincipalShare;
-import dev.unpick.model.view.CellName;
-import dev.unpick.model.view.TimeRange;
-import dev.unpick.model.view.Paging;
-import dev.unpick.model.view.Inspector;
-import dev.unpick.model.Json;
-import dev.unpick.model.ActionId;
-import dev.unpick.core.inspect.Viewer;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import dev.unpick.core.Settings;
+import dev.unpick.core.inspect.Viewer;
+import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
+import dev.unpick.model.Json;
+import dev.unpick.model.store.Archive;
 import dev.unpick.model.store.Batch;
 import dev.unpick.model.store.Spaces;
 import dev.unpick.model.store.Store;
+import dev.unpick.model.view.CellName;
+import dev.unpick.model.view.Inspector;
+import dev.unpick.model.view.Paging;
+import dev.unpick.model.view.PrincipalShare;
+import dev.unpick.model.view.TimeRange;
 import dev.unpick.sdk.Field;
 import dev.unpick.sdk.Service;
 import dev.unpick.sdk.Table;

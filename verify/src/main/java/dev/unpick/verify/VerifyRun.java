@@ -1,7 +1,5 @@
 package dev.unpick.verify;
 
-import java.nio.file.FileVisitOption;
-import java.util.stream.Stream;
 import dev.unpick.backup.Backup;
 import dev.unpick.backup.Cut;
 import dev.unpick.client.Operator;
@@ -11,6 +9,7 @@ import dev.unpick.node.config.LayoutRecord;
 import dev.unpick.storage.file.Folders;
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -18,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One verification, in a private folder that it deletes afterwards. */

@@ -32,7 +32,8 @@ public abstract class ConnectedCommand extends TerminalCommand {
       names = "--token-file",
       paramLabel = "FILE",
       order = 902,
-      description = "Act with the token in this file. Default: $UNPICK_TOKEN, if it is set.")
+      description = "Act with the token in this file. Default: $UNPICK_TOKEN, if it is set.",
+      converter = SmallFile.class)
   private @Nullable Path tokenFile;
 
   @Option(
@@ -47,7 +48,8 @@ public abstract class ConnectedCommand extends TerminalCommand {
       names = "--authority",
       paramLabel = "PEM",
       order = 904,
-      description = "With --url, the certificate to trust.")
+      description = "With --url, the certificate to trust.",
+      converter = SmallFile.class)
   private @Nullable Path authority;
 
   protected abstract Object run(Terminal terminal, Connection connection) throws Exception;

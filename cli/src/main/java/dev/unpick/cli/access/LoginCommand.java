@@ -36,7 +36,8 @@ public final class LoginCommand extends TerminalCommand {
   @Option(
       names = "--authority",
       paramLabel = "PEM",
-      description = "With --url, the certificate to trust.")
+      description = "With --url, the certificate to trust.",
+      converter = SmallFile.class)
   private @Nullable Path authority;
 
   @Override

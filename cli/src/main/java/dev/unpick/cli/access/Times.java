@@ -1,20 +1,20 @@
 package dev.unpick.cli.access;
 
-import java.util.Objects;
-import java.util.Map;
-import java.util.Locale;
-import java.util.List;
-import java.time.temporal.ChronoField;
-import java.time.format.ResolverStyle;
-import java.time.format.DateTimeFormatterBuilder;
-import java.time.format.DateTimeFormatter;
-import java.time.ZonedDateTime;
-import java.time.ZoneOffset;
-import java.time.ZoneId;
-import java.time.LocalDateTime;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.format.ResolverStyle;
+import java.time.temporal.ChronoField;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -37,15 +37,15 @@ public final class Times {
   /** As ISO 8601, {@code date}, git, PostgreSQL, mail, systemd, web servers and JavaScript do. */
   private static final List<DateTimeFormatter> LAYOUTS =
       List.of(
-              layout("[EEE ]uuuu-MM-dd['T'][ ]HH:mm[:ss]", ""),
-              layout("uuuuMMdd'T'HHmmss", ""),
-              layout("[EEE ]MMM d HH:mm:ss", " uuuu"),
-              layout("EEE MMM d hh:mm:ss", " a uuuu"),
-              layout("[EEE[,] ]d MMM uuuu HH:mm[:ss]", ""),
-              layout("EEE d MMM uuuu hh:mm:ss", " a"),
-              layout("EEE d MMM HH:mm:ss", " uuuu"),
-              layout("dd/MMM/uuuu:HH:mm:ss", ""),
-              layout("EEE MMM d uuuu HH:mm:ss", ""));
+          layout("[EEE ]uuuu-MM-dd['T'][ ]HH:mm[:ss]", ""),
+          layout("uuuuMMdd'T'HHmmss", ""),
+          layout("[EEE ]MMM d HH:mm:ss", " uuuu"),
+          layout("EEE MMM d hh:mm:ss", " a uuuu"),
+          layout("[EEE[,] ]d MMM uuuu HH:mm[:ss]", ""),
+          layout("EEE d MMM uuuu hh:mm:ss", " a"),
+          layout("EEE d MMM HH:mm:ss", " uuuu"),
+          layout("dd/MMM/uuuu:HH:mm:ss", ""),
+          layout("EEE MMM d uuuu HH:mm:ss", ""));
 
   /** By their offsets in hours, names that have one meaning. IST, CST and PST have several. */
   private static final Map<Integer, List<String>> ZONE_NAMES =
@@ -101,7 +101,9 @@ public final class Times {
         : zoned(text, ZoneId.systemDefault());
   }
 
-  /** A name with several meanings is taken only if it is that of this machine's zone, {@code own}. */
+  /**
+   * A name with several meanings is taken only if it is that of this machine's zone, {@code own}.
+   */
   static Instant zoned(String text, ZoneId own) {
     Matcher parts = ZONED.matcher(text.strip().replaceAll("\\h+", " "));
     if (parts.matches()) {

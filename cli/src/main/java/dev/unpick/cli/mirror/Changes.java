@@ -1,6 +1,5 @@
 package dev.unpick.cli.mirror;
 
-import java.util.stream.Stream;
 import static java.util.stream.Collectors.joining;
 
 import dev.unpick.postgres.Sql;
@@ -10,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * Changes to several tables, as one statement. PostgreSQL then checks foreign keys, and cascades,

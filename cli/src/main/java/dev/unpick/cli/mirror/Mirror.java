@@ -105,7 +105,9 @@ final class Mirror {
   private static String explain(SQLException failure) {
     return failure.getMessage()
         + (isDenied(failure)
-            ? "\nThe mirror's role must write every row. Where row security applies to it, give it BYPASSRLS"
+            ? "\n"
+                  + "The mirror's role must write every row. Where row security applies to it, give"
+                  + " it BYPASSRLS"
             : "");
   }
 

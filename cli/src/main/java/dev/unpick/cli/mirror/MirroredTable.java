@@ -1,6 +1,5 @@
 package dev.unpick.cli.mirror;
 
-import java.util.HashMap;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -10,6 +9,7 @@ import dev.unpick.postgres.Sql;
 import dev.unpick.terminal.CommandFailure;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -102,7 +102,8 @@ final class MirroredTable {
   private String unwritten() throws SQLException {
     var types = new HashMap<String, String>();
     sql.forEach(
-        "select attname, format_type(atttypid, atttypmod) from pg_attribute where attrelid = to_regclass(?)",
+        "select attname, format_type(atttypid, atttypmod) from pg_attribute where attrelid ="
+            + " to_regclass(?)",
         row -> types.put(row.getString(1), row.getString(2)),
         qualified);
     var values = new StringBuilder();
@@ -352,7 +353,10 @@ final class MirroredTable {
     return Integer.parseInt(sql.texts(query, qualified).getFirst());
   }
 
-  /** The rows that a copy has not named. One that was refused stays, since its deletion could cascade. */
+  /**
+   * The rows that a copy has not named. One that was refused stays, since its deletion could
+   * cascade.
+   */
   String gone(int copy) {
     return """
     from %s mirrored where _copy <> %s and not exists (

@@ -4,6 +4,7 @@ import dev.unpick.backup.Backup;
 import dev.unpick.cli.Unpick;
 import dev.unpick.cli.access.ConnectedCommand;
 import dev.unpick.cli.access.Connection;
+import dev.unpick.cli.access.SmallFile;
 import dev.unpick.cli.access.StateFolder;
 import dev.unpick.client.UnpickClient;
 import dev.unpick.client.wire.Orders;
@@ -76,7 +77,8 @@ public final class VerifyCommand extends ConnectedCommand {
   @Option(
       names = "--key",
       paramLabel = "PEM",
-      description = "Sign with this Ed25519 key. Default: your own, which the first run makes.")
+      description = "Sign with this Ed25519 key. Default: your own, which the first run makes.",
+      converter = SmallFile.class)
   private @Nullable Path keyFile;
 
   @Option(
@@ -184,14 +186,18 @@ public final class VerifyCommand extends ConnectedCommand {
 
   @Command(name = "check", description = "Check a report's signature, and show the report.")
   static final class Check extends TerminalCommand {
-    @Parameters(paramLabel = "REPORT", description = "Its signature is in REPORT.sig.")
+    @Parameters(
+        paramLabel = "REPORT",
+        description = "Its signature is in REPORT.sig.",
+        converter = SmallFile.class)
     private Path file = Path.of("");
 
     @Option(
         names = "--public-key",
         required = true,
         paramLabel = "PEM",
-        description = "The signer's, as you got it from them.")
+        description = "The signer's, as you got it from them.",
+        converter = SmallFile.class)
     private Path publicKey = Path.of("");
 
     @Override

@@ -3,24 +3,23 @@ package dev.unpick.cli.transfer;
 import dev.unpick.cli.data.FieldTypes;
 import dev.unpick.model.ActionId;
 import dev.unpick.model.Json;
+import dev.unpick.model.Limits;
 import dev.unpick.model.NumberStyle;
 import dev.unpick.model.view.Amendment;
 import dev.unpick.terminal.CommandFailure;
-import java.io.BufferedReader;
+import dev.unpick.terminal.Words;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
-import org.apache.commons.csv.CSVException;
-import org.apache.commons.csv.CSVParser;
-import org.apache.commons.csv.CSVRecord;
 
 /** Reads amendments from CSV or JSON Lines. */
 record AmendmentFile(Path path, FileFormat format, String delimiter, List<String> ignored) {
@@ -29,52 +28,40 @@ record AmendmentFile(Path path, FileFormat format, String delimiter, List<String
 
   /** Shows each amendment with its line. Throws at the first line that is wrong. */
   void read(ObjLongConsumer<Amendment> visitor) throws IOException {
-    try (BufferedReader text = FileFormat.open(path, StandardCharsets.UTF_8)) {
+    try (var text = new TextFile(path, StandardCharsets.UTF_8)) {
       switch (format) {
         case CSV -> readCsv(text, visitor);
-        case JSONL -> readJsonLines(text, visitor);
+        case JSONL ->
+            text.forEachLine(
+                (json, line) -> visitor.accept(parsed(line, () -> amendment(json)), line));
       }
     } catch (CharacterCodingException e) {
       throw new CommandFailure(path + " is not UTF-8 text. Save it as that", e);
     }
   }
 
-  private void readJsonLines(BufferedReader text, ObjLongConsumer<Amendment> visitor)
-      throws IOException {
-    long line = 0;
-    for (String json = text.readLine(); json != null; json = text.readLine()) {
-      line++;
-      String object = json;
-      if (!object.isBlank()) {
-        visitor.accept(parsed(line, () -> Json.readBody(object, Amendment.class)), line);
-      }
+  private static Amendment amendment(String json) {
+    Amendment amendment = Json.readBody(json, Amendment.class);
+    if (amendment.input() != null) {
+      refuseLong("input", Json.write(amendment.input()));
     }
+    if (amendment.values() != null) {
+      amendment.values().forEach(AmendmentFile::refuseLong);
+    }
+    return amendment;
   }
 
-  private void readCsv(BufferedReader text, ObjLongConsumer<Amendment> visitor) throws IOException {
-    CSVParser parser = FileFormat.csv(text, delimiter);
-    List<String> names = null;
-    try {
-      for (CSVRecord record : parser) {
-        List<String> cells = record.toList();
-        long line = parser.getCurrentLineNumber();
-        List<String> header = names;
-        if (cells.stream().allMatch(String::isBlank)) {
-          continue;
-        }
-        if (header == null) {
-          names = parsed(line, () -> header(cells));
-        } else {
-          visitor.accept(parsed(line, () -> amendment(header, cells)), line);
-        }
-      }
-    } catch (UncheckedIOException e) {
-      if (e.getCause() instanceof CSVException) {
-        throw new CommandFailure(
-            path + ": a quote is unclosed or misplaced: " + e.getCause().getMessage(), e);
-      }
-      throw e.getCause();
-    }
+  private void readCsv(TextFile text, ObjLongConsumer<Amendment> visitor) throws IOException {
+    var names = new ArrayList<String>();
+    text.forEachRecord(
+        delimiter,
+        (cells, line) -> {
+          if (names.isEmpty()) {
+            names.addAll(parsed(line, () -> header(cells)));
+          } else {
+            visitor.accept(parsed(line, () -> amendment(names, cells)), line);
+          }
+        });
   }
 
   private static List<String> header(List<String> cells) {
@@ -90,10 +77,10 @@ record AmendmentFile(Path path, FileFormat format, String delimiter, List<String
     if (!names.contains(ACTION)) {
       throw new IllegalArgumentException(
           "the header has no column \"action\", only %s. For another separator give --delimiter"
-              .formatted(names));
+              .formatted(Words.shorten(names.toString())));
     }
-    if (names.stream()
-        .anyMatch(name -> !name.isEmpty() && names.indexOf(name) != names.lastIndexOf(name))) {
+    var seen = new HashSet<String>();
+    if (names.stream().anyMatch(name -> !name.isEmpty() && !seen.add(name))) {
       throw new IllegalArgumentException("the header names a column twice");
     }
     return names;
@@ -110,12 +97,21 @@ record AmendmentFile(Path path, FileFormat format, String delimiter, List<String
         values.put(names.get(place), Formulas.unguard(cells.get(place)));
       }
     }
+    values.forEach(AmendmentFile::refuseLong);
     var action = ActionId.parse(Objects.requireNonNullElse(values.remove(ACTION), "").strip());
     boolean undo =
         FieldTypes.flag(UNDO, Objects.requireNonNullElse(values.remove(UNDO), "no").strip())
             .booleanValue();
     values.forEach(this::refuseDoubtful);
     return new Amendment(action, undo ? true : null, null, values.isEmpty() ? null : values);
+  }
+
+  private static void refuseLong(String name, String text) {
+    if (text.length() > Limits.INPUT_CHARS) {
+      throw new IllegalArgumentException(
+          "%s has over %s"
+              .formatted(Words.shorten(name), Words.count(Limits.INPUT_CHARS, "character")));
+    }
   }
 
   /** Only the cluster knows which values are numbers, so this goes by how a cell looks. */

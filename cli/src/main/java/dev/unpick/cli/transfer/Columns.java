@@ -68,13 +68,14 @@ final class Columns {
     }
   }
 
-  /** Whether cells are several names of columns, with those of the key. */
-  boolean areNames(List<String> cells) {
-    List<String> names = cells.stream().filter(cell -> !cell.isBlank()).toList();
-    return names.size() > 1
-        && names.stream().allMatch(it -> fieldOf(it) != null || withoutField.contains(plain(it)))
-        && names.stream().distinct().count() == names.size()
-        && !keyPlaces(names).contains(-1);
+  /** Whether cells could be a header: each of the key's columns is named by one of them. */
+  boolean nameTheKey(List<String> cells) {
+    return !keyPlaces(cells).contains(-1);
+  }
+
+  /** Whether a cell of an export would make its row look like a header. */
+  static boolean namesAnExportsKey(String cell) {
+    return Set.of("key", "$key").contains(plain(cell));
   }
 
   static boolean areSame(List<String> names, List<String> others) {

@@ -1,5 +1,6 @@
 package dev.unpick.cli.transfer;
 
+import dev.unpick.terminal.Words;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -16,7 +17,7 @@ final class KeyCells {
   private static final Pattern EDGE_SPACE = Pattern.compile("(?s)[\\h\\v].*|.*[\\h\\v]");
 
   /** Its row could be taken for the header of a second file. */
-  private static final Pattern HEADER = Pattern.compile("(?s)\\$?key|\uFEFF.*");
+  private static final Pattern HEADER = Pattern.compile("(?s)\uFEFF.*");
 
   private KeyCells() {}
 
@@ -29,10 +30,11 @@ final class KeyCells {
     if (cell.startsWith("'") && looksUnmeant(cell)) {
       return cell.substring(1);
     }
+    String shown = Words.shorten(cell);
     String mend = ", or put ' before it if it is right";
     if (ROUNDED.matcher(cell).matches()) {
       throw new IllegalArgumentException(
-          "the key " + cell + " has been rounded. Format its column as text" + mend);
+          "the key " + shown + " has been rounded. Format its column as text" + mend);
     }
     if (besideOnlyNumbers && TOTAL.matcher(cell).matches()) {
       throw new IllegalArgumentException(
@@ -40,7 +42,7 @@ final class KeyCells {
     }
     if (EDGE_SPACE.matcher(cell).matches()) {
       throw new IllegalArgumentException(
-          "the key \"" + cell + "\" starts or ends with a space. Trim it" + mend);
+          "the key \"" + shown + "\" starts or ends with a space. Trim it" + mend);
     }
     return Formulas.unguard(cell);
   }

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AmendmentFileTest {
   @TempDir Path folder;
@@ -43,6 +44,23 @@ class AmendmentFileTest {
   @CsvSource({"',', 1.200", "';', 12.50", "';', 0.125", "';', 1200", "',', 12E45"})
   void anyOtherCellIsPassedOn(String delimiter, String cell) throws IOException {
     assertThat(price(delimiter, cell)).isEqualTo(Map.of("price", cell));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"300000, '\"'", "17000000, ''"})
+  void anOverlongCellIsRefusedWithTheLineThatItStartsOn(int chars, String end) {
+    assertThatThrownBy(() -> price(",", "\"" + "x\n".repeat(chars / 2) + end))
+        .hasMessageContainingAll("line 2", "has over");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {300_000, 17_000_000})
+  void soIsAnOverlongJsonLine(int chars) throws IOException {
+    String line = "\n{\"action\": \"1-17\", \"input\": {\"a\": \"" + "x".repeat(chars) + "\"}}";
+    Path path = Files.writeString(folder.resolve("amendments.jsonl"), line);
+    var file = new AmendmentFile(path, FileFormat.JSONL, ",", List.of());
+
+    assertThatThrownBy(() -> file.read((_, _) -> {})).hasMessageContainingAll("line 2", "has over");
   }
 
   private Map<String, String> price(String delimiter, String cell) throws IOException {

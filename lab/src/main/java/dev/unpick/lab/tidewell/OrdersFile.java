@@ -1,6 +1,7 @@
 package dev.unpick.lab.tidewell;
 
 import dev.unpick.terminal.CommandFailure;
+import dev.unpick.terminal.LineLimit;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
@@ -94,7 +95,7 @@ public final class OrdersFile {
                 .get()) {
       Charset charset = Charset.forName(Objects.toString(bytes.getBOMCharsetName(), "UTF-8"));
       return new OrdersFile(file)
-          .read(new BufferedReader(new InputStreamReader(bytes, charset.newDecoder())));
+          .read(new LineLimit(file, new InputStreamReader(bytes, charset.newDecoder())));
     } catch (UncheckedIOException e) {
       throw unreadable(file, e.getCause());
     } catch (IOException e) {
@@ -112,13 +113,18 @@ public final class OrdersFile {
     return new CommandFailure("Cannot read " + file + ": " + why, cause);
   }
 
-  private List<Line> read(BufferedReader text) throws IOException {
-    var format = CSVFormat.DEFAULT.builder().setDelimiter(findHeader(text)).setTrim(true).get();
+  private List<Line> read(LineLimit limit) throws IOException {
+    var text = new BufferedReader(limit);
+    char separator = findHeader(text);
+    limit.separatedBy(separator);
+    limit.begin(lineNumber + 1);
+    var format = CSVFormat.DEFAULT.builder().setDelimiter(separator).setTrim(true).get();
     long headerLine = lineNumber;
     var lines = new ArrayList<Line>();
     CSVParser parser = format.parse(text);
     for (CSVRecord row : parser) {
       lineNumber = headerLine + parser.getCurrentLineNumber();
+      limit.begin(lineNumber + 1);
       if (row.stream().allMatch(String::isEmpty)) {
         continue;
       }

@@ -73,6 +73,11 @@ class OrdersFileTest {
   }
 
   @Test
+  void aQuoteThatIsNeverClosedIsNamedBeforeTheHeapIsFull() {
+    assertRefused(HEADER + "1,A,\"" + "text\n".repeat(3_500_000), "line 2 has over");
+  }
+
+  @Test
   void anotherEncodingIsNamedAsTheCause() {
     assertThatThrownBy(() -> read(CLEAN.getBytes(StandardCharsets.ISO_8859_1)))
         .hasMessageContaining("not UTF-8");

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads and checks a cluster file. It touches nothing else. */
 public final class ClusterFile {
   private static final int MAX_PARTITIONS = 4096;
+  private static final int MAX_BYTES = 16 << 20;
 
   /** The coordinator counts it in nanoseconds. */
   private static final int MAX_RETENTION_DAYS = 100_000;
@@ -38,6 +39,7 @@ public final class ClusterFile {
   /** Throws an {@link IllegalArgumentException} that names the file and the mistake. */
   public static Cluster read(Path file) {
     try {
+      check(Files.size(file) <= MAX_BYTES, "%s is too large to be a cluster file", file);
       return parse(file, Files.readAllBytes(file));
     } catch (NoSuchFileException e) {
       throw new IllegalArgumentException("There is no cluster file at " + file, e);
