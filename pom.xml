@@ -75,6 +75,7 @@
         <fork>true</fork>
         <compilerArgs>
           <arg>-Xlint:all,-processing,-classfile</arg><arg>-Werror</arg>
+          <arg>-J-XX:TieredStopAtLevel=1</arg><arg>-J-XX:+UseSerialGC</arg>
           <arg>-XDcompilePolicy=simple</arg><arg>--should-stop=ifError=FLOW</arg>
           <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.api=ALL-UNNAMED</arg>
           <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.file=ALL-UNNAMED</arg>

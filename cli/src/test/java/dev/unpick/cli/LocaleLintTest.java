@@ -35,7 +35,12 @@ class LocaleLintTest {
       List.of(
           "sdk",
           "model",
-          "core",
+          "core/protocol",
+          "core/outbox",
+          "core/partition",
+          "core/coordinator",
+          "core/inspect",
+          "core/upgrade",
           "storage",
           "replication",
           "connectors",
