@@ -13,7 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * The orders that releases stored in formats 2 to 4, as {@link StoredOrders} gave them, keep their
+ * The orders that releases stored from format 2 on, as {@link StoredOrders} gave them, keep their
  * meaning. If this fails, mend the code: the folder and the expected values stand for users' disks.
  */
 class StoredOrdersTest {
@@ -28,7 +28,8 @@ class StoredOrdersTest {
   @CsvSource({
     "c61fad5d, 1712925000000000",
     "eb0069d9, 1712997000000000",
-    "63cfa9c3, 1713060000000000"
+    "63cfa9c3, 1713060000000000",
+    "44460707, 1713138700000000"
   })
   void theyAreReadAndOutlastLaterRepairs(String release, long writtenUntil) throws Exception {
     var stored = new StoredFolder(release, writtenUntil);

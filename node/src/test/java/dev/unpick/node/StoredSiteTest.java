@@ -12,15 +12,22 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** If this fails, mend the code: what {@link StoredSite} wrote stands for users' disks. */
 @Timeout(240)
+@ParameterizedClass
+@ValueSource(strings = {"63cfa9c3", "44460707"})
 class StoredSiteTest {
   @TempDir Path folder;
 
+  @Parameter String release;
+
   @BeforeEach
   void unpack() throws IOException {
-    new StoredFolder("63cfa9c3/site", Long.MAX_VALUE).unpack(folder);
+    new StoredFolder(release + "/site", Long.MAX_VALUE).unpack(folder);
   }
 
   @Test

@@ -6,6 +6,7 @@ import dev.unpick.model.ActionId;
 import dev.unpick.model.Catalog;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.Control;
+import dev.unpick.model.api.Outcome;
 import dev.unpick.model.api.RepairView;
 import dev.unpick.model.history.Ruling;
 import dev.unpick.model.store.Batch;
@@ -72,17 +73,18 @@ final class StoredPhases {
     }
   }
 
-  /** The argument is a folder. */
+  /** The arguments are a folder, and the stories to write into it. */
   public static void main(String[] args) throws IOException {
-    for (String name : List.of("phases", "crash-loop", "ending-alone", "dated-plan")) {
+    for (String name : List.of(args).subList(1, args.length)) {
       var stored = new StoredPhases();
-      List<List<Batch>> logs = StoredRepair.logsOf(stored.unpick.cluster());
       switch (name) {
         case "phases" -> stored.phases();
         case "crash-loop" -> stored.crashLoop();
         case "ending-alone" -> stored.endingAlone();
+        case "effects-and-loss" -> stored.effectsAndLoss();
         default -> stored.datedPlan();
       }
+      List<List<Batch>> logs = stored.unpick.cluster().groups().stream().map(Group::log).toList();
       StoredRepair.write(stored.unpick.cluster(), logs, Path.of(args[0], name + ".gz"));
     }
   }
@@ -190,6 +192,22 @@ final class StoredPhases {
         .runUntil(() -> shop.store().get(Spaces.ofEpoch(1), key) != null, Duration.ofMinutes(1))) {
       throw new IllegalStateException("The first epoch never got the flag " + tag);
     }
+  }
+
+  /** The shop loses a sale, the sending of a card that was due, and a revocation's refund. */
+  private void effectsAndLoss() {
+    List.of("kept", "bot", "revoked").forEach(it -> unpick.as(it).call(TAKE, new Count(it, 5)));
+    unpick.receivers().behave(CARD, _ -> Outcome.notSent("HTTP 429", 0));
+    unpick.as("due").call(TAKE, new Count("due", 5));
+    Group.Point before = shop.point();
+    unpick.receivers().behave(CARD, _ -> Outcome.done(""));
+    unpick.advance(Duration.ofMinutes(1));
+    unpick.as("lost").call(TAKE, new Count("lost", 5));
+    unpick.revoke("revoked");
+    shop.resumeFrom(before);
+    shop.start();
+    unpick.cluster().settle();
+    unpick.as("later").call(TAKE, new Count("later", 5));
   }
 
   /** A sound sale is dated after an order, by a clock that nobody has heard. */

@@ -4,22 +4,31 @@ import static dev.unpick.lab.simulate.StoredPhases.CARD;
 import static dev.unpick.lab.simulate.StoredPhases.TAKEN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.unpick.core.inspect.Viewer;
 import dev.unpick.model.api.Control;
+import dev.unpick.model.api.Question;
 import dev.unpick.model.api.RepairView;
+import dev.unpick.model.view.Decision;
+import dev.unpick.model.view.DecisionFilter;
+import dev.unpick.model.view.DecisionOrder;
+import dev.unpick.model.view.Page;
 import dev.unpick.testkit.TestCluster;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Release 0.4.0 wrote these files. If this fails, mend the code: they stand for users' disks. */
+/** Earlier releases wrote these. If this fails, mend the code: they stand for users' disks. */
 final class StoredPhasesTest {
   private final TestCluster unpick = new StoredPhases().unpick;
 
   private void restart(String name) throws IOException {
-    try (var file = getClass().getResourceAsStream("/stored/eb0069d9/" + name + ".gz")) {
+    try (var file = getClass().getResourceAsStream("/stored/" + name + ".gz")) {
       StoredRepair.read(Objects.requireNonNull(file)).restartIn(unpick.cluster());
     }
   }
@@ -44,9 +53,10 @@ final class StoredPhasesTest {
         .isEqualTo(amount);
   }
 
-  @Test
-  void eachRepairGoesOnFromItsPhase() throws IOException {
-    List<RepairView> repairs = upgrade("phases");
+  @ParameterizedTest
+  @ValueSource(strings = {"eb0069d9", "44460707"})
+  void eachRepairGoesOnFromItsPhase(String release) throws IOException {
+    List<RepairView> repairs = upgrade(release + "/phases");
 
     assertThat(repairs)
         .extracting(repair -> repair.state().toString())
@@ -86,8 +96,37 @@ final class StoredPhasesTest {
   }
 
   @Test
+  void noCardIsChargedOrRefundedTwiceAfterALoss() throws IOException {
+    restart("44460707/effects-and-loss");
+    // The test kit numbers its idempotency keys from 1, as it did for the stored order.
+    Stream.generate(unpick::author).limit(10).forEach(_ -> {});
+    unpick.revoke("bot");
+    unpick.advance(Duration.ofHours(1));
+
+    var operator = unpick.cluster().inspector(Viewer.operator("operator"));
+    for (Decision asked : Page.all(paging -> operator.decisions(DecisionFilter.OPEN, paging))) {
+      if (asked.effect() != null) {
+        boolean arrived = List.of("due", "revoked").contains(asked.effect().reference());
+        operator.decide(
+            DecisionOrder.of(
+                arrived ? "happened" : "send", "As the bank says", List.of(asked.id())));
+      }
+    }
+    assertThat(unpick.questions())
+        .extracting(Question::kind)
+        .containsExactly(Question.Kind.HISTORY_LOST);
+    unpick.close(unpick.questions().getFirst());
+    unpick.advance(Duration.ofHours(1));
+
+    List.of("kept", "due", "later").forEach(till -> assertTaken(till, 5));
+    List.of("bot", "revoked").forEach(till -> assertTaken(till, 0));
+    assertThat(unpick.exists(StoredPhases.TILLS, "lost")).isFalse();
+    assertThat(unpick.receivers().sent(CARD)).doesNotHaveDuplicates();
+  }
+
+  @Test
   void aPartitionWhoseLeadersAllCrashedRecovers() throws IOException {
-    RepairView revocation = unpick.finish(upgrade("crash-loop").getLast());
+    RepairView revocation = unpick.finish(upgrade("eb0069d9/crash-loop").getLast());
     unpick.as("clerk").call(StoredPhases.TAKE, new StoredPhases.Count("till", 5));
 
     assertThat(revocation.id()).isEqualTo(2);
@@ -96,7 +135,7 @@ final class StoredPhasesTest {
 
   @Test
   void anAttemptThatWasEndingAloneGoesOnWithoutACoordinator() throws IOException {
-    restart("ending-alone");
+    restart("eb0069d9/ending-alone");
     unpick.cluster().coordinator().stop(0);
     unpick.cluster().timeline().runFor(Duration.ofSeconds(5));
 
@@ -107,7 +146,7 @@ final class StoredPhasesTest {
 
   @Test
   void aPlanNoLongerUndoesWorkByItsDate() throws IOException {
-    unpick.finish(upgrade("dated-plan").getFirst());
+    unpick.finish(upgrade("eb0069d9/dated-plan").getFirst());
 
     assertTaken("till", 5);
     assertThat(unpick.decisions()).hasSize(1);

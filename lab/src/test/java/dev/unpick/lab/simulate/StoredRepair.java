@@ -104,14 +104,14 @@ record StoredRepair(long stoppedAt, List<List<Batch>> logs, List<Attempt> receiv
   }
 
   static MemoryCluster start(Dice dice) {
+    return start(dice, Settings.defaults("market").cacheEntries());
+  }
+
+  static MemoryCluster start(Dice dice, int cacheEntries) {
     Settings usual = Settings.defaults("market");
     var settings =
         new Settings(
-            usual.cluster(),
-            usual.retention(),
-            usual.cacheEntries(),
-            dice.oneOf(1, 2, 8),
-            () -> {});
+            usual.cluster(), usual.retention(), cacheEntries, dice.oneOf(1, 2, 8), () -> {});
     var cluster = MemoryCluster.start(Market.catalog(), settings);
     cluster.setConditions(
         new Weather(dice, EnumSet.of(Feature.SLOW_LINKS, Feature.REORDERING), cluster));

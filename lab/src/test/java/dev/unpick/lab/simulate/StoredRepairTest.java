@@ -44,6 +44,12 @@ class StoredRepairTest {
     finish("63cfa9c3/" + name);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"plan", "stored-draft", "half-published", "outage", "loss"})
+  void andTheSixths(String name) throws IOException {
+    finish("44460707/" + name);
+  }
+
   private void finish(String name) throws IOException {
     try (var file = getClass().getResourceAsStream("/stored/" + name + ".gz")) {
       StoredRepair stored = StoredRepair.read(Objects.requireNonNull(file));
