@@ -43,25 +43,7 @@ class OwnershipTest extends OnPostgres {
               + "reset search_path; create publication p for all tables; alter table log replica"
               + " identity full");
     }
-    assertThat(shop.faults()).isEmpty();
-    shop.as("clerk", "update items set stock = stock + 1 where id = 2");
-    shop.revoke("bot");
-    assertThat(shop.refusals()).isEmpty();
-    assertThat(
-            shop.admin.texts(
-                "select concat(tag, length(body), sum = 'sha256:' || encode(sha256(body::bytea),"
-                    + " 'hex')) from docs"))
-        .containsExactly("v14200t", "v14200t");
-    String rest = " 2.5 1580702706.000000 \"t\\ea\", \u00e9 \\x00ff";
-    assertThat(
-            shop.admin.texts(
-                "select concat_ws(' ', stock, price, extract(epoch from at), note, raw) from items"
-                    + " order by id"))
-        .containsExactly(
-            105 + rest, 106 + rest, 100 + rest, 100 + rest, "NaN", "1" + "0".repeat(120));
-    assertThat(shop.rows("log")).containsExactly("(a)");
-    assertThat(shop.asked("wrong-row")).hasSize(2);
-    assertThat(shop.faults()).isEmpty();
+    StoredJournalTest.undoesTheBot(shop);
   }
 
   @Test
