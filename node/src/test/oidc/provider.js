@@ -20,7 +20,11 @@ const provider = new Provider(`http://127.0.0.1:${port}`, {
     {
       client_id: "unpick",
       token_endpoint_auth_method: "none",
-      grant_types: ["authorization_code", "urn:ietf:params:oauth:grant-type:device_code"],
+      grant_types: [
+        "authorization_code",
+        "refresh_token",
+        "urn:ietf:params:oauth:grant-type:device_code",
+      ],
       redirect_uris: [redirectUri],
     },
     ...["pricing.bots", "stray.strangers", "ann~helper.bots"].map(agent),
@@ -31,6 +35,7 @@ const provider = new Provider(`http://127.0.0.1:${port}`, {
     const email = { email: `${name}@example.com`, email_verified: name !== "unverified" };
     return { accountId, claims: () => ({ sub: accountId, groups: [group], ...email }) };
   },
+  issueRefreshToken: (_, client) => client.grantTypeAllowed("refresh_token"),
   extraTokenClaims: (_, token) => ({ groups: [token.clientId.split(".")[1]], model: "v7" }),
   features: {
     clientCredentials: { enabled: true },

@@ -64,6 +64,12 @@ public final class DeviceSignOn implements AutoCloseable {
     }
   }
 
+  /** Asks the provider again about a person who has signed on. */
+  public SignOn.Finished renew(String renewal) {
+    return askAny(
+        "/v1/sign-on/finish", new SignOn.Finish(renewal, null, null), SignOn.Finished.class);
+  }
+
   private <T> T askAny(String path, Object body, Class<T> type) {
     var last = new RefusedException(Problem.BAD_REQUEST, "Name a node");
     for (URI node : nodes) {

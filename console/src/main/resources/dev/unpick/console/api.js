@@ -3,14 +3,18 @@
 import { noteMissing } from "./missing.js";
 
 const TOKEN = "unpick-token";
+const RENEWAL = "unpick-renewal";
 const TRIES = 4;
 
 export const session = {
   get token() {
     return sessionStorage.getItem(TOKEN);
   },
-  signIn: (token) => sessionStorage.setItem(TOKEN, token),
-  signOut: () => sessionStorage.removeItem(TOKEN),
+  signIn(token, renewal) {
+    sessionStorage.setItem(TOKEN, token);
+    sessionStorage.setItem(RENEWAL, renewal ?? "");
+  },
+  signOut: () => [TOKEN, RENEWAL].forEach((item) => sessionStorage.removeItem(item)),
   /** What the node says about the token, once signed in. */
   identity: null,
   get mayInspect() {
@@ -65,6 +69,25 @@ async function exchange(target, options) {
   }
 }
 
+/** Requests share one, since a provider may end the session if a renewal is used twice. */
+let renewing = null;
+
+/** Whether the session has a newer token than one that was refused. */
+async function renewed(refused) {
+  const secret = sessionStorage.getItem(RENEWAL);
+  if (secret && session.token === refused) {
+    renewing ??= exchange("sign-on/finish", { method: "POST", body: JSON.stringify({ secret }) })
+      .then((answer) => {
+        // The person may have signed out meanwhile.
+        if (answer?.ok && session.token === refused)
+          session.signIn(answer.body.token, answer.body.renewal);
+      })
+      .finally(() => (renewing = null));
+    await renewing;
+  }
+  return session.token && session.token !== refused;
+}
+
 /** The keys of the orders that have had no answer, and may have been carried out. */
 const doubted = new Set();
 
@@ -76,9 +99,12 @@ async function send(target, options, takesPartial) {
     const message = `The token has “${stray}” in it. Copy it again, whole.`;
     throw Object.assign(new Error(message), { status: 401 });
   }
-  const headers = { ...options.headers, Authorization: `Bearer ${session.token}` };
   for (let attempt = 1; ; attempt++) {
+    const { token } = session;
+    const headers = { ...options.headers, Authorization: `Bearer ${token}` };
     const answer = await exchange(target, { ...options, headers });
+    const mayRenew = answer?.status === 401 && attempt < TRIES;
+    if (mayRenew && (await renewed(token))) continue;
     const partial = takesPartial && answer?.status === 503 && answer.body.partial;
     if (answer?.ok || partial) {
       noteMissing(target, partial?.missing);

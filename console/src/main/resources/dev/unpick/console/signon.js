@@ -44,5 +44,6 @@ export async function finishSignOn() {
       `The provider refused: ${answer.get("error_description") ?? answer.get("error")}`,
     );
   const finish = { secret: started.secret, code: answer.get("code"), redirectUri };
-  session.signIn((await post("sign-on/finish", finish, newKey())).token);
+  const { token, renewal } = await post("sign-on/finish", finish, newKey());
+  session.signIn(token, renewal);
 }

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.unpick.client.DeviceSignOn;
 import dev.unpick.client.wire.SignOn;
 import dev.unpick.model.Json;
+import dev.unpick.node.auth.KeyRing;
 import dev.unpick.node.auth.Role;
 import dev.unpick.testsupport.Ports;
 import java.io.IOException;
@@ -108,14 +109,21 @@ class SignOnTest {
       browser.open(URI.create(console() + "#/agent?name=pricing"));
       browser.click("Sign on with 127.0.0.1");
       logIn(browser, "ann.pager");
-      browser.sees("ann@example.com (on-call)", "Block it and draft a plan");
+      browser.sees("person:ann@example.com (on-call)", "Block it and draft a plan");
+      String auditor = shop.token("auditor", Role.AUDITOR);
+      assertThat(
+              until(
+                  () -> shop.send(auditor, "GET", "/v1/audit", "").body(),
+                  trail -> trail.contains("sign-on")))
+          .contains("ann@example.com as on-call", issuer);
+
+      // Its token fails as it would once it had expired.
+      KeyRing.rotate(shop.cluster.secrets());
+      KeyRing.retireOlder(shop.cluster.secrets());
+      shop.restart("n1", Shop.SERVICES);
+      browser.reload();
+      browser.sees("person:ann@example.com (on-call)", "Block it and draft a plan");
     }
-    String auditor = shop.token("auditor", Role.AUDITOR);
-    assertThat(
-            until(
-                () -> shop.send(auditor, "GET", "/v1/audit", "").body(),
-                trail -> trail.contains("sign-on")))
-        .contains("ann@example.com as on-call", issuer);
   }
 
   @Test

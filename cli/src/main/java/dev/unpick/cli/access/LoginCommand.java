@@ -47,8 +47,7 @@ public final class LoginCommand extends TerminalCommand {
     }
     Optional<SavedLogin> last = SavedLogin.find();
     if (last.isPresent() && !clusterOption.isAtHand()) {
-      String trusted = last.get().authority();
-      return signOn(terminal, last.get().urls(), trusted == null ? null : Path.of(trusted));
+      return signOn(terminal, last.get().urls(), last.get().trusted());
     }
     Cluster cluster = clusterOption.read();
     return signOn(terminal, cluster.urls(), cluster.tls() ? cluster.authority() : null);
@@ -61,15 +60,19 @@ public final class LoginCommand extends TerminalCommand {
       terminal.warn("Open " + started.url() + " and confirm the code " + started.userCode());
       SignOn.Finished finished = signOn.await(started);
       Grants.Holder holder = requireNonNull(finished.holder());
-      new SavedLogin(
+      SavedLogin.of(
               nodes.stream().map(node -> node.resolve("/")).toList(),
               authority == null ? null : authority.toAbsolutePath().toString(),
-              requireNonNull(finished.token()),
-              holder.expires())
+              finished)
           .save();
       terminal.say(
           "You are %s (%s) until %s."
-              .formatted(holder.principal(), holder.role(), holder.expires()));
+              .formatted(
+                  holder.principal(),
+                  holder.role(),
+                  finished.renewal() == null
+                      ? holder.expires()
+                      : "the provider ends your session"));
       return holder;
     }
   }

@@ -1,5 +1,12 @@
 package dev.unpick.cli.access;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNull;
+
+import dev.unpick.client.DeviceSignOn;
+import dev.unpick.client.RefusedException;
+import dev.unpick.client.wire.SignOn;
 import dev.unpick.model.Json;
 import dev.unpick.node.auth.KeyRing;
 import dev.unpick.node.auth.Tokens;
@@ -7,16 +14,35 @@ import dev.unpick.node.config.Cluster;
 import dev.unpick.terminal.CommandFailure;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** What {@code unpick login} keeps. Its token goes only to the nodes that it was got from. */
-record SavedLogin(List<URI> urls, @Nullable String authority, String token, String expires) {
+record SavedLogin(
+    List<URI> urls,
+    @Nullable String authority,
+    String token,
+    String expires,
+    @Nullable String renewal) {
   private static final String FILE = "session.json";
+
+  /** A command keeps its token to its end, so it does not begin with one that has less. */
+  private static final Duration LEAST_LIFE = Duration.ofMinutes(10);
+
+  static SavedLogin of(List<URI> urls, @Nullable String authority, SignOn.Finished finished) {
+    return new SavedLogin(
+        urls,
+        authority,
+        requireNonNull(finished.token()),
+        requireNonNull(finished.holder()).expires(),
+        finished.renewal());
+  }
 
   static Optional<SavedLogin> find() throws IOException {
     Path file = folder().resolve(FILE);
@@ -42,15 +68,47 @@ record SavedLogin(List<URI> urls, @Nullable String authority, String token, Stri
     return new Tokens(cluster.name(), KeyRing.open(cluster.secrets())).hasSigned(token);
   }
 
-  Connection open() {
-    return Connection.open(urls, authority == null ? null : Path.of(authority), unexpiredToken());
+  Connection open() throws IOException {
+    return Connection.open(urls, trusted(), unexpiredToken());
   }
 
-  String unexpiredToken() {
-    if (Instant.parse(expires).isBefore(Instant.now())) {
-      throw new CommandFailure("Your sign-on ended at " + expires + ". Run unpick login");
+  String unexpiredToken() throws IOException {
+    String why = "";
+    if (renewal != null && endsWithin(LEAST_LIFE)) {
+      try {
+        return renewed().token;
+      } catch (RefusedException e) {
+        why = ", and was not renewed. " + e.getMessage();
+      }
+    }
+    if (endsWithin(Duration.ZERO)) {
+      throw new CommandFailure("Your sign-on ended at " + expires + why + ". Run unpick login");
     }
     return token;
+  }
+
+  private boolean endsWithin(Duration span) {
+    return Instant.parse(expires).isBefore(Instant.now().plus(span));
+  }
+
+  /** Commands take turns, since a provider may end the session if a renewal is used twice. */
+  private SavedLogin renewed() throws IOException {
+    synchronized (SavedLogin.class) {
+      try (var turn = FileChannel.open(folder().resolve("lock"), CREATE, WRITE);
+          var _ = turn.lock();
+          var signOn = new DeviceSignOn(urls, trusted())) {
+        SavedLogin latest = find().filter(it -> it.urls.equals(urls)).orElse(this);
+        if (latest.equals(this)) {
+          latest = of(urls, authority, signOn.renew(requireNonNull(renewal)));
+          latest.save();
+        }
+        return latest;
+      }
+    }
+  }
+
+  @Nullable Path trusted() {
+    return authority == null ? null : Path.of(authority);
   }
 
   private static Path folder() {

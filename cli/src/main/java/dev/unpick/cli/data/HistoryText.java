@@ -1,6 +1,7 @@
 package dev.unpick.cli.data;
 
 import dev.unpick.model.Json;
+import dev.unpick.model.api.Caller;
 import dev.unpick.model.view.ActionRecord;
 import dev.unpick.model.view.Version;
 import dev.unpick.terminal.ChangeText;
@@ -23,7 +24,9 @@ final class HistoryText {
 
   static String action(ActionRecord record) {
     var lines = new ArrayList<String>();
-    if (!record.via().isEmpty()) {
+    // A person does not act on behalf of their own account.
+    if (!record.via().stream()
+        .allMatch(it -> (Caller.PERSON + it).equals(record.action().principal()))) {
       lines.add("on behalf of " + String.join(", ", record.via()));
     }
     if (record.parent() != null) {

@@ -39,7 +39,11 @@ public final class SignOn {
    * Has no token while the person has yet to sign on.
    *
    * @param slowDown whether to wait five seconds longer between tries
+   * @param renewal if the provider allows it, a secret with which to finish again for a new token
    */
   public record Finished(
-      @Nullable String token, Grants.@Nullable Holder holder, boolean slowDown) {}
+      @Nullable String token,
+      Grants.@Nullable Holder holder,
+      boolean slowDown,
+      @Nullable String renewal) {}
 }

@@ -21,6 +21,7 @@ public final class Credentials {
   private final String cluster;
   private final Path secrets;
   private final Sealer sealer;
+  private final Sealer renewals;
   private volatile Keys keys;
   private volatile long nextEarlyReload = System.nanoTime();
   private volatile boolean unreadable;
@@ -35,6 +36,7 @@ public final class Credentials {
     this.secrets = secrets;
     keys = load(KeyRing.open(secrets));
     sealer = new Sealer(secrets);
+    renewals = new Sealer(secrets, "renewals of " + cluster);
   }
 
   /**
@@ -72,6 +74,10 @@ public final class Credentials {
 
   public Sealer sealer() {
     return sealer;
+  }
+
+  public Sealer renewals() {
+    return renewals;
   }
 
   public Tokens tokens() {

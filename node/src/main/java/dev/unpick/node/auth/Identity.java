@@ -50,6 +50,10 @@ public record Identity(Caller caller, Role role, Scope scope, Instant expires) {
   /** A principal with its role's rights in every service. */
   public static Identity of(String principal, Role role, Duration lifetime) {
     checkUndelegated(principal);
+    if (principal.startsWith(Caller.PERSON)) {
+      throw new IllegalArgumentException(
+          "Only a sign-on gives a name that starts with " + Caller.PERSON);
+    }
     if (!lifetime.isPositive()) {
       throw new IllegalArgumentException("A token's lifetime must be above zero");
     }
@@ -58,20 +62,24 @@ public record Identity(Caller caller, Role role, Scope scope, Instant expires) {
 
   /**
    * The principal for any name that a provider gives. One that is no principal's, or could pass for
-   * a delegate's or a grant's, goes by its bytes, or by their digest if those are too many.
+   * a delegate's, a grant's or a person's, goes by its bytes, or by their digest if those are too
+   * many.
    */
   public static String nameFor(String text) {
     if (text.isEmpty()
         || (isPrincipal(text)
             && !text.contains(DELEGATED)
-            && Stream.of("hex:", "sha256:", Caller.GRANT).noneMatch(text::startsWith))) {
+            && Stream.of("hex:", "sha256:", Caller.GRANT, Caller.PERSON)
+                .noneMatch(text::startsWith))) {
       return text;
     }
     byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
     String name = "hex:" + HexFormat.of().formatHex(bytes);
-    return name.length() <= MAX_PRINCIPAL_CHARS
-        ? name
-        : "sha256:" + HexFormat.of().formatHex(ExternalTokens.digest(text));
+    return name.length() <= MAX_PRINCIPAL_CHARS ? name : digestOf(text);
+  }
+
+  private static String digestOf(String text) {
+    return "sha256:" + HexFormat.of().formatHex(ExternalTokens.digest(text));
   }
 
   public static void checkPrincipal(String name) {
@@ -136,8 +144,21 @@ public record Identity(Caller caller, Role role, Scope scope, Instant expires) {
     return new Identity(new Caller(principal(), via), role, scope, expires);
   }
 
-  public Identity named(String other) {
-    return new Identity(new Caller(other, caller.via()), role, scope, expires);
+  /**
+   * As an account that has signed on. No agent can have a person's name, but a revocation of the
+   * account's name covers both, and so all that the person did before they had the prefix.
+   */
+  public Identity signedOnAs(String account) {
+    if (role == Role.AGENT) {
+      return new Identity(new Caller(account, caller.via()), role, scope, expires);
+    }
+    boolean fits = Caller.PERSON.length() + account.length() <= MAX_PRINCIPAL_CHARS;
+    List<String> via = Stream.concat(Stream.of(account), caller.via().stream()).toList();
+    return new Identity(
+        new Caller(Caller.PERSON + (fits ? account : digestOf(account)), via),
+        role,
+        scope,
+        expires);
   }
 
   public Identity until(Instant other) {

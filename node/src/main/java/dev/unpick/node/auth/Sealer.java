@@ -21,8 +21,16 @@ public final class Sealer {
   private final byte[] key;
 
   public Sealer(Path secrets) {
-    key =
-        new Hmac(KeyRing.peerSecret(secrets).getBytes(UTF_8)).of("stored secrets".getBytes(UTF_8));
+    this(secrets, "stored secrets");
+  }
+
+  /** What is sealed for one purpose cannot be opened for another. */
+  Sealer(Path secrets, String purpose) {
+    key = new Hmac(KeyRing.peerSecret(secrets).getBytes(UTF_8)).of(purpose.getBytes(UTF_8));
+  }
+
+  public static boolean isSealed(String text) {
+    return text.startsWith(PREFIX);
   }
 
   public String seal(String text) {
@@ -38,7 +46,7 @@ public final class Sealer {
 
   /** Empty if it was sealed with other secrets. Release 0.5.0 stored such texts as they are. */
   public Optional<String> open(String stored) {
-    if (!stored.startsWith(PREFIX)) {
+    if (!isSealed(stored)) {
       return Optional.of(stored);
     }
     try {

@@ -32,8 +32,12 @@ record Tool(
   /** Only text, since a client that parsed structured content would turn 1.10 into 1.1. */
   record Outcome(String text, boolean failed) {}
 
-  /** Clients may refuse a whole listing for one name that is longer. */
-  private static final int NAME_CHARS = 128;
+  /** Some models' APIs refuse a whole request for one name that is longer. */
+  private static final int NAME_CHARS = 64;
+
+  Tool {
+    name = shortened(name);
+  }
 
   static String shortened(String name) {
     String digest = "-%016x".formatted(Hashes.of(0, name));

@@ -111,7 +111,7 @@ final class Tools {
   private Tool call(String service, Schema.Handler handler) {
     Arguments arguments = new Arguments().required("input", handler.input());
     return new Tool(
-        Tool.shortened(service + "-call-" + handler.name()),
+        service + "-call-" + handler.name(),
         "Runs the handler %s of %s. %s"
             .formatted(handler.name(), service, handler.description())
             .strip(),

@@ -1,7 +1,5 @@
 package dev.unpick.node.signon;
 
-import static java.util.Objects.requireNonNullElse;
-
 import com.nimbusds.jwt.JWTClaimsSet;
 import dev.unpick.client.RefusedException;
 import dev.unpick.model.api.Problem;
@@ -23,9 +21,9 @@ record BearerRule(OidcConfig config) {
     Object party = partyOf(claims);
     String audience = config.audience();
     boolean isForUs =
-        (audience == null || audience.equals(config.clientId()))
-            ? isAgent
-            : claims.getAudience().contains(audience);
+        audience != null
+            && claims.getAudience().contains(audience)
+            && (isAgent || !audience.equals(config.clientId()));
     String name = holder.principal();
     boolean mayBeIdToken =
         config.clientId().equals(claims.getClaim("azp"))
@@ -51,23 +49,12 @@ record BearerRule(OidcConfig config) {
               + " instead");
     }
     // Only a sign-on can wait for the coordinator, which has the name of the account.
-    if (!isAgent
-        && !isProgram
-        && !name.equals(Identity.nameFor(config.clientId()))
-        && namesPeopleByOtherClaims()) {
+    if (!isAgent && !isProgram && !name.equals(Identity.nameFor(config.clientId()))) {
       throw new RefusedException(
           Problem.UNAUTHENTICATED,
-          "The token's account may have another name in this cluster. Sign on with unpick login"
+          "The token's account has another name in this cluster. Sign on with unpick login"
               + " instead");
     }
-  }
-
-  boolean namesPeopleByOtherClaims() {
-    return config.groups().stream()
-        .filter(group -> Role.parse(group.role()) != Role.AGENT)
-        .anyMatch(
-            group ->
-                !requireNonNullElse(group.principalClaim(), "sub").matches("sub|azp|client_id"));
   }
 
   /** The client to which it was issued, if it says. */

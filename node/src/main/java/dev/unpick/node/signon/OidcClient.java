@@ -8,6 +8,7 @@ import com.nimbusds.oauth2.sdk.AuthorizationCodeGrant;
 import com.nimbusds.oauth2.sdk.AuthorizationGrant;
 import com.nimbusds.oauth2.sdk.ErrorObject;
 import com.nimbusds.oauth2.sdk.ParseException;
+import com.nimbusds.oauth2.sdk.RefreshTokenGrant;
 import com.nimbusds.oauth2.sdk.Request;
 import com.nimbusds.oauth2.sdk.ResponseType;
 import com.nimbusds.oauth2.sdk.Scope;
@@ -29,6 +30,7 @@ import com.nimbusds.oauth2.sdk.id.State;
 import com.nimbusds.oauth2.sdk.pkce.CodeChallenge;
 import com.nimbusds.oauth2.sdk.pkce.CodeChallengeMethod;
 import com.nimbusds.oauth2.sdk.pkce.CodeVerifier;
+import com.nimbusds.oauth2.sdk.token.RefreshToken;
 import com.nimbusds.openid.connect.sdk.AuthenticationRequest;
 import com.nimbusds.openid.connect.sdk.OIDCTokenResponseParser;
 import com.nimbusds.openid.connect.sdk.UserInfoRequest;
@@ -57,9 +59,13 @@ public final class OidcClient implements AutoCloseable {
   /** What the provider says of a sign-on. */
   public sealed interface Progress {}
 
-  public record SignedOn(Identity claimed, String subject, String signer) implements Progress {}
+  public record SignedOn(
+      Identity claimed, String subject, String signer, @Nullable String refreshToken)
+      implements Progress {}
 
   public record Pending(boolean slowDown) implements Progress {}
+
+  private static final int TOO_MANY_REQUESTS = 429;
 
   private final OidcProvider provider;
   private final OidcTokens tokens;
@@ -67,7 +73,6 @@ public final class OidcClient implements AutoCloseable {
   private final List<String> sameAs;
   private final List<String> differsFrom;
   private final ClientID id;
-  private final boolean namesPeopleByOtherClaims;
   private final Scope scope;
   private final @Nullable ClientAuthentication secret;
 
@@ -85,7 +90,6 @@ public final class OidcClient implements AutoCloseable {
     if (config.clientId().isBlank()) {
       throw new IllegalArgumentException("oidc.clientId is empty");
     }
-    namesPeopleByOtherClaims = new BearerRule(config).namesPeopleByOtherClaims();
     id = new ClientID(config.clientId());
     scope = Scope.parse(requireNonNullElse(config.scopes(), List.of("profile", "email")));
     scope.add("openid");
@@ -101,11 +105,6 @@ public final class OidcClient implements AutoCloseable {
   public ExternalTokens start() {
     provider.start();
     return tokens;
-  }
-
-  /** Whether an account may be known by another name than its subject. */
-  public boolean namesPeopleByOtherClaims() {
-    return namesPeopleByOtherClaims;
   }
 
   public AuditCommand.NameAccount naming(SignedOn person) {
@@ -165,25 +164,48 @@ public final class OidcClient implements AutoCloseable {
   }
 
   public Progress finish(SignOn.Finish finish) {
-    URI endpoint = offered(provider.metadata().getTokenEndpointURI(), "sign-on");
-    var request =
-        secret == null
-            ? new TokenRequest.Builder(endpoint, id, grant(finish))
-            : new TokenRequest.Builder(endpoint, secret, grant(finish));
-    if (finish.code() == null) {
+    TokenRequest.Builder request = requestFor(grant(finish));
+    boolean isPoll = finish.code() == null;
+    if (isPoll) {
       request.customParameter("code_verifier", finish.secret().split(" ", 2)[0]);
     }
     TokenResponse response = send(request.build(), OIDCTokenResponseParser::parse);
-    if (response.indicatesSuccess()) {
-      OIDCTokens given = response.toSuccessResponse().getTokens().toOIDCTokens();
-      return tokens.signOn(offered(given.getIDTokenString(), "ID tokens"), () -> userInfo(given));
+    if (isPoll && !response.indicatesSuccess()) {
+      ErrorObject error = response.toErrorResponse().getErrorObject();
+      boolean slowDown =
+          DeviceAuthorizationGrantError.SLOW_DOWN.equals(error)
+              || error.getHTTPStatusCode() == TOO_MANY_REQUESTS;
+      if (slowDown || DeviceAuthorizationGrantError.AUTHORIZATION_PENDING.equals(error)) {
+        return new Pending(slowDown);
+      }
     }
-    ErrorObject error = response.toErrorResponse().getErrorObject();
-    boolean slowDown = DeviceAuthorizationGrantError.SLOW_DOWN.equals(error);
-    if (slowDown || DeviceAuthorizationGrantError.AUTHORIZATION_PENDING.equals(error)) {
-      return new Pending(slowDown);
+    return signedOn(response, null);
+  }
+
+  /** What the provider says of an account now. */
+  public SignedOn refresh(String refreshToken) {
+    TokenRequest request =
+        requestFor(new RefreshTokenGrant(new RefreshToken(refreshToken))).build();
+    return signedOn(send(request, OIDCTokenResponseParser::parse), refreshToken);
+  }
+
+  private TokenRequest.Builder requestFor(AuthorizationGrant grant) {
+    URI endpoint = offered(provider.metadata().getTokenEndpointURI(), "sign-on");
+    return secret == null
+        ? new TokenRequest.Builder(endpoint, id, grant)
+        : new TokenRequest.Builder(endpoint, secret, grant);
+  }
+
+  /** A refresh token that has been used goes on working unless the provider gives another. */
+  private SignedOn signedOn(TokenResponse response, @Nullable String used) {
+    if (!response.indicatesSuccess()) {
+      throw refusal(response.toErrorResponse().getErrorObject());
     }
-    throw refusal(error);
+    OIDCTokens given = response.toSuccessResponse().getTokens().toOIDCTokens();
+    return tokens.signOn(
+        offered(given.getIDTokenString(), "ID tokens"),
+        given.getRefreshToken() == null ? used : given.getRefreshToken().getValue(),
+        () -> userInfo(given));
   }
 
   /** Where a provider that issues an access token may keep all claims but the subject. */
@@ -237,8 +259,11 @@ public final class OidcClient implements AutoCloseable {
   }
 
   private RefusedException refusal(ErrorObject error) {
+    int status = error.getHTTPStatusCode();
     return new RefusedException(
-        error.getHTTPStatusCode() >= 500 ? Problem.UNAVAILABLE : Problem.UNAUTHENTICATED,
+        status >= 500 || status == TOO_MANY_REQUESTS
+            ? Problem.UNAVAILABLE
+            : Problem.UNAUTHENTICATED,
         "%s refused the sign-on: %s (%s)"
             .formatted(
                 issuer,

@@ -33,6 +33,7 @@ final class OidcProvider implements AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(OidcProvider.class);
   private static final Duration REFRESH = Duration.ofMinutes(1);
+  private static final Duration LONGEST_PAUSE = Duration.ofSeconds(30);
   private static final int MAX_KEY_BYTES = 1 << 20;
   private static final int MAX_UNKNOWN_KEYS = 256;
   private static final Pattern SAFE_ISSUER =
@@ -53,6 +54,11 @@ final class OidcProvider implements AutoCloseable {
   private volatile @Nullable Published published;
   private volatile @Nullable String failure;
   private long nextFetch = System.nanoTime();
+
+  /** It doubles with each fetch that fails, or that an unknown key has asked for in vain. */
+  private long pauseNanos;
+
+  private long pauseEnd = System.nanoTime();
 
   OidcProvider(String issuer) {
     if (!SAFE_ISSUER.matcher(issuer).matches()) {
@@ -97,7 +103,7 @@ final class OidcProvider implements AutoCloseable {
       if (!e.problem().retryable()) {
         throw e;
       }
-      CompletableFuture.runAsync(this::fetchIfDue, fetcher)
+      CompletableFuture.runAsync(this::fetch, fetcher)
           .completeOnTimeout(null, TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
           .join();
       return check.get();
@@ -136,9 +142,24 @@ final class OidcProvider implements AutoCloseable {
   }
 
   private void fetchIfDue() {
-    if (wanted.isEmpty() && System.nanoTime() - nextFetch < 0) {
+    long now = System.nanoTime();
+    if (now - pauseEnd < 0 || (wanted.isEmpty() && now - nextFetch < 0)) {
       return;
     }
+    Published last = published;
+    boolean wasAsked = !wanted.isEmpty();
+    fetch();
+    boolean inVain =
+        failure != null || (wasAsked && last != null && last.keys.equals(published().keys));
+    pauseNanos =
+        inVain
+            ? Math.clamp(
+                2 * pauseNanos, TimeUnit.MILLISECONDS.toNanos(500), LONGEST_PAUSE.toNanos())
+            : 0;
+    pauseEnd = System.nanoTime() + pauseNanos;
+  }
+
+  private void fetch() {
     var asked = new HashSet<>(wanted);
     Published last = published;
     if (last != null && last.absent.size() < MAX_UNKNOWN_KEYS) {

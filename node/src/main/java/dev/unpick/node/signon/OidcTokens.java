@@ -65,6 +65,7 @@ final class OidcTokens implements ExternalTokens {
   }
 
   private final OidcProvider provider;
+  private final String clientId;
   private final ClaimMapping mapping;
   private final BearerRule bearers;
   private final DefaultJWTClaimsVerifier<SecurityContext> addressing;
@@ -72,6 +73,7 @@ final class OidcTokens implements ExternalTokens {
 
   OidcTokens(OidcConfig config, OidcProvider provider) {
     this.provider = provider;
+    clientId = config.clientId();
     mapping = new ClaimMapping(config);
     bearers = new BearerRule(config);
     String audience = requireNonNullElse(config.audience(), config.clientId());
@@ -112,12 +114,17 @@ final class OidcTokens implements ExternalTokens {
   }
 
   /** For an ID token that this node has just had from the provider. It may wait. */
-  OidcClient.SignedOn signOn(String idToken, Supplier<Optional<ObjectNode>> userInfo) {
+  OidcClient.SignedOn signOn(
+      String idToken, @Nullable String refreshToken, Supplier<Optional<ObjectNode>> userInfo) {
     Opened opened = provider.patiently(() -> open(idToken));
     String subject = opened.claims.getSubject();
     if (subject == null || opened.expires().isBefore(Instant.now())) {
       throw new RefusedException(
           Problem.UNAUTHENTICATED, "The provider's ID token has expired, or has no sub");
+    }
+    if (!opened.claims.getAudience().contains(clientId)) {
+      throw new RefusedException(
+          Problem.UNAUTHENTICATED, "The provider's ID token is not addressed to oidc.clientId");
     }
     ObjectNode claims = opened.json();
     boolean needsMore = mapping.needsMoreThan(claims);
@@ -135,7 +142,10 @@ final class OidcTokens implements ExternalTokens {
       }
     }
     return new OidcClient.SignedOn(
-        mapping.identify(claims, opened.expires()), Identity.nameFor(subject), opened.signer);
+        mapping.identify(claims, opened.expires()),
+        Identity.nameFor(subject),
+        opened.signer,
+        refreshToken);
   }
 
   private Opened open(String token) {

@@ -7,11 +7,11 @@ import org.junit.jupiter.api.Test;
 class ToolTest {
   @Test
   void longNamesAreShortened_andStayApart() {
-    String longest = "s".repeat(128);
+    String longest = "s".repeat(64);
 
     assertThat(Tool.shortened(longest)).isEqualTo(longest);
     assertThat(Tool.shortened(longest + "a"))
-        .hasSize(128)
+        .hasSize(64)
         .isNotEqualTo(Tool.shortened(longest + "b"));
   }
 }

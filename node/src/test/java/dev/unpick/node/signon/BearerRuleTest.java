@@ -21,10 +21,12 @@ class BearerRuleTest {
   @Test
   void onlyAProgramMayComeFromAnotherClient_orHaveANameThatCanChange() {
     send("api", "deployer", "deployer", Role.OPERATOR);
-    send("unpick", "unpick", "u1", Role.OPERATOR);
+    send("unpick", "unpick", "unpick", Role.OPERATOR);
     send("api", "unpick", "pricer", Role.AGENT);
     send("api", "fleet", "pricer", Role.AGENT);
 
+    assertThatThrownBy(() -> send("unpick", "unpick", "u1", Role.OPERATOR))
+        .hasMessageContaining("unpick login");
     assertThatThrownBy(() -> send("api", "wiki", "u1", Role.OPERATOR))
         .hasMessageContaining("another application");
     assertThatThrownBy(() -> send("unpick", "unpick", "ann@example.com", Role.AGENT))

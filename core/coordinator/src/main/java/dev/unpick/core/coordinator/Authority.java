@@ -1,7 +1,7 @@
 package dev.unpick.core.coordinator;
 
+import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.RepairView;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -17,12 +17,7 @@ record Authority(List<String> names, long atMicros, long lastRepair) {
     return new Authority(names, order.atMicros(), lastRepair);
   }
 
-  /** A delegate's name is that of its delegator, a tilde, and its own. Its own is first. */
   static List<String> withDelegators(String principal) {
-    var names = new ArrayList<String>();
-    for (int end = principal.length(); end > 0; end = principal.lastIndexOf('~', end - 1)) {
-      names.add(principal.substring(0, end));
-    }
-    return names;
+    return Caller.namesOf(principal);
   }
 }

@@ -3,6 +3,7 @@ package dev.unpick.core.coordinator;
 import dev.unpick.core.state.Register;
 import dev.unpick.core.state.Staging;
 import dev.unpick.model.api.ApprovalPolicy;
+import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Command;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
@@ -67,7 +68,7 @@ final class Endorsements {
             .findFirst()
             .orElse(null);
     if (known != null
-        && !known.first.equals(author)
+        && !Caller.operatorOf(known.first).equals(Caller.operatorOf(author))
         && (known.secondKey == null
             ? Objects.equals(known.questions, order.questions())
             : !key.isEmpty() && known.secondKey.equals(author + " " + key))) {

@@ -9,6 +9,7 @@ import dev.unpick.core.state.StateTable;
 import dev.unpick.model.Hashes;
 import dev.unpick.model.Json;
 import dev.unpick.model.api.AuditCommand;
+import dev.unpick.model.api.Caller;
 import dev.unpick.model.api.Control;
 import dev.unpick.model.api.Problem;
 import dev.unpick.model.api.Reply;
@@ -124,7 +125,8 @@ final class WebhookStore {
 
   private void requireUnrevoked(Control.Author author) {
     require(
-        !repairs.stateOf(author.principal()).isBlocked(),
+        Caller.namesOf(author.principal()).stream()
+            .noneMatch(it -> repairs.stateOf(it).isBlocked()),
         Problem.REVOKED,
         author.principal() + " is revoked");
   }
